@@ -1,0 +1,1 @@
+//! A client: a runtime with no slots, on one connection.

@@ -1,0 +1,1 @@
+//! Membership and saved jobs, on Raft.

@@ -1,0 +1,1 @@
+//! TLS links and reliable channels between peers.

@@ -1,0 +1,1 @@
+//! The node process: drives the runtime with sockets, clocks and workers.

@@ -1,0 +1,122 @@
+//! Breakpoints, frames and values: what a session asks a tracer, and what it gets.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ObjectId;
+
+/// What a session wants its marked work to stop at.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breakpoints {
+    pub points: Vec<Breakpoint>,
+    /// Stop in the failed frame when an exception is about to end a task.
+    pub on_raise: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breakpoint {
+    pub id: u32,
+    pub location: Location,
+    pub condition: Option<String>,
+    /// Report this text, with each `{expression}` filled in, and do not stop.
+    pub log: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Location {
+    /// `file` is a path, or its last components. A line with no statement means the next that has one.
+    Line { file: String, line: u32 },
+    /// Before the first statement of any function with this bare name.
+    Function(String),
+}
+
+/// What a tracer reports without stopping.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remark {
+    Logged {
+        point: u32,
+        text: String,
+    },
+    /// Where a breakpoint really is.
+    Bound {
+        point: u32,
+        file: String,
+        line: u32,
+    },
+    /// A condition could not be evaluated. The task stops, as in pdb.
+    BadCondition {
+        point: u32,
+        error: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    pub function: String,
+    pub file: String,
+    pub line: u32,
+}
+
+/// A frame at the moment of a launch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaunchFrame {
+    pub frame: Frame,
+    /// Names and short displays, made without running any user code.
+    pub variables: Vec<(String, String)>,
+}
+
+/// Which frame a query is about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FrameOf {
+    /// An index into `Paused::frames`.
+    Stop { serial: u32, index: u32 },
+    /// A launching frame of an attempt that is not paused, counted from its outermost frame.
+    /// The answer is `Gone` unless that frame still runs this function.
+    Live { depth: u32, function: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    Locals(FrameOf),
+    Eval(FrameOf, String),
+    /// The items or attributes of what the expression gives, after `path` indices into such lists.
+    Children {
+        frame: FrameOf,
+        expression: String,
+        path: Vec<u32>,
+        start: u32,
+        count: u32,
+    },
+    /// The text of a file, as the task's code was loaded from it.
+    Source(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Variables(Vec<Variable>),
+    Value(Variable),
+    Source(String),
+    /// The expression raised or ran out of time, or there is no such file.
+    Error(String),
+    /// The stop, frame or attempt no longer exists.
+    Gone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Variable {
+    pub name: String,
+    /// The repr, cut short if it is huge. It may hold control codes.
+    pub display: String,
+    pub type_name: String,
+    pub children: u32,
+    /// Set if the value is a ref.
+    pub object: Option<ObjectId>,
+}
+
+/// Takes tasks out of live traffic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catch {
+    pub id: u32,
+    pub function: String,
+    /// Over the task's parameters. It may only look at plain data.
+    pub condition: Option<String>,
+}

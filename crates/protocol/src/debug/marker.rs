@@ -1,0 +1,60 @@
+//! The marker: debug context that travels with a task.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{LaunchFrame, StepId};
+use crate::{PeerId, TaskId, Ticket};
+
+/// A session, and the node through which it could last be reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionRoute {
+    pub session: PeerId,
+    pub via: PeerId,
+}
+
+/// A task's place in its job: a hash of its parent's place, its function and its arguments.
+/// A retried parent's children have new ids, but the same places.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Place(pub [u8; 16]);
+
+/// Names one attempt anywhere in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptAt {
+    pub peer: PeerId,
+    pub ticket: Ticket,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    pub route: SessionRoute,
+    pub place: Place,
+    /// The attempts that led here, outermost first.
+    pub lineage: Vec<Arc<Hop>>,
+    /// Set for the rest of a job in which one task was caught: never traced, but retries still ask.
+    pub passive: bool,
+    /// Stop before the first statement. It goes one hop, and a retry does not carry it.
+    pub step: Option<StepId>,
+    /// Take over this attempt, if it still exists, instead of starting another.
+    pub adopt: Option<Ticket>,
+}
+
+/// An ancestor, as it was when it launched the next in line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hop {
+    pub who: Who,
+    /// Innermost first. Empty if the launch came before an attach.
+    pub frames: Vec<LaunchFrame>,
+}
+
+/// An attempt, or a client's own code (`at.ticket` is `Ticket::CLIENT`, `node` is "client").
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Who {
+    pub at: AttemptAt,
+    pub task: TaskId,
+    pub attempt: u32,
+    pub place: Place,
+    pub node: String,
+    pub function: String,
+}

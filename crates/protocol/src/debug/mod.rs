@@ -1,0 +1,28 @@
+//! Everything that only the debugger sends.
+
+mod agent;
+mod inspect;
+mod marker;
+mod session;
+mod step;
+mod tracer;
+
+pub use agent::*;
+pub use inspect::*;
+pub use marker::*;
+use serde::{Deserialize, Serialize};
+pub use session::*;
+pub use step::*;
+pub use tracer::*;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Debug {
+    /// From a session to an agent: the debugging side of a node or of a client.
+    Command(Command),
+    /// From an agent to a session.
+    Notice(Notice),
+    /// Between agents.
+    Agent(AgentMessage),
+    /// From a tool or a session to a session.
+    Admin(Admin),
+}

@@ -1,0 +1,216 @@
+//! Messages between a session and agents.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Answer, AttemptAt, Breakpoints, Catch, Hop, Motion, Paused, Place, Progress, Query, Remark, StepId,
+    StopId, Who,
+};
+use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
+
+/// All that an agent needs to run a session's work. Each edit sends the whole of it to every subscriber.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Config {
+    pub version: u64,
+    pub breakpoints: Breakpoints,
+    pub survivors: Vec<Survivor>,
+}
+
+/// A task that is or was lately paused, with an ancestor that is being retried.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    /// From the retried task down to the paused one. A launch at one of these places adopts that attempt.
+    pub path: Vec<(Place, AttemptAt)>,
+    /// While true, timers stop for new attempts at the places above it.
+    pub paused: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Answered by `Configured` once the agent's tracers have it.
+    Configure(Config),
+    /// Resume everything and forget the session. Answered by `Ended`.
+    End,
+    Move {
+        stop: StopId,
+        motion: Motion,
+        step: StepId,
+    },
+    /// End this paused attempt unseen: a retry has replaced one of its ancestors.
+    Discard(Ticket),
+    /// Sent to every peer that reported on the step, once it has landed, failed or been cancelled.
+    Disarm(StepId),
+    Ask {
+        id: u64,
+        ticket: Ticket,
+        query: Query,
+    },
+    /// To the node that runs a marked task, or to its owner.
+    Pause {
+        task: TaskId,
+        step: StepId,
+    },
+    /// To the owner of the job's top-level task. With `only`, the rest of the job is marked as passive.
+    Attach {
+        job: JobId,
+        only: Option<TaskId>,
+    },
+    /// Answers `Retrying`, once the subscribers have the survivors.
+    Retry(TaskId),
+    /// Answers `Unsure`, unless the session has learned that the sender's attempts were retried.
+    Sure(u64),
+    /// Replaces the session's catches on this node. They lapse by themselves after `lasts`.
+    Catch {
+        catches: Vec<Catch>,
+        lasts: Duration,
+    },
+    /// Answers `Matched`. If `take`, the task is marked and stops with `Reason::Caught`.
+    Take {
+        ticket: Ticket,
+        take: bool,
+    },
+    /// Answered by `Tasks`: those of this job that the peer owns or runs, or else the top-level tasks it owns.
+    /// It needs no subscription.
+    List {
+        id: u64,
+        job: Option<JobId>,
+    },
+    /// To a peer that holds the ref. Answered by `Object`, maybe from its owner. This is not a read.
+    Describe {
+        id: u64,
+        object: ObjectId,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// The sender has met the session's marker, and holds that work back until `Configure`.
+    Subscribe,
+    Configured(u64),
+    Ended,
+    Paused(Box<Stopped>),
+    Resumed(StopId),
+    /// The attempt's worker died while it was paused.
+    WorkerLost(Ticket),
+    Progress(StepId, Progress),
+    Answer(u64, Answer),
+    Remark(Who, Remark),
+    /// From a task's owner, which waits for `Retry`. `failed` is the attempt that is over, `on` where it ran.
+    Retrying {
+        task: TaskId,
+        place: Place,
+        failed: u32,
+        on: Option<PeerId>,
+        why: String,
+    },
+    /// A marked task has failed for good, its retries used up.
+    GaveUp {
+        task: TaskId,
+        why: String,
+    },
+    /// A retried parent has taken over this attempt of the sender's.
+    Adopted(Ticket),
+    /// A retried task has ended without launching the survivors below this place again.
+    NotAdopted(Place),
+    /// The attempt was cancelled, which waits until it resumes.
+    CancelWaits(Who),
+    /// The sender has no lease, and moves no thread until it gets one or `Sure`.
+    Unsure(u64),
+    /// One hop of an attach: `task` is marked (`None` at the job's owner), and `next` will report too.
+    Attached {
+        job: JobId,
+        task: Option<TaskId>,
+        next: Vec<TaskId>,
+    },
+    AttachRefused(JobId, Refusal),
+    Matched {
+        ticket: Ticket,
+        catch: u32,
+        job: JobId,
+        task: TaskId,
+    },
+    CatchRefused(String),
+    Tasks(u64, Vec<TaskRow>),
+    Object(u64, Option<ObjectRow>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stopped {
+    pub paused: Paused,
+    pub who: Who,
+    /// A debugged script has no job; it gives its own task id.
+    pub job: JobId,
+    /// Outermost first.
+    pub lineage: Vec<Arc<Hop>>,
+    /// The job was not marked before this stop. The session must attach to it.
+    pub unattached: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    Finished,
+    /// Another session has the job.
+    Taken {
+        session: PeerId,
+        user: String,
+    },
+    /// The job is this user's, and the asker lacks the role.
+    Forbidden {
+        user: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskRow {
+    pub task: TaskId,
+    pub job: JobId,
+    /// Known to the task's owner, while the parent runs.
+    pub parent: Option<TaskId>,
+    pub function: String,
+    pub args: String,
+    pub attempt: u32,
+    /// Where it was sent. That peer knows better how it stands, and owns its children.
+    pub at: Option<PeerId>,
+    pub state: TaskState,
+    pub age: Duration,
+    pub waits_for: Vec<ObjectId>,
+    pub session: Option<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskState {
+    /// Only its owner says this; the peer at `at` has a row that says more.
+    Sent,
+    NeedsArguments,
+    Held,
+    Queued,
+    Running,
+    Blocked,
+    Paused,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectRow {
+    /// The task that is still to produce it.
+    pub pending: Option<TaskRow>,
+    /// The node that produced it, if that is known.
+    pub made_on: Option<PeerId>,
+    /// The value or error in short, once there is one.
+    pub value: Option<String>,
+    pub failed: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Admin {
+    Describe,
+    Description {
+        who: Identity,
+        jobs: Vec<JobId>,
+        paused: Vec<Who>,
+    },
+    /// From an operator: detach now.
+    Release,
+}

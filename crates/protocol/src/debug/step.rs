@@ -1,0 +1,103 @@
+//! Stops and steps. The session and the tracer give these meaning; agents mostly relay them.
+
+use serde::{Deserialize, Serialize};
+
+use super::Frame;
+use crate::{PeerId, TaskId, Ticket};
+
+/// Minted by a session for each step. Whatever arrives for a step that has ended is ignored or resumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StepId(pub u64);
+
+/// One pause of one thread. Unique within its peer: the tracer never repeats a serial for a ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StopId {
+    pub ticket: Ticket,
+    pub serial: u32,
+}
+
+/// A thread that is paused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paused {
+    pub stop: StopId,
+    pub reason: Reason,
+    /// The step that this pause is the landing of.
+    pub step: Option<StepId>,
+    /// The user's frames, innermost first. Never empty.
+    pub frames: Vec<Frame>,
+    /// The task's arguments, in short.
+    pub args: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// The ids of the breakpoints here whose conditions hold.
+    Breakpoint(Vec<u32>),
+    /// `breakpoint()` in the code.
+    Hardcoded,
+    Step,
+    Into,
+    Follow,
+    Pause,
+    Caught,
+    /// A debugged script's first statement.
+    Entry,
+    /// The exception, in short.
+    Raised(String),
+    /// `into` matched none or several. The thread is paused where it got to, and these launches are held.
+    Ambiguous(Vec<Candidate>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub index: u32,
+    pub task: TaskId,
+    pub function: String,
+    pub args: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Motion {
+    Continue,
+    /// Off the end of a task, these three become `Follow(None)`.
+    Next,
+    Step,
+    Finish,
+    Into(Target),
+    /// The ref that this expression names, or else the task's own result.
+    Follow(Option<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    /// Whichever the line launches.
+    Only,
+    Index(u32),
+    /// A variable that holds a ref, a task id or a function's name, tried in that order.
+    Name(String),
+}
+
+/// How a step stands. Its landing is a `Paused` that names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// What the step waits for. The sender and `on` join the peers that it depends on.
+    Waiting {
+        on: Vec<PeerId>,
+        what: String,
+    },
+    /// The step no longer depends on the sender.
+    Left,
+    /// This many results are followed. The step fails once all are `DroppedUnread`.
+    Following(u32),
+    DroppedUnread,
+    /// The step is over. Its stop is still usable, unless `Resumed` came first.
+    Failed(StepError, String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepError {
+    MachineLost,
+    TaskFinished,
+    /// The request makes no sense here, such as following something that is not a ref.
+    Invalid,
+}

@@ -1,0 +1,126 @@
+//! Messages between an agent and the tracer in one of its Python processes.
+//!
+//! A tracer never resumes a thread by itself: only `Move` and `End` do, and the agent fences both.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Answer, Breakpoints, Catch, LaunchFrame, Motion, Paused, Progress, Query, Reason, Remark, SessionRoute,
+    StepId, StopId,
+};
+use crate::{ObjectId, PeerId, TaskId, Ticket};
+
+/// Comes with an offer that the debugger has a hand in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OfferDebug {
+    /// Trace the task, and with `stop`, pause before its first statement. `Configure` came earlier.
+    Marked { session: PeerId, stop: Option<(Option<StepId>, Reason)> },
+    /// Test the arguments first. If one matches, send `Matched` in place of running the task.
+    Test(Vec<(PeerId, Catch)>),
+}
+
+/// Comes with a launch by a traced task, or by a client's thread inside `marking()`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaunchDebug {
+    /// Only from `marking()`. A traced task's children get its marker anyway.
+    pub marking: Option<SessionRoute>,
+    pub frames: Vec<LaunchFrame>,
+    /// Keep the child from starting until `Free`.
+    pub held: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToTracer {
+    /// Applies to the session's tasks, running ones too. Answered by `Configured`.
+    Configure {
+        session: PeerId,
+        version: u64,
+        breakpoints: Breakpoints,
+    },
+    /// Trace an attempt that has already started. `Configure` came earlier.
+    Trace {
+        ticket: Ticket,
+        session: PeerId,
+    },
+    /// Resume the session's threads, and leave nothing of it behind. The agent frees held launches.
+    End {
+        session: PeerId,
+    },
+    Move {
+        stop: StopId,
+        motion: Motion,
+        step: StepId,
+    },
+    /// Answers `Follow` and `StopChild`. On success the thread runs on; otherwise it stays paused.
+    Armed {
+        step: StepId,
+        success: bool,
+    },
+    /// Pause a traced attempt at its next line, or as its wait returns.
+    Pause {
+        ticket: Ticket,
+        step: StepId,
+        reason: Reason,
+    },
+    /// The step is over: stop stepping for it, free its launches, and let breakpoints fire again.
+    Disarm(StepId),
+    Ask {
+        id: u64,
+        ticket: Ticket,
+        query: Query,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromTracer {
+    /// From a client under `hopstep debug`: its own code is marked work. Answered by `Configure` and `Trace`.
+    Enlist(SessionRoute),
+    Configured {
+        session: PeerId,
+        version: u64,
+    },
+    /// The attempt gives up its slot, and timers stop, until `Resumed`.
+    Paused(Paused),
+    Resumed(StopId),
+    /// Lets the attempt's held launches start. The chosen one stops for the step.
+    Free {
+        ticket: Ticket,
+        chosen: Option<(TaskId, StepId)>,
+    },
+    /// Stop the task behind this ref, launched earlier. Answered by `Armed`.
+    StopChild {
+        ticket: Ticket,
+        step: StepId,
+        child: ObjectId,
+    },
+    /// Follow this ref, or else the attempt's own results. Answered by `Armed`.
+    Follow {
+        ticket: Ticket,
+        step: StepId,
+        object: Option<ObjectId>,
+    },
+    Progress {
+        ticket: Ticket,
+        step: StepId,
+        progress: Progress,
+    },
+    /// Whether tracing now slows the attempt, or the debugger keeps it from running (as for a condition).
+    Pace {
+        ticket: Ticket,
+        pace: super::Pace,
+    },
+    Remark {
+        ticket: Ticket,
+        remark: Remark,
+    },
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+    /// In place of `Finished`: the task has not run, and the worker has forgotten it.
+    Matched {
+        ticket: Ticket,
+        session: PeerId,
+        catch: u32,
+    },
+}

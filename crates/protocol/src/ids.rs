@@ -1,0 +1,175 @@
+//! Names for peers, tasks, results and code. None needs a round trip to mint.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+const GUEST: u64 = 1 << 63;
+const SAVED: u64 = 1 << 62;
+
+/// One life of a node, a client or a session. A process that restarts is a new peer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl PeerId {
+    pub fn node(random: u64) -> Self {
+        Self(random & !(GUEST | SAVED))
+    }
+
+    /// A client or a session: it has no address, and is reached through the node that it connects to.
+    pub fn guest(random: u64) -> Self {
+        Self(random & !SAVED | GUEST)
+    }
+
+    pub fn is_guest(self) -> bool {
+        self.0 & GUEST != 0
+    }
+}
+
+/// A task. Every launch mints a new one, so the children of two attempts never share an id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    #[serde(with = "postcard::fixint::le")]
+    pub origin: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub serial: u64,
+}
+
+impl TaskId {
+    pub fn result(self, index: u32) -> ObjectId {
+        ObjectId(Self { origin: self.origin, serial: self.serial.wrapping_add(index.into()) })
+    }
+
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.origin) << 64 | u128::from(self.serial)).to_be_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let both = u128::from_be_bytes(bytes);
+        Self { origin: (both >> 64) as u64, serial: both as u64 }
+    }
+}
+
+/// A task's result or a `put` value. A task's results take the serials from its own upwards.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId(pub TaskId);
+
+/// A job, named after its top-level task.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub TaskId);
+
+impl JobId {
+    /// The id of the saved job with this key. Equal keys give equal ids, so no table maps them.
+    pub fn saved(key: &[u8]) -> Self {
+        let TaskId { origin, serial } = TaskId::from_bytes(BlobId::of(key).0);
+        Self(TaskId { origin: origin & !GUEST | SAVED, serial })
+    }
+
+    /// The client that began the job, or `None` for a saved job.
+    pub fn client(self) -> Option<PeerId> {
+        (self.0.origin & SAVED == 0).then_some(PeerId(self.0.origin))
+    }
+
+    pub fn result(self) -> ObjectId {
+        self.0.result(0)
+    }
+}
+
+/// Mints the ids of one worker or client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mint(TaskId);
+
+impl Mint {
+    /// Each worker of a peer has 2^40 serials to itself.
+    pub fn new(peer: PeerId, worker: WorkerId) -> Self {
+        Self(TaskId { origin: peer.0, serial: u64::from(worker.0) << 40 | 1 })
+    }
+
+    pub fn task(&mut self, returns: u32) -> TaskId {
+        let id = self.0;
+        self.0.serial += u64::from(returns.max(1));
+        id
+    }
+
+    pub fn object(&mut self) -> ObjectId {
+        self.task(1).result(0)
+    }
+}
+
+/// The content hash of a code bundle or of a pickled group of functions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobId(pub [u8; 16]);
+
+impl BlobId {
+    pub fn of(content: &[u8]) -> Self {
+        let mut id = [0; 16];
+        id.copy_from_slice(&blake3::hash(content).as_bytes()[..16]);
+        Self(id)
+    }
+}
+
+/// A worker process, numbered by its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub u32);
+
+impl WorkerId {
+    /// A client's own Python process, which speaks to its runtime as a worker does.
+    pub const CLIENT: Self = Self(0);
+}
+
+/// One attempt at a task, numbered by the node that runs it. Never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+impl Ticket {
+    /// A client's own code. Each of its launches begins a job.
+    pub const CLIENT: Self = Self(1);
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} is not an id: ids look like 8c41f09be2d7a355-2a")]
+pub struct BadId(pub String);
+
+impl FromStr for TaskId {
+    type Err = BadId;
+
+    fn from_str(text: &str) -> Result<Self, BadId> {
+        let hex = |part| u64::from_str_radix(part, 16).ok();
+        let parts = text.split_once('-').filter(|(origin, _)| origin.len() == 16);
+        parts
+            .and_then(|(origin, serial)| Some(Self { origin: hex(origin)?, serial: hex(serial)? }))
+            .ok_or_else(|| BadId(text.chars().take(64).collect()))
+    }
+}
+
+impl FromStr for JobId {
+    type Err = BadId;
+
+    fn from_str(text: &str) -> Result<Self, BadId> {
+        text.parse().map(Self)
+    }
+}
+
+macro_rules! show {
+    ($type:ty, |$id:ident| $($format:tt)+) => {
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                let $id = self;
+                write!(f, $($format)+)
+            }
+        }
+
+        impl fmt::Debug for $type {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+show!(PeerId, |id| "{:016x}", id.0);
+show!(TaskId, |id| "{:016x}-{:x}", id.origin, id.serial);
+show!(ObjectId, |id| "{}", id.0);
+show!(JobId, |id| "{}", id.0);
+show!(BlobId, |id| "{:032x}", u128::from_be_bytes(id.0));

@@ -1,0 +1,16 @@
+//! Ids, messages, the marker and limits: what every other crate agrees on.
+
+#[cfg(feature = "debugger")]
+pub mod debug;
+mod ids;
+pub mod limits;
+mod membership;
+pub mod peer;
+pub mod saved;
+mod task;
+pub mod wire;
+pub mod worker;
+
+pub use ids::*;
+pub use membership::*;
+pub use task::*;

@@ -1,0 +1,18 @@
+//! Limits and times that more than one crate relies on.
+
+use std::time::Duration;
+
+/// The largest pickled value, argument list or exception.
+pub const MAX_VALUE_BYTES: usize = 256 << 20;
+/// The largest encoded message. It may hold several values.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
+/// The most source text that one client ships.
+pub const MAX_CODE_BYTES: usize = 32 << 20;
+pub const MAX_RETURNS: u32 = 10_000;
+/// The most tasks that one worker has been offered and has not yet started.
+pub const SEATS: usize = 64;
+
+/// A node that is silent for this long is evicted, and a session reports it lost.
+pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
+/// A channel that is silent for this long ends. So does a silent session, and its tasks resume.
+pub const GRACE: Duration = Duration::from_secs(15);

@@ -1,0 +1,155 @@
+//! Messages between peers. Each arrives once and in order, until the channel is reported lost.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+#[cfg(feature = "debugger")]
+use crate::debug;
+use crate::saved::{JobRequest, JobStatus};
+use crate::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, TaskId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Owner to executor.
+    Run(Run),
+    /// Owner to executor: end the task's attempt.
+    Abort {
+        task: TaskId,
+        why: Abort,
+    },
+    /// Executor to owner.
+    Done {
+        task: TaskId,
+        attempt: u32,
+        verdict: Verdict,
+        estate: Estate,
+    },
+    /// How busy the sender is. It rides at the end of batches.
+    Load(Load),
+    NeedBlob(BlobId),
+    Blob(Blob),
+    Fetch(ObjectId),
+    Value {
+        object: ObjectId,
+        value: Resolved,
+        estate: Estate,
+    },
+    /// To a ref's owner: count me as a borrower.
+    Borrow(ObjectId),
+    Lent(ObjectId),
+    /// Repays one loan.
+    Repay(ObjectId),
+    /// To a ref's owner.
+    Cancel {
+        object: ObjectId,
+        why: Abort,
+    },
+    /// Climbs from owner to owner, so it reaches the client before the result does.
+    Output {
+        job: JobId,
+        below: TaskId,
+        printed: Printed,
+    },
+    /// From a guest to any node, which asks the control group.
+    JobRequest(JobRequest),
+    JobStatus(JobId, JobStatus),
+    #[cfg(feature = "debugger")]
+    Debug(Box<debug::Debug>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub spec: Spec,
+    pub attempt: u32,
+    /// It must not share its process: a neighbour has crashed it before, or it may run only once.
+    pub solo: bool,
+    /// One for each of `spec.call.deps`.
+    pub deps: Vec<Dep>,
+    pub loans: Vec<Loan>,
+    #[cfg(feature = "debugger")]
+    pub marker: Option<Box<debug::Marker>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Dep {
+    Inline(Resolved),
+    /// Too large to send with every task: fetch it from the sender, once for the node.
+    Lent,
+}
+
+/// An outcome on its way to a reader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolved {
+    pub outcome: Outcome,
+    /// The marker on the return path: ask this peer before handing the outcome to user code.
+    #[cfg(feature = "debugger")]
+    pub arbiter: Option<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Abort {
+    /// The user's wish. It is answered by `Done`.
+    Cancelled,
+    /// The attempt that launched it has failed, so nobody waits.
+    Abandoned,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    Returned(SmallVec<[Outcome; 1]>),
+    Raised {
+        error: Outcome,
+        retry: bool,
+    },
+    Failed(Failure, String),
+    /// Its process was lost through no fault of its own. This costs no retry.
+    Bystander,
+    /// It never started, and this node has room for it.
+    Bounced(Option<PeerId>),
+}
+
+/// The sender keeps this ref alive until the receiver repays it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Loan {
+    pub object: ObjectId,
+    pub owner: PeerId,
+}
+
+/// The refs that come with a result.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Estate {
+    /// Refs that outlive the sender anyway.
+    pub loans: Vec<Loan>,
+    /// Refs that the task made itself, which the receiver now owns. Each is a loan too.
+    pub heirlooms: Vec<Heirloom>,
+    /// The code of pending heirlooms.
+    pub blobs: Vec<Blob>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heirloom {
+    pub object: ObjectId,
+    pub state: HeirloomState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HeirloomState {
+    Ready(Resolved),
+    /// The sender sends the value when it has it. If it is lost first, the heir runs the task again.
+    Pending {
+        spec: Box<Spec>,
+        attempt: u32,
+        #[cfg(feature = "debugger")]
+        marker: Option<Box<debug::Marker>>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Tasks that are running or waiting for a slot.
+    pub runnable: u32,
+    /// How many of those that wait are not top-level tasks.
+    pub nested: u32,
+    /// How many `Run`s the sender has had from the receiver, wrapping.
+    pub received: u32,
+}

@@ -1,0 +1,69 @@
+//! Saved jobs: what a runtime asks of the control group, and what it hears back.
+//!
+//! The stored types are the same in builds with and without the debugger.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Call, JobId, ObjectId, Outcome, PeerId};
+
+/// All that is needed to run a job once its client has gone. Its id is `JobId(call.task)`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedJob {
+    pub call: Call,
+    pub user: String,
+    /// The code bundle and the function's group.
+    pub blobs: Vec<Blob>,
+    /// Every value that the call can reach through refs.
+    pub objects: Vec<(ObjectId, Outcome)>,
+    /// An encoded marker, while a session has the job.
+    pub marker: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedResult {
+    pub outcome: Outcome,
+    /// Every value that the outcome can reach through refs.
+    pub objects: Vec<(ObjectId, Outcome)>,
+}
+
+/// Each request is idempotent, is retried until a leader takes it, and is answered by one `JobStatus`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobRequest {
+    /// Saves a job, owned by the asking node, unless its id exists.
+    Save(Box<SavedJob>),
+    Find(JobId),
+    /// Saves a result, unless one exists. The answer holds the one that counts.
+    Finish(JobId, SavedResult),
+    Mark(JobId, Option<Bytes>),
+}
+
+impl JobRequest {
+    pub fn job(&self) -> JobId {
+        match self {
+            Self::Save(job) => JobId(job.call.task),
+            Self::Find(job) | Self::Finish(job, _) | Self::Mark(job, _) => *job,
+        }
+    }
+}
+
+/// What a majority of the control group has on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobStatus {
+    /// Never saved, or past its retention time.
+    Unknown,
+    /// Not saved, and why: the store or a disk is full.
+    Refused(String),
+    Running {
+        owner: PeerId,
+    },
+    Done(SavedResult),
+}
+
+/// A job that this node must now run: it accepted the job, or the job's owner was evicted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assigned {
+    pub job: SavedJob,
+    /// How many owners came before this one.
+    pub takeovers: u32,
+}

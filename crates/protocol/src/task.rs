@@ -1,0 +1,152 @@
+//! Tasks, values and code. Saved jobs store these types, so their encoding is part of the stored format.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobId, JobId, ObjectId, TaskId};
+
+/// A pickle, and the refs inside it. Each ref is pickled as the 16 bytes of its id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payload {
+    pub bytes: Bytes,
+    pub refs: Vec<ObjectId>,
+}
+
+/// What a ref resolves to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Value(Payload),
+    /// The task's own exception, with its traceback.
+    Raised(Payload),
+    Failed(Failure, String),
+}
+
+/// Why the runtime, and not the task's code, ended a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    Crashed,
+    TimedOut,
+    Cancelled,
+    /// The ref's owner is gone, or the job is unknown.
+    Lost,
+    /// The task can never run here, or is past a limit.
+    Refused,
+}
+
+impl Outcome {
+    pub fn payload(&self) -> Option<&Payload> {
+        match self {
+            Self::Value(payload) | Self::Raised(payload) => Some(payload),
+            Self::Failed(..) => None,
+        }
+    }
+
+    pub fn refs(&self) -> &[ObjectId] {
+        self.payload().map_or(&[], |payload| &payload.refs)
+    }
+
+    pub fn size(&self) -> usize {
+        self.payload().map_or(0, |payload| payload.bytes.len())
+    }
+
+    pub fn is_value(&self) -> bool {
+        matches!(self, Self::Value(_))
+    }
+}
+
+/// A code bundle, or a pickled group of functions. Only workers read `bytes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob {
+    pub id: BlobId,
+    /// The bare name of each function in a group.
+    pub functions: Vec<String>,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Function {
+    pub group: BlobId,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Options {
+    /// `u32::MAX` never gives up.
+    pub max_retries: u32,
+    /// Which exceptions to retry. Only workers read it.
+    pub retry_exceptions: Option<Bytes>,
+    pub returns: u32,
+    /// Thousandths of a slot.
+    pub milli_cpus: u32,
+    pub spread: bool,
+    pub node: Option<Box<str>>,
+    pub name: Option<Box<str>>,
+    pub timeout: Option<Duration>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            max_retries: 3,
+            retry_exceptions: None,
+            returns: 1,
+            milli_cpus: 1000,
+            spread: false,
+            node: None,
+            name: None,
+            timeout: None,
+        }
+    }
+}
+
+/// One `.remote()`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub task: TaskId,
+    /// The code bundle. A worker process only ever runs one.
+    pub code: BlobId,
+    pub function: Function,
+    /// `args.refs` also lists the refs that the function's pickle captured.
+    pub args: Payload,
+    /// The refs given as top-level arguments. The task gets their values.
+    pub deps: Vec<ObjectId>,
+    pub options: Options,
+}
+
+impl Call {
+    /// Every ref that must stay alive for as long as this call can still run.
+    pub fn refs(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        self.deps.iter().chain(&self.args.refs).copied()
+    }
+
+    pub fn results(&self) -> impl Iterator<Item = ObjectId> + use<> {
+        let task = self.task;
+        (0..self.options.returns).map(move |index| task.result(index))
+    }
+}
+
+/// A call, and where it stands in its job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spec {
+    pub call: Call,
+    pub job: JobId,
+    /// 0 for a job's top-level task.
+    pub depth: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    Stdout,
+    Stderr,
+}
+
+/// Text that a task printed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Printed {
+    pub task: TaskId,
+    pub node: String,
+    pub stream: Stream,
+    pub text: String,
+}

@@ -1,0 +1,160 @@
+//! Messages between a runtime and its Python processes: a node's workers, or a client's own process.
+//!
+//! **Grants.** A process is granted one count on each result of its launches, on each `Put` and `OpenJob`,
+//! and on each entry of `refs` in every payload that it is sent, used or not. It returns each with `Release`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+#[cfg(feature = "debugger")]
+use crate::debug;
+use crate::{Blob, BlobId, Call, JobId, Mint, ObjectId, Outcome, Payload, Printed, Spec, Stream, Ticket};
+
+/// Pairs a reply with its request. Chosen by the process that asks.
+pub type RequestId = u64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    /// A worker's first message.
+    Setup { node: String, mint: Mint, code: Blob },
+    /// Comes once, before the first task that needs it.
+    Functions(Blob),
+    /// An offer: the worker must win the seat before it starts the task, as the node can take it back.
+    Run(Offer),
+    Reply {
+        request: RequestId,
+        reply: Reply,
+        /// The request's `Waiting::aside`, or true if it had none.
+        aside: bool,
+    },
+    /// The attempt has been given up: end it, its waits too. It must still send `Finished`.
+    Interrupt(Ticket),
+    /// One task has run for long: wake the tasks whose replies have come, though the slot is taken.
+    Nudge,
+    /// For a client only.
+    Print(Printed),
+    #[cfg(feature = "debugger")]
+    Debug(Box<debug::ToTracer>),
+}
+
+impl ToWorker {
+    /// Whether the worker must see this at once, even while it runs a task.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Setup { .. } | Self::Functions(_) | Self::Run(_) => false,
+            Self::Reply { aside, .. } => *aside,
+            _ => true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub ticket: Ticket,
+    pub seat: u8,
+    pub spec: Spec,
+    /// From 1.
+    pub attempt: u32,
+    /// The values of `spec.call.deps`, in order.
+    pub deps: Vec<Payload>,
+    #[cfg(feature = "debugger")]
+    pub debug: Option<Box<debug::OfferDebug>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// For `Get`: every value in order, or only the first outcome that is not a value.
+    Got(Vec<Outcome>),
+    /// `Got`, for the first reader of a followed result.
+    #[cfg(feature = "debugger")]
+    Landed(Vec<Outcome>, debug::StepId),
+    /// For `Wait`: ascending indices into its `objects`.
+    Ready(Vec<u32>),
+    /// For `Get`.
+    TimedOut,
+    /// For `Submit`.
+    Saved(Result<(), String>),
+    Nodes(Vec<String>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromWorker {
+    /// Comes before the first call that names the blob.
+    Define(Blob),
+    /// This process will not name the blob again.
+    Forget(BlobId),
+    Launch(Launch),
+    /// `call.task` is the saved job's id, and it has one result. No ref is granted.
+    Submit {
+        request: RequestId,
+        launch: Launch,
+    },
+    /// Grants a ref to `job.result()`.
+    OpenJob(JobId),
+    Put {
+        by: Ticket,
+        object: ObjectId,
+        value: Payload,
+    },
+    Get(Waiting),
+    Wait {
+        waiting: Waiting,
+        count: u32,
+    },
+    /// The asker has stopped waiting, as after Ctrl-C. A reply may still come.
+    Withdraw(RequestId),
+    Cancel(ObjectId),
+    Release(ObjectId),
+    Nodes(RequestId),
+    /// Only for a task that has a timeout, as its code is about to be called.
+    Started(Ticket),
+    Finished {
+        ticket: Ticket,
+        ending: Ending,
+    },
+    /// Answers `Interrupt`, and so shows that nothing is stuck holding Python's lock.
+    Interrupted(Ticket),
+    Output {
+        by: Ticket,
+        stream: Stream,
+        text: String,
+    },
+    #[cfg(feature = "debugger")]
+    Debug(Box<debug::FromTracer>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub by: Ticket,
+    pub call: Call,
+    #[cfg(feature = "debugger")]
+    pub debug: Option<Box<debug::LaunchDebug>>,
+}
+
+/// Until its reply, this frees the task's slot, unless `timeout` is zero. The runtime keeps the time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Waiting {
+    pub by: Ticket,
+    pub request: RequestId,
+    pub objects: Vec<ObjectId>,
+    pub timeout: Option<Duration>,
+    /// The asker goes on without waiting for the slot: a thread that a task started, or a zero timeout.
+    pub aside: bool,
+    /// A client's thread is inside `marking()`.
+    #[cfg(feature = "debugger")]
+    pub marking: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ending {
+    /// One payload for each of `options.returns`.
+    Returned(SmallVec<[Payload; 1]>),
+    /// `retry` says that `options.retry_exceptions` covers it.
+    Raised {
+        error: Payload,
+        retry: bool,
+    },
+    Interrupted,
+}

@@ -1,0 +1,1 @@
+//! The Python extension: task API and worker loop.

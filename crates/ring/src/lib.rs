@@ -1,0 +1,1 @@
+//! Shared memory between a node and one worker.

@@ -1,0 +1,49 @@
+//! What the state machine needs from the world.
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::worker::ToWorker;
+use hopstep_protocol::{Identity, PeerId, Ticket, WorkerId};
+
+/// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
+///
+/// A client has no worker processes and no control group, so it keeps the defaults.
+pub trait Host {
+    /// Queues a message for another peer. It arrives once and in order, or `on_peer_lost` follows.
+    fn send(&mut self, to: PeerId, message: Message);
+
+    /// Queues a message for a worker, which may still be starting. For an offer, this also fills its seat.
+    fn tell(&mut self, worker: WorkerId, message: ToWorker);
+
+    /// The node through which a guest is connected, or a node's own id.
+    fn gateway(&self) -> PeerId;
+
+    /// A node through which `guest` could lately be reached.
+    fn route_hint(&mut self, guest: PeerId, via: PeerId);
+
+    /// Whose credential a guest that has sent us something holds.
+    fn identity(&self, guest: PeerId) -> Option<Identity>;
+
+    /// Starts a process. If that fails, or when it ends, `on_worker_exit` follows.
+    fn start_worker(&mut self, _worker: WorkerId) {}
+
+    fn kill_worker(&mut self, _worker: WorkerId) {}
+
+    /// Withdraws an offer. False if the worker has already started it. It works during `on_worker_exit` too.
+    fn take_back(&mut self, _worker: WorkerId, _seat: u8, _ticket: Ticket) -> bool {
+        false
+    }
+
+    /// The attempt that has the worker's slot, or had it when the worker died.
+    fn running(&self, _worker: WorkerId) -> Option<Ticket> {
+        None
+    }
+
+    /// Asks the control group. `on_job_status` follows.
+    fn ask_control(&mut self, _request: JobRequest) {}
+
+    /// Whether this node cannot have been evicted, by the clock as it reads now.
+    fn has_lease(&self) -> bool {
+        true
+    }
+}

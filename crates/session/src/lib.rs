@@ -1,0 +1,1 @@
+//! The debugging engine under every front end.

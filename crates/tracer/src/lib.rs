@@ -1,0 +1,1 @@
+//! Stops, steps and inspects Python threads.
