@@ -1,0 +1,50 @@
+//! The command lines of `hopstep debug`, `jobs`, `tasks` and `sessions`.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+/// Run a script under the debugger, or join a running job
+#[derive(Debug, Default, clap::Args)]
+pub struct DebugArgs {
+    /// Join this running job
+    #[arg(long, value_name = "JOB", conflicts_with = "script")]
+    pub attach: Option<String>,
+    /// Run the debugger commands in this file first
+    #[arg(short = 'x', long, value_name = "FILE")]
+    pub commands: Vec<PathBuf>,
+    /// Run this debugger command first, after any files
+    #[arg(short = 'c', long, value_name = "COMMAND")]
+    pub ex: Vec<String>,
+    /// The script and its arguments. With no script and no job, you get a prompt for `catch` and `attach`
+    #[arg(trailing_var_arg = true, value_name = "SCRIPT [ARGS]")]
+    pub script: Vec<OsString>,
+}
+
+/// List the jobs that are running
+#[derive(Debug, clap::Args)]
+pub struct JobsArgs {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Show the live tasks of a job as a tree
+#[derive(Debug, clap::Args)]
+pub struct TasksArgs {
+    /// The job's id
+    pub job: String,
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Show who is debugging what
+#[derive(Debug, clap::Args)]
+pub struct SessionsArgs {
+    /// End this session and resume its tasks (operators only)
+    #[arg(long, value_name = "SESSION", conflicts_with = "json")]
+    pub release: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
