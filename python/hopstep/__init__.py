@@ -1,0 +1,1 @@
+"""A task runtime whose debugger steps across machines."""
