@@ -1,0 +1,87 @@
+"""Fixtures for the end-to-end tests.
+
+Test files have no package, so each needs a name that no other folder uses.
+"""
+
+import contextlib
+import importlib
+import textwrap
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+import hopstep
+from support import Cluster
+
+try:
+    importlib.import_module("hopstep.debug")
+    HAS_DEBUGGER = True
+except ImportError:
+    HAS_DEBUGGER = False
+
+collect_ignore = [] if HAS_DEBUGGER else ["tracer", "debugger", "front"]
+
+
+def pytest_report_header() -> str:
+    return f"hopstep: {'with' if HAS_DEBUGGER else 'WITHOUT'} the debugger, from {hopstep.__file__}"
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if item.get_closest_marker("debugger") and not HAS_DEBUGGER:
+        pytest.skip("this build has no debugger")
+    if item.get_closest_marker("no_debugger") and HAS_DEBUGGER:
+        pytest.skip("this build has the debugger")
+
+
+@pytest.fixture(autouse=True)
+def _no_outside_cluster(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("HOPSTEP_CLUSTER", raising=False)
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Four nodes of two slots, one cluster for each test process. Never harm it."""
+    with contextlib.closing(Cluster(tmp_path_factory.mktemp("shared"), 4, 2)) as cluster:
+        cluster.up()
+        yield cluster
+
+
+@pytest.fixture
+def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
+    """The shared cluster, with this process connected to it."""
+    hopstep.init(shared_cluster.file)
+    yield shared_cluster
+    hopstep.shutdown()
+
+
+@pytest.fixture
+def make_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
+    """Starts clusters that the test may harm, and connects to them unless `connect=False`."""
+    with contextlib.ExitStack() as cleanup:
+
+        def make(
+            nodes: int = 3, workers: int = 2, *, connect: bool = True, node: str | None = None
+        ) -> Cluster:
+            cluster = Cluster(tmp_path_factory.mktemp("private"), nodes, workers)
+            cleanup.callback(cluster.close)
+            cleanup.callback(hopstep.shutdown)
+            cluster.up()
+            if connect:
+                hopstep.init(cluster.file, node=node)
+            return cluster
+
+        yield make
+
+
+@pytest.fixture
+def write_script(tmp_path: Path) -> Callable[..., Path]:
+    """Writes dedented source to a file in the test's own folder."""
+
+    def write(source: str, name: str = "script.py") -> Path:
+        path = tmp_path / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(textwrap.dedent(source).lstrip("\n"), encoding="utf-8")
+        return path
+
+    return write

@@ -1,0 +1,19 @@
+"""What the end-to-end tests share: real clusters, subprocesses, waiting, and source markers."""
+
+from .cluster import Cluster, Node
+from .processes import HOPSTEP, environment, is_running, run_hopstep, run_script
+from .source import line_of, location_of
+from .waiting import eventually
+
+__all__ = [
+    "HOPSTEP",
+    "Cluster",
+    "Node",
+    "environment",
+    "eventually",
+    "is_running",
+    "line_of",
+    "location_of",
+    "run_hopstep",
+    "run_script",
+]

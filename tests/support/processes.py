@@ -1,0 +1,63 @@
+"""Running the `hopstep` command and users' scripts."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import psutil
+
+HOPSTEP = [sys.executable, "-m", "hopstep"]
+
+
+def environment(cluster: os.PathLike[str] | None = None, **extra: str) -> dict[str, str]:
+    """This process's environment, with `$HOPSTEP_CLUSTER` naming `cluster` or unset."""
+    env = {name: value for name, value in os.environ.items() if name != "HOPSTEP_CLUSTER"}
+    if cluster is not None:
+        env["HOPSTEP_CLUSTER"] = os.fspath(cluster)
+    return env | extra
+
+
+def _run(
+    command: Sequence[object],
+    *,
+    cluster: os.PathLike[str] | None = None,
+    check: bool = True,
+    timeout: float = 90,
+    input: str = "",
+    cwd: Path | None = None,
+    env: Mapping[str, str] | None = None,
+) -> subprocess.CompletedProcess[str]:
+    done = subprocess.run(
+        [str(word) for word in command],
+        env=environment(cluster, **(env or {})),
+        input=input,
+        cwd=cwd,
+        timeout=timeout,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    assert not check or done.returncode == 0, (
+        f"{done.args} exited with {done.returncode}\n{done.stdout}\n{done.stderr}"
+    )
+    return done
+
+
+def run_hopstep(*args: object, **options) -> subprocess.CompletedProcess[str]:
+    """Runs `hopstep ARGS`. Options: `cluster`, `check`, `timeout`, `input`, `cwd`, `env`."""
+    return _run([*HOPSTEP, *args], **options)
+
+
+def run_script(script: Path, *args: object, **options) -> subprocess.CompletedProcess[str]:
+    """Runs `python SCRIPT ARGS`, with the options of `run_hopstep`."""
+    return _run([sys.executable, script, *args], **options)
+
+
+def is_running(pid: int) -> bool:
+    """Whether the process exists and is not a zombie."""
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
