@@ -1,1 +1,24 @@
 //! The debugging engine under every front end.
+//!
+//! [`Engine`] decides everything, with no sockets or clocks. [`Session`] runs one on a thread that is a guest
+//! of the cluster, and is what front ends use: each call gives a [`Pending`] answer, and
+//! [`Session::updates`] streams whatever happens unasked.
+
+mod error;
+mod handle;
+pub mod limits;
+mod pending;
+mod point;
+mod stop;
+mod view;
+
+pub use error::{Error, Result};
+pub use handle::{Options, Session};
+pub use hopstep_protocol::debug::{
+    Candidate, Location, Motion, Reason, SessionRoute, StepId, Target, TaskState, Variable,
+};
+pub use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
+pub use pending::Pending;
+pub use point::{CatchPoint, CatchSpec, Hits, Point, PointSpec};
+pub use stop::{Frame, Stop, StopGroup, StopKey};
+pub use view::{ArmedStep, Event, EventKind, RefInfo, Scope, SessionInfo, TaskInfo, Update};

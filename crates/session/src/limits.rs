@@ -1,0 +1,31 @@
+//! A session's limits and deadlines.
+#![allow(dead_code)]
+
+use std::time::Duration;
+
+/// Past this many paused tasks, further hits are counted, reported and run on. A step's landing always stops.
+pub const MAX_PAUSED: usize = 1_000;
+/// The newest events that a session keeps.
+pub const MAX_EVENTS: usize = 100_000;
+pub const MAX_BREAKPOINTS: usize = 1_000;
+/// The longest expression, condition, log text or location.
+pub const MAX_TEXT_BYTES: usize = 64 << 10;
+
+/// How long a step waits before it says what it waits for, unless the caller chooses.
+pub const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a catch stays set, unless the caller chooses.
+pub const CATCH_LASTS: Duration = Duration::from_secs(600);
+pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
+
+/// The longest wait for peers to acknowledge an edit, an attach or a listing.
+pub(crate) const ACK_WITHIN: Duration = Duration::from_secs(4);
+/// The longest wait for a tracer that still answers probes. It is above the evaluator's own time limit.
+pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+/// The longest wait for a launching frame's live variables, before those of the launch are shown.
+pub(crate) const LIVE_FRAME_WITHIN: Duration = Duration::from_secs(2);
+/// The longest wait for `Ended`. Peers that miss it resume their tasks after the grace time.
+pub(crate) const DETACH_WITHIN: Duration = Duration::from_secs(3);
+/// A task that resumed this lately is still adopted by a retried ancestor.
+pub(crate) const LATELY_PAUSED: Duration = Duration::from_secs(60);
+/// The most tasks that are remembered as lately paused.
+pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;

@@ -1,0 +1,158 @@
+//! Breakpoints and catches, as a user sets and sees them.
+
+use std::fmt;
+use std::num::NonZeroU64;
+use std::str::FromStr;
+use std::time::Duration;
+
+use hopstep_protocol::debug::Location;
+
+use crate::limits::CATCH_LASTS;
+use crate::{Error, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PointSpec {
+    pub location: Location,
+    pub condition: Option<String>,
+    /// Which hits count. Hits are counted across the cluster, after the condition.
+    pub hits: Hits,
+    /// Report this text as a `log` event, with each `{expression}` filled in, and do not stop.
+    pub log: Option<String>,
+    /// Remove it at its first stop.
+    pub temporary: bool,
+    pub enabled: bool,
+}
+
+impl PointSpec {
+    pub fn at(location: Location) -> Self {
+        Self { location, condition: None, hits: Hits::All, log: None, temporary: false, enabled: true }
+    }
+}
+
+/// `FILE:LINE`, or a function's name. Only the last part of a dotted name counts.
+impl FromStr for PointSpec {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let text = text.trim();
+        let is_name = |part: &str| {
+            part.chars().next().is_some_and(|first| !first.is_numeric())
+                && part.chars().all(|letter| letter.is_alphanumeric() || letter == '_')
+        };
+        let location = match text.rsplit_once(':') {
+            Some((file, line)) => match (file.trim_end(), line.trim_start().parse()) {
+                (file, Ok(line @ 1..)) if !file.is_empty() => {
+                    Some(Location::Line { file: file.into(), line })
+                }
+                _ => None,
+            },
+            None if text.ends_with(".py") || !text.split('.').all(is_name) => None,
+            None => text.rsplit('.').next().map(|name| Location::Function(name.into())),
+        };
+        let shown: String = text.chars().take(80).collect();
+        location
+            .map(Self::at)
+            .ok_or_else(|| Error::Invalid(format!("{shown:?} is neither FILE:LINE nor a function's name")))
+    }
+}
+
+/// Which hits of a breakpoint stop. The first hit is number 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hits {
+    #[default]
+    All,
+    Only(u64),
+    From(u64),
+    Every(NonZeroU64),
+}
+
+impl Hits {
+    pub fn includes(self, hit: u64) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(number) => hit == number,
+            Self::From(number) => hit >= number,
+            Self::Every(number) => hit % number == 0,
+        }
+    }
+}
+
+/// `N` or `==N`, `>=N`, `>N`, `%N`.
+impl FromStr for Hits {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let digits = text.find(|letter: char| letter.is_ascii_digit()).unwrap_or(text.len());
+        let (operator, number) = text.split_at(digits);
+        let hits = number.trim().parse::<u64>().ok().and_then(|number| match operator.trim() {
+            "" | "=" | "==" if number > 0 => Some(Self::Only(number)),
+            ">=" => Some(Self::From(number)),
+            ">" => number.checked_add(1).map(Self::From),
+            "%" => NonZeroU64::new(number).map(Self::Every),
+            _ => None,
+        });
+        hits.ok_or_else(|| {
+            Error::Invalid("a hit count looks like 5, >=5, >5 or %5, and counts from 1".into())
+        })
+    }
+}
+
+impl fmt::Display for Hits {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::All => write!(f, ">=1"),
+            Self::Only(number) => write!(f, "=={number}"),
+            Self::From(number) => write!(f, ">={number}"),
+            Self::Every(number) => write!(f, "%{number}"),
+        }
+    }
+}
+
+/// A breakpoint as it stands now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Point {
+    /// From 1. Catches are numbered in the same series.
+    pub id: u32,
+    pub spec: PointSpec,
+    /// The file and line where it really is, once a worker has loaded that code.
+    pub bound: Option<(String, u32)>,
+    /// No source file here matches. It stays set, in case the cluster has one.
+    pub unmatched: bool,
+    pub hit_count: u64,
+    /// Hits that ran on, as too many tasks were paused.
+    pub passed: u64,
+}
+
+impl Point {
+    /// `FILE:LINE` or the function's name, as it was asked for.
+    pub fn location(&self) -> String {
+        match &self.spec.location {
+            Location::Line { file, line } => format!("{file}:{line}"),
+            Location::Function(name) => name.clone(),
+        }
+    }
+}
+
+/// Takes the next `count` matching tasks out of live traffic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CatchSpec {
+    pub function: String,
+    /// Over the task's parameters. It may only look at plain data.
+    pub condition: Option<String>,
+    pub count: u32,
+    pub lasts: Duration,
+}
+
+impl CatchSpec {
+    pub fn next(function: impl Into<String>) -> Self {
+        Self { function: function.into(), condition: None, count: 1, lasts: CATCH_LASTS }
+    }
+}
+
+/// A catch that is still set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CatchPoint {
+    pub id: u32,
+    pub spec: CatchSpec,
+    pub taken: u32,
+}

@@ -1,0 +1,183 @@
+//! What a session reports. Any text here may hold control codes from the job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{StepId, TaskState, Variable};
+use hopstep_protocol::{JobId, ObjectId, PeerId, Role, TaskId};
+
+use crate::{Error, Point, Stop, StopKey};
+
+/// Whatever happens in a session, in order, for front ends that are driven by events.
+#[derive(Clone, Debug)]
+pub enum Update {
+    /// Every stop that is shown: landings too (`stop.step` is set), and stops that are announced again.
+    Stopped(Arc<Stop>),
+    /// The stop is spent: its thread runs on, or is lost (a `machine_lost` event says so).
+    Resumed(Arc<Stop>),
+    /// What an armed step now waits for.
+    StepWaiting(ArmedStep),
+    /// A step ended with no landing. `usable` says that its stop still is.
+    /// `Error::Ambiguous` is not sent here: it comes as `Stopped`, with `Reason::Ambiguous`.
+    StepFailed {
+        step: StepId,
+        from: Option<StopKey>,
+        usable: bool,
+        error: Error,
+    },
+    /// A breakpoint was bound to its real line.
+    Point(Point),
+    Event(Event),
+    /// The last update, and why the session ended.
+    Closed(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArmedStep {
+    pub id: StepId,
+    /// `None` for a `pause`.
+    pub from: Option<StopKey>,
+    /// Completes "waiting for ...".
+    pub waiting_for: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    pub kind: EventKind,
+    pub task: Option<TaskId>,
+    pub node: Option<String>,
+    /// A sentence for the user; for `Log`, the logpoint's text.
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EventKind {
+    MachineLost,
+    /// A machine that was reported lost answers again, and its stops are announced again.
+    MachineBack,
+    Retrying,
+    BreakpointsKept,
+    BreakpointsDropped,
+    /// A retried parent took over a paused task.
+    Adopted,
+    /// A retried parent did not launch the paused task again, so nobody will read its result.
+    Orphaned,
+    CancelWaits,
+    Log,
+    BreakpointMoved,
+    BreakpointUnmatched,
+    BadCondition,
+    /// Hits ran on, as too many tasks are paused.
+    PauseLimit,
+    Attached,
+    Caught,
+    /// A catch expired or was refused.
+    CatchEnded,
+    /// An operator ended the session.
+    Released,
+}
+
+impl EventKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::MachineLost => "machine_lost",
+            Self::MachineBack => "machine_back",
+            Self::Retrying => "retrying",
+            Self::BreakpointsKept => "breakpoints_kept",
+            Self::BreakpointsDropped => "breakpoints_dropped",
+            Self::Adopted => "adopted",
+            Self::Orphaned => "orphaned",
+            Self::CancelWaits => "cancel_waits",
+            Self::Log => "log",
+            Self::BreakpointMoved => "breakpoint_moved",
+            Self::BreakpointUnmatched => "breakpoint_unmatched",
+            Self::BadCondition => "bad_condition",
+            Self::PauseLimit => "pause_limit",
+            Self::Attached => "attached",
+            Self::Caught => "caught",
+            Self::CatchEnded => "catch_ended",
+            Self::Released => "released",
+        }
+    }
+}
+
+/// The variables of a frame, or the one value of an expression.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Scope {
+    pub variables: Vec<Variable>,
+    /// False if they are as they were when the frame launched its child.
+    pub live: bool,
+}
+
+/// A task that has not ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TaskInfo {
+    pub task: TaskId,
+    pub job: JobId,
+    pub parent: Option<TaskId>,
+    /// Its indentation in a tree: 0 at the top.
+    pub depth: u32,
+    pub function: String,
+    pub args: String,
+    pub attempt: u32,
+    pub node: Option<String>,
+    pub state: TaskState,
+    pub age: Duration,
+    pub waits_for: Vec<ObjectId>,
+    /// The session that debugs it.
+    pub session: Option<PeerId>,
+}
+
+impl TaskInfo {
+    pub fn state_name(&self) -> &'static str {
+        match self.state {
+            TaskState::Sent => "sent",
+            TaskState::NeedsArguments => "needs arguments",
+            TaskState::Held => "held",
+            TaskState::Queued => "queued",
+            TaskState::Running => "running",
+            TaskState::Blocked => "blocked",
+            TaskState::Paused => "paused",
+        }
+    }
+}
+
+/// How a ref stands. Looking is not a read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RefInfo {
+    pub object: ObjectId,
+    /// The task that is still to produce it.
+    pub pending: Option<TaskInfo>,
+    /// Where it is being made or was made, if that is known.
+    pub node: Option<String>,
+    /// The value or error in short, once there is one.
+    pub value: Option<String>,
+    pub failed: bool,
+}
+
+impl RefInfo {
+    /// `ready`, `failed`, or the state of its task.
+    pub fn state_name(&self) -> &'static str {
+        match (&self.value, &self.pending) {
+            _ if self.failed => "failed",
+            (Some(_), _) => "ready",
+            (None, Some(task)) => task.state_name(),
+            (None, None) => "pending",
+        }
+    }
+}
+
+/// A session on the cluster, and what it holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SessionInfo {
+    pub id: PeerId,
+    pub user: String,
+    pub role: Role,
+    /// The node that it connects through.
+    pub gateway: String,
+    /// False if it did not answer, and the lists below are unknown.
+    pub answered: bool,
+    pub jobs: Vec<JobId>,
+    /// Each paused task, its function and its node.
+    pub paused: Vec<(TaskId, String, String)>,
+}
