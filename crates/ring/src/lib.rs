@@ -1,1 +1,22 @@
-//! Shared memory between a node and one worker.
+//! Shared memory between a node and one worker, and the fork server that makes workers.
+//!
+//! Each direction is one ordered stream of messages. What a worker has fully written is still read after it
+//! is killed, and a half-written message is ignored. A doorbell costs a system call only when the other
+//! side is asleep.
+//!
+//! A node holds a [`ForkServer`], a [`Doorbell`] and a [`NodeEnd`] for each worker. The fork server's process
+//! calls [`serve`], which returns a [`WorkerEnd`] in each forked worker.
+
+mod fork_server;
+mod forking;
+mod frames;
+mod node_end;
+mod segment;
+mod stream;
+mod worker_end;
+
+pub use fork_server::{ForkServer, Report};
+pub use forking::serve;
+pub use frames::RingError;
+pub use node_end::{Doorbell, NodeEnd};
+pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};

@@ -1,0 +1,123 @@
+//! The fork server's own loop.
+
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+
+use hopstep_protocol::{WorkerId, wire};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, recvmsg, send};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, kill_process, pidfd_open,
+    set_parent_process_death_signal, waitpid,
+};
+
+use crate::fork_server::{ANCILLARY_BYTES, PACKET_BYTES, Request, describe};
+use crate::{Descriptors, Report, WorkerEnd};
+
+/// A worker that has not been reaped, so its pid is still its own.
+struct Child {
+    worker: WorkerId,
+    pid: Pid,
+    /// Readable once it has ended.
+    pidfd: OwnedFd,
+}
+
+/// Serves the node on standard input, and returns `Ok` only in a forked worker, whose input is `/dev/null`.
+/// When the node goes, the process ends, and the kernel kills its workers.
+///
+/// `fork` returns what `fork(2)` does: 0 in the child. Call this on the main thread, with no other running.
+pub fn serve(mut fork: impl FnMut() -> io::Result<i32>) -> io::Result<WorkerEnd> {
+    let socket = io::stdin().as_fd().try_clone_to_owned()?;
+    rustix::net::sockopt::socket_type(&socket)
+        .map_err(|_| io::Error::other("only a hopstep node can start a fork server"))?;
+    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+    let server = getpid();
+    let mut children: Vec<Child> = Vec::new();
+    loop {
+        if let Some(ended) = wait_for_event(&socket, &children)? {
+            let Child { worker, pid, .. } = children.swap_remove(ended);
+            report(&socket, &Report::Exited { worker, how: reap(pid) });
+            continue;
+        }
+        match next_request(&socket) {
+            (Request::Kill(worker), _) => {
+                if let Some(child) = children.iter().find(|child| child.worker == worker) {
+                    kill_process(child.pid, Signal::KILL)?;
+                }
+            }
+            (Request::Start(worker), passed) => {
+                let descriptors = passed.try_into().map_err(|_| io::Error::other("too many open files"));
+                let started = match descriptors.and_then(|all| Ok((Pid::from_raw(fork()?), all))) {
+                    Ok((None, all)) => return become_worker(server, Descriptors(all)),
+                    Ok((Some(pid), _)) => watch(worker, pid),
+                    Err(error) => Err(error),
+                };
+                let news = match &started {
+                    Ok(child) => Report::Started { worker, pid: child.pid.as_raw_pid() },
+                    Err(error) => Report::Exited { worker, how: format!("could not start: {error}") },
+                };
+                children.extend(started);
+                report(&socket, &news);
+            }
+        }
+    }
+}
+
+/// Sleeps until a child has ended, and gives its index, or until the socket is readable.
+fn wait_for_event(socket: &OwnedFd, children: &[Child]) -> io::Result<Option<usize>> {
+    let all = children.iter().map(|child| &child.pidfd).chain([socket]);
+    let mut watched: Vec<_> = all.map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
+    retry_on_intr(|| poll(&mut watched, None))?;
+    Ok(watched[..children.len()].iter().position(|child| !child.revents().is_empty()))
+}
+
+fn next_request(socket: &OwnedFd) -> (Request, Vec<OwnedFd>) {
+    let mut packet = [0; PACKET_BYTES];
+    let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+    let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+    let received =
+        recvmsg(socket, &mut [IoSliceMut::new(&mut packet)], &mut ancillary, RecvFlags::CMSG_CLOEXEC);
+    let request = received.ok().and_then(|received| wire::decode(&packet[..received.bytes]).next()?.ok());
+    let Some(request) = request else { signal_hook::low_level::exit(0) };
+    let passed = ancillary.drain().filter_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors),
+        _ => None,
+    });
+    (request, passed.flatten().collect())
+}
+
+fn report(socket: &OwnedFd, report: &Report) {
+    let mut packet = Vec::new();
+    wire::encode(report, &mut packet);
+    // This fails only if the node has gone, which the next read shows.
+    let _ = retry_on_intr(|| send(socket, &packet, SendFlags::NOSIGNAL));
+}
+
+fn watch(worker: WorkerId, pid: Pid) -> io::Result<Child> {
+    let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
+        let _ = kill_process(pid, Signal::KILL);
+        reap(pid);
+    })?;
+    Ok(Child { worker, pid, pidfd })
+}
+
+fn reap(pid: Pid) -> String {
+    match retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty())) {
+        Ok(Some((_, status))) => describe(ExitStatus::from_raw(status.as_raw())),
+        Ok(None) | Err(_) => "exit status unknown".to_owned(),
+    }
+}
+
+fn become_worker(server: Pid, descriptors: Descriptors) -> io::Result<WorkerEnd> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    // The signal does not come for a parent that died before it was asked for.
+    if getppid() != Some(server) {
+        signal_hook::low_level::exit(1);
+    }
+    WorkerEnd::open(descriptors)
+}

@@ -1,0 +1,130 @@
+//! The node's side. Nothing here blocks.
+
+use std::io::{self, Write};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use hopstep_protocol::Ticket;
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::worker::{FromWorker, ToWorker};
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::frames::Frames;
+use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, Segment};
+use crate::stream::{Reader, Writer};
+use crate::{Descriptors, RingError};
+
+/// How all of a node's workers wake it. Watch it edge-triggered: it is never read.
+pub struct Doorbell(OwnedFd);
+
+impl Doorbell {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+}
+
+impl AsRawFd for Doorbell {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}
+
+/// The node's end of the link to one worker. Dropping it makes the worker exit.
+pub struct NodeEnd {
+    segment: Arc<Segment>,
+    writer: Writer,
+    reader: Reader,
+    outgoing: Frames,
+    incoming: Frames,
+    urgent_bell: UnixStream,
+    has_urgent: bool,
+}
+
+impl NodeEnd {
+    /// Makes a link, and what a worker needs to open its end.
+    pub fn new(doorbell: &Doorbell) -> io::Result<(Self, Descriptors)> {
+        let memory = Segment::create()?;
+        let segment = Arc::new(Segment::map(&memory)?);
+        let (urgent_bell, theirs) = UnixStream::pair()?;
+        urgent_bell.set_nonblocking(true)?;
+        let end = Self {
+            writer: Writer::new(segment.clone(), Direction::Down),
+            reader: Reader::new(segment.clone(), Direction::Up),
+            segment,
+            outgoing: Frames::default(),
+            incoming: Frames::default(),
+            urgent_bell,
+            has_urgent: false,
+        };
+        Ok((end, Descriptors([memory, theirs.into(), doorbell.0.try_clone()?])))
+    }
+
+    /// Queues a message until `flush`. An offer also fills its seat.
+    pub fn tell(&mut self, message: &ToWorker) {
+        if let ToWorker::Run(offer) = message {
+            self.segment.header().seats[usize::from(offer.seat)].store(offer.ticket.0, SeqCst);
+        }
+        self.has_urgent |= message.is_urgent();
+        // One reply may carry many values of the largest size, so this direction has no limit.
+        self.outgoing.push(message, usize::MAX).expect("there is no limit");
+    }
+
+    /// Writes what fits and rings the worker. If some is left, the worker calls when there is room.
+    pub fn flush(&mut self) -> Result<(), RingError> {
+        if self.outgoing.unread().is_empty() {
+            return Ok(());
+        }
+        let header = self.segment.header();
+        let mut written = self.writer.write(self.outgoing.unread())?;
+        if written < self.outgoing.unread().len() {
+            header.wants_room_down.store(1, SeqCst);
+            // The worker may have made room just before it could see the flag.
+            written += self.writer.write(&self.outgoing.unread()[written..])?;
+            self.has_urgent = true;
+        }
+        if written == 0 {
+            return Ok(());
+        }
+        self.outgoing.consume(written);
+        header.ordinary.0.ring();
+        if std::mem::take(&mut self.has_urgent) && header.urgent.swap(1, SeqCst) == 0 {
+            // This fails only for a dead worker, which the fork server reports.
+            let _ = self.urgent_bell.write(&[0]);
+        }
+        self.has_urgent = !self.outgoing.unread().is_empty();
+        Ok(())
+    }
+
+    /// Takes in all that the worker has written, for `next_message`. The node now counts as awake.
+    pub fn fill(&mut self) -> Result<(), RingError> {
+        let header = self.segment.header();
+        header.node.0.swap(NODE_AWAKE, SeqCst);
+        if self.reader.read(self.incoming.tail())? {
+            header.room_up.0.ring();
+        }
+        Ok(())
+    }
+
+    pub fn next_message(&mut self) -> Result<Option<FromWorker>, RingError> {
+        self.incoming.pop(MAX_MESSAGE_BYTES)
+    }
+
+    /// Asks the worker to use the doorbell from now on. False if it has called since `fill`.
+    pub fn may_sleep(&self) -> bool {
+        self.segment.header().node.0.compare_exchange(NODE_AWAKE, NODE_ASLEEP, SeqCst, SeqCst)
+            != Err(NODE_CALLED)
+    }
+
+    /// Withdraws an offer. False if the worker has claimed it.
+    pub fn take_back(&self, seat: u8, ticket: Ticket) -> bool {
+        self.segment.header().win_seat(seat, ticket)
+    }
+
+    /// The attempt that has the worker's slot, or had it when the worker died.
+    pub fn running(&self) -> Option<Ticket> {
+        let ticket = self.segment.header().running.0.load(SeqCst);
+        (ticket != 0).then_some(Ticket(ticket))
+    }
+}

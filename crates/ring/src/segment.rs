@@ -1,0 +1,143 @@
+//! The layout of the memory that a node shares with one worker.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::ptr::{self, NonNull};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use hopstep_protocol::Ticket;
+use hopstep_protocol::limits::SEATS;
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::thread::futex;
+
+/// The size of each direction's ring. Larger messages stream through it.
+pub const RING_BYTES: usize = 256 << 10;
+const HEADER_BYTES: usize = 4096;
+const SEGMENT_BYTES: usize = HEADER_BYTES + 2 * RING_BYTES;
+const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
+
+/// Values of `Header::node`.
+pub const NODE_AWAKE: u32 = 0;
+pub const NODE_ASLEEP: u32 = 1;
+pub const NODE_CALLED: u32 = 2;
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    /// Node to worker.
+    Down = 0,
+    Up = 1,
+}
+
+/// Keeps a word off the cache lines of words that the other process writes.
+#[repr(C, align(64))]
+pub struct Line<T>(pub T);
+
+/// How many bytes have ever gone into a ring, and come out of it.
+#[repr(C)]
+pub struct Cursors {
+    pub written: Line<AtomicU64>,
+    pub read: Line<AtomicU64>,
+}
+
+/// Atomics only, so any bytes that the other process leaves here are a valid value.
+#[repr(C)]
+pub struct Header {
+    cursors: [Cursors; 2],
+    pub node: Line<AtomicU32>,
+    /// Wakes the worker's idle task thread.
+    pub ordinary: Line<Bell>,
+    /// Wakes a worker's thread that found the up ring full.
+    pub room_up: Line<Bell>,
+    /// 1 while the node has more for the down ring than fits.
+    pub wants_room_down: AtomicU32,
+    /// 1 from when the node rings the urgent doorbell until the worker answers it.
+    pub urgent: AtomicU32,
+    pub running: Line<AtomicU64>,
+    pub seats: [AtomicU64; SEATS],
+}
+
+impl Header {
+    pub fn cursors(&self, direction: Direction) -> &Cursors {
+        &self.cursors[direction as usize]
+    }
+
+    /// Empties a seat if it holds `ticket`. Of two callers, exactly one succeeds.
+    pub fn win_seat(&self, seat: u8, ticket: Ticket) -> bool {
+        let seat = self.seats.get(usize::from(seat));
+        seat.is_some_and(|seat| seat.compare_exchange(ticket.0, 0, SeqCst, SeqCst).is_ok())
+    }
+}
+
+/// A doorbell that counts its rings, so that none is missed between a look and a sleep.
+#[repr(C)]
+pub struct Bell {
+    rings: AtomicU32,
+    asleep: AtomicU32,
+}
+
+impl Bell {
+    pub fn rings(&self) -> u32 {
+        self.rings.load(SeqCst)
+    }
+
+    pub fn ring(&self) {
+        self.rings.fetch_add(1, SeqCst);
+        if self.asleep.swap(0, SeqCst) != 0 {
+            let _ = futex::wake(&self.rings, futex::Flags::empty(), i32::MAX as u32);
+        }
+    }
+
+    /// Sleeps unless the bell has rung since `rings()` gave `seen`. It may return early.
+    pub fn wait(&self, seen: u32, timeout: Option<Duration>) {
+        if self.rings() == seen {
+            self.asleep.store(1, SeqCst);
+            let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
+            let _ = futex::wait(&self.rings, futex::Flags::empty(), seen, timeout.as_ref());
+        }
+    }
+}
+
+/// One process's mapping of the shared memory.
+pub struct Segment(NonNull<u8>);
+
+// SAFETY: the header is all atomics, and each ring has one reader and one writer, which keep to their parts.
+unsafe impl Send for Segment {}
+// SAFETY: as above.
+unsafe impl Sync for Segment {}
+
+impl Segment {
+    /// Makes zeroed memory. Its size is sealed, so a worker cannot shrink it under the node.
+    pub fn create() -> io::Result<OwnedFd> {
+        let memory = memfd_create("hopstep-ring", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        ftruncate(&memory, SEGMENT_BYTES as u64)?;
+        fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Ok(memory)
+    }
+
+    pub fn map(memory: impl AsFd) -> io::Result<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks the address, so nothing that is already mapped is replaced.
+        let start = unsafe { mmap(ptr::null_mut(), SEGMENT_BYTES, access, MapFlags::SHARED, memory, 0)? };
+        Ok(Self(NonNull::new(start.cast()).expect("mmap never picks address 0")))
+    }
+
+    pub fn header(&self) -> &Header {
+        // SAFETY: the mapping is page-aligned, holds a header and lives as long as `self`.
+        unsafe { self.0.cast().as_ref() }
+    }
+
+    /// The first of a ring's `RING_BYTES` bytes.
+    pub fn ring(&self, direction: Direction) -> *mut u8 {
+        self.0.as_ptr().wrapping_add(HEADER_BYTES + direction as usize * RING_BYTES)
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        // SAFETY: this is the whole mapping, and every reference into it borrows `self`.
+        let _ = unsafe { munmap(self.0.as_ptr().cast(), SEGMENT_BYTES) };
+    }
+}

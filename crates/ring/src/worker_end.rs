@@ -1,0 +1,157 @@
+//! The worker's side, in three parts so that each can have a lock of its own, or none.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Release, SeqCst};
+use std::time::Duration;
+
+use hopstep_protocol::Ticket;
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::worker::{FromWorker, ToWorker};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+
+use crate::RingError;
+use crate::frames::Frames;
+use crate::segment::{Direction, NODE_ASLEEP, NODE_CALLED, Segment};
+use crate::stream::{Reader, Writer};
+
+/// The shared memory, the worker's urgent doorbell and the node's doorbell.
+pub struct Descriptors(pub(crate) [OwnedFd; 3]);
+
+/// A worker's end of the link to its node. A process that a task forks must not use it.
+pub struct WorkerEnd {
+    pub sender: Sender,
+    pub receiver: Receiver,
+    pub signals: Arc<Signals>,
+}
+
+impl WorkerEnd {
+    pub fn open(Descriptors([memory, urgent_bell, node_bell]): Descriptors) -> io::Result<Self> {
+        let segment = Arc::new(Segment::map(memory)?);
+        let writer = Writer::new(segment.clone(), Direction::Up);
+        let reader = Reader::new(segment.clone(), Direction::Down);
+        let signals = Arc::new(Signals { segment, urgent_bell, node_bell });
+        Ok(Self {
+            sender: Sender { writer, outgoing: Frames::default(), signals: signals.clone() },
+            receiver: Receiver { reader, incoming: Frames::default(), signals: signals.clone() },
+            signals,
+        })
+    }
+}
+
+/// Writes to the node. Keep it under a lock.
+pub struct Sender {
+    writer: Writer,
+    outgoing: Frames,
+    signals: Arc<Signals>,
+}
+
+impl Sender {
+    /// Writes a message without waking the node: follow with [`Signals::wake_node`], unless more work is
+    /// queued in this worker. Once this returns, the message outlives the worker.
+    ///
+    /// It blocks only while the ring is full, and the node drains that whatever this process does.
+    /// After `TooLarge`, nothing was written and the stream is still good.
+    pub fn send(&mut self, message: &FromWorker) -> Result<(), RingError> {
+        self.outgoing.push(message, MAX_MESSAGE_BYTES)?;
+        let room = &self.signals.segment.header().room_up.0;
+        loop {
+            let written = self.writer.write(self.outgoing.unread())?;
+            self.outgoing.consume(written);
+            if self.outgoing.unread().is_empty() {
+                return Ok(());
+            }
+            if written == 0 {
+                let seen = room.rings();
+                if self.writer.is_full() {
+                    self.signals.wake_node();
+                    room.wait(seen, None);
+                }
+            }
+        }
+    }
+}
+
+/// Reads the one ordered stream from the node. Keep it under a lock, and any thread may pump it.
+pub struct Receiver {
+    reader: Reader,
+    incoming: Frames,
+    signals: Arc<Signals>,
+}
+
+impl Receiver {
+    /// The next whole message. It never blocks. Call it until `None` before sleeping on either doorbell.
+    pub fn try_recv(&mut self) -> Result<Option<ToWorker>, RingError> {
+        loop {
+            if let Some(message) = self.incoming.pop(usize::MAX)? {
+                return Ok(Some(message));
+            }
+            if !self.reader.read(self.incoming.tail())? {
+                return Ok(None);
+            }
+            let wants_room = &self.signals.segment.header().wants_room_down;
+            if wants_room.load(SeqCst) != 0 && wants_room.swap(0, SeqCst) != 0 {
+                self.signals.wake_node();
+            }
+        }
+    }
+}
+
+/// Seats and doorbells. Any thread may use them with no lock.
+pub struct Signals {
+    segment: Arc<Segment>,
+    urgent_bell: OwnedFd,
+    node_bell: OwnedFd,
+}
+
+impl Signals {
+    /// Wins an offer's seat. False if the node has taken the offer back: forget it.
+    pub fn claim(&self, seat: u8, ticket: Ticket) -> bool {
+        self.segment.header().win_seat(seat, ticket)
+    }
+
+    /// Says which attempt has the slot, so that the node knows whom to blame for a crash.
+    pub fn set_running(&self, ticket: Option<Ticket>) {
+        self.segment.header().running.0.store(ticket.map_or(0, |ticket| ticket.0), Release);
+    }
+
+    /// Has the node read what was sent. This is a system call only if the node is asleep.
+    pub fn wake_node(&self) {
+        if self.segment.header().node.0.swap(NODE_CALLED, SeqCst) == NODE_ASLEEP {
+            let _ = rustix::io::write(&self.node_bell, &1u64.to_ne_bytes());
+        }
+    }
+
+    /// How often the ordinary doorbell has rung. Read it, then look for work, then pass it to `wait`.
+    pub fn rings(&self) -> u32 {
+        self.segment.header().ordinary.0.rings()
+    }
+
+    /// Sleeps on the ordinary doorbell, unless it has rung since `seen`. It may return early.
+    /// The node rings it after every write.
+    pub fn wait(&self, seen: u32, timeout: Option<Duration>) {
+        self.segment.header().ordinary.0.wait(seen, timeout);
+    }
+
+    /// Rings the ordinary doorbell from inside the worker, as after pumping work for an idle thread.
+    pub fn ring(&self) {
+        self.segment.header().ordinary.0.ring();
+    }
+
+    /// Sleeps on the urgent doorbell, which rings for an urgent message and when the ring is full.
+    /// For one thread only, which then pumps the receiver. It may return early.
+    ///
+    /// If the node has gone, this ends the process at once.
+    pub fn wait_urgent(&self, timeout: Option<Duration>) {
+        let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
+        if poll(&mut [PollFd::new(&self.urgent_bell, PollFlags::IN)], timeout.as_ref()) != Ok(1) {
+            return;
+        }
+        match rustix::io::read(&self.urgent_bell, &mut [0; 8]) {
+            Ok(1..) | Err(Errno::INTR) => self.segment.header().urgent.store(0, SeqCst),
+            Ok(0) | Err(_) => signal_hook::low_level::exit(1),
+        }
+    }
+}
