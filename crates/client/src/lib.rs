@@ -1,1 +1,126 @@
-//! A client: a runtime with no slots, on one connection.
+//! A client: a runtime with no slots, on one connection and a thread of its own.
+
+mod driver;
+mod embedded;
+mod mailbox;
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+pub use embedded::Embedded;
+use hopstep_net::{Cluster, Net};
+use hopstep_protocol::worker::{FromWorker, ToWorker};
+use hopstep_protocol::{GuestKind, Identity, Mint, PeerId, WorkerId};
+use mailbox::Mailbox;
+use parking_lot::Mutex;
+
+/// A client that reaches no node for this long has failed.
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Net(#[from] hopstep_net::Error),
+    #[error("cannot start the client: {0}")]
+    Start(#[from] io::Error),
+    #[error("cannot start the embedded cluster: {0}")]
+    Embedded(String),
+}
+
+/// What a client tells its process, on the client's thread.
+#[derive(Debug)]
+pub enum Delivery {
+    /// All that one turn has to say, in order.
+    Messages(Vec<ToWorker>),
+    /// The last delivery: no node answers, or the credential was revoked. No wait will ever end.
+    Failed(String),
+}
+
+/// Any thread may use it.
+pub struct Client {
+    peer: PeerId,
+    identity: Identity,
+    mailbox: Arc<Mailbox>,
+    thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Client {
+    /// Returns once a node has answered. `deliver` must not block or wait for Python's lock, as the client
+    /// cannot answer its peers meanwhile.
+    pub fn connect(
+        cluster_file: &Path,
+        preferred_node: Option<&str>,
+        deliver: impl FnMut(Delivery) + Send + 'static,
+    ) -> Result<Self, Error> {
+        let cluster = Cluster::load(cluster_file)?;
+        let credential = cluster.load_credential()?;
+        let identity = credential.identity().clone();
+        let preferred = preferred_node.map(str::to_owned);
+        let mailbox = Arc::new(Mailbox::default());
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (connected, outcome) = mpsc::channel();
+        let shared = mailbox.clone();
+        let run = async move {
+            match Net::guest(&cluster, &credential, GuestKind::Client, preferred.as_deref()).await {
+                Ok(net) => {
+                    let _ = connected.send(Ok(net.me()));
+                    driver::run(net, &credential.identity().user, &shared, deliver).await;
+                }
+                Err(error) => drop(connected.send(Err(error))),
+            }
+        };
+        let thread = thread::Builder::new().name("hopstep-client".into()).spawn(move || {
+            tokio.block_on(run);
+            // A name lookup that hangs must not hold up the end of the process.
+            tokio.shutdown_background();
+        })?;
+        let peer = outcome.recv().map_err(io::Error::other)??;
+        Ok(Self { peer, identity, mailbox, thread: Mutex::new(Some(thread)) })
+    }
+
+    pub fn peer(&self) -> PeerId {
+        self.peer
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Every call starts from the same first id, so keep the one that it returns.
+    pub fn mint(&self) -> Mint {
+        Mint::new(self.peer, WorkerId::CLIENT)
+    }
+
+    /// Never blocks. A burst wakes the client's thread once. After the end, it does nothing.
+    pub fn send(&self, message: FromWorker) {
+        self.mailbox.push(message);
+    }
+
+    /// Whether a launch should wait for room. It costs one atomic load.
+    pub fn is_overloaded(&self) -> bool {
+        self.mailbox.is_full()
+    }
+
+    /// Blocks while overloaded, for at most `timeout`. False if it still is.
+    pub fn wait_for_room(&self, timeout: Duration) -> bool {
+        self.mailbox.wait_for_room(timeout)
+    }
+
+    /// Sends what is queued, says goodbye and ends the thread. Dropping the client does the same.
+    pub fn close(&self) {
+        self.mailbox.close();
+        let thread = self.thread.lock().take();
+        if let Some(thread) = thread.filter(|it| it.thread().id() != thread::current().id()) {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,79 @@
+//! A one-node cluster that ends with the process that started it.
+
+use std::ffi::OsStr;
+use std::fs::Permissions;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+use crate::Error;
+
+const START_WITHIN: Duration = Duration::from_secs(60);
+const END_WITHIN: Duration = Duration::from_secs(5);
+
+/// The node ends and removes its folder when its stdin closes, which even `kill -9` of this process does.
+/// Dropping this ends it too, and waits for that.
+pub struct Embedded {
+    node: Child,
+    folder: TempDir,
+}
+
+impl Embedded {
+    /// `command` runs hopstep's command line, such as `[python, "-m", "hopstep"]`. Returns once the node
+    /// serves. It has a slot for each core unless `num_cpus` says otherwise.
+    pub fn start(command: &[impl AsRef<OsStr>], num_cpus: Option<u32>) -> Result<Self, Error> {
+        let (program, arguments) = command.split_first().ok_or(Error::Embedded("no command".into()))?;
+        let slots = match num_cpus {
+            Some(slots) => slots as usize,
+            None => thread::available_parallelism()?.get(),
+        };
+        let folder = tempfile::Builder::new()
+            .prefix("hopstep-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()?;
+        let mut node = Command::new(program)
+            .args(arguments)
+            .args(["node", "--embedded", "--workers", &slots.to_string(), "--dir"])
+            .arg(folder.path())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            // Ctrl-C at the terminal is meant for the script, which may well go on.
+            .process_group(0)
+            .spawn()
+            .map_err(|why| Error::Embedded(format!("{}: {why}", program.as_ref().display())))?;
+        let stdout = node.stdout.take().expect("stdout is piped");
+        let embedded = Self { node, folder };
+
+        let (serving, outcome) = mpsc::channel();
+        thread::Builder::new().spawn(move || serving.send(BufReader::new(stdout).lines().next()))?;
+        match outcome.recv_timeout(START_WITHIN) {
+            Ok(Some(Ok(_))) => Ok(embedded),
+            Ok(_) => Err(Error::Embedded("its node ended before it served".into())),
+            Err(_) => Err(Error::Embedded(format!("its node did not serve within {START_WITHIN:?}"))),
+        }
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.folder.path().join("cluster.json")
+    }
+}
+
+impl Drop for Embedded {
+    fn drop(&mut self) {
+        drop(self.node.stdin.take());
+        let deadline = Instant::now() + END_WITHIN;
+        while matches!(self.node.try_wait(), Ok(None)) {
+            if Instant::now() > deadline {
+                let _ = self.node.kill();
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! `cluster.json`: where the nodes are, and which credential to show them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::credential::{Credential, replace_file};
+use crate::error::Error;
+
+const WHAT: &str = "cluster file";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// Any one of these is enough: the others are learned from it.
+    pub nodes: Vec<NodeAddress>,
+    /// In the file, a relative path starts beside the file.
+    pub credential: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddress {
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+}
+
+impl Cluster {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let text = fs::read_to_string(path).map_err(|why| Error::file(WHAT, path, why))?;
+        let mut cluster: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|why| Error::file(WHAT, path, why))?;
+        if cluster.nodes.is_empty() {
+            return Err(Error::file(WHAT, path, "it lists no nodes"));
+        }
+        cluster.credential = path.parent().unwrap_or(path).join(&cluster.credential);
+        Ok(cluster)
+    }
+
+    /// Replaces the file in one step, so no reader sees half of it.
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        let text = serde_json::to_string_pretty(self).map_err(|why| Error::file(WHAT, path, why))?;
+        replace_file(path, &(text + "\n"), 0o644).map_err(|why| Error::file(WHAT, path, why))
+    }
+
+    /// The credential that `$HOPSTEP_CREDENTIAL` names, or else the file's own.
+    pub fn load_credential(&self) -> Result<Credential, Error> {
+        let chosen = std::env::var_os("HOPSTEP_CREDENTIAL").filter(|path| !path.is_empty());
+        Credential::load(chosen.as_ref().map_or(&self.credential, Path::new))
+    }
+}
