@@ -1,0 +1,68 @@
+//! What a node gives to the control group, and what it hears back.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hopstep_net::Credential;
+use hopstep_protocol::saved::{Assigned, JobStatus};
+use hopstep_protocol::{JobId, Member};
+
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+pub const DEFAULT_STORE_LIMIT_BYTES: u64 = 8 << 30;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This life, with a fresh `peer` and the advertised address. The group sets `incarnation` and `up`.
+    /// Its files go in `control/` under `data_dir`.
+    pub me: Member,
+    /// Addresses of other nodes. It may hold this node's own.
+    pub join: Vec<String>,
+    /// Start a new cluster, unless the folder shows that this node has been in one.
+    pub found: bool,
+    /// How long a result is kept. The leader's setting counts.
+    pub retention: Duration,
+    /// New jobs are refused past this many bytes of jobs and results. The leader's setting counts.
+    pub store_limit_bytes: u64,
+    pub credential: Credential,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// Every known name before `Joined`, this node's too, then each change.
+    /// A name's old life is reported down before its new one is reported.
+    Member(Member),
+    /// This life is a member. It comes once.
+    Joined,
+    /// This life is over. Drop the `Control`, end all attempts, and start again as a new peer.
+    Evicted,
+    /// This node cannot be a member, and trying again will not help. Show the error and exit.
+    Failed(Error),
+    /// Comes once for a job in one life, and before the status that answers its `Save`.
+    JobAssigned(Assigned),
+    JobStatus(JobId, JobStatus),
+    /// The whole revoked set. If it is not empty, it first comes before `Joined`.
+    Revoked(Vec<String>),
+}
+
+/// The control group, as this node last heard of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Group {
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    /// As many voters as the live nodes call for are up and have caught up.
+    pub complete: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use the store in {}: {why}", path.display())]
+    Store { path: PathBuf, why: std::io::Error },
+    #[error("another node is already running as {name:?}, at {address}: give this one a name of its own")]
+    NameTaken { name: String, address: String },
+    #[error("cannot join: {0}")]
+    Refused(String),
+    #[error("the control group has no leader: a majority of its voters must be up")]
+    NoLeader,
+    #[error("cannot start the control thread: {0}")]
+    Thread(std::io::Error),
+}
