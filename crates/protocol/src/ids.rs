@@ -71,8 +71,9 @@ impl JobId {
         (self.0.origin & SAVED == 0).then_some(PeerId(self.0.origin))
     }
 
+    /// The ref to a saved job's result. Unlike its task's own result, it resolves only once that is on disk.
     pub fn result(self) -> ObjectId {
-        self.0.result(0)
+        self.0.result(1)
     }
 }
 

@@ -52,6 +52,8 @@ pub enum Message {
     },
     /// From a guest to any node, which asks the control group.
     JobRequest(JobRequest),
+    /// To a saved job's owner, which answers when the job is done. Any other node answers at once.
+    WatchJob(JobId),
     JobStatus(JobId, JobStatus),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),

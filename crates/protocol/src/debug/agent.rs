@@ -2,6 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{Marker, Reason, SessionRoute, StepId};
+use crate::peer::Loan;
+use crate::{JobId, ObjectId, PeerId, TaskId};
+
 /// How fast the timers that depend on a task run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pace {
@@ -9,8 +13,60 @@ pub enum Pace {
     Normal,
     /// Tracing slows the task's own code.
     Slow,
+    /// The debugger is at work: setting up, or testing a condition.
     Stopped,
+    /// As `Stopped`, because a thread is paused.
+    Paused,
+}
+
+/// What the debugger does to an attempt, as its owner needs to know it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The slowest of the attempt and its descendants. Its ancestors' task timeouts run at this pace.
+    pub below: Pace,
+    /// The slowest of the attempt and all that it waits for. Waits for its result run at this pace.
+    pub result: Pace,
+}
+
+/// A step, anywhere in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub route: SessionRoute,
+    pub step: StepId,
+}
+
+/// A wish to stop a task that has been launched.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Halt {
+    pub token: Token,
+    pub reason: Reason,
+    /// The peer whose paused thread waits for `Armed`.
+    pub origin: Option<PeerId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AgentMessage {}
+pub enum AgentMessage {
+    /// Executor to owner.
+    Hold { task: TaskId, attempt: u32, hold: Hold },
+    /// To those who have asked for the object.
+    Pace { object: ObjectId, pace: Pace },
+    /// Owner to executor, in case the marker got there after the session had gone.
+    Ended(PeerId),
+    /// Towards the owner of the task behind a ref.
+    HaltTask { object: ObjectId, halt: Halt },
+    /// Owner to executor. If the attempt has left, it comes back as `HaltTask`.
+    HaltAttempt { task: TaskId, halt: Halt },
+    /// Towards the arbiter: give the token to the first reader.
+    Arm { objects: Vec<ObjectId>, token: Token, origin: PeerId },
+    /// To the origin of a step: `None`, or why its target is out of reach.
+    Armed { token: Token, refusal: Option<String> },
+    /// Towards the arbiter: `reader` is about to hand the object to user code.
+    Claim { claim: u64, object: ObjectId, reader: PeerId },
+    Claimed { claim: u64, object: ObjectId, token: Option<Token> },
+    /// Owner to executor: an attach, on its way down.
+    Mark { job: JobId, task: TaskId, marker: Marker, only: Option<TaskId> },
+    /// After an adoption: borrow these refs from me, as their old owner is gone.
+    Relend { task: TaskId, loans: Vec<Loan> },
+    /// Towards a ref's owner.
+    Describe { id: u64, object: ObjectId, route: SessionRoute },
+}

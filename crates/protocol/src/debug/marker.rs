@@ -38,6 +38,25 @@ pub struct Marker {
     pub step: Option<StepId>,
     /// Take over this attempt, if it still exists, instead of starting another.
     pub adopt: Option<Ticket>,
+    /// This task or an ancestor lost its machine, so a result that was sent there may never have been read.
+    pub after_loss: bool,
+    /// A step or a catch came to this task before any attach did.
+    pub unattached: bool,
+}
+
+impl Marker {
+    pub fn new(route: SessionRoute) -> Self {
+        Self {
+            route,
+            place: Place::default(),
+            lineage: Vec::new(),
+            passive: false,
+            step: None,
+            adopt: None,
+            after_loss: false,
+            unattached: false,
+        }
+    }
 }
 
 /// An ancestor, as it was when it launched the next in line.
