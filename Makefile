@@ -1,0 +1,57 @@
+# Each target sets up all that it needs, given Rust and Python 3.11 or later.
+
+PYTHON ?= python3
+VENV := .venv
+BIN := $(VENV)/bin
+TOOLS := $(VENV)/.tools
+# Each test process runs a cluster of its own, so give it two cores.
+TEST_JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n)))
+
+export VIRTUAL_ENV := $(abspath $(VENV))
+
+.PHONY: help demo test bench overhead lint format build release tools clean
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-10s%s\n", $$1, $$2 }' Makefile
+
+demo: build ## Play the Kestrel Freight story (options in ARGS)
+	$(BIN)/hopstep demo $(ARGS)
+
+test: build ## Run the Rust tests, then the end-to-end tests (pytest's options in ARGS)
+	cargo test --workspace --locked
+	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal $(ARGS)
+
+bench: release ## Run the Kestrel benchmark (options in ARGS)
+	$(BIN)/hopstep bench $(ARGS)
+
+overhead: tools ## Compare the builds with and without the debugger (options in ARGS)
+	$(BIN)/python benchmarks/overhead.py $(ARGS)
+
+lint: tools ## Check formatting, lints and types
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --package hopstep-python --no-default-features --locked -- -D warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+
+format: tools ## Format the Rust and the Python
+	cargo fmt --all
+	$(BIN)/ruff format
+
+build: tools ## Install a development build in .venv
+	$(BIN)/maturin develop --locked
+
+release: tools ## Install an optimised build in .venv
+	$(BIN)/maturin develop --locked --release
+
+tools: $(TOOLS)
+
+$(TOOLS): pyproject.toml
+	$(PYTHON) -m venv $(VENV)
+	$(BIN)/pip install --quiet "pip>=25.1"
+	$(BIN)/pip install --quiet --group dev
+	touch $@
+
+clean: ## Remove all that the other targets made
+	rm -rf $(VENV) target python/hopstep/*.so

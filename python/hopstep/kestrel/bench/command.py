@@ -1,0 +1,174 @@
+"""The options of `hopstep bench`, and the run that they ask for."""
+
+import argparse
+import json
+import math
+import re
+import sys
+from dataclasses import asdict, replace
+from pathlib import Path
+
+import hopstep
+
+from ..errors import RunError, UsageError
+from ..freight import market
+from ..freight.orders import MEDIAN_TASK_MS
+from ..options import add_cluster_options, connect, given_cluster, has_debugger, number
+from . import report, text
+from .entries import ENTRIES
+from .plan import Fault, Plan
+from .run import Stage, run, saturate
+
+MAX_SESSIONS = 60
+DEFAULT_LOAD = 0.7
+JOBS_PER_SLOT = {"typical": 2, "short": 4, "none": 8}
+"""A closed loop's default depth. The shorter the tasks, the more of a job's time is in transit."""
+SLOTS_PER_GENERATOR = {"typical": 64, "short": 16, "none": 4}
+
+
+def _fault(word: str) -> Fault:
+    match = re.fullmatch(r"(kill|freeze|attach)(?::([^@]+))?@(\d+(?:\.\d+)?)", word)
+    if not match:
+        raise argparse.ArgumentTypeError(f"{word!r} is not like kill@5, freeze:n2@5 or attach@5")
+    return Fault(match[1], float(match[3]), match[2])
+
+
+def _shard(word: str) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d+)/(\d+)", word)
+    if not match or int(match[1]) >= int(match[2]):
+        raise argparse.ArgumentTypeError(f"{word!r} is not like 0/4 to 3/4")
+    return int(match[1]), int(match[2])
+
+
+def _add_traffic_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("traffic")
+    loop = group.add_mutually_exclusive_group().add_argument
+    loop(
+        "--load",
+        type=number(float, 0.01, 10),
+        metavar="SHARE",
+        help=f"find saturation, then offer this share of it (the default, at {DEFAULT_LOAD})",
+    )
+    loop("--rate", type=number(float, 1), help="offer this many tasks a second")
+    loop("--closed", action="store_true", help="measure saturation: a closed loop")
+    add = group.add_argument
+    add("--depth", type=number(int, 1), help="jobs in flight in a closed loop")
+    add("--size", choices=MEDIAN_TASK_MS, default="typical", help="median task: 1, 0.1 or 0 ms")
+    add("--entry", choices=ENTRIES, default="remote", help="by .remote(), or as saved jobs")
+    add("--duration", type=number(float, 0.5), default=15.0, help="seconds measured (default: 15)")
+    add("--warmup", type=number(float, 0), default=2.0, help="seconds before that (default: 2)")
+    add("--seed", type=int, default=1)
+    add("--steps-per-ms", type=number(int, 1), help="simulation speed (default: calibrate)")
+
+
+def _add_engineer_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("engineers and faults").add_argument
+    add(
+        "--sessions",
+        type=number(int, 0, MAX_SESSIONS),
+        help=f"engineers (default: {MAX_SESSIONS}, or 0 in a build without the debugger)",
+    )
+    add("--undebugged", action="store_true", help="run the engineers' jobs with no session")
+    add(
+        "--pause",
+        type=number(float, 0),
+        default=0.0,
+        metavar="SECONDS",
+        help="keep one task paused this long, under callers with 2 s timeouts",
+    )
+    add(
+        "--fault",
+        type=_fault,
+        action="append",
+        default=[],
+        metavar="KIND[:NODE]@SECOND",
+        help="kill or freeze a local node, or attach to a running job; may be repeated",
+    )
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--json", action="store_true", help="print the report as JSON")
+    add_cluster_options(parser, nodes=4, least_nodes=1)
+    _add_traffic_options(parser)
+    _add_engineer_options(parser)
+    add = parser.add_argument_group("several processes and machines").add_argument
+    add("--generators", type=number(int, 1), help="load-generating processes in this shard")
+    add("--shard", type=_shard, default=(0, 1), metavar="I/N", help="play share I of N")
+    add("--start-at", type=number(float, 1), metavar="UNIX_TIME", help="when all shards start")
+    add("--merge", nargs="+", type=Path, metavar="FILE", help="add up the shards' JSON reports")
+
+
+def _check(args: argparse.Namespace) -> None:
+    kinds = {fault.kind for fault in args.fault}
+    debugs = (args.sessions and not args.undebugged) or args.pause or "attach" in kinds
+    sharded, fixed_load = args.shard[1] > 1, args.rate or args.closed
+    refusals = [
+        (debugs and not has_debugger(), "this build has no debugger"),
+        (kinds - {"attach"} and given_cluster(args), "only a local cluster's nodes can be harmed"),
+        (any(fault.at >= args.duration for fault in args.fault), "a fault is due after the run"),
+        (sharded and not given_cluster(args), "shards need --cluster"),
+        (sharded and not args.start_at, "shards need --start-at"),
+        (args.start_at and not fixed_load, "--start-at needs --rate or --closed"),
+    ]
+    for applies, why in refusals:
+        if applies:
+            raise UsageError(why)
+
+
+def _plan(args: argparse.Namespace) -> Plan:
+    nodes, shards = hopstep.nodes(), args.shard[1]
+    for fault in args.fault:
+        if fault.node and fault.node not in nodes:
+            raise UsageError(f"there is no node {fault.node!r}")
+    slots = round(hopstep.cluster_resources()["CPU"])
+    generators = args.generators or math.ceil(slots / SLOTS_PER_GENERATOR[args.size] / shards)
+    default_sessions = MAX_SESSIONS if args.undebugged or has_debugger() else 0
+    return Plan(
+        seed=args.seed,
+        size=args.size,
+        entry=args.entry,
+        rate=args.rate,
+        depth=args.depth or slots * JOBS_PER_SLOT[args.size],
+        warmup=args.warmup,
+        duration=max(args.duration, args.pause),
+        sessions=default_sessions if args.sessions is None else args.sessions,
+        debugged=not args.undebugged,
+        pause=args.pause,
+        faults=tuple(args.fault),
+        shards=shards,
+        generators=generators,
+    )
+
+
+def _measure(args: argparse.Namespace) -> report.Report:
+    _check(args)
+    steps_per_ms = args.steps_per_ms or market.steps_per_ms()
+    with connect(args) as (cluster, local):
+        plan = _plan(args)
+        stage = Stage(cluster, local, args.shard[0], args.start_at, steps_per_ms)
+        saturation = 0.0
+        if not (args.rate or args.closed):
+            print("Finding saturation...", file=sys.stderr)
+            saturation, tally = saturate(plan, stage)
+            if not saturation or tally.problems:
+                raise RunError(f"the closed loop failed: {tally.problems or 'no job ended'}")
+            plan = replace(plan, rate=round(saturation * (args.load or DEFAULT_LOAD)))
+        print(f"Running for {plan.duration:g} s...", file=sys.stderr)
+        tally = run(plan, stage)
+    tally.counts["saturation"] = round(saturation)
+    return {"steps_per_ms": steps_per_ms} | report.summarise(asdict(plan), [stage.shard], tally)
+
+
+def _merge(files: list[Path]) -> report.Report:
+    try:
+        return report.merge([json.loads(file.read_text(encoding="utf-8")) for file in files])
+    except (OSError, ValueError) as error:
+        raise UsageError(f"cannot merge: {error}") from error
+    except (KeyError, TypeError, AttributeError) as error:
+        raise UsageError("cannot merge: a file is not from `hopstep bench --json`") from error
+
+
+def main(args: argparse.Namespace) -> int:
+    result = _merge(args.merge) if args.merge else _measure(args)
+    print(json.dumps(result) if args.json else text.render(result))
+    return 0 if result["correct"] else 1

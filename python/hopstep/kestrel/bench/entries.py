@@ -1,0 +1,102 @@
+"""The two ways in for a job, each with a way to collect whichever jobs have ended."""
+
+import queue
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, NamedTuple, Protocol
+
+import hopstep
+
+from ..freight.answers import Answer
+from ..freight.model import Order, Price
+from ..freight.orders import docket
+from ..freight.pricing import price_route
+
+PATIENCE_S = 60.0
+"""A job that has not ended this long after the last one was due has failed."""
+MAX_SAVED_JOBS_IN_FLIGHT = 512
+
+
+class Job(NamedTuple):
+    number: int
+    due: float
+    answer: Answer
+
+
+Ended = Iterator[tuple[Job, Price | Exception]]
+
+
+class Entry(Protocol):
+    def launch(self, order: Order, job: Job) -> None: ...
+
+    def collect(self, timeout: float) -> Ended:
+        """The jobs that have ended, waiting up to `timeout` for the first."""
+
+    def __len__(self) -> int:
+        """Jobs launched and not yet collected."""
+
+
+class Remote:
+    """Jobs enter by `.remote()`, and one thread waits for them all."""
+
+    def __init__(self) -> None:
+        self._jobs: dict[Any, Job] = {}
+
+    def __len__(self) -> int:
+        return len(self._jobs)
+
+    def launch(self, order: Order, job: Job) -> None:
+        self._jobs[price_route.remote(order, docket(job.number))] = job
+
+    def collect(self, timeout: float) -> Ended:
+        if not self._jobs:
+            time.sleep(timeout)
+            return
+        ready, rest = hopstep.wait(list(self._jobs), num_returns=1, timeout=timeout)
+        if ready and rest:
+            ready += hopstep.wait(rest, num_returns=len(rest), timeout=0)[0]
+        for ref in ready:
+            outcome: Price | Exception
+            try:
+                outcome = hopstep.get(ref)
+            except Exception as error:
+                outcome = error
+            yield self._jobs.pop(ref), outcome
+
+
+class Saved:
+    """Jobs enter by `submit`. That and `result` both block, so each job in flight has a thread."""
+
+    def __init__(self) -> None:
+        self._threads = ThreadPoolExecutor(MAX_SAVED_JOBS_IN_FLIGHT)
+        self._ended: queue.SimpleQueue[Future[Price]] = queue.SimpleQueue()
+        self._jobs: dict[Future[Price], Job] = {}
+
+    def __len__(self) -> int:
+        return len(self._jobs)
+
+    def launch(self, order: Order, job: Job) -> None:
+        future = self._threads.submit(self._price, order, job.number)
+        self._jobs[future] = job
+        future.add_done_callback(self._ended.put)
+
+    @staticmethod
+    def _price(order: Order, number: int) -> Price:
+        price: Price = hopstep.submit(price_route, order, docket(number)).result(PATIENCE_S)
+        return price
+
+    def collect(self, timeout: float) -> Ended:
+        try:
+            future = self._ended.get(timeout=timeout)
+        except queue.Empty:
+            return
+        outcome: Price | Exception
+        try:
+            outcome = future.result()
+        except Exception as error:
+            outcome = error
+        yield self._jobs.pop(future), outcome
+
+
+ENTRIES: dict[str, type[Remote | Saved]] = {"remote": Remote, "saved": Saved}

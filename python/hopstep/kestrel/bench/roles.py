@@ -1,0 +1,68 @@
+"""What the benchmark's helper processes do. Each is a client of its own."""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import Protocol
+
+from .engineers import Engineer
+from .plan import Plan, Window, sleep_until
+from .tally import Tally
+from .traffic import Traffic
+
+
+class Role(Protocol):
+    def run(self, window: Window) -> Tally: ...
+
+
+def share(total: int, index: int, count: int) -> int:
+    return len(range(index, total, count))
+
+
+class Generator:
+    def __init__(self, plan: Plan, index: int, steps_per_ms: int) -> None:
+        self._plan, self._index, self._count = plan, index, plan.shards * plan.generators
+        median_steps = plan.median_steps(steps_per_ms)
+        self._traffic = Traffic(plan.seed, index, self._count, median_steps, plan.entry)
+
+    def run(self, window: Window) -> Tally:
+        plan, start = self._plan, window.opens - self._plan.warmup
+        sleep_until(start)
+        if plan.rate is None:
+            self._traffic.closed_loop(share(plan.depth, self._index, self._count), window)
+        else:
+            self._traffic.open_loop(plan.rate / self._count, start, window)
+        return self._traffic.tally
+
+
+class Team:
+    """Some of the engineers, on a thread each."""
+
+    def __init__(self, plan: Plan, indexes: range) -> None:
+        self._plan, self._indexes = plan, indexes
+
+    def run(self, window: Window) -> Tally:
+        engineers = [Engineer(self._plan, index, window) for index in self._indexes]
+        total = Tally()
+        with ThreadPoolExecutor(len(engineers)) as threads:
+            for tally in threads.map(Engineer.work, engineers):
+                total.merge(tally)
+        return total
+
+
+class Drill:
+    """The long pause, or an attach, `at` seconds into the measured time."""
+
+    def __init__(self, plan: Plan, kind: str, at: float) -> None:
+        self._plan, self._kind, self._at = plan, kind, at
+
+    def run(self, window: Window) -> Tally:
+        from . import drills
+
+        sleep_until(window.opens + self._at)
+        try:
+            if self._kind == "pause":
+                return drills.long_pause(self._plan)
+            return drills.attach(self._plan, self._at)
+        except Exception as error:
+            tally = Tally()
+            tally.problem("failed_drills", f"{self._kind}: {error!r}")
+            return tally

@@ -1,0 +1,99 @@
+"""One shard of one run: start the crew, sample CPU at both ends, and add up what comes back."""
+
+import math
+import os
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass, replace
+from functools import partial
+
+import hopstep
+
+from ..errors import RunError
+from ..local import LocalCluster
+from . import cpu, outages
+from .crew import Casting, hire
+from .plan import Plan, Window, sleep_until
+from .roles import Drill, Generator, Role, Team
+from .tally import Tally
+
+ENGINEERS_PER_PROCESS = 10
+SATURATION_S = 4.0
+
+
+@dataclass(frozen=True)
+class Stage:
+    """Where a shard runs. This process is connected to `cluster`."""
+
+    cluster: str
+    local: LocalCluster | None
+    shard: int
+    start_unix: float | None
+    steps_per_ms: int
+
+
+def _castings(plan: Plan, stage: Stage, nodes: list[str]) -> list[Casting]:
+    first = stage.shard * plan.generators
+    makers: list[Callable[[], Role]] = [
+        partial(Generator, plan, first + index, stage.steps_per_ms)
+        for index in range(plan.generators)
+    ]
+    engineers = range(stage.shard, plan.sessions, plan.shards)
+    teams = math.ceil(len(engineers) / ENGINEERS_PER_PROCESS)
+    makers += [partial(Team, plan, engineers[team::teams]) for team in range(teams)]
+    if stage.shard == 0:
+        makers += [partial(Drill, plan, "pause", 0)] if plan.pause else []
+        makers += [partial(Drill, plan, f.kind, f.at) for f in plan.faults if f.kind == "attach"]
+    return [
+        (make, nodes[(stage.shard + index * plan.shards) % len(nodes)])
+        for index, make in enumerate(makers)
+    ]
+
+
+def _start_outages(plan: Plan, stage: Stage, window: Window) -> Future[Tally]:
+    """On a daemon thread, so that Ctrl-C need not wait for the faults that are still to come."""
+    done: Future[Tally] = Future()
+    faults = [fault for fault in plan.faults if fault.kind != "attach"]
+
+    def inflict() -> None:
+        try:
+            local = stage.local
+            done.set_result(outages.inflict(faults, local, plan.seed, window) if local else Tally())
+        except Exception as error:
+            done.set_exception(error)
+
+    threading.Thread(target=inflict, daemon=True).start()
+    return done
+
+
+def run(plan: Plan, stage: Stage) -> Tally:
+    nodes = sorted(hopstep.nodes())
+    mine = nodes[stage.shard :: plan.shards]
+    with hire(_castings(plan, stage, nodes), stage.cluster) as crew:
+        cpu.sample_nodes(mine)  # The first one starts workers, which is no part of the run.
+        if stage.start_unix and (late := time.time() - stage.start_unix) > 0:
+            raise RunError(f"this shard was ready {late:.1f} s after --start-at")
+        window = Window.after_warmup(plan, stage.start_unix or time.time())
+        crew.start(window)
+        outage = _start_outages(plan, stage, window)
+
+        sleep_until(window.opens)
+        clients_before, nodes_before = cpu.sample("", os.getpid()), cpu.sample_nodes(mine)
+        sleep_until(window.closes)
+        clients_after, nodes_after = cpu.sample("", os.getpid()), cpu.sample_nodes(mine)
+
+        total = cpu.charge_nodes(mine, nodes_before, nodes_after, plan.duration)
+        total.counts["client_cpu_us"] = cpu.spent_us(clients_before, clients_after, plan.duration)
+        for tally in (*crew.results(), outage.result()):
+            total.merge(tally)
+    return total
+
+
+def saturate(plan: Plan, stage: Stage) -> tuple[float, Tally]:
+    """Tasks a second in a closed loop of production alone, and the checks made on the way."""
+    seconds = min(SATURATION_S, plan.duration)
+    closed = replace(plan, rate=None, duration=seconds, sessions=0, pause=0, faults=())
+    tally = run(closed, stage)
+    return tally.counts["tasks"] / seconds, tally

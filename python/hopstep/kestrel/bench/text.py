@@ -1,0 +1,89 @@
+"""A report for people."""
+
+import textwrap
+from collections.abc import Iterator
+
+from .report import ERRORS, Report
+
+WIDTH = 100
+
+
+def _ms(value: float | None) -> str:
+    return "-" if value is None else f"{value:,.1f}"
+
+
+def _row(label: str, text: str) -> str:
+    return textwrap.fill(text, WIDTH, initial_indent=f"{label:<12}", subsequent_indent=" " * 12)
+
+
+def _setting(report: Report) -> Iterator[str]:
+    plan, machines = report["plan"], report["machines"]
+    where = "one host" if machines <= 1 else f"{machines} real machines"
+    yield _row("Cluster", f"{report['nodes']} nodes on {where}")
+    if plan["rate"] is None:
+        loop = f"closed loop of {plan['depth']:,} jobs"
+    else:
+        loop = f"open loop at {plan['rate']:,.0f} tasks/s"
+    if saturation := report["saturation_tasks_per_s"]:
+        loop += f" ({plan['rate'] / saturation:.0%} of saturation, {saturation:,.0f})"
+    size = "empty" if plan["size"] == "none" else plan["size"]
+    entry = "saved jobs" if plan["entry"] == "saved" else "by .remote()"
+    yield _row("Load", f"{size} tasks {entry}, {loop}, {plan['duration']:g} s, seed {plan['seed']}")
+
+
+def _production(report: Report) -> Iterator[str]:
+    job = report["job"]
+    yield _row(
+        "Production",
+        f"{report['tasks_per_s']:,.0f} tasks/s, {report['tasks_per_job']:.1f} tasks a job,"
+        f" {report['remote_child_share']:.0%} of children on another node",
+    )
+    yield _row(
+        "Job ms", f"p50 {_ms(job['p50_ms'])}, p99 {_ms(job['p99_ms'])}, max {_ms(job['max_ms'])}"
+    )
+    yield _row("p99 by sec", " ".join(map(_ms, report["job_p99_ms_by_second"])))
+    yield _row(
+        "CPU",
+        f"{report['cores_used']:.2f} cores: {report['task_code_cpu_share']:.1%} in task code,"
+        f" {report['client_cpu_share']:.1%} in generators and sessions",
+    )
+
+
+def _engineers(report: Report) -> Iterator[str]:
+    plan = report["plan"]
+    if not plan["debugged"] or not plan["sessions"]:
+        yield _row("Engineers", f"{plan['sessions']}, with no session")
+        return
+    heads = ("count", "p50 ms", "p99 ms", "max ms", "misses", "new node")
+    yield _row("Engineers", f"{plan['sessions']} sessions")
+    yield " " * 24 + "".join(f"{head:>10}" for head in heads)
+    for name, row in report["commands"].items():
+        times = (_ms(row[key]) for key in ("p50_ms", "p99_ms", "max_ms"))
+        moved = row["changed_node"] if name in ("into", "follow") else ""
+        cells = (row["count"], *times, row["misses"], moved)
+        yield (f"{'':12}{name:<12}" + "".join(f"{cell:>10}" for cell in cells)).rstrip()
+
+
+def _verdict(report: Report) -> Iterator[str]:
+    checks = report["checks"]
+    found = [f"{checks['right_answers']:,} right answers"]
+    found += [f"{checks['right_landings']:,} right landings"]
+    others = [name for name in ("unchecked_landings", *ERRORS) if checks[name]]
+    found += [f"{checks[name]:,} {name.replace('_', ' ')}" for name in others] or ["nothing wrong"]
+    yield _row("Checks", ", ".join(found))
+    yield from (_row("Event", event) for event in report["events"])
+    yield from (_row("Problem", problem) for problem in report["problems"])
+    yield ""
+    yield (
+        f"{report['tasks_per_s_per_core']:,.0f} checked tasks/s per core,"
+        f" with job p99 {_ms(report['job']['p99_ms'])} ms."
+    )
+    if report["counts"]:
+        yield "The run counts."
+    else:
+        yield textwrap.fill(f"The run does not count: {'; '.join(report['shortfalls'])}.", WIDTH)
+
+
+def render(report: Report) -> str:
+    parts = (_setting, _production, _engineers, _verdict)
+    return "\n".join(line for part in parts for line in part(report))

@@ -1,0 +1,80 @@
+"""Production: one generator's share of the jobs, each checked and timed."""
+
+import itertools
+import random
+import statistics
+import time
+
+from ..freight.answers import answer
+from ..freight.orders import OrderBook
+from .entries import ENTRIES, PATIENCE_S, Entry, Job
+from .plan import Window
+from .tally import Tally
+
+ORDERS = 2048
+"""Drawn before the run and reused under new numbers, which change the right answer."""
+
+
+class Traffic:
+    """Generator `index` of `count`. `tally` may be read while it runs."""
+
+    def __init__(self, seed: int, index: int, count: int, median_steps: float, entry: str) -> None:
+        book = OrderBook(f"orders {seed} {index}", median_steps)
+        orders = [book.order() for _ in range(ORDERS)]
+        self._orders = [(order, answer(order)) for order in orders]
+        self._tasks_per_job = statistics.fmean(right.tasks for _, right in self._orders)
+        self._picks = random.Random(f"picks {seed} {index}")
+        self._arrivals = random.Random(f"arrivals {seed} {index}")
+        self._numbers = itertools.count(1 + index, count)
+        self._entry: Entry = ENTRIES[entry]()
+        self.tally = Tally()
+
+    def open_loop(self, tasks_per_s: float, start: float, window: Window) -> None:
+        """Poisson arrivals. A job's time runs from when it was due, however late it is sent."""
+        jobs_per_s = tasks_per_s / self._tasks_per_job
+        due = start + self._arrivals.expovariate(jobs_per_s)
+        while due < window.closes:
+            self._collect(max(0.0, due - time.monotonic()), window)
+            now = min(time.monotonic(), window.closes)
+            while due <= now:
+                self._launch(due)
+                due += self._arrivals.expovariate(jobs_per_s)
+        self._drain(window)
+
+    def closed_loop(self, depth: int, window: Window) -> None:
+        while (now := time.monotonic()) < window.closes:
+            for _ in range(depth - len(self._entry)):
+                self._launch(now)
+            self._collect(window.closes - now, window)
+        self._drain(window)
+
+    def _launch(self, due: float) -> None:
+        order, right = self._picks.choice(self._orders)
+        self._entry.launch(order, Job(next(self._numbers), due, right))
+
+    def _drain(self, window: Window) -> None:
+        give_up = time.monotonic() + PATIENCE_S
+        while len(self._entry) and (left := give_up - time.monotonic()) > 0:
+            self._collect(left, window)
+        for _ in range(len(self._entry)):
+            self.tally.problem("failed_jobs", f"no result {PATIENCE_S:.0f} s after the run")
+
+    def _collect(self, timeout: float, window: Window) -> None:
+        tally, counts = self.tally, self.tally.counts
+        for job, price in self._entry.collect(timeout):
+            now = time.monotonic()
+            if isinstance(price, Exception):
+                tally.problem("failed_jobs", f"order {job.number}: {price!r}")
+                continue
+            if not job.answer.matches(price, job.number):
+                tally.problem("wrong_answers", f"order {job.number}: {price['cents']} cents")
+                continue
+            counts["right_answers"] += 1
+            if now in window:
+                counts["jobs"] += 1
+                counts["tasks"] += price["tasks"]
+                counts["hops"] += price["hops"]
+                counts["work_ns"] += price["work_ns"]
+            if job.due in window:
+                tally.times["job"].add(now - job.due)
+                tally.times[f"second {int(job.due - window.opens)}"].add(now - job.due)

@@ -1,0 +1,1 @@
+"""The route-pricing service, its seeded orders, and the closed form that checks its answers."""

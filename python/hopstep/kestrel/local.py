@@ -1,0 +1,63 @@
+"""A cluster on this host that lasts as long as a `with` block."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from .errors import RunError
+
+HOPSTEP = [sys.executable, "-m", "hopstep"]
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def _hopstep(*args: object) -> str:
+    command = [*HOPSTEP, *map(str, args)]
+    # In its own session, a Ctrl-C cannot cut a `down` short.
+    done = subprocess.run(command, capture_output=True, text=True, start_new_session=True)
+    if done.returncode:
+        raise RunError(f"`hopstep {args[0]}` failed: {done.stderr.strip()}")
+    return done.stdout
+
+
+@dataclass(frozen=True)
+class LocalCluster:
+    folder: Path
+    nodes: int
+    workers: int
+
+    @property
+    def file(self) -> str:
+        return str(self.folder / "cluster.json")
+
+    def up(self) -> None:
+        """Starts the nodes that are not running."""
+        _hopstep("up", "--nodes", self.nodes, "--workers", self.workers, "--dir", self.folder)
+
+    def pids(self) -> dict[str, int]:
+        status = json.loads(_hopstep("status", "--json", "--cluster", self.file))
+        return {node["name"]: node["pid"] for node in status["nodes"]}
+
+
+@contextlib.contextmanager
+def local_cluster(nodes: int, workers: int | None) -> Iterator[LocalCluster]:
+    """Unless `workers` is given, the nodes share this host's cores."""
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+        cluster = LocalCluster(Path(folder), nodes, workers or max(1, cores() // nodes))
+        try:
+            cluster.up()
+            yield cluster
+        except BaseException:
+            # The first failure says more than one from a cluster that never started.
+            with contextlib.suppress(RunError):
+                _hopstep("down", "--dir", folder)
+            raise
+        _hopstep("down", "--dir", folder)

@@ -1,0 +1,150 @@
+"""Short runs of `hopstep bench` and `hopstep demo` on real processes."""
+
+import json
+import re
+import subprocess
+import sys
+import time
+
+import pexpect
+import psutil
+import pytest
+
+from support import HOPSTEP, environment, eventually, run_hopstep
+
+LIGHT = ["--size", "short", "--warmup", 0.5, "--json"]
+
+
+def bench(*options, **how):
+    return json.loads(run_hopstep("bench", *LIGHT, *options, **how).stdout)
+
+
+def processes_under(folder):
+    listed = psutil.process_iter(["cmdline"])
+    return [each for each in listed if str(folder) in " ".join(each.info["cmdline"] or [])]
+
+
+@pytest.mark.parametrize("entry", ["remote", "saved"])
+def test_an_open_loop_offers_its_rate_and_checks_every_answer(shared_cluster, entry):
+    options = ["--rate", 800, "--duration", 3, "--sessions", 0, "--entry", entry]
+    report = bench(*options, cluster=shared_cluster)
+    assert report["correct"]
+    assert report["job"]["count"] == pytest.approx(800 * 3 / 17, rel=0.3)
+    assert report["checks"]["right_answers"] >= report["job"]["count"]
+    assert report["remote_child_share"] >= 0.5
+    assert 0 < report["task_code_cpu_share"] < 1
+    assert (report["nodes"], report["machines"]) == (4, 1)
+    assert len(report["job_p99_ms_by_second"]) == 3
+    assert "no session stepped" in report["shortfalls"]
+
+
+def test_with_no_cluster_it_starts_one_finds_saturation_and_leaves_nothing(tmp_path):
+    options = ["--nodes", 2, "--workers", 1, "--duration", 1, "--warmup", 0.5, "--sessions", 0]
+    text = run_hopstep("bench", *options, env={"TMPDIR": str(tmp_path)}).stdout
+    assert "2 nodes on one host" in text
+    assert "70% of saturation" in text
+    assert re.search(r"[1-9][\d,]* checked tasks/s per core", text)
+    assert not processes_under(tmp_path)
+    assert not list(tmp_path.glob("kestrel-*"))
+
+
+@pytest.mark.debugger
+def test_sessions_land_right_beside_production_a_pause_and_an_attach(shared_cluster):
+    options = ["--rate", 500, "--duration", 8, "--sessions", 8, "--pause", 5, "--fault", "attach@1"]
+    report = bench(*options, cluster=shared_cluster)
+    assert report["correct"]
+    steps = [report["commands"][name]["count"] for name in ("breakpoint", "into", "follow", "next")]
+    assert all(steps)
+    assert report["checks"]["right_landings"] == sum(steps) + 2
+    assert any("ran once" in event for event in report["events"])
+    assert any("attached" in event for event in report["events"])
+
+
+def test_undebugged_engineers_run_their_jobs_with_no_session(shared_cluster):
+    options = ["--rate", 1, "--duration", 3, "--sessions", 10, "--undebugged"]
+    report = bench(*options, cluster=shared_cluster)
+    assert report["checks"]["right_answers"] >= 8
+    assert report["commands"]["into"]["count"] == 0
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_every_answer_is_right_through_an_outage(fault):
+    options = ["--nodes", 5, "--workers", 1, "--rate", 500, "--duration", 8, "--sessions", 0]
+    report = bench(*options, "--fault", f"{fault}:n3@1")
+    assert report["correct"]
+    assert f"{fault} n3" in report["events"][0]
+
+
+def test_shards_start_together_and_merge(shared_cluster, tmp_path):
+    options = [*LIGHT, "--rate", 800, "--duration", 2, "--sessions", 0]
+    options += ["--start-at", time.time() + 15]
+    files, shards = [tmp_path / "0.json", tmp_path / "1.json"], []
+    for index, file in enumerate(files):
+        command = [*HOPSTEP, "bench", *map(str, options), "--shard", f"{index}/2"]
+        with file.open("w") as out:
+            shards.append(subprocess.Popen(command, stdout=out, env=environment(shared_cluster)))
+    assert [shard.wait() for shard in shards] == [0, 0]
+    merged = json.loads(run_hopstep("bench", "--json", "--merge", *files).stdout)
+    assert (merged["shards"], merged["nodes"]) == ([0, 1], 4)
+    assert merged["job"]["count"] == pytest.approx(800 * 2 / 17, rel=0.35)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--rate", "nan"], "not a number"),
+        (["--sessions", 61], "from 0 to 60"),
+        (["--shard", "2/2"], "not like 0/4"),
+        (["--fault", "melt@1"], "not like kill@5"),
+        (["--fault", "kill@99"], "after the run"),
+        (["--fault", "kill@1", "--cluster", "elsewhere.json"], "only a local cluster"),
+        (["--shard", "0/2", "--rate", 5], "need --cluster"),
+        (["--cluster", "missing.json"], "missing.json"),
+        (["--merge", __file__], "cannot merge"),
+    ],
+)
+def test_bad_options_get_one_clear_error(options, message):
+    done = run_hopstep("bench", *options, check=False)
+    assert done.returncode != 0
+    assert message in done.stderr
+    assert "Traceback" not in done.stderr
+
+
+@pytest.mark.no_debugger
+def test_without_the_debugger_sessions_are_refused():
+    assert "no debugger" in run_hopstep("bench", "--sessions", 1, check=False).stderr
+
+
+@pytest.mark.debugger
+def test_the_demo_crosses_three_nodes_and_ends_right():
+    story = run_hopstep("demo", "--workers", 1).stdout
+    stops = re.findall(r"Stopped in (\w+) on (\w+)", story)
+    assert stops == [("price_leg", "n0"), ("quote", "n3"), ("pick_carrier", "n1")]
+    assert "3 of 3 stops" in story
+    assert re.search(r"Production priced [1-9][\d,]* orders meanwhile, every one right", story)
+
+
+@pytest.mark.debugger
+def test_at_full_size_the_story_is_on_n412_and_n97():
+    from hopstep.kestrel.story import cast
+
+    nodes = cast([f"n{index}" for index in range(800)])
+    assert (nodes["quote"], nodes["pick_carrier"]) == ("n412", "n97")
+
+
+def demo_on_a_terminal(folder):
+    options = ["-m", "hopstep", "demo", "--workers", "1"]
+    env = environment(TMPDIR=str(folder))
+    return pexpect.spawn(sys.executable, options, env=env, timeout=60, encoding="utf-8")
+
+
+@pytest.mark.debugger
+def test_ctrl_c_ends_the_demo_and_its_cluster(tmp_path):
+    with demo_on_a_terminal(tmp_path) as demo:
+        demo.expect("Stopped in quote")
+        assert processes_under(tmp_path)
+        demo.sendintr()
+        demo.expect(pexpect.EOF)
+        assert "Traceback" not in demo.before
+        assert demo.wait() == 130
+    eventually(lambda: not processes_under(tmp_path))
