@@ -1,0 +1,135 @@
+//! Both ends of a link, on threads. The fork server is tested on real nodes, in `tests/cluster`.
+
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::thread;
+
+use bytes::Bytes;
+use hopstep_protocol::worker::{FromWorker, Offer, ToWorker};
+use hopstep_protocol::{Blob, BlobId, Call, Function, JobId, Options, Payload, Spec, TaskId, Ticket};
+use hopstep_ring::{Doorbell, NodeEnd, WorkerEnd};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+fn link() -> (Doorbell, NodeEnd, WorkerEnd) {
+    let doorbell = Doorbell::new().unwrap();
+    let (node, descriptors) = NodeEnd::new(&doorbell).unwrap();
+    (doorbell, node, WorkerEnd::open(descriptors).unwrap())
+}
+
+/// Whether the doorbell rings within `seconds`. This resets it.
+fn rings_within(doorbell: &Doorbell, seconds: i64) -> bool {
+    // SAFETY: `doorbell` keeps the descriptor open for the whole call.
+    let fd = unsafe { BorrowedFd::borrow_raw(doorbell.as_raw_fd()) };
+    poll(&mut [PollFd::new(&fd, PollFlags::IN)], Some(&Timespec { tv_sec: seconds, tv_nsec: 0 })).unwrap();
+    rustix::io::read(fd, &mut [0; 8]).is_ok()
+}
+
+/// Turns as a node does until a message comes. A lost wake-up fails the test.
+fn receive(doorbell: &Doorbell, node: &mut NodeEnd) -> FromWorker {
+    loop {
+        node.fill().unwrap();
+        node.flush().unwrap();
+        if let Some(message) = node.next_message().unwrap() {
+            return message;
+        }
+        assert!(!node.may_sleep() || rings_within(doorbell, 60), "the node was never woken");
+    }
+}
+
+fn blob(size: usize) -> Blob {
+    let bytes: Bytes = (0..size).map(|index| (index % 251) as u8).collect();
+    Blob { id: BlobId::of(&bytes), functions: Vec::new(), bytes }
+}
+
+fn offer(seat: u8, ticket: Ticket) -> ToWorker {
+    let (task, code) = (TaskId { origin: 1, serial: 1 }, BlobId([0; 16]));
+    let function = Function { group: code, index: 0 };
+    let call = Call { task, code, function, args: Payload::default(), deps: vec![], options: Options::default() };
+    let spec = Spec { call, job: JobId(task), depth: 0 };
+    // The marker's field exists only in some builds, and zeros decode as its absence.
+    let mut bytes = Vec::new();
+    hopstep_protocol::wire::encode(&(ticket, seat, spec, 1u32, [0u8; 2]), &mut bytes);
+    ToWorker::Run(hopstep_protocol::wire::decode::<Offer>(&bytes).next().unwrap().unwrap())
+}
+
+#[test]
+fn messages_of_any_size_come_back_in_order_with_no_lost_wake_up() {
+    let (doorbell, mut node, WorkerEnd { mut sender, mut receiver, signals }) = link();
+    let sizes: Vec<usize> = (0..5_000).map(|n| n % 700).chain([262_100, 262_144, 5 << 20, 0]).collect();
+    let count = sizes.len();
+    let echo = thread::spawn(move || {
+        let mut echoed = 0;
+        while echoed < count {
+            let seen = signals.rings();
+            match receiver.try_recv().unwrap() {
+                Some(ToWorker::Functions(blob)) => {
+                    sender.send(&FromWorker::Define(blob)).unwrap();
+                    signals.wake_node();
+                    echoed += 1;
+                }
+                Some(other) => panic!("{other:?}"),
+                None => signals.wait(seen, None),
+            }
+        }
+    });
+    for size in sizes {
+        node.tell(&ToWorker::Functions(blob(size)));
+        assert!(matches!(receive(&doorbell, &mut node), FromWorker::Define(back) if back == blob(size)));
+    }
+    echo.join().unwrap();
+}
+
+#[test]
+fn a_full_ring_wakes_the_thread_on_the_urgent_doorbell() {
+    let (doorbell, mut node, WorkerEnd { mut sender, mut receiver, signals }) = link();
+    let control = thread::spawn(move || {
+        while receiver.try_recv().unwrap().is_none() {
+            signals.wait_urgent(None);
+        }
+        sender.send(&FromWorker::Nodes(7)).unwrap();
+        signals.wake_node();
+    });
+    node.tell(&ToWorker::Functions(blob(3 << 20)));
+    assert!(matches!(receive(&doorbell, &mut node), FromWorker::Nodes(7)));
+    control.join().unwrap();
+}
+
+#[test]
+fn the_doorbell_rings_only_for_a_sleeping_node() {
+    let (doorbell, mut node, worker) = link();
+    worker.signals.wake_node();
+    assert!(!rings_within(&doorbell, 0) && !node.may_sleep());
+    node.fill().unwrap();
+    assert!(node.may_sleep());
+    worker.signals.wake_node();
+    assert!(rings_within(&doorbell, 0));
+    worker.signals.wake_node();
+    assert!(!rings_within(&doorbell, 0));
+}
+
+#[test]
+fn what_a_worker_wrote_outlives_it() {
+    let (_doorbell, mut node, mut worker) = link();
+    worker.sender.send(&FromWorker::Started(Ticket(9))).unwrap();
+    worker.signals.set_running(Some(Ticket(9)));
+    drop(worker);
+    node.fill().unwrap();
+    assert!(matches!(node.next_message(), Ok(Some(FromWorker::Started(Ticket(9))))));
+    assert_eq!(node.running(), Some(Ticket(9)));
+}
+
+#[test]
+fn exactly_one_side_wins_each_seat() {
+    let (_doorbell, mut node, WorkerEnd { signals, .. }) = link();
+    for round in 0..200 {
+        let seats = || (0..64).map(|seat| (seat, Ticket(2 + round * 64 + u64::from(seat))));
+        seats().for_each(|(seat, ticket)| node.tell(&offer(seat, ticket)));
+        assert!(!signals.claim(0, Ticket(1)), "a stale offer won a seat");
+        let (claimed, taken) = thread::scope(|scope| {
+            let worker = scope.spawn(|| seats().map(|(seat, ticket)| signals.claim(seat, ticket)).collect());
+            let taken: Vec<bool> = seats().map(|(seat, ticket)| node.take_back(seat, ticket)).collect();
+            let claimed: Vec<bool> = worker.join().unwrap();
+            (claimed, taken)
+        });
+        assert!(claimed.iter().zip(&taken).all(|(claimed, taken)| claimed != taken));
+    }
+}
