@@ -1,10 +1,110 @@
 //! The hopstep command.
 
+mod args;
+mod connect;
+mod credentials;
+mod folder;
+mod local;
+mod logging;
+mod node;
+mod status;
+
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+
+use crate::args::{Cli, Command};
+
+const CLUSTER_VARIABLE: &str = "HOPSTEP_CLUSTER";
 
 /// Runs the command and gives its exit code. `args` leaves out the program's name, and `python` is the
 /// interpreter that has this package. Call it on the main thread, without Python's lock.
 pub fn main(args: Vec<OsString>, python: PathBuf) -> i32 {
-    todo!("{args:?} {python:?}")
+    let cli = match Cli::try_parse_from([OsString::from("hopstep")].iter().chain(&args)) {
+        Ok(cli) => cli,
+        Err(usage) => {
+            let _ = usage.print();
+            return usage.exit_code();
+        }
+    };
+    run(cli, &args, &python).map_or_else(report, i32::from)
+}
+
+fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
+    let from_variable = std::env::var_os(CLUSTER_VARIABLE).filter(|path| !path.is_empty());
+    let cluster = cli.cluster.or(from_variable.map(PathBuf::from));
+    let cluster = cluster.as_deref();
+    match cli.command {
+        Command::Up(up) => block_on(local::up(up, cluster, python))?,
+        Command::Down(down) => block_on(local::down(down, cluster))?,
+        Command::Status(status) => block_on(status::status(status, cluster))?,
+        Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
+        Command::Credentials(action) => block_on(credentials::credentials(action, cluster))?,
+        Command::Demo(rest) => return kestrel("demo", &rest.args, cluster, python),
+        Command::Bench(rest) => return kestrel("bench", &rest.args, cluster, python),
+        #[cfg(feature = "debugger")]
+        Command::Debug(debug) => return hopstep_terminal::debug(debug, cluster, python),
+        #[cfg(feature = "debugger")]
+        Command::Dap(dap) => return hopstep_dap::dap(dap, cluster, python),
+        #[cfg(feature = "debugger")]
+        Command::Jobs(jobs) => return hopstep_terminal::jobs(jobs, cluster, python),
+        #[cfg(feature = "debugger")]
+        Command::Tasks(tasks) => return hopstep_terminal::tasks(tasks, cluster, python),
+        #[cfg(feature = "debugger")]
+        Command::Sessions(sessions) => return hopstep_terminal::sessions(sessions, cluster, python),
+        #[cfg(not(feature = "debugger"))]
+        Command::Debug(_) => {
+            anyhow::bail!("this hopstep was built without the debugger, which this command needs")
+        }
+    }
+    Ok(0)
+}
+
+fn report(error: anyhow::Error) -> i32 {
+    // Libraries' errors often quote their own cause.
+    let mut text = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !text.contains(&cause) {
+            text = format!("{text}: {cause}");
+        }
+    }
+    let lines: Vec<_> = text.lines().map(printable).collect();
+    let _ = writeln!(io::stderr(), "hopstep: {}", lines.join("\n"));
+    1
+}
+
+/// Text from outside, made safe for a terminal.
+fn printable(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
+}
+
+/// Prints a line. A reader that has gone, as `head` does, is no error.
+fn say(line: impl std::fmt::Display) {
+    let _ = writeln!(io::stdout(), "{line}");
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // A name look-up that is still under way must not hold the exit.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Runs one of this package's modules. Without -P, files in the working folder could shadow it.
+fn python_module(python: &Path, module: &str) -> process::Command {
+    let mut command = process::Command::new(python);
+    command.args(["-P", "-m", module]);
+    command
+}
+
+fn kestrel(name: &str, args: &[OsString], cluster: Option<&Path>, python: &Path) -> Result<u8> {
+    let mut command = python_module(python, "hopstep.kestrel");
+    command.arg(name).args(args).envs(cluster.map(|file| (CLUSTER_VARIABLE, file)));
+    Err(command.exec()).with_context(|| format!("cannot run {}", python.display()))
 }

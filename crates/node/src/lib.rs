@@ -1,1 +1,14 @@
 //! The node process: drives the runtime with sockets, clocks and workers.
+//!
+//! [`Node::open`] takes the data folder and the ports. [`Node::run`] then lives one life, on a current-thread
+//! tokio runtime and on the process's main thread.
+
+pub mod admin;
+mod driver;
+mod host;
+mod life;
+mod metrics;
+mod workers;
+
+pub use hopstep_control::{DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES};
+pub use life::{Config, Ending, Node, raise_file_limit};

@@ -36,6 +36,8 @@ pub fn serve(mut fork: impl FnMut() -> io::Result<i32>) -> io::Result<WorkerEnd>
     rustix::net::sockopt::socket_type(&socket)
         .map_err(|_| io::Error::other("only a hopstep node can start a fork server"))?;
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+    // The socket's end would not be noticed by a fork server that is stopped.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
     let server = getpid();
     let mut children: Vec<Child> = Vec::new();
     loop {

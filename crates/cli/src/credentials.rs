@@ -1,0 +1,68 @@
+//! `hopstep credentials`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use hopstep_net::{Authority, Cluster, NodeAddress};
+use hopstep_node::admin;
+use hopstep_protocol::{Identity, Role};
+
+use crate::args::{CredentialsAction, UserRole};
+use crate::connect::{cluster_file, visit};
+use crate::folder::{self, AUTHORITY_FILE, CLUSTER_FILE, NODE_CREDENTIAL};
+use crate::{printable, say};
+
+const USER_CREDENTIAL: &str = "credential.pem";
+
+pub async fn credentials(action: CredentialsAction, cluster: Option<&Path>) -> Result<()> {
+    match action {
+        CredentialsAction::Create { dir, nodes } => create(&dir, nodes),
+        CredentialsAction::Issue { user, role, out } => issue(cluster_file(cluster)?, user, role, out),
+        CredentialsAction::Revoke { name } => revoke(cluster_file(cluster)?, &name).await,
+    }
+}
+
+fn make_unused(dir: &Path) -> Result<PathBuf> {
+    ensure!(!dir.join(CLUSTER_FILE).exists(), "{} already holds a {CLUSTER_FILE}", dir.display());
+    folder::make_private(dir)
+}
+
+fn create(dir: &Path, nodes: Vec<NodeAddress>) -> Result<()> {
+    let dir = make_unused(dir)?;
+    folder::ensure_credentials(&dir)?;
+    let file = folder::save_cluster(&dir, nodes)?;
+    say(format_args!("Wrote {}, and the credentials beside it.", file.display()));
+    say(format_args!(
+        "Copy {CLUSTER_FILE} and {NODE_CREDENTIAL} to each machine. Keep {AUTHORITY_FILE} to yourself."
+    ));
+    Ok(())
+}
+
+fn issue(file: &Path, user: String, role: UserRole, out: Option<PathBuf>) -> Result<()> {
+    let nodes = Cluster::load(file)?.nodes;
+    let role = match role {
+        UserRole::Engineer => Role::Engineer,
+        UserRole::Oncall => Role::Oncall,
+        UserRole::Operator => Role::Operator,
+    };
+    let authority = Authority::load(&file.with_file_name(AUTHORITY_FILE))?;
+    let credential = authority.issue(&Identity { user: user.clone(), role })?;
+    let out = make_unused(out.as_deref().unwrap_or(Path::new(&user)))?;
+    credential.save(&out.join(USER_CREDENTIAL))?;
+    Cluster { nodes, credential: USER_CREDENTIAL.into() }.save(&out.join(CLUSTER_FILE))?;
+    say(format_args!("Give {user} the folder {}, and have them use its {CLUSTER_FILE}.", out.display()));
+    say(format_args!("Fingerprint: {}", credential.fingerprint()));
+    Ok(())
+}
+
+async fn revoke(file: &Path, name: &str) -> Result<()> {
+    let cluster = Cluster::load(file)?;
+    let credential = cluster.load_credential()?;
+    ensure!(
+        name != credential.identity().user && name != credential.fingerprint(),
+        "that is the credential you are using: issue another operator's, and revoke this one with it"
+    );
+    visit(&cluster, &credential, async |net| admin::revoke(net, name).await).await?;
+    say(format_args!("Revoked {}.", printable(name)));
+    Ok(())
+}

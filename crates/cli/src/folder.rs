@@ -1,0 +1,45 @@
+//! The folder that holds a cluster's file and credentials.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use hopstep_net::{Authority, Cluster, NodeAddress};
+use hopstep_protocol::{Identity, Role};
+
+pub const CLUSTER_FILE: &str = "cluster.json";
+pub const AUTHORITY_FILE: &str = "authority.pem";
+pub const NODE_CREDENTIAL: &str = "node.pem";
+pub const OPERATOR_CREDENTIAL: &str = "operator.pem";
+
+/// Makes a folder that only its owner can enter, unless it exists, and gives its one true path.
+pub fn make_private(folder: &Path) -> Result<PathBuf> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.and_then(|()| folder.canonicalize()).with_context(|| format!("cannot make {}", folder.display()))
+}
+
+/// Makes whichever of the authority and the first two credentials is missing.
+pub fn ensure_credentials(folder: &Path) -> Result<()> {
+    let authority = folder.join(AUTHORITY_FILE);
+    for (file, user, role) in
+        [(NODE_CREDENTIAL, "node", Role::Node), (OPERATOR_CREDENTIAL, "operator", Role::Operator)]
+    {
+        if !folder.join(file).exists() {
+            if !authority.exists() {
+                Authority::create()?.save(&authority)?;
+            }
+            Authority::load(&authority)?
+                .issue(&Identity { user: user.into(), role })?
+                .save(&folder.join(file))?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes the folder's `cluster.json`, which uses the operator's credential.
+pub fn save_cluster(folder: &Path, nodes: Vec<NodeAddress>) -> Result<PathBuf> {
+    let path = folder.join(CLUSTER_FILE);
+    Cluster { nodes, credential: OPERATOR_CREDENTIAL.into() }.save(&path)?;
+    Ok(path)
+}

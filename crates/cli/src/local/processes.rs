@@ -1,0 +1,81 @@
+//! The processes of a local cluster.
+//!
+//! They are found by their command lines, not by pid files, which go stale and vanish with a wiped disk.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
+use tokio::time::{Instant, sleep};
+
+const GONE_WITHIN: Duration = Duration::from_secs(60);
+/// How `up` begins a node's arguments. The data folder comes next.
+pub const NODE_WORDS: [&str; 3] = ["node", "--detached", "--data-dir"];
+
+#[derive(Clone, Copy)]
+pub struct Process {
+    pub pid: Pid,
+    group: i32,
+    state: char,
+}
+
+impl Process {
+    /// `None` if there is no such process, or it has ended and only waits to be reaped.
+    pub fn read(pid: Pid) -> Option<Self> {
+        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        // The name, in brackets, may hold anything. After it come the state, the parent and the group.
+        let after_name = stat.rsplit(|byte| *byte == b')').next()?;
+        let mut fields = str::from_utf8(after_name).ok()?.split_whitespace();
+        let (state, group) = (fields.next()?.parse().ok()?, fields.nth(1)?.parse().ok()?);
+        (state != 'Z' && state != 'X').then_some(Self { pid, group, state })
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.state == 'T'
+    }
+
+    /// Its name, if it is a node that `up` started in `dir`.
+    fn node_name(&self, dir: &Path) -> Option<String> {
+        let line = fs::read(format!("/proc/{}/cmdline", self.pid)).ok()?;
+        let mut words = line.split(|byte| *byte == 0).map(OsStr::from_bytes).skip(1);
+        let expected = ["-P", "-m", "hopstep"].into_iter().chain(NODE_WORDS);
+        let is_node = expected.zip(words.by_ref()).all(|(expected, word)| word == expected);
+        let data_dir = Path::new(words.next().filter(|_| is_node)?);
+        Some(data_dir.strip_prefix(dir).ok().filter(|name| name.iter().count() == 1)?.to_str()?.to_owned())
+    }
+}
+
+fn all() -> Result<impl Iterator<Item = Process>> {
+    let pid = |entry: fs::DirEntry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?);
+    Ok(fs::read_dir("/proc")?.flatten().filter_map(pid).filter_map(Process::read))
+}
+
+/// The running nodes of the cluster in `dir`, by name.
+pub fn nodes_in(dir: &Path) -> Result<HashMap<String, Process>> {
+    let leaders = all()?.filter(|process| process.group == process.pid.as_raw_pid());
+    Ok(leaders.filter_map(|process| Some((process.node_name(dir)?, process))).collect())
+}
+
+/// Kills nodes with their workers, and waits until all are gone.
+pub async fn kill(nodes: impl IntoIterator<Item = Process>) -> Result<()> {
+    let mut groups = HashSet::new();
+    for node in nodes {
+        match kill_process_group(node.pid, Signal::KILL) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => groups.insert(node.group),
+            Err(error) => anyhow::bail!("cannot stop the node with pid {}: {error}", node.pid),
+        };
+    }
+    let deadline = Instant::now() + GONE_WITHIN;
+    while !groups.is_empty()
+        && let Some(left) = all()?.find(|process| groups.contains(&process.group))
+    {
+        ensure!(Instant::now() < deadline, "pid {} was killed, but has not ended", left.pid);
+        sleep(Duration::from_millis(10)).await;
+    }
+    Ok(())
+}

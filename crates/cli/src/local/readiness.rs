@@ -1,0 +1,95 @@
+//! Waiting until a local cluster serves.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, stream};
+use hopstep_net::{Cluster, Credential, Net, NodeAddress};
+use hopstep_node::admin;
+use tokio::time::{Instant, sleep};
+
+use super::cores;
+use super::processes::Process;
+use crate::connect::visit;
+use crate::folder::NODE_CREDENTIAL;
+use crate::logging;
+
+const SERVE_WITHIN: Duration = Duration::from_secs(60);
+const MORE_FOR_EACH_NODE: Duration = Duration::from_millis(200);
+const ASK_EVERY: Duration = Duration::from_millis(10);
+const CHECK_PROCESSES_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{name} ended before it served: {last_words}")]
+pub struct NodeEnded {
+    name: String,
+    last_words: String,
+}
+
+impl NodeEnded {
+    pub fn new(name: &str, last_words: &str) -> Self {
+        Self { name: name.to_owned(), last_words: last_words.trim_start_matches("hopstep: ").to_owned() }
+    }
+}
+
+/// Waits until each node, asked itself, knows the present life of all of them and a full set of voters.
+/// Then work that names a node goes there, whichever node the client connects through.
+pub async fn wait(dir: &Path, nodes: &[(Process, NodeAddress)]) -> Result<()> {
+    // No revocation can lock the nodes' own credential out.
+    let credential = Credential::load(&dir.join(NODE_CREDENTIAL))?;
+    let pids: HashSet<_> = nodes.iter().map(|(process, _)| process.pid.as_raw_pid() as u32).collect();
+    let settled = async |node: &NodeAddress| {
+        let only = Cluster { nodes: vec![node.clone()], credential: NODE_CREDENTIAL.into() };
+        while visit(&only, &credential, async |net| sees_all(net, &pids).await).await.is_err() {
+            sleep(ASK_EVERY).await;
+        }
+    };
+    let all_settled = async {
+        // One node is asked first, so that the others are spared the polling while they join.
+        settled(&nodes[0].1).await;
+        stream::iter(&nodes[1..]).for_each_concurrent(cores() as usize, |(_, node)| settled(node)).await;
+    };
+    tokio::select! {
+        () = all_settled => Ok(()),
+        failure = watch(dir, nodes) => failure,
+    }
+}
+
+async fn sees_all(net: &mut Net, pids: &HashSet<u32>) -> Result<()> {
+    loop {
+        let standing = admin::standing(net).await?;
+        while net.try_next().is_some() {}
+        let seen = net.members().filter(|member| member.up && pids.contains(&member.pid)).count();
+        if seen >= pids.len() && standing.complete && standing.has_lease {
+            return Ok(());
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
+
+/// Fails when a node ends, or the time is up.
+async fn watch(dir: &Path, nodes: &[(Process, NodeAddress)]) -> Result<()> {
+    let patience = SERVE_WITHIN + MORE_FOR_EACH_NODE * nodes.len() as u32;
+    let deadline = Instant::now() + patience;
+    let last_words = |node: &NodeAddress| {
+        let log = fs::read(logging::path(&dir.join(&node.name))).unwrap_or_default();
+        String::from_utf8_lossy(&log).lines().last().unwrap_or("its log is empty").to_owned()
+    };
+    while Instant::now() < deadline {
+        sleep(CHECK_PROCESSES_EVERY).await;
+        if let Some((_, node)) = nodes.iter().find(|(process, _)| Process::read(process.pid).is_none()) {
+            bail!(NodeEnded::new(&node.name, &last_words(node)));
+        }
+    }
+    let first = &nodes[0].1;
+    bail!(
+        "the nodes in {} did not all serve within {} s, and are still running. The log of {} ends: {}",
+        dir.display(),
+        patience.as_secs(),
+        first.name,
+        last_words(first)
+    )
+}

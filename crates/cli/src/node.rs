@@ -1,0 +1,125 @@
+//! `hopstep node`: in the foreground, detached by `hopstep up`, or embedded in a script.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::{fs, io, thread};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hopstep_net::{Cluster, Credential, NodeAddress};
+use hopstep_node::{Config, Ending, Node};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+
+use crate::args::{NodeArgs, node_name};
+use crate::folder::{self, CLUSTER_FILE, NODE_CREDENTIAL};
+use crate::local::{cores, reserve_port};
+use crate::{logging, python_module, say};
+
+const DEFAULT_LISTEN: &str = "127.0.0.1:7411";
+/// The last line that a detached node writes to `hopstep up`.
+pub const LISTENING: &str = "listening";
+
+pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: &[OsString]) -> Result<()> {
+    let ending =
+        if args.embedded { embedded(args, python).await? } else { member(args, cluster, python).await? };
+    if ending != Ending::Evicted {
+        return Ok(());
+    }
+    // A new image under the same pid leaves nothing of the old life: no thread, socket or lock.
+    let again = words.iter().filter(|word| *word != "--found");
+    Err(python_module(python, "hopstep").args(again).exec()).context("cannot start again")
+}
+
+async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Ending> {
+    let detached = args.detached;
+    let config = configure(args, cluster, python)?;
+    let log = logging::start(&config.data_dir, !detached)?;
+    let stop = on_signal()?;
+    let node = Node::open(config)?;
+    if detached {
+        say(LISTENING);
+        rustix::stdio::dup2_stdout(&log)?;
+        rustix::stdio::dup2_stderr(&log)?;
+    }
+    node.run(stop, || {}).await
+}
+
+async fn embedded(args: NodeArgs, python: &Path) -> Result<Ending> {
+    let dir = folder::make_private(&args.data_dir)?;
+    let (file, data_dir) = (dir.join(CLUSTER_FILE), dir.join("embedded"));
+    // The folder will be removed, so it must hold nothing of anyone else's.
+    ensure!(data_dir.exists() || fs::read_dir(&dir)?.next().is_none(), "{} is not empty", dir.display());
+    let life = async {
+        folder::make_private(&data_dir)?;
+        folder::ensure_credentials(&dir)?;
+        let before = Cluster::load(&file).ok().and_then(|cluster| cluster.nodes[0].address.parse().ok());
+        let port = reserve_port(before)?;
+        let name = "n0".to_owned();
+        let address = port.local_addr()?.to_string();
+        folder::save_cluster(&dir, vec![NodeAddress { name: name.clone(), address }])?;
+        let args = NodeArgs { name: Some(name), data_dir, found: true, ..args };
+        let config = configure(args, Some(&file), python)?;
+        logging::start(&config.data_dir, false)?;
+        let (signalled, orphaned) = (on_signal()?, on_end_of_input());
+        let stop = async {
+            tokio::select! { _ = signalled => {}, _ = orphaned => {} }
+            Ending::Abandoned
+        };
+        Node::open(config)?.run(stop, || say(file.display())).await
+    };
+    let ending = life.await;
+    if !matches!(ending, Ok(Ending::Evicted)) {
+        // The script may be removing it too.
+        let _ = fs::remove_dir_all(&dir);
+    }
+    ending
+}
+
+fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Config> {
+    let name = match args.name {
+        Some(name) => name,
+        None => node_name(&rustix::system::uname().nodename().to_string_lossy())
+            .map_err(|why| anyhow!("the host name will not do, so give --name: {why}"))?,
+    };
+    let credential = args.credential.or(cluster.map(|file| file.with_file_name(NODE_CREDENTIAL))).context(
+        "a node needs --cluster FILE or --credential FILE: `hopstep credentials create` makes both",
+    )?;
+    let listed = cluster.map(Cluster::load).transpose()?.map_or_else(Vec::new, |cluster| cluster.nodes);
+    let (own, others): (Vec<_>, Vec<_>) = listed.into_iter().partition(|node| node.name == name);
+    let own = own.into_iter().next().map(|node| node.address);
+    let is_everywhere = |listen: &String| listen.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified());
+    let advertise = args.advertise.or(own.clone().filter(|_| args.listen.as_ref().is_none_or(is_everywhere)));
+    let join =
+        if args.join.is_empty() { others.into_iter().map(|node| node.address).collect() } else { args.join };
+    Ok(Config {
+        name,
+        listen: args.listen.or(own).unwrap_or_else(|| DEFAULT_LISTEN.into()),
+        advertise,
+        // With nobody to join, a node can only be its cluster's first.
+        found: args.found || join.is_empty(),
+        join,
+        credential: Credential::load(&credential)?,
+        data_dir: folder::make_private(&args.data_dir)?,
+        slots: args.workers.unwrap_or_else(cores),
+        metrics: args.metrics,
+        retention: args.retention.into(),
+        store_limit_bytes: args.store_limit.as_u64(),
+        python: python.to_owned(),
+    })
+}
+
+fn on_signal() -> io::Result<impl Future<Output = Ending>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        Ending::Left
+    })
+}
+
+fn on_end_of_input() -> impl Future {
+    let (ended, waiter) = oneshot::channel();
+    thread::spawn(move || ended.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    waiter
+}

@@ -1,0 +1,103 @@
+//! `hopstep status`.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use hopstep_net::{Cluster, Event, Net};
+use hopstep_node::admin;
+use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::{Member, PeerId};
+use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
+
+use crate::args::StatusArgs;
+use crate::connect::{cluster_file, visit};
+use crate::{printable, say};
+
+const PROBE_FOR: Duration = SUSPECT_AFTER.saturating_add(Duration::from_millis(500));
+
+#[derive(Serialize)]
+struct Status {
+    nodes: Vec<Row>,
+    /// `None` while the control group has no majority.
+    leader: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    name: String,
+    address: String,
+    state: &'static str,
+    pid: u32,
+    data_dir: String,
+    workers: u32,
+    incarnation: u64,
+    voter: bool,
+}
+
+pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
+    let cluster = Cluster::load(cluster_file(cluster)?)?;
+    let status = visit(&cluster, &cluster.load_credential()?, gather).await?;
+    say(if args.json { serde_json::to_string_pretty(&status)? } else { table(&status) });
+    Ok(())
+}
+
+async fn gather(net: &mut Net) -> Result<Status> {
+    let standing = admin::standing(net).await?;
+    // With no majority nobody is evicted, so the list of members cannot say who is lost.
+    let silent = if standing.has_lease { HashSet::new() } else { probe(net).await };
+    let row = |member: &Member| Row {
+        name: member.name.clone(),
+        address: member.address.clone(),
+        state: if member.up && !silent.contains(&member.peer) { "up" } else { "lost" },
+        pid: member.pid,
+        data_dir: member.data_dir.clone(),
+        workers: member.slots,
+        incarnation: member.incarnation,
+        voter: standing.voters.contains(&member.name),
+    };
+    let mut nodes: Vec<_> = net.members().map(row).collect();
+    // Shorter names first, so that n2 comes before n10.
+    nodes.sort_by_cached_key(|row| (row.name.len(), row.name.clone()));
+    Ok(Status { nodes, leader: standing.leader.filter(|_| standing.has_lease) })
+}
+
+/// The members that do not answer.
+async fn probe(net: &mut Net) -> HashSet<PeerId> {
+    let peers: Vec<_> = net.members().filter(|member| member.up).map(|member| member.peer).collect();
+    peers.into_iter().for_each(|peer| net.watch(peer, true));
+    let mut silent = HashSet::new();
+    let deadline = Instant::now() + PROBE_FOR;
+    while let Ok(event) = timeout_at(deadline, net.next()).await {
+        match event {
+            Event::Suspected(peer) => silent.insert(peer),
+            Event::Recovered(peer) => silent.remove(&peer),
+            _ => continue,
+        };
+    }
+    silent
+}
+
+fn table(status: &Status) -> String {
+    let mut rows = vec![["NAME", "STATE", "ADDRESS", "SLOTS", "CONTROL", "PID", "DATA"].map(String::from)];
+    rows.extend(status.nodes.iter().map(|node| {
+        let leads = status.leader.as_ref() == Some(&node.name);
+        let part = [(leads, "leader"), (node.voter, "voter")].into_iter().find(|(plays, _)| *plays);
+        let (slots, pid) = (node.workers.to_string(), node.pid.to_string());
+        let part = part.map_or("-", |(_, part)| part);
+        [&node.name, node.state, &node.address, &slots, part, &pid, &node.data_dir].map(printable)
+    }));
+    let widths: [usize; 7] =
+        std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).fold(0, usize::max));
+    let line = |row: &[String; 7]| {
+        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        cells.join("  ").trim_end().to_owned()
+    };
+    let mut lines: Vec<_> = rows.iter().map(line).collect();
+    if status.leader.is_none() {
+        lines.push("The control group has no leader: tasks run on, but saved jobs and joins wait.".into());
+    }
+    lines.join("\n")
+}

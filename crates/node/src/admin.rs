@@ -1,0 +1,82 @@
+//! What the `hopstep` command asks of the node that it is connected to.
+
+use std::pin::Pin;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use hopstep_control::{Control, Group};
+use hopstep_net::Net;
+use hopstep_protocol::{Identity, Role, wire};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tracing::info;
+
+/// Longer than any user name or fingerprint.
+const MAX_REVOKED_BYTES: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Standing,
+    Revoke(String),
+}
+
+/// The control group, as one node sees it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    /// As many voters as the live nodes call for are up and have caught up.
+    pub complete: bool,
+    /// False if the node has not lately heard from a majority, so its list of members may be stale.
+    pub has_lease: bool,
+}
+
+/// Put a timeout on it.
+pub async fn standing(net: &mut Net) -> Result<Standing> {
+    ask(net, &Request::Standing).await
+}
+
+/// Revokes a user or one credential's fingerprint, and ends once a majority has synced that.
+pub async fn revoke(net: &mut Net, name: &str) -> Result<()> {
+    ask(net, &Request::Revoke(name.to_owned())).await
+}
+
+async fn ask<T: DeserializeOwned>(net: &mut Net, request: &Request) -> Result<T> {
+    let reply = net.ask(encode(request)).await;
+    let answer: Result<T, String> = wire::decode(&reply).next().context("the node's answer is empty")??;
+    answer.map_err(|why| anyhow!(why))
+}
+
+fn encode(message: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::new();
+    wire::encode(message, &mut bytes);
+    bytes.into()
+}
+
+/// The node's side: the body of the reply to a guest's request.
+pub(crate) fn answer(
+    control: &Control,
+    asker: &Identity,
+    body: &[u8],
+) -> Pin<Box<dyn Future<Output = Bytes> + Send>> {
+    let refusal = |why: &str| encode(&Err::<(), _>(why));
+    let reply = match wire::decode(body).next() {
+        Some(Ok(Request::Standing)) => {
+            let Group { leader, voters, complete } = control.group();
+            encode(&Ok::<_, String>(Standing { leader, voters, complete, has_lease: control.has_lease() }))
+        }
+        Some(Ok(Request::Revoke(_))) if asker.role < Role::Operator => {
+            refusal("only an operator can revoke a credential")
+        }
+        Some(Ok(Request::Revoke(name))) if name.is_empty() || name.len() > MAX_REVOKED_BYTES => {
+            refusal("that is neither a user's name nor a fingerprint")
+        }
+        Some(Ok(Request::Revoke(name))) => {
+            info!("{:?} revokes {name:?}", asker.user);
+            let revoking = control.revoke(name);
+            return Box::pin(async move { encode(&revoking.await.map_err(|error| error.to_string())) });
+        }
+        Some(Err(_)) | None => refusal("the request is malformed"),
+    };
+    Box::pin(std::future::ready(reply))
+}

@@ -1,0 +1,210 @@
+//! The hot loop. Each turn drains every input into the runtime, settles it, and flushes once.
+
+use std::pin::Pin;
+use std::task::Poll::{self, Pending, Ready};
+use std::task::{Context, ready};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use hopstep_control as control;
+use hopstep_net::{self as net, Asker};
+use hopstep_protocol::worker::FromWorker;
+use hopstep_protocol::{Guest, PeerId, WorkerId, wire};
+use hopstep_runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Sleep, sleep};
+use tracing::{debug, warn};
+
+use crate::host::NodeHost;
+use crate::metrics::{self, Scrape};
+use crate::{Ending, admin};
+
+/// Past this many, a turn flushes before it reads more, so a flood of input cannot delay all output.
+const NET_EVENTS_PER_TURN: usize = 256;
+/// An idle node wakes this often, to notice that the control group has lost its majority.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+/// What the control group has answered, for the net to pass on.
+enum Answer {
+    Directory(Vec<Guest>),
+    Reply(Asker, Bytes),
+}
+
+pub struct Driver {
+    pub runtime: Runtime<NodeHost>,
+    name: String,
+    control_events: control::Events,
+    scrapes: mpsc::Receiver<Scrape>,
+    answers: JoinSet<Answer>,
+    /// Kept between turns for its capacity.
+    from_workers: Vec<(WorkerId, FromWorker)>,
+    has_lease: bool,
+    born: Instant,
+    alarm: Pin<Box<Sleep>>,
+}
+
+impl Driver {
+    pub fn new(
+        runtime: Runtime<NodeHost>,
+        name: String,
+        control_events: control::Events,
+        scrapes: mpsc::Receiver<Scrape>,
+    ) -> Self {
+        Self {
+            runtime,
+            name,
+            control_events,
+            scrapes,
+            answers: JoinSet::new(),
+            from_workers: Vec::new(),
+            has_lease: true,
+            born: Instant::now(),
+            alarm: Box::pin(sleep(LONGEST_SLEEP)),
+        }
+    }
+
+    /// One turn. It is ready only when this life is over.
+    pub fn turn(&mut self, context: &mut Context) -> Poll<Result<Ending>> {
+        let now = Instant::now();
+        self.runtime.set_time(now - self.born);
+        // The control group comes first: an evicted node must do nothing more.
+        if let Ready(ending) = self.drain_control(context) {
+            return Ready(ending);
+        }
+        self.drain_net(context, NET_EVENTS_PER_TURN);
+        self.drain_workers(context);
+        self.serve_tools(context);
+        self.runtime.settle();
+        self.runtime.host.workers.flush();
+        self.runtime.host.net.flush();
+
+        // The net must be polled after a flush, to finish its writes and set its timers.
+        let idle = self.drain_net(context, 1) == 0
+            && self.set_alarm(context, now).is_pending()
+            && self.runtime.host.workers.may_sleep();
+        if !idle {
+            context.waker().wake_by_ref();
+        }
+        Pending
+    }
+
+    fn drain_control(&mut self, context: &mut Context) -> Poll<Result<Ending>> {
+        let has_lease = self.runtime.host.control.has_lease();
+        if std::mem::replace(&mut self.has_lease, has_lease) != has_lease {
+            self.runtime.host.net.set_has_majority(has_lease);
+        }
+        loop {
+            let event = ready!(self.control_events.poll_recv(context));
+            if let Some(ending) = ending_in(event.as_ref()).transpose() {
+                return Ready(ending);
+            }
+            event.into_iter().for_each(|event| self.on_control(event));
+        }
+    }
+
+    pub fn on_control(&mut self, event: control::Event) {
+        match event {
+            control::Event::Member(member) => {
+                debug!("{:?} is {}", member.name, if member.up { "up" } else { "lost" });
+                self.runtime.host.net.set_member(&member);
+                self.runtime.on_member(&member);
+            }
+            control::Event::JobAssigned(assigned) => self.runtime.on_job_assigned(assigned),
+            control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),
+            control::Event::Revoked(names) => self.runtime.host.net.set_revoked(names),
+            control::Event::Joined | control::Event::Evicted | control::Event::Failed(_) => {}
+        }
+    }
+
+    /// Handles up to `most` events, and says how many there were.
+    fn drain_net(&mut self, context: &mut Context, most: usize) -> usize {
+        let mut handled = 0;
+        while handled < most
+            && let Ready(event) = self.runtime.host.net.poll_next(context)
+        {
+            self.on_net(event);
+            handled += 1;
+        }
+        handled
+    }
+
+    fn on_net(&mut self, event: net::Event) {
+        let NodeHost { net, control, .. } = &mut self.runtime.host;
+        match event {
+            net::Event::Batch { from, bytes } => self.on_batch(from, &bytes),
+            net::Event::Lost(peer) => self.runtime.on_peer_lost(peer),
+            net::Event::Quiet(peer, quiet) => self.runtime.on_peer_quiet(peer, quiet),
+            net::Event::GuestsChanged => control.set_guests(net.guests()),
+            net::Event::NeedDirectory => {
+                let guests = control.guests();
+                self.answers.spawn(async move { Answer::Directory(guests.await) });
+            }
+            net::Event::Request { asker, identity, body } => {
+                let reply = admin::answer(control, &identity, &body);
+                self.answers.spawn(async move { Answer::Reply(asker, reply.await) });
+            }
+            // The rest are for guests, or for those who watch a peer.
+            _ => {}
+        }
+    }
+
+    fn on_batch(&mut self, from: PeerId, batch: &[u8]) {
+        for message in wire::decode(batch) {
+            match message {
+                Ok(message) => self.runtime.on_message(from, message),
+                Err(error) => {
+                    warn!("ending the channel to {from}: {error}");
+                    self.runtime.host.net.reset(from);
+                }
+            }
+        }
+    }
+
+    fn drain_workers(&mut self, context: &mut Context) {
+        let exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
+        for (worker, message) in self.from_workers.drain(..) {
+            self.runtime.on_worker(worker, message);
+        }
+        for (worker, how) in exits {
+            self.runtime.on_worker_exit(worker, &how);
+            self.runtime.host.workers.forget(worker);
+        }
+    }
+
+    fn serve_tools(&mut self, context: &mut Context) {
+        while let Ready(Some(Ok(answer))) = self.answers.poll_join_next(context) {
+            match answer {
+                Answer::Directory(guests) => self.runtime.host.net.set_directory(guests),
+                Answer::Reply(asker, body) => self.runtime.host.net.reply(asker, body),
+            }
+        }
+        while let Ready(Some(scrape)) = self.scrapes.poll_recv(context) {
+            let _ = scrape.send(metrics::page(&self.name, &self.runtime));
+        }
+    }
+
+    /// Moving a timer is dearer than waking early once, so the alarm is never put back before it rings.
+    fn set_alarm(&mut self, context: &mut Context, now: Instant) -> Poll<()> {
+        let wanted = self.runtime.next_wake().and_then(|wake| self.born.checked_add(wake));
+        let due = wanted.into_iter().fold(now + LONGEST_SLEEP, Instant::min);
+        if due <= now {
+            return Ready(());
+        }
+        if self.alarm.is_elapsed() || due < self.alarm.deadline() {
+            self.alarm.as_mut().reset(due);
+        }
+        self.alarm.as_mut().poll(context)
+    }
+}
+
+/// The end of this life, if that is what the control thread's event, or its silence, means.
+pub fn ending_in(event: Option<&control::Event>) -> Result<Option<Ending>> {
+    match event {
+        Some(control::Event::Evicted) => Ok(Some(Ending::Evicted)),
+        Some(control::Event::Failed(error)) => bail!("{error}"),
+        Some(_) => Ok(None),
+        None => bail!("the control thread has ended"),
+    }
+}

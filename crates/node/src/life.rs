@@ -1,0 +1,214 @@
+//! One life of a node: take the data folder and the ports, join, serve, and end.
+
+use std::fs::File;
+use std::future::poll_fn;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use hopstep_control::{self as control, Control};
+use hopstep_net::{Credential, Incoming, Listener, Net};
+use hopstep_protocol::{Member, PeerId};
+use hopstep_runtime::{Runtime, Settings};
+use rustix::process::{Resource, Rlimit, getpgrp, getpid, getrlimit, setpgid, setrlimit};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, interval_at};
+use tracing::{info, warn};
+
+use crate::driver::{Driver, ending_in};
+use crate::host::NodeHost;
+use crate::metrics;
+use crate::workers::Workers;
+
+/// A process that was just killed can keep its lock for a moment.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_WAITING_NOTICE: Duration = Duration::from_secs(2);
+const NEXT_WAITING_NOTICES: Duration = Duration::from_secs(30);
+
+pub struct Config {
+    pub name: String,
+    pub listen: String,
+    /// Where others reach this node, if not at the address that it listens on.
+    pub advertise: Option<String>,
+    pub join: Vec<String>,
+    /// Start a new cluster, unless the data folder shows that this node has been in one.
+    pub found: bool,
+    /// An absolute path. The folder must exist.
+    pub data_dir: PathBuf,
+    pub slots: u32,
+    pub credential: Credential,
+    pub metrics: Option<SocketAddr>,
+    pub retention: Duration,
+    pub store_limit_bytes: u64,
+    /// The interpreter that runs the fork server.
+    pub python: PathBuf,
+}
+
+/// How a life ended. Its workers have been killed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It was asked to stop, and told the others.
+    Left,
+    /// It was asked to stop, and there was nobody to tell.
+    Abandoned,
+    /// The cluster has declared it dead. It may start again as a new peer.
+    Evicted,
+}
+
+/// A node that holds its data folder and its ports, and has not yet joined.
+pub struct Node {
+    config: Config,
+    me: Member,
+    listener: Listener,
+    incoming: Incoming,
+    metrics: Option<TcpListener>,
+    _lock: File,
+}
+
+impl Node {
+    /// This also makes the process the leader of its own group, and raises its limit on open files.
+    pub fn open(config: Config) -> Result<Self> {
+        if getpgrp() != getpid() {
+            setpgid(None, None).context("cannot make a process group")?;
+        }
+        raise_file_limit();
+        let lock = lock(&config.data_dir)?;
+        let (listener, incoming) = Listener::bind(&config.listen, &config.credential)?;
+        let local = listener.local_addr();
+        ensure!(
+            config.advertise.is_some() || !local.ip().is_unspecified(),
+            "other machines cannot connect to {local}: give this one's address with --advertise"
+        );
+        let metrics = config.metrics.map(|address| {
+            TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))
+        });
+        let me = Member {
+            name: config.name.clone(),
+            peer: PeerId::node(rand::random()),
+            incarnation: 0,
+            address: config.advertise.clone().unwrap_or_else(|| local.to_string()),
+            slots: config.slots,
+            pid: std::process::id(),
+            data_dir: config.data_dir.to_string_lossy().into_owned(),
+            up: true,
+        };
+        Ok(Self { config, me, listener, incoming, metrics: metrics.transpose()?, _lock: lock })
+    }
+
+    /// Joins, calls `on_serving`, and serves until it is evicted or `stop` says how to end.
+    pub async fn run(self, stop: impl Future<Output = Ending>, on_serving: impl FnOnce()) -> Result<Ending> {
+        let Self { config, me, listener, incoming, metrics, _lock } = self;
+        let mut stop = pin!(stop);
+        info!("{} is listening on {}, as pid {}", me.name, listener.local_addr(), me.pid);
+        let workers = Workers::new(config.python.clone()).context("cannot start the fork server")?;
+        let (control, mut events) = Control::start(control_config(&config, &me), incoming)?;
+        let mut known = Vec::new();
+        let ended = tokio::select! {
+            ended = join(&config, &mut events, &mut known) => ended?,
+            ending = &mut stop => Some(ending),
+        };
+        if let Some(ending) = ended {
+            return Ok(ending);
+        }
+
+        let (scraper, scrapes) = mpsc::channel(1);
+        if let Some(listener) = metrics {
+            info!("metrics are at http://{}/metrics", listener.local_addr()?);
+            listener.set_nonblocking(true)?;
+            tokio::spawn(metrics::serve(tokio::net::TcpListener::from_std(listener)?, scraper));
+        }
+        let user = config.credential.identity().user.clone();
+        let settings =
+            Settings { me: me.peer, name: me.name.clone(), slots: me.slots, user, seed: rand::random() };
+        let host = NodeHost { workers, net: Net::node(me.peer, listener), control };
+        let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes);
+        known.into_iter().for_each(|event| driver.on_control(event));
+        info!("{} is serving at {}, with {} task slots", me.name, me.address, me.slots);
+        on_serving();
+
+        let ending = tokio::select! {
+            biased;
+            ending = stop => ending,
+            ending = poll_fn(|context| driver.turn(context)) => ending?,
+        };
+        let NodeHost { workers, net, control } = driver.runtime.host;
+        drop(workers);
+        match ending {
+            Ending::Left => {
+                info!("{} is leaving the cluster", me.name);
+                control.leave().await;
+            }
+            Ending::Evicted => warn!("the cluster declared {} lost, so it has ended all its tasks", me.name),
+            Ending::Abandoned => {}
+        }
+        drop(net);
+        Ok(ending)
+    }
+}
+
+fn control_config(config: &Config, me: &Member) -> control::Config {
+    control::Config {
+        me: me.clone(),
+        join: config.join.clone(),
+        found: config.found,
+        retention: config.retention,
+        store_limit_bytes: config.store_limit_bytes,
+        credential: config.credential.clone(),
+    }
+}
+
+/// Keeps the events that come before this life is a member. `Some` if it ends first.
+async fn join(
+    config: &Config,
+    events: &mut control::Events,
+    known: &mut Vec<control::Event>,
+) -> Result<Option<Ending>> {
+    let mut notices = interval_at(Instant::now() + FIRST_WAITING_NOTICE, NEXT_WAITING_NOTICES);
+    loop {
+        tokio::select! {
+            _ = notices.tick() => info!("{}", waiting_notice(&config.join)),
+            event = events.recv() => match (ending_in(event.as_ref())?, event) {
+                (None, Some(control::Event::Joined)) => return Ok(None),
+                (None, event) => known.extend(event),
+                (ending, _) => return Ok(ending),
+            },
+        }
+    }
+}
+
+fn waiting_notice(join: &[String]) -> String {
+    let whom = match join {
+        [] => "the nodes that this one last knew".to_owned(),
+        [only] => only.clone(),
+        [first, rest @ ..] => format!("{first} and {} more", rest.len()),
+    };
+    format!(
+        "waiting to join through {whom}. A majority of the cluster's voters must be up. \
+         If this is a new cluster, start one of its nodes with --found"
+    )
+}
+
+fn lock(data_dir: &Path) -> Result<File> {
+    let path = data_dir.join("node.lock");
+    let file = File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;
+    let deadline = std::time::Instant::now() + LOCK_PATIENCE;
+    while file.try_lock().is_err() {
+        if std::time::Instant::now() > deadline {
+            bail!(
+                "another node is running in {}: give this one a data folder of its own",
+                data_dir.display()
+            );
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(file)
+}
+
+/// Lets this process open as many files as it may: each link, guest and worker takes one.
+pub fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // Failing only leaves the limit where it was.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
