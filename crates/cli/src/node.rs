@@ -97,8 +97,7 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
         name,
         listen: args.listen.or(own).unwrap_or_else(|| DEFAULT_LISTEN.into()),
         advertise,
-        // With nobody to join, a node can only be its cluster's first.
-        found: args.found || join.is_empty(),
+        found: args.found,
         join,
         credential: Credential::load(&credential)?,
         data_dir: folder::make_private(&args.data_dir)?,

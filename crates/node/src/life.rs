@@ -133,7 +133,7 @@ impl Node {
             ending = stop => ending,
             ending = poll_fn(|context| driver.turn(context)) => ending?,
         };
-        let NodeHost { workers, net, control } = driver.runtime.host;
+        let NodeHost { workers, control, .. } = driver.runtime.host;
         drop(workers);
         match ending {
             Ending::Left => {
@@ -143,7 +143,6 @@ impl Node {
             Ending::Evicted => warn!("the cluster declared {} lost, so it has ended all its tasks", me.name),
             Ending::Abandoned => {}
         }
-        drop(net);
         Ok(ending)
     }
 }

@@ -1,6 +1,7 @@
 //! The node's worker processes: their rings, and the fork server that makes them.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::process::Command;
 use std::task::Context;
@@ -43,7 +44,7 @@ pub struct Workers {
 impl Workers {
     /// Starts the fork server, which warms up while the node joins.
     pub fn new(python: PathBuf) -> io::Result<Self> {
-        let doorbell = AsyncFd::with_interest(Doorbell::new()?, Interest::READABLE)?;
+        let doorbell = watch(Doorbell::new()?)?;
         let mut workers =
             Self { python, doorbell, server: None, all: FxHashMap::default(), exits: Vec::new() };
         workers.server()?;
@@ -57,7 +58,7 @@ impl Workers {
                 let mut command = Command::new(&self.python);
                 // Without -P, files in the node's working folder would shadow a client's modules.
                 command.args(["-P", "-m", "hopstep._worker"]).stdout(io::stderr());
-                AsyncFd::with_interest(ForkServer::spawn(command)?, Interest::READABLE)?
+                watch(ForkServer::spawn(command)?)?
             }
         };
         Ok(self.server.insert(server).get_mut())
@@ -160,4 +161,9 @@ impl Workers {
             }
         }
     }
+}
+
+fn watch<T: AsRawFd>(source: T) -> io::Result<AsyncFd<T>> {
+    // SAFETY: a `Doorbell` and a `ForkServer` each own one descriptor, which stays open until they are dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(source, Interest::READABLE) }?)
 }

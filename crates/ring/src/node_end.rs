@@ -119,7 +119,13 @@ impl NodeEnd {
 
     /// Withdraws an offer. False if the worker has claimed it.
     pub fn take_back(&self, seat: u8, ticket: Ticket) -> bool {
-        self.segment.header().win_seat(seat, ticket)
+        let header = self.segment.header();
+        let won = header.win_seat(seat, ticket);
+        if won {
+            // The worker may have written lazily because of this offer, so read once more before sleeping.
+            header.node.0.store(NODE_CALLED, SeqCst);
+        }
+        won
     }
 
     /// The attempt that has the worker's slot, or had it when the worker died.

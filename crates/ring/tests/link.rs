@@ -43,7 +43,8 @@ fn blob(size: usize) -> Blob {
 fn offer(seat: u8, ticket: Ticket) -> ToWorker {
     let (task, code) = (TaskId { origin: 1, serial: 1 }, BlobId([0; 16]));
     let function = Function { group: code, index: 0 };
-    let call = Call { task, code, function, args: Payload::default(), deps: vec![], options: Options::default() };
+    let call =
+        Call { task, code, function, args: Payload::default(), deps: vec![], options: Options::default() };
     let spec = Spec { call, job: JobId(task), depth: 0 };
     // The marker's field exists only in some builds, and zeros decode as its absence.
     let mut bytes = Vec::new();
@@ -131,5 +132,17 @@ fn exactly_one_side_wins_each_seat() {
             (claimed, taken)
         });
         assert!(claimed.iter().zip(&taken).all(|(claimed, taken)| claimed != taken));
+    }
+}
+
+#[test]
+fn a_lazy_write_is_read_whichever_side_empties_the_last_seat() {
+    for worker_wins in [true, false] {
+        let (_doorbell, mut node, mut worker) = link();
+        node.tell(&offer(3, Ticket(5)));
+        worker.sender.send(&FromWorker::Nodes(1)).unwrap();
+        assert!(worker.signals.has_offers() && node.may_sleep());
+        assert!(if worker_wins { worker.signals.claim(3, Ticket(5)) } else { node.take_back(3, Ticket(5)) });
+        assert!(!worker.signals.has_offers() && !node.may_sleep());
     }
 }
