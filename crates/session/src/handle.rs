@@ -1,16 +1,19 @@
 //! The blocking, thread-safe face of a session.
-#![allow(unused_variables)]
 
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Motion, SessionRoute, StepId};
+use hopstep_protocol::debug::{Location, Motion, SessionRoute, StepId};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
+use parking_lot::Mutex;
 
+use crate::shared::Shared;
+use crate::sources::is_missing;
 use crate::{
-    ArmedStep, CatchPoint, CatchSpec, Event, Pending, Point, PointSpec, RefInfo, Result, Scope, SessionInfo,
-    Stop, StopGroup, StopKey, TaskInfo, Update,
+    ArmedStep, CatchPoint, CatchSpec, Engine, Event, Inspection, Pending, Point, PointSpec, RefInfo, Reply,
+    Request, Result, Scope, SessionInfo, Stop, StopGroup, StopKey, TaskInfo, Update, driver,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -27,95 +30,145 @@ pub struct Options {
 
 /// A debugging session. Clones share it, and dropping the last one detaches.
 #[derive(Clone)]
-pub struct Session {}
+pub struct Session(Arc<Running>);
+
+struct Running {
+    shared: Arc<Shared>,
+    sources: Vec<PathBuf>,
+    thread: Mutex<Option<JoinHandle<()>>>,
+    /// A forked copy of the process has no driver thread, and must leave the session alone.
+    pid: u32,
+}
+
+impl Running {
+    fn detach(&self) {
+        if self.pid != std::process::id() {
+            return std::mem::forget(self.thread.try_lock().and_then(|mut thread| thread.take()));
+        }
+        self.shared.act(|state| state.engine.detach());
+        // The lock is held through the join, so that a second caller also returns only after the end.
+        let mut thread = self.thread.lock();
+        if let Some(Err(_)) = thread.take().map(JoinHandle::join) {
+            tracing::error!("the session's thread panicked");
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.detach();
+    }
+}
+
+/// Unpacks the one kind of reply that a request has.
+macro_rules! expect {
+    ($kind:ident) => {
+        |reply| match reply {
+            Reply::$kind(value) => value,
+            other => unreachable!("the engine replied {other:?}"),
+        }
+    };
+}
 
 impl Session {
     pub fn connect(options: Options) -> Result<Self> {
-        todo!()
+        let sources = options.sources.clone();
+        let (shared, thread) = driver::start(options)?;
+        Ok(Self(Arc::new(Running {
+            shared,
+            sources,
+            thread: Mutex::new(Some(thread)),
+            pid: std::process::id(),
+        })))
     }
 
     /// What marks work as this session's.
     pub fn route(&self) -> SessionRoute {
-        todo!()
+        self.read(Engine::route)
     }
 
     /// Everything that happens from now on. It takes nothing away from `wait` or `events`.
     pub fn updates(&self) -> mpsc::Receiver<Update> {
-        todo!()
+        self.0.shared.listen()
     }
 
     /// Resumes everything and ends the session, within 5 seconds. It is safe to call again.
     pub fn detach(&self) {
-        todo!()
+        self.0.detach();
     }
 
     /// Like every edit, it is answered once the nodes that run the session's work have it.
     pub fn add_point(&self, spec: PointSpec) -> Pending<Point> {
-        todo!()
+        self.set_point(None, spec)
     }
 
     /// Keeps its id and hit count.
     pub fn change_point(&self, id: u32, spec: PointSpec) -> Pending<Point> {
-        todo!()
+        self.set_point(Some(id), spec)
     }
 
     /// Removes a breakpoint or a catch.
     pub fn remove_point(&self, id: u32) -> Pending<()> {
-        todo!()
+        self.act(Request::RemovePoint(id))
     }
 
     /// Whether to stop in the failed frame when an exception is about to end a task.
     pub fn stop_on_raise(&self, on: bool) -> Pending<()> {
-        todo!()
+        self.act(Request::StopOnRaise(on))
     }
 
     pub fn catch(&self, spec: CatchSpec) -> Pending<CatchPoint> {
-        todo!()
+        self.call(Request::Catch(spec), expect!(Catch))
     }
 
     pub fn attach(&self, job: JobId) -> Pending<()> {
-        todo!()
+        self.act(Request::Attach(job))
     }
 
     /// The oldest stop that nobody has collected, or the landing or error of a step that nobody waits for.
     pub fn wait(&self, timeout: Option<Duration>) -> Pending<Arc<Stop>> {
-        todo!()
+        self.call(Request::Wait { timeout }, expect!(Stop))
     }
 
     /// Gives the step's own landing. After `timeout` it gives `StillWaiting`, and stays armed.
     /// `Motion::Continue` has no landing: use `resume`.
     pub fn step(&self, from: StopKey, motion: Motion, timeout: Option<Duration>) -> Pending<Arc<Stop>> {
-        todo!()
+        self.call(Request::Step { from, motion, timeout }, expect!(Stop))
     }
 
     /// A step that stops a running task of the session's work.
     pub fn pause(&self, task: TaskId, timeout: Option<Duration>) -> Pending<Arc<Stop>> {
-        todo!()
+        self.call(Request::Pause { task, timeout }, expect!(Stop))
     }
 
     /// Disarms one step. `None` means those that nobody waits for, or all if there are none such; it also
     /// resumes their landings that `wait` has not collected.
     pub fn cancel_step(&self, step: Option<StepId>) -> Pending<()> {
-        todo!()
+        self.act(Request::CancelStep(step))
     }
 
     pub fn resume(&self, stop: StopKey) -> Pending<()> {
-        todo!()
+        self.act(Request::Resume(stop))
+    }
+
+    /// Fails if the stop's machine is lost, or does not answer now.
+    pub fn check(&self, stop: StopKey) -> Pending<()> {
+        self.act(Request::Check(stop))
     }
 
     /// Gives how many were resumed.
     pub fn resume_all(&self) -> Pending<usize> {
-        todo!()
+        self.call(Request::ResumeAll, expect!(Count))
     }
 
     /// `frame` is an index into the stop's backtrace, here and below.
     pub fn locals(&self, stop: StopKey, frame: usize) -> Pending<Scope> {
-        todo!()
+        self.inspect(stop, frame, Inspection::Locals)
     }
 
     /// The scope holds exactly one variable.
     pub fn eval(&self, stop: StopKey, frame: usize, expression: &str) -> Pending<Scope> {
-        todo!()
+        self.inspect(stop, frame, Inspection::Eval(expression.into()))
     }
 
     /// The items or attributes of what `expression` gives, after `path` indices into such lists.
@@ -127,61 +180,87 @@ impl Session {
         path: &[u32],
         range: std::ops::Range<u32>,
     ) -> Pending<Scope> {
-        todo!()
+        self.inspect(
+            stop,
+            frame,
+            Inspection::Children { expression: expression.into(), path: path.into(), range },
+        )
     }
 
     /// The text of `file` as the stop's code was loaded from it. The stop's job need not be on this machine.
     pub fn source(&self, stop: StopKey, file: &str) -> Pending<String> {
-        todo!()
+        self.call(Request::Source { stop, file: file.into() }, expect!(Source))
     }
 
     /// Looks at a ref that the frame holds: see `Variable::object`.
     pub fn describe(&self, stop: StopKey, frame: usize, object: ObjectId) -> Pending<RefInfo> {
-        todo!()
+        self.call(Request::Describe { stop, frame, object }, expect!(Ref))
     }
 
     /// The top-level task of every running job that the credential may see, oldest first.
     pub fn jobs(&self) -> Pending<Vec<TaskInfo>> {
-        todo!()
+        self.call(Request::Jobs, expect!(Tasks))
     }
 
     /// A job's live tasks as a tree: each is followed by its children.
     pub fn tasks(&self, job: JobId) -> Pending<Vec<TaskInfo>> {
-        todo!()
+        self.call(Request::Tasks(job), expect!(Tasks))
     }
 
     pub fn sessions(&self) -> Pending<Vec<SessionInfo>> {
-        todo!()
+        self.call(Request::Sessions, expect!(Sessions))
     }
 
     /// Makes another session detach. It needs the operator's role.
     pub fn release(&self, session: PeerId) -> Pending<()> {
-        todo!()
+        self.act(Request::Release(session))
     }
 
     /// Every stop that can be used, oldest first.
     pub fn stops(&self) -> Vec<Arc<Stop>> {
-        todo!()
+        self.read(Engine::stops)
     }
 
     /// The same, with the many hits of one breakpoint as one group.
     pub fn stop_groups(&self) -> Vec<StopGroup> {
-        todo!()
+        self.read(Engine::stop_groups)
     }
 
     pub fn armed_steps(&self) -> Vec<ArmedStep> {
-        todo!()
+        self.read(Engine::armed_steps)
     }
 
     pub fn points(&self) -> Vec<Point> {
-        todo!()
+        self.read(Engine::points)
     }
 
     pub fn catches(&self) -> Vec<CatchPoint> {
-        todo!()
+        self.read(Engine::catches)
     }
 
     pub fn events(&self) -> Vec<Event> {
-        todo!()
+        self.read(Engine::events)
+    }
+
+    fn set_point(&self, id: Option<u32>, spec: PointSpec) -> Pending<Point> {
+        let unmatched =
+            matches!(&spec.location, Location::Line { file, .. } if is_missing(&self.0.sources, file));
+        self.call(Request::SetPoint { id, spec, unmatched }, expect!(Point))
+    }
+
+    fn inspect(&self, stop: StopKey, frame: usize, what: Inspection) -> Pending<Scope> {
+        self.call(Request::Inspect { stop, frame, what }, expect!(Scope))
+    }
+
+    fn act(&self, request: Request) -> Pending<()> {
+        self.call(request, drop)
+    }
+
+    fn call<T>(&self, request: Request, unpack: fn(Reply) -> T) -> Pending<T> {
+        Pending::start(self.0.shared.clone(), request, unpack)
+    }
+
+    fn read<T>(&self, look: impl FnOnce(&Engine) -> T) -> T {
+        look(&self.0.shared.state.lock().engine)
     }
 }

@@ -4,14 +4,20 @@
 //! of the cluster, and is what front ends use: each call gives a [`Pending`] answer, and
 //! [`Session::updates`] streams whatever happens unasked.
 
+mod driver;
+mod engine;
 mod error;
 mod handle;
 pub mod limits;
 mod pending;
 mod point;
+mod request;
+mod shared;
+mod sources;
 mod stop;
 mod view;
 
+pub use engine::Engine;
 pub use error::{Error, Result};
 pub use handle::{Options, Session};
 pub use hopstep_protocol::debug::{
@@ -20,5 +26,6 @@ pub use hopstep_protocol::debug::{
 pub use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 pub use pending::Pending;
 pub use point::{CatchPoint, CatchSpec, Hits, Point, PointSpec};
+pub use request::{CallId, Inspection, Output, Reply, Request};
 pub use stop::{Frame, Stop, StopGroup, StopKey};
 pub use view::{ArmedStep, Event, EventKind, RefInfo, Scope, SessionInfo, TaskInfo, Update};

@@ -1,5 +1,4 @@
 //! A session's limits and deadlines.
-#![allow(dead_code)]
 
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ pub const MAX_PAUSED: usize = 1_000;
 /// The newest events that a session keeps.
 pub const MAX_EVENTS: usize = 100_000;
 pub const MAX_BREAKPOINTS: usize = 1_000;
+pub const MAX_CATCHES: usize = 16;
 /// The longest expression, condition, log text or location.
 pub const MAX_TEXT_BYTES: usize = 64 << 10;
 
@@ -29,3 +29,9 @@ pub(crate) const DETACH_WITHIN: Duration = Duration::from_secs(3);
 pub(crate) const LATELY_PAUSED: Duration = Duration::from_secs(60);
 /// The most tasks that are remembered as lately paused.
 pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;
+/// The most lost stops that are told apart from spent ones.
+pub(crate) const MAX_LOST_STOPS: usize = 10_000;
+/// The most step errors that wait to be collected. Front ends that follow the updates collect none.
+pub(crate) const MAX_UNCOLLECTED_ERRORS: usize = 100;
+/// The longest that a stop in a job that was not yet attached is kept back, for its backtrace to be filled in.
+pub(crate) const ATTACH_BEFORE_SHOWING: Duration = Duration::from_secs(1);

@@ -1,20 +1,59 @@
 //! An answer that is still to come.
 
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use crate::Result;
+use crate::shared::Shared;
+use crate::{CallId, Reply, Request, Result};
 
 /// The request is already on its way. Dropping this gives up the answer but undoes nothing: a step stays
 /// armed, and its landing or error goes to [`crate::Session::wait`].
-pub struct Pending<T>(std::marker::PhantomData<T>);
+pub struct Pending<T> {
+    shared: Arc<Shared>,
+    call: CallId,
+    answer: Receiver<Result<Reply>>,
+    unpack: fn(Reply) -> T,
+    /// The answer is a stop, which must not be lost with its caller, and has not been taken.
+    owes_stop: bool,
+}
 
 impl<T> Pending<T> {
-    pub fn wait(self) -> Result<T> {
-        todo!()
+    pub(crate) fn start(shared: Arc<Shared>, request: Request, unpack: fn(Reply) -> T) -> Self {
+        let owes_stop =
+            matches!(request, Request::Wait { .. } | Request::Step { .. } | Request::Pause { .. });
+        let (call, answer) = shared.act(|state| state.request(request));
+        Self { shared, call, answer, unpack, owes_stop }
+    }
+
+    pub fn wait(mut self) -> Result<T> {
+        let reply = self.answer.recv().ok();
+        self.finish(reply)
     }
 
     /// `None` if there is no answer within `patience`. Call it in a loop to stay open to Ctrl-C.
-    pub fn poll(&mut self, _patience: Duration) -> Option<Result<T>> {
-        todo!()
+    pub fn poll(&mut self, patience: Duration) -> Option<Result<T>> {
+        match self.answer.recv_timeout(patience) {
+            Err(RecvTimeoutError::Timeout) => None,
+            reply => Some(self.finish(reply.ok())),
+        }
+    }
+
+    fn finish(&mut self, reply: Option<Result<Reply>>) -> Result<T> {
+        self.owes_stop = false;
+        reply.unwrap_or_else(|| Err(self.shared.state.lock().closed_error())).map(self.unpack)
+    }
+}
+
+impl<T> Drop for Pending<T> {
+    fn drop(&mut self) {
+        if self.owes_stop {
+            self.shared.act(|state| {
+                state.withdraw(self.call);
+                if let Ok(reply) = self.answer.try_recv() {
+                    state.engine.put_back(reply);
+                }
+            });
+        }
     }
 }

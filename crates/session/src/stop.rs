@@ -1,5 +1,4 @@
 //! A pause, as it is shown.
-#![allow(dead_code)]
 
 use std::fmt;
 use std::sync::Arc;
@@ -32,6 +31,8 @@ pub struct Stop {
     pub reason: Reason,
     /// The step that it is the landing of.
     pub step: Option<StepId>,
+    /// The stop that its step began at.
+    pub from: Option<StopKey>,
     pub(crate) raw: Stopped,
 }
 
@@ -70,7 +71,7 @@ impl Stop {
     /// `None` if the tracer sent no frames.
     pub(crate) fn new(key: StopKey, raw: Stopped) -> Option<Self> {
         let top = raw.paused.frames.first()?.clone();
-        let parent = raw.lineage.last().filter(|hop| !hop.who.at.peer.is_guest());
+
         Some(Self {
             key,
             task: raw.who.task,
@@ -79,12 +80,13 @@ impl Stop {
             attempt: raw.who.attempt,
             task_function: raw.who.function.clone(),
             args: raw.paused.args.clone(),
-            parent: parent.map(|hop| hop.who.task),
+            parent: parent(&raw.lineage),
             function: top.function,
             file: top.file,
             line: top.line,
             reason: raw.paused.reason.clone(),
             step: raw.paused.step,
+            from: None,
             raw,
         })
     }
@@ -128,6 +130,12 @@ impl Stop {
         }
     }
 
+    /// An attach has found out where the attempt stands in its job.
+    pub(crate) fn retrace(&mut self, who: Who, lineage: Vec<Arc<Hop>>) {
+        self.parent = parent(&lineage);
+        (self.raw.who, self.raw.lineage) = (who, lineage);
+    }
+
     pub(crate) fn at(&self) -> AttemptAt {
         self.raw.who.at
     }
@@ -152,6 +160,10 @@ impl Stop {
             .flat_map(|hop| (0..hop.frames.len().max(1)).map(move |index| Origin::Launch { hop, index }));
         paused.chain(launches).nth(frame)
     }
+}
+
+fn parent(lineage: &[Arc<Hop>]) -> Option<TaskId> {
+    lineage.last().filter(|hop| !hop.who.at.peer.is_guest()).map(|hop| hop.who.task)
 }
 
 impl fmt::Display for Stop {

@@ -119,6 +119,11 @@ pub enum Notice {
     CancelWaits(Who),
     /// The sender has no lease, and moves no thread until it gets one or `Sure`.
     Unsure(u64),
+    /// An attach has reached an attempt that is already paused, and this is where it stands in its job.
+    Traced {
+        who: Who,
+        lineage: Vec<Arc<Hop>>,
+    },
     /// One hop of an attach: `task` is marked (`None` at the job's owner), and `next` will report too.
     Attached {
         job: JobId,

@@ -1,0 +1,143 @@
+//! Finding a job's owner, and attaching to the job.
+
+use std::collections::BTreeSet;
+
+use hopstep_protocol::debug::{Command, Notice, Refusal};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::saved::{JobRequest, JobStatus};
+use hopstep_protocol::{JobId, PeerId, TaskId};
+
+use super::Engine;
+use super::errands::{Expect, Gathered, Heard};
+use crate::limits::ACK_WITHIN;
+use crate::{Error, EventKind, Result};
+
+/// Which hops of an attach have reported. A child's report may overtake the one that names it.
+pub(super) struct Coverage {
+    due: BTreeSet<Option<TaskId>>,
+    seen: BTreeSet<Option<TaskId>>,
+}
+
+impl Coverage {
+    fn new() -> Self {
+        Self { due: BTreeSet::from([None]), seen: BTreeSet::new() }
+    }
+
+    /// Returns whether every hop has now reported.
+    pub fn add(&mut self, task: Option<TaskId>, next: &[TaskId]) -> bool {
+        self.due.remove(&task);
+        self.seen.insert(task);
+        self.due.extend(next.iter().map(|task| Some(*task)).filter(|task| !self.seen.contains(task)));
+        self.due.is_empty()
+    }
+}
+
+impl Engine {
+    /// Finds the peer that owns the task after which `job` is named: it minted the id, unless the job is saved.
+    pub(super) fn locate(
+        &mut self,
+        job: JobId,
+        then: impl FnOnce(&mut Self, Result<PeerId>) + Send + 'static,
+    ) {
+        let gone =
+            move || Error::TaskFinished(format!("{job} has ended, or never was: its owner is not connected"));
+        match job.client() {
+            Some(peer) if self.peers.subscribers.contains(&peer) => then(self, Ok(peer)),
+            Some(peer) if !peer.is_guest() => {
+                let owner = self.peers.live_nodes().find(|node| *node == peer);
+                then(self, owner.ok_or_else(gone));
+            }
+            Some(peer) => self.probe([peer], move |engine, gathered| {
+                if !gathered.answers.is_empty() {
+                    return then(engine, Ok(peer));
+                }
+                // The directory may lag behind a new client, so it only tells a silent one from one that left.
+                engine.with_guests(move |engine, guests| {
+                    let has_left = guests.is_some_and(|guests| guests.iter().all(|guest| guest.peer != peer));
+                    let silent = Error::MachineLost(format!("the client that owns {job} does not answer"));
+                    then(engine, Err(if has_left { gone() } else { silent }));
+                });
+            }),
+            None => {
+                let gateway = self.peers.gateway;
+                self.send(gateway, Message::JobRequest(JobRequest::Find(job)));
+                self.gather([gateway], Expect::Job(job), ACK_WITHIN, move |engine, mut gathered| {
+                    then(engine, saved_owner(job, gathered.answers.pop().map(|(_, heard)| heard)));
+                });
+            }
+        }
+    }
+
+    pub(super) fn attach(
+        &mut self,
+        job: JobId,
+        only: Option<TaskId>,
+        then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
+    ) {
+        self.locate(job, move |engine, owner| match owner {
+            Err(error) => then(engine, Err(error)),
+            Ok(owner) if job.client().is_some() && !owner.is_guest() => {
+                let why = format!("{job} is a task's id; a job has the id of its top-level task");
+                then(engine, Err(Error::Invalid(why)));
+            }
+            Ok(owner) => {
+                engine.command(owner, Command::Attach { job, only });
+                let expect = Expect::Attached(job, Coverage::new());
+                engine.gather([owner], expect, ACK_WITHIN, move |engine, gathered| {
+                    let attached = engine.judge_attach(job, owner, gathered);
+                    then(engine, attached);
+                });
+            }
+        });
+    }
+
+    /// For a job that a `follow` or a catch has led into.
+    pub(super) fn attach_unasked(
+        &mut self,
+        job: JobId,
+        only: Option<TaskId>,
+        then: impl FnOnce(&mut Self) + Send + 'static,
+    ) {
+        self.attach(job, only, move |engine, attached| {
+            if let Some(error) = attached.err().filter(|error| !matches!(error, Error::TaskFinished(_))) {
+                let detail = format!("the rest of job {job} is not debugged: {error}");
+                engine.event(EventKind::BreakpointsDropped, Some(job.0), None, detail);
+            }
+            then(engine);
+        });
+    }
+
+    fn judge_attach(&mut self, job: JobId, owner: PeerId, mut gathered: Gathered) -> Result<()> {
+        match gathered.answers.pop() {
+            Some((_, Heard::Notice(Notice::AttachRefused(_, refusal)))) => Err(match refusal {
+                Refusal::Finished => Error::TaskFinished(format!("job {job} has ended")),
+                Refusal::Taken { session, user } => {
+                    Error::Taken(format!("job {job} is being debugged by {user}, in session {session}"))
+                }
+                Refusal::Forbidden { user } => Error::Forbidden(format!(
+                    "job {job} is {user}'s, and attaching to others' jobs needs the oncall role"
+                )),
+            }),
+            // A hop that never reported is on a lost machine, and its retry carries the marker.
+            Some(_) => {
+                if self.attached.insert(job) {
+                    self.event(EventKind::Attached, Some(job.0), None, format!("attached to job {job}"));
+                }
+                Ok(())
+            }
+            None => Err(Error::MachineLost(format!(
+                "{}, which owns job {job}, does not answer",
+                self.peers.title(owner)
+            ))),
+        }
+    }
+}
+
+fn saved_owner(job: JobId, heard: Option<Heard>) -> Result<PeerId> {
+    match heard {
+        Some(Heard::Job(_, JobStatus::Running { owner })) => Ok(owner),
+        Some(Heard::Job(_, JobStatus::Done(_))) => Err(Error::TaskFinished(format!("job {job} has ended"))),
+        Some(_) => Err(Error::TaskFinished(format!("job {job} ended long ago, or never was"))),
+        None => Err(Error::MachineLost(format!("the control group, which knows job {job}, does not answer"))),
+    }
+}

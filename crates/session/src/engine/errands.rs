@@ -1,0 +1,187 @@
+//! Waiting for peers to answer. Every such wait ends: by the answers, by the peers' loss, or by a deadline.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Admin, Command, Notice};
+use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::{Guest, JobId, PeerId, TaskId};
+
+use super::Engine;
+use super::attach::Coverage;
+use crate::limits::ACK_WITHIN;
+use crate::{Output, StopKey};
+
+/// Listing this job costs a peer nothing, and shows that it has handled all that was sent before.
+const NO_JOB: JobId = JobId(TaskId { origin: 0, serial: 0 });
+
+#[derive(Clone, Debug)]
+pub(super) enum Heard {
+    Notice(Notice),
+    Job(JobId, JobStatus),
+    Guests(Vec<Guest>),
+    Admin(Admin),
+    Resumed(StopKey),
+    Lost(StopKey),
+}
+
+pub(super) enum Expect {
+    Configured(u64),
+    Ended,
+    Tasks(u64),
+    /// An `Answer` or an `Object`, from any peer, unless this stop is lost first.
+    Answer(u64, Option<StopKey>),
+    Job(JobId),
+    Guests,
+    Description,
+    Attached(JobId, Coverage),
+    Spent(BTreeSet<StopKey>),
+    Nothing,
+}
+
+/// What a message means to an errand.
+enum Bearing {
+    Unrelated,
+    Partial,
+    SenderDone,
+    AllDone,
+}
+
+impl Expect {
+    fn accept(&mut self, heard: &Heard) -> Bearing {
+        let all_if = |done| if done { Bearing::AllDone } else { Bearing::Partial };
+        match (self, heard) {
+            (Self::Configured(wanted), Heard::Notice(Notice::Configured(has))) if has >= wanted => {
+                Bearing::SenderDone
+            }
+            (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _))) if id == asked => Bearing::SenderDone,
+            (Self::Ended, Heard::Notice(Notice::Ended))
+            | (Self::Description, Heard::Admin(Admin::Description { .. })) => Bearing::SenderDone,
+            (Self::Answer(asked, _), Heard::Notice(Notice::Answer(id, _) | Notice::Object(id, _)))
+                if id == asked =>
+            {
+                Bearing::AllDone
+            }
+            (Self::Answer(_, Some(stop)), Heard::Lost(key)) if key == stop => Bearing::AllDone,
+            (Self::Job(asked), Heard::Job(job, _)) if job == asked => Bearing::AllDone,
+            (Self::Guests, Heard::Guests(_)) => Bearing::AllDone,
+            (Self::Attached(asked, _), Heard::Notice(Notice::AttachRefused(job, _))) if job == asked => {
+                Bearing::AllDone
+            }
+            (Self::Attached(asked, coverage), Heard::Notice(Notice::Attached { job, task, next }))
+                if job == asked =>
+            {
+                all_if(coverage.add(*task, next))
+            }
+            (Self::Spent(keys), Heard::Resumed(key) | Heard::Lost(key)) if keys.contains(key) => {
+                keys.remove(key);
+                all_if(keys.is_empty())
+            }
+            _ => Bearing::Unrelated,
+        }
+    }
+}
+
+/// How an errand ended.
+#[derive(Default)]
+pub(super) struct Gathered {
+    pub answers: Vec<(PeerId, Heard)>,
+    /// Peers that were lost or went quiet before they answered.
+    pub lost: Vec<PeerId>,
+}
+
+type Then = Box<dyn FnOnce(&mut Engine, Gathered) + Send>;
+
+pub(super) struct Errand {
+    pub waiting: BTreeSet<PeerId>,
+    pub deadline: Duration,
+    expect: Expect,
+    gathered: Gathered,
+    then: Then,
+}
+
+impl Engine {
+    /// Calls `then` from `settle`, once each of `peers` has answered or is lost, or after `within`.
+    pub(super) fn gather(
+        &mut self,
+        peers: impl IntoIterator<Item = PeerId>,
+        expect: Expect,
+        within: Duration,
+        then: impl FnOnce(&mut Self, Gathered) + Send + 'static,
+    ) {
+        let (lost, waiting): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| self.peers.is_lost(*peer));
+        self.errands.push(Errand {
+            waiting: waiting.into_iter().collect(),
+            deadline: self.now + within,
+            expect,
+            gathered: Gathered { answers: Vec::new(), lost },
+            then: Box::new(then),
+        });
+    }
+
+    pub(super) fn after(&mut self, delay: Duration, then: impl FnOnce(&mut Self) + Send + 'static) {
+        self.gather([self.me], Expect::Nothing, delay, |engine, _| then(engine));
+    }
+
+    /// Asks each peer for its part of a job, or for its top-level tasks.
+    pub(super) fn list(
+        &mut self,
+        questions: BTreeSet<(PeerId, Option<JobId>)>,
+        then: impl FnOnce(&mut Self, Gathered) + Send + 'static,
+    ) {
+        let id = self.next_serial();
+        for &(peer, job) in &questions {
+            self.command(peer, Command::List { id, job });
+        }
+        self.gather(questions.into_iter().map(|(peer, _)| peer), Expect::Tasks(id), ACK_WITHIN, then);
+    }
+
+    /// Finds out whether the peers answer now, which having heard from them lately does not prove.
+    pub(super) fn probe(
+        &mut self,
+        peers: impl IntoIterator<Item = PeerId>,
+        then: impl FnOnce(&mut Self, Gathered) + Send + 'static,
+    ) {
+        self.list(peers.into_iter().map(|peer| (peer, Some(NO_JOB))).collect(), then);
+    }
+
+    /// `then` gets `None` if the directory did not come in time.
+    pub(super) fn with_guests(&mut self, then: impl FnOnce(&mut Self, Option<Vec<Guest>>) + Send + 'static) {
+        self.outputs.push_back(Output::ListGuests);
+        self.gather([self.me], Expect::Guests, ACK_WITHIN, |engine, mut gathered| {
+            match gathered.answers.pop() {
+                Some((_, Heard::Guests(guests))) => then(engine, Some(guests)),
+                _ => then(engine, None),
+            }
+        });
+    }
+
+    pub(super) fn hear(&mut self, from: PeerId, heard: Heard) {
+        for errand in self.errands.iter_mut().filter(|errand| !errand.waiting.is_empty()) {
+            match errand.expect.accept(&heard) {
+                Bearing::Unrelated => continue,
+                Bearing::SenderDone if !errand.waiting.remove(&from) => continue,
+                Bearing::Partial | Bearing::SenderDone => {}
+                Bearing::AllDone => errand.waiting.clear(),
+            }
+            errand.gathered.answers.push((from, heard.clone()));
+        }
+    }
+
+    pub(super) fn stop_waiting_for(&mut self, peer: PeerId) {
+        for errand in &mut self.errands {
+            if errand.waiting.remove(&peer) {
+                errand.gathered.lost.push(peer);
+            }
+        }
+    }
+
+    pub(super) fn finish_errands(&mut self) {
+        let now = self.now;
+        let is_over = |errand: &Errand| errand.waiting.is_empty() || errand.deadline <= now;
+        while let Some(index) = self.errands.iter().position(is_over) {
+            let errand = self.errands.remove(index);
+            (errand.then)(self, errand.gathered);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Looking at frames, source and refs.
+
+use hopstep_protocol::debug::{
+    Answer, AttemptAt, Command, FrameOf, Hop, LaunchFrame, Notice, ObjectRow, Query, Variable,
+};
+use hopstep_protocol::{ObjectId, PeerId};
+
+use super::errands::{Expect, Gathered, Heard};
+use super::{Engine, check_length};
+use crate::limits::{ACK_WITHIN, ANSWER_WITHIN, LIVE_FRAME_WITHIN};
+use crate::stop::Origin;
+use crate::{CallId, Error, Inspection, RefInfo, Reply, Result, Scope, Stop, StopKey};
+
+impl Engine {
+    pub(super) fn inspect(
+        &mut self,
+        call: CallId,
+        key: StopKey,
+        frame: usize,
+        what: Inspection,
+    ) -> Result<()> {
+        if let Inspection::Eval(expression) | Inspection::Children { expression, .. } = &what {
+            check_length(expression)?;
+        }
+        let stop = self.stops.usable(key)?;
+        match origin(&stop, frame)? {
+            Origin::Paused { index } => {
+                let frame = FrameOf::Stop { serial: stop.raw.paused.stop.serial, index };
+                self.ask_paused(call, &stop, query(frame, what));
+            }
+            Origin::Launch { hop, index } => self.ask_launcher(call, key, hop, index, what),
+        }
+        Ok(())
+    }
+
+    pub(super) fn source(&mut self, call: CallId, key: StopKey, file: String) -> Result<()> {
+        check_length(&file)?;
+        let stop = self.stops.usable(key)?;
+        self.ask_paused(call, &stop, Query::Source(file));
+        Ok(())
+    }
+
+    fn ask(&mut self, at: AttemptAt, query: Query) -> u64 {
+        let id = self.next_serial();
+        self.command(at.peer, Command::Ask { id, ticket: at.ticket, query });
+        id
+    }
+
+    fn ask_paused(&mut self, call: CallId, stop: &Stop, query: Query) {
+        let (id, key, node) = (self.ask(stop.at(), query), stop.key, stop.node.clone());
+        self.gather(
+            [stop.at().peer],
+            Expect::Answer(id, Some(key)),
+            ANSWER_WITHIN,
+            move |engine, gathered| {
+                let reply = answer(gathered).unwrap_or_else(|| {
+                    engine.stops.usable(key)?;
+                    Err(Error::Evaluation(format!("the task's worker on {node} gave no answer")))
+                });
+                engine.reply(call, reply);
+            },
+        );
+    }
+
+    /// Asks the live frame, and falls back on its variables as they were at the launch.
+    fn ask_launcher(&mut self, call: CallId, key: StopKey, hop: &Hop, index: usize, what: Inspection) {
+        let Some(launch) = hop.frames.get(index).cloned() else {
+            return self.reply(call, as_at_launch(None, &what));
+        };
+        let depth = (hop.frames.len() - 1 - index) as u32;
+        let live = FrameOf::Live { depth, function: launch.frame.function.clone() };
+        let id = self.ask(hop.who.at, query(live, what.clone()));
+        let within = if matches!(what, Inspection::Locals) { LIVE_FRAME_WITHIN } else { ANSWER_WITHIN };
+        self.gather([hop.who.at.peer], Expect::Answer(id, Some(key)), within, move |engine, gathered| {
+            let reply = engine.stops.loss(key).map(Err).or_else(|| answer(gathered));
+            engine.reply(call, reply.unwrap_or_else(|| as_at_launch(Some(&launch), &what)));
+        });
+    }
+
+    pub(super) fn describe(
+        &mut self,
+        call: CallId,
+        key: StopKey,
+        frame: usize,
+        object: ObjectId,
+    ) -> Result<()> {
+        let stop = self.stops.usable(key)?;
+        let holder = match origin(&stop, frame)? {
+            Origin::Paused { .. } => stop.at().peer,
+            Origin::Launch { hop, .. } => hop.who.at.peer,
+        };
+        self.ask_about(holder, object, Some(key), move |engine, row| match row {
+            Err(error) => engine.reply(call, Err(error)),
+            Ok(None) => engine.reply(call, Err(Error::TaskFinished(format!("ref {object} has been freed")))),
+            Ok(Some(ObjectRow { pending, made_on, value, failed })) => {
+                let node = made_on.map(|peer| engine.peers.name(peer));
+                engine.refine(holder, pending.into_iter().collect(), move |engine, mut tasks| {
+                    let pending = tasks.pop();
+                    let node = node.or_else(|| pending.as_ref()?.node.clone());
+                    engine.reply(call, Ok(Reply::Ref(RefInfo { object, pending, node, value, failed })));
+                });
+            }
+        });
+        Ok(())
+    }
+
+    pub(super) fn ask_about(
+        &mut self,
+        holder: PeerId,
+        object: ObjectId,
+        stop: Option<StopKey>,
+        then: impl FnOnce(&mut Self, Result<Option<ObjectRow>>) + Send + 'static,
+    ) {
+        let id = self.next_serial();
+        self.command(holder, Command::Describe { id, object });
+        self.gather([holder], Expect::Answer(id, stop), ACK_WITHIN, move |engine, mut gathered| {
+            let row = match gathered.answers.pop() {
+                Some((_, Heard::Notice(Notice::Object(_, row)))) => Ok(row),
+                _ => Err(Error::MachineLost(format!("the machine that has ref {object} does not answer"))),
+            };
+            then(engine, row);
+        });
+    }
+}
+
+fn origin(stop: &Stop, frame: usize) -> Result<Origin<'_>> {
+    stop.origin(frame).ok_or_else(|| Error::Invalid(format!("the backtrace has no frame {frame}")))
+}
+
+fn query(frame: FrameOf, what: Inspection) -> Query {
+    match what {
+        Inspection::Locals => Query::Locals(frame),
+        Inspection::Eval(expression) => Query::Eval(frame, expression),
+        Inspection::Children { expression, path, range } => {
+            Query::Children { frame, expression, path, start: range.start, count: range.len() as u32 }
+        }
+    }
+}
+
+/// `None` if the frame is gone, or its tracer did not answer.
+fn answer(mut gathered: Gathered) -> Option<Result<Reply>> {
+    let Some((_, Heard::Notice(Notice::Answer(_, answer)))) = gathered.answers.pop() else { return None };
+    let live = |variables| Some(Ok(Reply::Scope(Scope { variables, live: true })));
+    match answer {
+        Answer::Variables(variables) => live(variables),
+        Answer::Value(variable) => live(vec![variable]),
+        Answer::Source(text) => Some(Ok(Reply::Source(text))),
+        Answer::Error(why) => Some(Err(Error::Evaluation(why))),
+        Answer::Gone => None,
+    }
+}
+
+fn as_at_launch(launch: Option<&LaunchFrame>, what: &Inspection) -> Result<Reply> {
+    let mut all = launch.into_iter().flat_map(|launch| &launch.variables).map(|(name, display)| Variable {
+        name: name.clone(),
+        display: display.clone(),
+        type_name: String::new(),
+        children: 0,
+        object: None,
+    });
+    let variables = match what {
+        Inspection::Locals => Some(all.collect()),
+        Inspection::Eval(expression) => {
+            all.find(|variable| variable.name == expression.trim()).map(|one| vec![one])
+        }
+        Inspection::Children { .. } => None,
+    };
+    let why = "this frame is no longer live: only its variables as they were at the launch can be shown";
+    let variables = variables.ok_or_else(|| Error::Evaluation(why.into()))?;
+    Ok(Reply::Scope(Scope { variables, live: false }))
+}

@@ -1,0 +1,163 @@
+//! Jobs and their task trees, pieced together from what owners and executors say.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopstep_protocol::debug::{Notice, TaskRow, TaskState};
+use hopstep_protocol::{GuestKind, JobId, PeerId, TaskId};
+
+use super::Engine;
+use super::errands::{Gathered, Heard};
+use crate::{CallId, Error, Reply, TaskInfo};
+
+/// What is known of each task so far.
+#[derive(Default)]
+struct Rows(BTreeMap<TaskId, TaskRow>);
+
+impl Rows {
+    fn add(&mut self, from: PeerId, mut row: TaskRow) {
+        if matches!(row.state, TaskState::Running | TaskState::Blocked | TaskState::Paused) {
+            row.at.get_or_insert(from);
+        }
+        if let Some(mut other) = self.0.remove(&row.task) {
+            if row.state == TaskState::Sent {
+                std::mem::swap(&mut row, &mut other);
+            }
+            row.parent = row.parent.or(other.parent);
+            row.at = row.at.or(other.at);
+            row.age = row.age.max(other.age);
+        }
+        self.0.insert(row.task, row);
+    }
+
+    fn add_all(&mut self, gathered: Gathered, wanted: impl Fn(&Self, &TaskRow) -> bool) {
+        for (from, heard) in gathered.answers {
+            let Heard::Notice(Notice::Tasks(_, rows)) = heard else { continue };
+            for row in rows {
+                if wanted(self, &row) {
+                    self.add(from, row);
+                }
+            }
+        }
+    }
+}
+
+impl Engine {
+    pub(super) fn list_jobs(&mut self, call: CallId) {
+        self.with_guests(move |engine, guests| {
+            let clients = guests.into_iter().flatten().filter(|guest| guest.kind == GuestKind::Client);
+            let owners = clients.map(|client| client.peer).chain(engine.peers.live_nodes());
+            engine.list(owners.map(|owner| (owner, None)).collect(), move |engine, gathered| {
+                let mut rows = Rows::default();
+                rows.add_all(gathered, |_, _| true);
+                engine.refine_rows(rows, move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
+            });
+        });
+    }
+
+    pub(super) fn list_tasks(&mut self, call: CallId, job: JobId) {
+        self.locate(job, move |engine, owner| match owner {
+            Ok(owner) => engine.crawl(call, job, Rows::default(), BTreeSet::new(), BTreeSet::from([owner])),
+            Err(Error::TaskFinished(_)) => engine.reply(call, Ok(Reply::Tasks(Vec::new()))),
+            Err(error) => engine.reply(call, Err(error)),
+        });
+    }
+
+    /// Asks `next`, then each peer that their rows name, until no new one is named.
+    fn crawl(
+        &mut self,
+        call: CallId,
+        job: JobId,
+        mut rows: Rows,
+        mut asked: BTreeSet<PeerId>,
+        next: BTreeSet<PeerId>,
+    ) {
+        if next.is_empty() {
+            return self.reply(call, Ok(Reply::Tasks(self.tree(rows))));
+        }
+        asked.extend(&next);
+        self.list(next.into_iter().map(|peer| (peer, Some(job))).collect(), move |engine, gathered| {
+            rows.add_all(gathered, |_, _| true);
+            let next =
+                rows.0.values().filter_map(|row| row.at).filter(|peer| !asked.contains(peer)).collect();
+            engine.crawl(call, job, rows, asked, next);
+        });
+    }
+
+    pub(super) fn refine(
+        &mut self,
+        from: PeerId,
+        known: Vec<TaskRow>,
+        then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static,
+    ) {
+        let mut rows = Rows::default();
+        known.into_iter().for_each(|row| rows.add(from, row));
+        self.refine_rows(rows, then);
+    }
+
+    /// An owner only knows where it sent a task. This asks there how it stands.
+    fn refine_rows(&mut self, rows: Rows, then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static) {
+        let sent = rows.0.values().filter(|row| row.state == TaskState::Sent);
+        let questions = sent.filter_map(|row| Some((row.at?, row.job))).take(MAX_REFINED).collect();
+        self.refine_round(rows, questions, Box::new(then));
+    }
+
+    /// Each round asks each peer about one job.
+    fn refine_round(&mut self, mut rows: Rows, mut questions: BTreeSet<(PeerId, JobId)>, then: Refined) {
+        let round: BTreeMap<_, _> = questions.iter().copied().collect();
+        if round.is_empty() {
+            let tasks = self.tree(rows);
+            return then(self, tasks);
+        }
+        questions.retain(|(peer, job)| round[peer] != *job);
+        self.list(
+            round.into_iter().map(|(peer, job)| (peer, Some(job))).collect(),
+            move |engine, gathered| {
+                questions.retain(|(peer, _)| gathered.answers.iter().any(|(from, _)| from == peer));
+                rows.add_all(gathered, |rows, row| rows.0.contains_key(&row.task));
+                engine.refine_round(rows, questions, then);
+            },
+        );
+    }
+
+    /// Oldest first, each followed by its children. A task whose parent has ended stands at the top.
+    fn tree(&self, Rows(rows): Rows) -> Vec<TaskInfo> {
+        let mut children: BTreeMap<Option<TaskId>, Vec<&TaskRow>> = BTreeMap::new();
+        for row in rows.values() {
+            children.entry(row.parent.filter(|parent| rows.contains_key(parent))).or_default().push(row);
+        }
+        let mut youngest_first = |parent| {
+            let mut rows = children.remove(&parent).unwrap_or_default();
+            rows.sort_by_key(|row| (parent.is_none().then_some(row.age), Reverse(row.task)));
+            rows
+        };
+        let mut stack: Vec<_> = youngest_first(None).into_iter().map(|row| (row, 0)).collect();
+        let mut tasks = Vec::with_capacity(rows.len());
+        while let Some((row, depth)) = stack.pop() {
+            stack.extend(youngest_first(Some(row.task)).into_iter().map(|child| (child, depth + 1)));
+            let TaskRow { task, job, parent, function, args, attempt, at, state, age, waits_for, session } =
+                row.clone();
+            let node = at.map(|peer| self.peers.name(peer));
+            tasks.push(TaskInfo {
+                task,
+                job,
+                parent,
+                depth,
+                function,
+                args,
+                attempt,
+                node,
+                state,
+                age,
+                waits_for,
+                session,
+            });
+        }
+        tasks
+    }
+}
+
+type Refined = Box<dyn FnOnce(&mut Engine, Vec<TaskInfo>) + Send>;
+
+/// Past this many, a listed job's state is only what its owner knows.
+const MAX_REFINED: usize = 200;

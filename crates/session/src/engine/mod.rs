@@ -1,0 +1,241 @@
+//! The session as a state machine.
+//!
+//! A driver calls `set_time`, then any number of `on_*` methods, then `settle`. It then drains `poll_output`,
+//! and sleeps until more input comes or `next_wake` is due.
+
+mod admin;
+mod attach;
+mod catches;
+mod errands;
+mod inspect;
+mod listing;
+mod peers;
+mod points;
+mod retries;
+mod steps;
+mod stops;
+#[cfg(test)]
+mod tests;
+mod waiters;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Command, Debug, Notice, SessionRoute, StepId};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{Guest, Identity, JobId, PeerId, TaskId};
+
+use self::errands::{Errand, Heard};
+use crate::limits::{MAX_EVENTS, MAX_TEXT_BYTES};
+use crate::{CallId, Error, Event, EventKind, Output, Reply, Request, Result, Update};
+
+pub struct Engine {
+    me: PeerId,
+    identity: Identity,
+    now: Duration,
+    /// The last number given to a step or a question. It starts at random, as sessions can share a tracer.
+    serial: u64,
+    /// Why the session is ending, once it is.
+    ending: Option<String>,
+    outputs: VecDeque<Output>,
+    events: VecDeque<Event>,
+    errands: Vec<Errand>,
+    peers: peers::Peers,
+    points: points::Points,
+    catches: catches::Catches,
+    stops: stops::Stops,
+    steps: BTreeMap<StepId, steps::Step>,
+    waiters: waiters::Waiters,
+    retries: retries::Retries,
+    attached: BTreeSet<JobId>,
+}
+
+impl Engine {
+    pub fn new(me: PeerId, identity: Identity, gateway: PeerId) -> Self {
+        Self {
+            me,
+            identity,
+            now: Duration::ZERO,
+            serial: me.0 << 24 >> 1,
+            ending: None,
+            outputs: VecDeque::new(),
+            events: VecDeque::new(),
+            errands: Vec::new(),
+            peers: peers::Peers::new(gateway),
+            points: points::Points::default(),
+            catches: catches::Catches::default(),
+            stops: stops::Stops::default(),
+            steps: BTreeMap::new(),
+            waiters: waiters::Waiters::default(),
+            retries: retries::Retries::default(),
+            attached: BTreeSet::new(),
+        }
+    }
+
+    /// Time since any fixed moment. It never goes back.
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub fn on_request(&mut self, call: CallId, request: Request) {
+        if let Err(error) = self.begin(call, request) {
+            self.reply(call, Err(error));
+        }
+    }
+
+    /// `sender` is whose credential `from` holds, if it is a guest.
+    pub fn on_message(&mut self, from: PeerId, sender: Option<&Identity>, message: Message) {
+        match message {
+            Message::JobStatus(job, status) => self.hear(from, Heard::Job(job, status)),
+            Message::Debug(debug) => match *debug {
+                Debug::Notice(notice) => self.on_notice(from, notice),
+                Debug::Admin(admin) => self.on_admin(from, sender, admin),
+                Debug::Command(_) | Debug::Agent(_) => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// Answers `Output::ListGuests`.
+    pub fn on_guests(&mut self, guests: Vec<Guest>) {
+        self.hear(self.me, Heard::Guests(guests));
+    }
+
+    /// Fires due timers, and sends what the inputs since the last call have made necessary.
+    pub fn settle(&mut self) {
+        self.expire_catches();
+        self.expire_waiters();
+        self.finish_errands();
+        self.refresh_survivors();
+        self.refresh_watches();
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn next_wake(&self) -> Option<Duration> {
+        let errands = self.errands.iter().map(|errand| errand.deadline);
+        errands.chain(self.waiters.next_deadline()).chain(self.catches.next_deadline()).min()
+    }
+
+    /// What marks work as this session's.
+    pub fn route(&self) -> SessionRoute {
+        SessionRoute { session: self.me, via: self.peers.gateway }
+    }
+
+    pub fn events(&self) -> Vec<Event> {
+        self.events.iter().cloned().collect()
+    }
+
+    fn begin(&mut self, call: CallId, request: Request) -> Result<()> {
+        if let Some(why) = &self.ending {
+            return Err(Error::Closed(why.clone()));
+        }
+        match request {
+            Request::SetPoint { id, spec, unmatched } => self.set_point(call, id, spec, unmatched)?,
+            Request::RemovePoint(id) if self.catches.has(id) => self.remove_catch(call, id),
+            Request::RemovePoint(id) => self.remove_point(call, id)?,
+            Request::StopOnRaise(on) => self.stop_on_raise(call, on),
+            Request::Catch(spec) => self.add_catch(call, spec)?,
+            Request::Attach(job) => {
+                self.attach(job, None, move |engine, done| engine.reply(call, done.map(|()| Reply::Done)));
+            }
+            Request::Wait { timeout } => self.wait(call, timeout),
+            Request::Step { from, motion, timeout } => self.step(call, from, motion, timeout)?,
+            Request::Pause { task, timeout } => self.pause(call, task, timeout),
+            Request::CancelStep(step) => self.cancel_step(call, step),
+            Request::Resume(key) => self.resume(call, key)?,
+            Request::ResumeAll => self.resume_all(call),
+            Request::Check(key) => self.check(call, key),
+            Request::Inspect { stop, frame, what } => self.inspect(call, stop, frame, what)?,
+            Request::Source { stop, file } => self.source(call, stop, file)?,
+            Request::Describe { stop, frame, object } => self.describe(call, stop, frame, object)?,
+            Request::Jobs => self.list_jobs(call),
+            Request::Tasks(job) => self.list_tasks(call, job),
+            Request::Sessions => self.list_sessions(call),
+            Request::Release(session) => self.release(call, session)?,
+        }
+        Ok(())
+    }
+
+    fn on_notice(&mut self, from: PeerId, notice: Notice) {
+        match notice {
+            Notice::Subscribe | Notice::Paused(_) | Notice::Retrying { .. } | Notice::Matched { .. }
+                if self.ending.is_some() =>
+            {
+                self.command(from, Command::End);
+            }
+            Notice::Subscribe => self.on_subscribe(from),
+            Notice::Paused(stopped) => self.on_paused(from, *stopped),
+            Notice::Traced { who, lineage } => self.stops.retrace(from, &who, &lineage),
+            Notice::Resumed(stop) => self.on_resumed(from, stop),
+            Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
+            Notice::Progress(step, progress) => self.on_progress(from, step, progress),
+            Notice::Remark(who, remark) => self.on_remark(&who, remark),
+            Notice::Retrying { task, place, failed, on, why } => {
+                self.on_retrying(from, &retries::Failure { task, place, attempt: failed, on, why });
+            }
+            Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
+            Notice::Adopted(ticket) => self.on_adopted(from, ticket),
+            Notice::NotAdopted(place) => self.on_not_adopted(place),
+            Notice::CancelWaits(who) => {
+                let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);
+                self.event(EventKind::CancelWaits, Some(who.task), Some(who.node), detail);
+            }
+            // Any attempt of this peer's that was replaced has been discarded, earlier on the same channel.
+            Notice::Unsure(serial) if !self.peers.is_evicted(from) => {
+                self.command(from, Command::Sure(serial))
+            }
+            Notice::Unsure(_) => {}
+            Notice::Matched { ticket, catch, job, task } => self.on_matched(from, ticket, catch, job, task),
+            Notice::CatchRefused(why) => self.on_catch_refused(&why),
+            Notice::Configured(_)
+            | Notice::Ended
+            | Notice::Answer(..)
+            | Notice::Attached { .. }
+            | Notice::AttachRefused(..)
+            | Notice::Tasks(..)
+            | Notice::Object(..) => self.hear(from, Heard::Notice(notice)),
+        }
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn send(&mut self, to: PeerId, message: Message) {
+        if !self.peers.is_evicted(to) {
+            self.outputs.push_back(Output::Send(to, message));
+        }
+    }
+
+    fn command(&mut self, to: PeerId, command: Command) {
+        self.send(to, Message::Debug(Box::new(Debug::Command(command))));
+    }
+
+    fn reply(&mut self, call: CallId, reply: Result<Reply>) {
+        self.outputs.push_back(Output::Reply(call, reply));
+    }
+
+    fn update(&mut self, update: Update) {
+        self.outputs.push_back(Output::Update(update));
+    }
+
+    fn event(&mut self, kind: EventKind, task: Option<TaskId>, node: Option<String>, detail: String) {
+        let event = Event { kind, task, node, detail };
+        if self.events.len() == MAX_EVENTS {
+            self.events.pop_front();
+        }
+        self.events.push_back(event.clone());
+        self.update(Update::Event(event));
+    }
+}
+
+fn check_length(text: &str) -> Result<()> {
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(Error::Invalid(format!("the text is longer than the limit of {MAX_TEXT_BYTES} bytes")));
+    }
+    Ok(())
+}

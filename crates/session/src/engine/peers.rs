@@ -1,0 +1,125 @@
+//! Who is there, who is watched, and what follows when a peer is lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopstep_protocol::{Member, PeerId};
+
+use super::Engine;
+use crate::{EventKind, Output};
+
+pub(super) struct Peers {
+    pub gateway: PeerId,
+    /// The agents that run the session's work, and get its edits.
+    pub subscribers: BTreeSet<PeerId>,
+    names: BTreeMap<PeerId, String>,
+    evicted: BTreeSet<PeerId>,
+    quiet: BTreeSet<PeerId>,
+    watched: BTreeSet<PeerId>,
+}
+
+impl Peers {
+    pub fn new(gateway: PeerId) -> Self {
+        Self {
+            gateway,
+            subscribers: BTreeSet::new(),
+            names: BTreeMap::new(),
+            evicted: BTreeSet::new(),
+            quiet: BTreeSet::new(),
+            watched: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_evicted(&self, peer: PeerId) -> bool {
+        self.evicted.contains(&peer)
+    }
+
+    /// Evicted, or silent for now.
+    pub fn is_lost(&self, peer: PeerId) -> bool {
+        self.is_evicted(peer) || self.quiet.contains(&peer)
+    }
+
+    pub fn live_nodes(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.names.keys().copied().filter(|peer| !self.is_evicted(*peer))
+    }
+
+    pub fn name(&self, peer: PeerId) -> String {
+        match self.names.get(&peer) {
+            Some(name) => name.clone(),
+            None if peer.is_guest() => "client".into(),
+            None => peer.to_string(),
+        }
+    }
+
+    /// The peer as the subject of a sentence.
+    pub fn title(&self, peer: PeerId) -> String {
+        if peer.is_guest() { "the client".into() } else { format!("machine {}", self.name(peer)) }
+    }
+}
+
+impl Engine {
+    /// The session now connects through this node.
+    pub fn on_gateway(&mut self, gateway: PeerId) {
+        self.peers.gateway = gateway;
+    }
+
+    /// A node has joined, or its life is over.
+    pub fn on_member(&mut self, member: &Member) {
+        let is_new = self.peers.names.insert(member.peer, member.name.clone()).is_none();
+        if member.up && is_new {
+            self.send_catches_to_newcomer(member.peer);
+        } else if !member.up && self.peers.evicted.insert(member.peer) {
+            self.on_peer_lost(member.peer);
+        }
+    }
+
+    /// Whether a watched peer has stopped answering.
+    pub fn on_peer_quiet(&mut self, peer: PeerId, quiet: bool) {
+        if !quiet && self.peers.quiet.remove(&peer) {
+            // Whatever it queued while silent comes before the probe's answer, and may spend its stops.
+            self.probe([peer], move |engine, gathered| {
+                if gathered.lost.is_empty() {
+                    engine.revive_stops(peer);
+                }
+            });
+        } else if quiet && !self.peers.is_evicted(peer) && self.peers.quiet.insert(peer) {
+            let why = format!("{} has stopped answering", self.peers.title(peer));
+            self.report_loss(peer, &why);
+        }
+    }
+
+    /// The channel has ended, and with it all that the peer held for this session.
+    pub fn on_peer_lost(&mut self, peer: PeerId) {
+        self.report_loss(peer, &format!("{} is lost", self.peers.title(peer)));
+        self.forget_stops(peer);
+        self.peers.quiet.remove(&peer);
+        // A watch ends with its channel.
+        self.peers.watched.remove(&peer);
+        if self.peers.subscribers.remove(&peer) && !self.peers.is_evicted(peer) && self.ending.is_none() {
+            self.probe([peer], move |engine, gathered| {
+                if !gathered.answers.is_empty() {
+                    let title = engine.peers.title(peer);
+                    let detail =
+                        format!("{title} lost touch with the session, and its tasks ran on undebugged");
+                    engine.event(EventKind::BreakpointsDropped, None, Some(engine.peers.name(peer)), detail);
+                }
+            });
+        }
+    }
+
+    fn report_loss(&mut self, peer: PeerId, why: &str) {
+        let had_stops = self.silence_stops(peer, why);
+        self.fail_steps_needing(peer, why, !had_stops);
+        self.stop_waiting_for(peer);
+    }
+
+    pub(super) fn refresh_watches(&mut self) {
+        let mut wanted = self.peers.quiet.clone();
+        wanted.extend(self.stops.peers());
+        wanted.extend(self.steps.values().flat_map(|step| &step.depends));
+        wanted.extend(self.errands.iter().flat_map(|errand| &errand.waiting));
+        wanted.retain(|peer| *peer != self.me && !self.peers.is_evicted(*peer));
+        let changed = wanted.symmetric_difference(&self.peers.watched);
+        self.outputs.extend(changed.map(|peer| Output::Watch(*peer, wanted.contains(peer))));
+        self.peers.watched = wanted;
+    }
+}

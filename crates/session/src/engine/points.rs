@@ -1,0 +1,183 @@
+//! Breakpoints: edits, which reach every subscriber, and hits, which are counted here.
+
+use std::collections::BTreeMap;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::{Breakpoint, Breakpoints, Command, Config, Location, Remark, Who};
+
+use super::errands::Expect;
+use super::{Engine, check_length};
+use crate::limits::{ACK_WITHIN, MAX_BREAKPOINTS};
+use crate::{CallId, Error, EventKind, Point, PointSpec, Reply, Result, Update};
+
+#[derive(Default)]
+pub(super) struct Points {
+    all: BTreeMap<u32, Point>,
+    last_id: u32,
+    on_raise: bool,
+    version: u64,
+    /// The last error of each condition, so that a thousand hits report it once.
+    errors: BTreeMap<u32, String>,
+}
+
+impl Points {
+    pub fn next_id(&mut self) -> u32 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Counts a hit of each of these breakpoints, and gives those for which it counts.
+    pub fn hit(&mut self, ids: &[u32]) -> Vec<u32> {
+        let mut counts = |id: &u32| {
+            self.all.get_mut(id).filter(|point| point.spec.enabled).is_some_and(|point| {
+                point.hit_count += 1;
+                point.spec.hits.includes(point.hit_count)
+            })
+        };
+        ids.iter().copied().filter(&mut counts).collect()
+    }
+
+    pub fn pass(&mut self, ids: &[u32]) {
+        for id in ids {
+            self.all.entry(*id).and_modify(|point| point.passed += 1);
+        }
+    }
+}
+
+impl Engine {
+    pub fn points(&self) -> Vec<Point> {
+        self.points.all.values().cloned().collect()
+    }
+
+    pub(super) fn set_point(
+        &mut self,
+        call: CallId,
+        id: Option<u32>,
+        spec: PointSpec,
+        unmatched: bool,
+    ) -> Result<()> {
+        let (Location::Line { file: place, .. } | Location::Function(place)) = &spec.location;
+        spec.condition.iter().chain(&spec.log).chain([place]).try_for_each(|text| check_length(text))?;
+        let mut point = match id {
+            Some(id) => self.points.all.get(&id).cloned().ok_or_else(|| no_such_point(id))?,
+            None if self.points.all.len() >= MAX_BREAKPOINTS => {
+                return Err(Error::Invalid(format!("a session has at most {MAX_BREAKPOINTS} breakpoints")));
+            }
+            None => {
+                let (id, spec) = (self.points.next_id(), spec.clone());
+                Point { id, spec, bound: None, unmatched, hit_count: 0, passed: 0 }
+            }
+        };
+        let is_new_place = id.is_none() || point.spec.location != spec.location;
+        point.spec = spec;
+        if is_new_place {
+            (point.bound, point.unmatched) = (None, unmatched);
+        }
+        self.points.errors.remove(&point.id);
+        self.points.all.insert(point.id, point.clone());
+        self.push_config(move |engine| {
+            let point = engine.points.all.get(&point.id).cloned().unwrap_or(point);
+            if is_new_place && point.unmatched {
+                let detail = format!(
+                    "breakpoint {} at {} matches no file here; it stays set, in case the cluster has one",
+                    point.id,
+                    point.location()
+                );
+                engine.event(EventKind::BreakpointUnmatched, None, None, detail);
+            }
+            engine.reply(call, Ok(Reply::Point(point)));
+        });
+        Ok(())
+    }
+
+    /// Removing one that has already gone, such as a temporary one, is no error.
+    pub(super) fn remove_point(&mut self, call: CallId, id: u32) -> Result<()> {
+        if !(1..=self.points.last_id).contains(&id) {
+            return Err(no_such_point(id));
+        }
+        self.points.all.remove(&id);
+        self.points.errors.remove(&id);
+        self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
+        Ok(())
+    }
+
+    pub(super) fn remove_temporary(&mut self, ids: &[u32]) {
+        let before = self.points.all.len();
+        self.points.all.retain(|id, point| !(point.spec.temporary && ids.contains(id)));
+        if self.points.all.len() < before {
+            self.push_config(|_| {});
+        }
+    }
+
+    pub(super) fn stop_on_raise(&mut self, call: CallId, on: bool) {
+        self.points.on_raise = on;
+        self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
+    }
+
+    pub(super) fn on_subscribe(&mut self, from: PeerId) {
+        if !self.peers.is_evicted(from) {
+            self.peers.subscribers.insert(from);
+            self.command(from, Command::Configure(self.config()));
+        }
+    }
+
+    /// Sends a new version to every subscriber, and calls `then` once those that answer have it.
+    pub(super) fn push_config(&mut self, then: impl FnOnce(&mut Self) + Send + 'static) {
+        self.points.version += 1;
+        let (config, subscribers) = (self.config(), self.peers.subscribers.clone());
+        for &peer in &subscribers {
+            self.command(peer, Command::Configure(config.clone()));
+        }
+        self.gather(subscribers, Expect::Configured(config.version), ACK_WITHIN, |engine, _| then(engine));
+    }
+
+    fn config(&self) -> Config {
+        let points = self.points.all.values().filter(|point| point.spec.enabled).map(|point| Breakpoint {
+            id: point.id,
+            location: point.spec.location.clone(),
+            condition: point.spec.condition.clone(),
+            log: point.spec.log.clone(),
+        });
+        Config {
+            version: self.points.version,
+            breakpoints: Breakpoints { points: points.collect(), on_raise: self.points.on_raise },
+            survivors: self.retries.survivors(),
+        }
+    }
+
+    pub(super) fn on_remark(&mut self, who: &Who, remark: Remark) {
+        let (task, node) = (Some(who.task), Some(who.node.clone()));
+        match remark {
+            Remark::Logged { point, text } => {
+                if !self.points.hit(&[point]).is_empty() {
+                    self.event(EventKind::Log, task, node, text);
+                    self.remove_temporary(&[point]);
+                }
+            }
+            Remark::Bound { point, file, line } => self.on_bound(point, file, line),
+            Remark::BadCondition { point, error } => {
+                if self.points.errors.insert(point, error.clone()).as_ref() != Some(&error) {
+                    let what = if self.catches.has(point) { "catch" } else { "breakpoint" };
+                    let detail = format!("the condition of {what} {point} failed: {error}");
+                    self.event(EventKind::BadCondition, task, node, detail);
+                }
+            }
+        }
+    }
+
+    fn on_bound(&mut self, id: u32, file: String, line: u32) {
+        let Some(point) = self.points.all.get_mut(&id).filter(|point| point.bound.is_none()) else { return };
+        (point.bound, point.unmatched) = (Some((file, line)), false);
+        let point = point.clone();
+        if matches!(point.spec.location, Location::Line { line: asked, .. } if asked != line) {
+            let detail =
+                format!("{} has no statement, so breakpoint {id} moved to line {line}", point.location());
+            self.event(EventKind::BreakpointMoved, None, None, detail);
+        }
+        self.update(Update::Point(point));
+    }
+}
+
+fn no_such_point(id: u32) -> Error {
+    Error::Invalid(format!("there is no breakpoint {id}"))
+}

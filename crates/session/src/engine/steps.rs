@@ -1,0 +1,281 @@
+//! Steps. Each ends in exactly one landing or one error.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{
+    AttemptAt, Candidate, Command, Motion, Progress, Reason, StepError, StepId, Target,
+};
+use hopstep_protocol::{JobId, PeerId, TaskId};
+
+use super::Engine;
+use crate::{ArmedStep, CallId, Error, EventKind, Reply, Result, Stop, StopKey, Update};
+
+/// An error names at most this many candidates.
+const CANDIDATES_NAMED: usize = 10;
+
+pub(super) struct Step {
+    /// The peers whose loss ends the step.
+    pub depends: BTreeSet<PeerId>,
+    pub waiting_for: String,
+    /// `None` for a `pause`.
+    from: Option<(Arc<Stop>, Motion)>,
+    task: TaskId,
+    /// Every peer that may have armed something.
+    involved: BTreeSet<PeerId>,
+    /// Peers whose `Left` overtook another peer's word that the step depends on them.
+    left_early: BTreeSet<PeerId>,
+    followed: Option<u32>,
+    dropped: u32,
+}
+
+/// A step that has found its pause.
+#[derive(Clone)]
+pub(super) struct Landing {
+    pub step: StepId,
+    ambiguity: Option<(String, Vec<Candidate>)>,
+}
+
+impl Landing {
+    pub fn outcome(self, stop: Arc<Stop>) -> Result<Arc<Stop>> {
+        match self.ambiguity {
+            Some((message, candidates)) => Err(Error::Ambiguous { message, candidates, stop }),
+            None => Ok(stop),
+        }
+    }
+}
+
+impl Step {
+    fn new(task: TaskId, from: Option<(Arc<Stop>, Motion)>, waiting_for: String) -> Self {
+        let depends: BTreeSet<_> = from.iter().map(|(stop, _)| stop.at().peer).collect();
+        let (involved, left_early) = (depends.clone(), BTreeSet::new());
+        Self { depends, waiting_for, from, task, involved, left_early, followed: None, dropped: 0 }
+    }
+
+    fn stop(&self) -> Option<&Stop> {
+        self.from.as_ref().map(|(stop, _)| &**stop)
+    }
+
+    fn view(&self, id: StepId) -> ArmedStep {
+        ArmedStep { id, from: self.stop().map(|stop| stop.key), waiting_for: self.waiting_for.clone() }
+    }
+}
+
+impl Engine {
+    pub fn armed_steps(&self) -> Vec<ArmedStep> {
+        self.steps.iter().map(|(id, step)| step.view(*id)).collect()
+    }
+
+    pub(super) fn step(
+        &mut self,
+        call: CallId,
+        from: StopKey,
+        motion: Motion,
+        timeout: Option<Duration>,
+    ) -> Result<()> {
+        let stop = self.stops.usable(from)?;
+        let goal = match &motion {
+            Motion::Continue => {
+                return Err(Error::Invalid("continuing has no landing: resume instead".into()));
+            }
+            Motion::Next | Motion::Step => "to finish its line",
+            Motion::Finish => "to return",
+            Motion::Into(Target::Only | Target::Index(_)) => "to launch the child",
+            Motion::Into(Target::Name(name)) => super::check_length(name).map(|()| "to launch the child")?,
+            Motion::Follow(None) => "to return its result",
+            Motion::Follow(Some(name)) => {
+                super::check_length(name).map(|()| "to read the ref or pass it on")?
+            }
+        };
+        let waiting_for = format!("{stop} {goal}: its own code is still running");
+        let id = self.start_moving(&stop, motion.clone());
+        self.steps.insert(id, Step::new(stop.task, Some((stop, motion)), waiting_for));
+        self.await_step(call, id, timeout);
+        Ok(())
+    }
+
+    /// Asks the task's owner about it, attaches to its job if that is not yet the session's, and stops it.
+    pub(super) fn pause(&mut self, call: CallId, task: TaskId, timeout: Option<Duration>) {
+        if let Some(stop) = self.stops().into_iter().find(|stop| stop.task == task) {
+            self.waiters.unqueue(stop.key);
+            return self.reply(call, Ok(Reply::Stop(stop)));
+        }
+        let id = StepId(self.next_serial());
+        self.steps.insert(id, Step::new(task, None, format!("task {task} to reach its next line")));
+        self.await_step(call, id, timeout);
+        self.locate(JobId(task), move |engine, owner| match owner {
+            Err(error) => engine.fail_step(id, error),
+            Ok(owner) => engine.ask_about(owner, task.result(0), None, move |engine, row| {
+                match row.ok().flatten().and_then(|row| row.pending) {
+                    Some(row) if row.session != Some(engine.me) => {
+                        engine.attach(row.job, None, move |engine, attached| match attached {
+                            Ok(()) => engine.send_pause(id, owner),
+                            Err(error) => engine.fail_step(id, error),
+                        });
+                    }
+                    _ => engine.send_pause(id, owner),
+                }
+            }),
+        });
+    }
+
+    fn send_pause(&mut self, id: StepId, owner: PeerId) {
+        if let Some(task) = self.steps.get(&id).map(|step| step.task) {
+            self.command(owner, Command::Pause { task, step: id });
+            self.depend_on(id, [owner]);
+        }
+    }
+
+    pub(super) fn cancel_step(&mut self, call: CallId, which: Option<StepId>) {
+        let all = || self.steps.keys().copied();
+        let mut ids: Vec<_> = match which {
+            Some(id) => all().filter(|armed| *armed == id).collect(),
+            None => all().filter(|id| !self.waiters.is_awaited(*id)).collect(),
+        };
+        // A step that ended after its caller's timeout is still armed, for all that the caller knows.
+        let ended = if which.is_none() && ids.is_empty() { self.waiters.take_overdue() } else { Vec::new() };
+        if which.is_none() && ids.is_empty() && ended.is_empty() {
+            ids = all().collect();
+        }
+        let involved: Vec<_> = ids.iter().flat_map(|id| &self.steps[id].involved).copied().collect();
+        for id in ids {
+            self.fail_step(id, Error::Cancelled);
+        }
+        let landings: Vec<_> = ended.into_iter().flatten().collect();
+        self.resume_these(&landings, move |engine| {
+            engine.probe(involved, move |engine, _| engine.reply(call, Ok(Reply::Done)));
+        });
+    }
+
+    pub(super) fn on_progress(&mut self, from: PeerId, id: StepId, progress: Progress) {
+        let Some(step) = self.steps.get_mut(&id) else {
+            if matches!(progress, Progress::Waiting { .. } | Progress::Following(_)) {
+                self.command(from, Command::Disarm(id));
+            }
+            return;
+        };
+        step.involved.insert(from);
+        match progress {
+            Progress::Waiting { on, what } => {
+                step.waiting_for = what;
+                step.left_early.remove(&from);
+                let named: Vec<_> = on.into_iter().filter(|peer| !step.left_early.remove(peer)).collect();
+                let view = step.view(id);
+                self.update(Update::StepWaiting(view));
+                return self.depend_on(id, named.into_iter().chain([from]));
+            }
+            Progress::Left if !step.depends.remove(&from) => drop(step.left_early.insert(from)),
+            Progress::Left => {}
+            Progress::Following(count) => step.followed = Some(count),
+            Progress::DroppedUnread => step.dropped += 1,
+            Progress::Failed(kind, why) => {
+                let error = match kind {
+                    StepError::MachineLost => Error::MachineLost(why),
+                    StepError::TaskFinished => Error::TaskFinished(why),
+                    StepError::Invalid => Error::Invalid(why),
+                };
+                return self.fail_step(id, error);
+            }
+        }
+        if step.followed.is_some_and(|followed| step.dropped >= followed) {
+            let why = "the result's last ref was dropped unread, so it has no reader";
+            self.fail_step(id, Error::TaskFinished(why.into()));
+        }
+    }
+
+    fn depend_on(&mut self, id: StepId, peers: impl IntoIterator<Item = PeerId>) {
+        let Some(step) = self.steps.get_mut(&id) else { return };
+        step.depends.extend(peers);
+        step.involved.extend(&step.depends);
+        if let Some(&peer) = step.depends.iter().find(|peer| self.peers.is_lost(**peer)) {
+            self.fail_steps_needing(peer, &format!("{} is lost", self.peers.title(peer)), true);
+        }
+    }
+
+    /// Ends the step that this stop is the landing of, if it is one.
+    pub(super) fn claim_landing(&mut self, stop: &mut Stop) -> Option<Landing> {
+        let id = stop.step?;
+        let step = self.disarm(id, Some(stop))?;
+        stop.from = step.stop().map(|from| from.key);
+        // A task that an earlier `into` left paused can be the plain landing of a step from elsewhere.
+        let is_own = step.stop().is_some_and(|from| from.at() == stop.at());
+        let ambiguity = match &stop.reason {
+            Reason::Ambiguous(candidates) if is_own => {
+                Some((ambiguity(&step, candidates), candidates.clone()))
+            }
+            _ => None,
+        };
+        Some(Landing { step: id, ambiguity })
+    }
+
+    pub(super) fn fail_step(&mut self, id: StepId, error: Error) {
+        if let Some(step) = self.disarm(id, None) {
+            self.report_failure(id, step.stop().map(|stop| stop.key), error);
+        }
+    }
+
+    pub(super) fn report_failure(&mut self, step: StepId, from: Option<StopKey>, error: Error) {
+        let usable = from.is_some_and(|key| self.stops.usable(key).is_ok());
+        self.update(Update::StepFailed { step, from, usable, error: error.clone() });
+        self.deliver(step, Err(error));
+    }
+
+    /// With `report`, it also emits the `machine_lost` event, which otherwise came with the peer's stops.
+    pub(super) fn fail_steps_needing(&mut self, peer: PeerId, why: &str, report: bool) {
+        let needing = self.steps.iter().filter(|(_, step)| step.depends.contains(&peer));
+        let failures: Vec<_> = needing
+            .map(|(id, step)| {
+                (*id, step.task, format!("{why}; the step was waiting for {}", step.waiting_for))
+            })
+            .collect();
+        for (id, task, detail) in failures {
+            if report {
+                self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), detail.clone());
+            }
+            self.fail_step(id, Error::MachineLost(detail));
+        }
+    }
+
+    pub(super) fn fail_steps_from(&mut self, at: AttemptAt, why: &str) {
+        let needs =
+            |step: &Step| step.stop().is_some_and(|stop| stop.at() == at) && step.depends.contains(&at.peer);
+        let ids: Vec<_> = self.steps.iter().filter(|(_, step)| needs(step)).map(|(id, _)| *id).collect();
+        for id in ids {
+            self.fail_step(id, Error::MachineLost(why.into()));
+        }
+    }
+
+    fn disarm(&mut self, id: StepId, landing: Option<&Stop>) -> Option<Step> {
+        let step = self.steps.remove(&id)?;
+        if let Some(stop) = step.stop() {
+            self.stops.call_off(stop.key, id);
+        }
+        // Disarming frees a step's held launches, and an ambiguous `into` must keep them.
+        if !landing.is_some_and(|stop| matches!(stop.reason, Reason::Ambiguous(_))) {
+            for &peer in &step.involved {
+                self.command(peer, Command::Disarm(id));
+            }
+        }
+        Some(step)
+    }
+}
+
+fn ambiguity(step: &Step, candidates: &[Candidate]) -> String {
+    if candidates.is_empty() {
+        let wanted = match &step.from {
+            Some((_, Motion::Into(Target::Name(name)))) => format!("no task that matches {name:?}"),
+            Some((_, Motion::Into(Target::Index(index)))) => format!("no task with index {index}"),
+            _ => "no task".into(),
+        };
+        return format!("the line launched {wanted}; the task is paused after it");
+    }
+    let mut message = format!("{} launches match; pick one by its index:", candidates.len());
+    for Candidate { index, function, args, .. } in candidates.iter().take(CANDIDATES_NAMED) {
+        message += &format!("\n  {index}: {function}({args})");
+    }
+    if candidates.len() > CANDIDATES_NAMED {
+        message += &format!("\n  and {} more", candidates.len() - CANDIDATES_NAMED);
+    }
+    message
+}

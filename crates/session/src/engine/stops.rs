@@ -1,0 +1,322 @@
+//! Which pauses are shown, and how each ends: resumed, or lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{AttemptAt, Command, Hop, Motion, Reason, StepId, StopId, Stopped, Who};
+use hopstep_protocol::{PeerId, Ticket};
+
+use super::Engine;
+use super::errands::{Expect, Heard};
+use super::steps::Landing;
+use crate::limits::{ACK_WITHIN, ATTACH_BEFORE_SHOWING, MAX_LOST_STOPS, MAX_PAUSED};
+use crate::{CallId, Error, EventKind, Reply, Result, Stop, StopGroup, StopKey, Update};
+
+#[derive(Default)]
+pub(super) struct Stops {
+    /// Every pause that has neither resumed nor been lost for good.
+    held: BTreeMap<StopKey, Held>,
+    /// Why each lost stop is. One that is also held is on a silent machine, and may come back.
+    lost: BTreeMap<StopKey, String>,
+    last_key: u64,
+    /// Hits that ran on because of the limit.
+    passed: u64,
+}
+
+struct Held {
+    stop: Arc<Stop>,
+    /// The step whose `Move` is on its way.
+    moving: Option<StepId>,
+    /// False while its job is being attached, which fills in its backtrace.
+    shown: bool,
+}
+
+impl Stops {
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.held().map(|stop| stop.at().peer)
+    }
+
+    /// Those on silent machines too.
+    pub fn held(&self) -> impl Iterator<Item = &Arc<Stop>> {
+        self.held.values().map(|held| &held.stop)
+    }
+
+    pub fn loss(&self, key: StopKey) -> Option<Error> {
+        self.lost.get(&key).map(|why| Error::MachineLost(why.clone()))
+    }
+
+    pub fn usable(&self, key: StopKey) -> Result<Arc<Stop>> {
+        match (self.loss(key), self.held.get(&key)) {
+            (Some(error), _) => Err(error),
+            (None, Some(Held { stop, moving: None, shown: true })) => Ok(stop.clone()),
+            (None, Some(_)) => Err(Error::NotPaused("a step from this stop is already under way".into())),
+            (None, None) => Err(Error::NotPaused(
+                "the task has run on since this stop: use the stop that the last step returned".into(),
+            )),
+        }
+    }
+
+    /// Makes the stop usable again, if the step had not yet moved it.
+    pub fn call_off(&mut self, key: StopKey, step: StepId) {
+        if let Some(held) = self.held.get_mut(&key) {
+            held.moving.take_if(|moving| *moving == step);
+        }
+    }
+
+    pub fn retrace(&mut self, from: PeerId, who: &Who, lineage: &[Arc<Hop>]) {
+        let at = AttemptAt { peer: from, ticket: who.at.ticket };
+        for held in self.held.values_mut().filter(|held| held.stop.at() == at) {
+            Arc::make_mut(&mut held.stop).retrace(Who { at, ..who.clone() }, lineage.to_vec());
+        }
+    }
+
+    fn matching(&self, test: impl Fn(&Stop) -> bool) -> Vec<Arc<Stop>> {
+        self.held().filter(|stop| test(stop)).cloned().collect()
+    }
+}
+
+impl Engine {
+    /// Every stop that can be used, oldest first.
+    pub fn stops(&self) -> Vec<Arc<Stop>> {
+        self.stops.matching(|stop| self.stops.usable(stop.key).is_ok())
+    }
+
+    pub fn stop_groups(&self) -> Vec<StopGroup> {
+        let mut groups: Vec<StopGroup> = Vec::new();
+        for stop in self.stops() {
+            let is_alike = |first: &Stop| {
+                matches!(stop.reason, Reason::Breakpoint(_) | Reason::Hardcoded | Reason::Raised(_))
+                    && (first.line, &first.file, first.reason_name())
+                        == (stop.line, &stop.file, stop.reason_name())
+            };
+            match groups.iter_mut().find(|group| is_alike(&group.stops[0])) {
+                Some(group) => group.stops.push(stop),
+                None => groups.push(StopGroup { stops: vec![stop] }),
+            }
+        }
+        groups
+    }
+
+    pub(super) fn on_paused(&mut self, from: PeerId, mut stopped: Stopped) {
+        if self.peers.is_evicted(from) {
+            return;
+        }
+        let id = stopped.paused.stop;
+        stopped.who.at = AttemptAt { peer: from, ticket: id.ticket };
+        stopped.paused.step.take_if(|step| !self.steps.contains_key(step));
+        let known = self.stops.held().find(|stop| stop.raw.paused.stop == id && stop.at().peer == from);
+        if let Some(key) = known.map(|stop| stop.key) {
+            return self.land_on_held(key, stopped.paused.step);
+        }
+        let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
+            return self.let_go(from, id);
+        };
+        if self.retries.is_stale(&stop) {
+            self.command(from, Command::Discard(id.ticket));
+            if let Some(step) = stop.step {
+                let why = format!("a task that launched {stop} was lost, and runs again from its start");
+                self.fail_step(step, Error::MachineLost(why));
+            }
+        } else if self.is_wanted(&stop) {
+            self.hold(stop);
+        } else {
+            self.let_go(from, id);
+        }
+    }
+
+    fn is_wanted(&mut self, stop: &Stop) -> bool {
+        let hit = match &stop.reason {
+            Reason::Breakpoint(ids) => self.points.hit(ids),
+            _ => Vec::new(),
+        };
+        let counts = match stop.reason {
+            Reason::Breakpoint(_) => !hit.is_empty(),
+            Reason::Hardcoded | Reason::Caught | Reason::Entry | Reason::Raised(_) => true,
+            // The landing of a step that has ended.
+            Reason::Step | Reason::Into | Reason::Follow | Reason::Pause | Reason::Ambiguous(_) => false,
+        };
+        if stop.step.is_none() && counts && self.stops.held.len() >= MAX_PAUSED {
+            self.points.pass(&hit);
+            self.report_pause_limit(stop);
+            return false;
+        }
+        self.remove_temporary(&hit);
+        counts || stop.step.is_some()
+    }
+
+    fn report_pause_limit(&mut self, stop: &Stop) {
+        self.stops.passed += 1;
+        let passed = self.stops.passed;
+        if passed == 10u64.pow(passed.ilog10()) {
+            let detail =
+                format!("{MAX_PAUSED} tasks are paused, the limit, so further hits run on: {passed} so far");
+            self.event(EventKind::PauseLimit, Some(stop.task), Some(stop.node.clone()), detail);
+        }
+    }
+
+    fn hold(&mut self, mut stop: Stop) {
+        let (key, job) = (stop.key, stop.job);
+        let only = (stop.reason == Reason::Caught).then_some(stop.task);
+        let unattached = stop.raw.unattached;
+        // The step ends now, so that no other pause can be taken for its landing.
+        let landing = self.claim_landing(&mut stop);
+        self.stops.last_key = key.0;
+        self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
+        self.retries.note_change();
+        if !unattached {
+            return self.show(key, landing);
+        }
+        let late = landing.clone();
+        self.attach_unasked(job, only, move |engine| engine.show(key, landing));
+        self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show(key, late));
+    }
+
+    /// A step has come to a thread that was already paused.
+    fn land_on_held(&mut self, key: StopKey, step: Option<StepId>) {
+        let Some(mut stop) = self.stops.usable(key).ok().filter(|_| step.is_some()).map(Arc::unwrap_or_clone)
+        else {
+            return;
+        };
+        stop.step = step;
+        let landing = self.claim_landing(&mut stop);
+        self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
+        self.waiters.unqueue(key);
+        self.show(key, landing);
+    }
+
+    fn show(&mut self, key: StopKey, landing: Option<Landing>) {
+        let Some(held) = self.stops.held.get_mut(&key).filter(|held| !held.shown) else { return };
+        held.shown = true;
+        let stop = held.stop.clone();
+        if self.stops.lost.contains_key(&key) {
+            return;
+        }
+        self.update(Update::Stopped(stop.clone()));
+        match landing {
+            Some(landing) => self.deliver(landing.step, landing.outcome(stop)),
+            None => self.announce(stop),
+        }
+    }
+
+    /// Resumes a pause that nobody is to see.
+    fn let_go(&mut self, peer: PeerId, stop: StopId) {
+        let step = StepId(self.next_serial());
+        self.command(peer, Command::Move { stop, motion: Motion::Continue, step });
+    }
+
+    pub(super) fn start_moving(&mut self, stop: &Stop, motion: Motion) -> StepId {
+        let step = StepId(self.next_serial());
+        self.stops.held.entry(stop.key).and_modify(|held| held.moving = Some(step));
+        self.waiters.unqueue(stop.key);
+        self.command(stop.at().peer, Command::Move { stop: stop.raw.paused.stop, motion, step });
+        step
+    }
+
+    pub(super) fn resume(&mut self, call: CallId, key: StopKey) -> Result<()> {
+        let stop = self.stops.usable(key)?;
+        self.resume_these(&[stop], move |engine| {
+            let reply = engine.stops.loss(key).map_or(Ok(Reply::Done), Err);
+            engine.reply(call, reply);
+        });
+        Ok(())
+    }
+
+    pub(super) fn resume_all(&mut self, call: CallId) {
+        let stops = self.stops();
+        let count = stops.len();
+        self.resume_these(&stops, move |engine| engine.reply(call, Ok(Reply::Count(count))));
+    }
+
+    pub(super) fn resume_these(
+        &mut self,
+        stops: &[Arc<Stop>],
+        then: impl FnOnce(&mut Self) + Send + 'static,
+    ) {
+        for stop in stops {
+            self.start_moving(stop, Motion::Continue);
+        }
+        let keys: BTreeSet<_> = stops.iter().map(|stop| stop.key).collect();
+        let peers = stops.iter().map(|stop| stop.at().peer);
+        self.gather(peers, Expect::Spent(keys), ACK_WITHIN, |engine, _| then(engine));
+    }
+
+    pub(super) fn check(&mut self, call: CallId, key: StopKey) {
+        let peer = self.stops.held.get(&key).map(|held| held.stop.at().peer);
+        self.probe(peer, move |engine, _| {
+            let reply = engine.stops.loss(key).map_or(Ok(Reply::Done), Err);
+            engine.reply(call, reply);
+        });
+    }
+
+    pub(super) fn on_resumed(&mut self, from: PeerId, id: StopId) {
+        for stop in self.stops.matching(|stop| stop.raw.paused.stop == id && stop.at().peer == from) {
+            self.stops.held.remove(&stop.key);
+            self.waiters.unqueue(stop.key);
+            self.retries.note_resumed(&stop, self.now);
+            self.hear(from, Heard::Resumed(stop.key));
+            if !self.stops.lost.contains_key(&stop.key) {
+                self.update(Update::Resumed(stop));
+            }
+        }
+    }
+
+    pub(super) fn on_worker_lost(&mut self, from: PeerId, ticket: Ticket) {
+        let why = format!("the worker process on {} has died", self.peers.name(from));
+        self.lose_attempt(AttemptAt { peer: from, ticket }, &why);
+    }
+
+    /// The attempt is over for good, with its stops and the steps that still need it.
+    pub(super) fn lose_attempt(&mut self, at: AttemptAt, why: &str) {
+        for stop in self.stops.matching(|stop| stop.at() == at) {
+            self.mark_lost(&stop, why);
+            self.stops.held.remove(&stop.key);
+        }
+        self.retries.note_change();
+        self.fail_steps_from(at, why);
+    }
+
+    /// Returns whether the peer had any stop that was not yet reported lost.
+    pub(super) fn silence_stops(&mut self, peer: PeerId, why: &str) -> bool {
+        let stops = self.stops.matching(|stop| stop.at().peer == peer);
+        stops.iter().filter(|stop| self.mark_lost(stop, why)).count() > 0
+    }
+
+    pub(super) fn forget_stops(&mut self, peer: PeerId) {
+        self.stops.held.retain(|_, held| held.stop.at().peer != peer);
+        self.retries.note_change();
+    }
+
+    pub(super) fn revive_stops(&mut self, peer: PeerId) {
+        for stop in
+            self.stops.matching(|stop| stop.at().peer == peer && self.stops.lost.contains_key(&stop.key))
+        {
+            self.stops.lost.remove(&stop.key);
+            if self.stops.usable(stop.key).is_ok() {
+                let detail = format!("{} answers again, and {stop} is still paused", self.peers.title(peer));
+                self.event(EventKind::MachineBack, Some(stop.task), Some(stop.node.clone()), detail);
+                self.update(Update::Stopped(stop.clone()));
+                self.announce(stop);
+            }
+        }
+    }
+
+    /// Returns false if it already was.
+    fn mark_lost(&mut self, stop: &Arc<Stop>, why: &str) -> bool {
+        if self.stops.lost.contains_key(&stop.key) {
+            return false;
+        }
+        let detail = format!("{why}, where {} (task {}) was paused", stop.task_function, stop.task);
+        if self.stops.lost.len() >= MAX_LOST_STOPS {
+            self.stops.lost.pop_first();
+        }
+        self.stops.lost.insert(stop.key, detail.clone());
+        self.waiters.lose(stop.key, &detail);
+        self.event(EventKind::MachineLost, Some(stop.task), Some(stop.node.clone()), detail.clone());
+        self.hear(stop.at().peer, Heard::Lost(stop.key));
+        match stop.step.filter(|_| self.stops.held.get(&stop.key).is_some_and(|held| !held.shown)) {
+            Some(step) => self.report_failure(step, stop.from, Error::MachineLost(detail)),
+            None => self.update(Update::Resumed(stop.clone())),
+        }
+        true
+    }
+}

@@ -1,0 +1,100 @@
+//! What goes into an [`Engine`](crate::Engine) from its user, and all that comes out.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Motion, StepId};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
+
+use crate::{
+    CatchPoint, CatchSpec, Point, PointSpec, RefInfo, Result, Scope, SessionInfo, Stop, StopKey, TaskInfo,
+    Update,
+};
+
+/// Pairs a reply with its request. Chosen by the caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// Each is described at the method of [`Session`](crate::Session) that has its name.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// `unmatched` says that no source file here matches. Without an `id`, it adds a breakpoint.
+    SetPoint {
+        id: Option<u32>,
+        spec: PointSpec,
+        unmatched: bool,
+    },
+    RemovePoint(u32),
+    StopOnRaise(bool),
+    Catch(CatchSpec),
+    Attach(JobId),
+    Wait {
+        timeout: Option<Duration>,
+    },
+    Step {
+        from: StopKey,
+        motion: Motion,
+        timeout: Option<Duration>,
+    },
+    Pause {
+        task: TaskId,
+        timeout: Option<Duration>,
+    },
+    CancelStep(Option<StepId>),
+    Resume(StopKey),
+    ResumeAll,
+    Check(StopKey),
+    Inspect {
+        stop: StopKey,
+        frame: usize,
+        what: Inspection,
+    },
+    Source {
+        stop: StopKey,
+        file: String,
+    },
+    Describe {
+        stop: StopKey,
+        frame: usize,
+        object: ObjectId,
+    },
+    Jobs,
+    Tasks(JobId),
+    Sessions,
+    Release(PeerId),
+}
+
+#[derive(Clone, Debug)]
+pub enum Inspection {
+    Locals,
+    Eval(String),
+    Children { expression: String, path: Vec<u32>, range: Range<u32> },
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Done,
+    Count(usize),
+    Point(Point),
+    Catch(CatchPoint),
+    Stop(Arc<Stop>),
+    Scope(Scope),
+    Source(String),
+    Ref(RefInfo),
+    Tasks(Vec<TaskInfo>),
+    Sessions(Vec<SessionInfo>),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send(PeerId, Message),
+    /// Start or stop probing a peer. `on_peer_quiet` follows if it stops answering.
+    Watch(PeerId, bool),
+    /// Fetch the directory of clients and sessions. `on_guests` follows.
+    ListGuests,
+    /// Each request gets exactly one, unless it is withdrawn or `Update::Closed` comes first.
+    Reply(CallId, Result<Reply>),
+    Update(Update),
+}
