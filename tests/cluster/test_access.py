@@ -1,0 +1,107 @@
+"""Who can reach a node, and what a bad connection can do to it."""
+
+import contextlib
+import json
+import random
+import re
+import socket
+import ssl
+import stat
+
+import pytest
+
+import hopstep
+from support import eventually, run_hopstep
+
+
+@hopstep.remote
+def double(number):
+    return 2 * number
+
+
+def issue(cluster, user, folder, role="engineer"):
+    """The new user's cluster file, and their credential's fingerprint."""
+    words = ["credentials", "issue", user, "--role", role, "--out", folder]
+    said = run_hopstep(*words, cluster=cluster).stdout
+    return folder / "cluster.json", re.search(r"Fingerprint: (\w+)", said)[1]
+
+
+def refusal(cluster_file):
+    """Why `hopstep status` fails with this file, or nothing."""
+    return run_hopstep("status", cluster=cluster_file, check=False).stderr
+
+
+def test_secrets_are_for_their_owner_alone(shared_cluster, tmp_path):
+    file, _ = issue(shared_cluster, "ada", tmp_path / "ada")
+    secrets = [*shared_cluster.dir.glob("*.pem"), *file.parent.glob("*.pem")]
+    assert [stat.S_IMODE(path.stat().st_mode) for path in secrets] == [0o600] * 4
+    for folder in (shared_cluster.data_dir("n0"), file.parent):
+        assert stat.S_IMODE(folder.stat().st_mode) == 0o700
+
+
+def test_the_credential_of_another_cluster_is_refused(shared_cluster, tmp_path):
+    address = shared_cluster.status()["n0"].address
+    run_hopstep("credentials", "create", "--dir", tmp_path, "--node", f"n0={address}")
+    assert "credential" in refusal(tmp_path / "cluster.json")
+    assert not refusal(shared_cluster)
+
+
+def test_an_issued_credential_runs_tasks_but_cannot_revoke(shared_cluster, tmp_path):
+    file, _ = issue(shared_cluster, "grace", tmp_path / "grace", role="oncall")
+    hopstep.init(file)
+    try:
+        assert hopstep.get(double.remote(21), timeout=60) == 42
+    finally:
+        hopstep.shutdown()
+    done = run_hopstep("credentials", "revoke", "operator", cluster=file, check=False)
+    assert done.returncode == 1 and "only an operator" in done.stderr
+    assert not refusal(shared_cluster)
+
+
+def test_revocation_binds_a_user_or_one_credential_and_survives_a_restart(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, connect=False)
+    leaver, _ = issue(cluster, "leaver", tmp_path / "leaver")
+    lost, fingerprint = issue(cluster, "ada", tmp_path / "lost laptop")
+    kept, _ = issue(cluster, "ada", tmp_path / "new laptop")
+    assert not refusal(leaver) and not refusal(lost)
+    for name in ("leaver", fingerprint):
+        run_hopstep("credentials", "revoke", name, cluster=cluster)
+    eventually(lambda: "revoked" in refusal(leaver) and "revoked" in refusal(lost))
+    cluster.down()
+    cluster.up()
+    for file in (leaver, lost, kept):
+        nodes = json.loads((cluster.dir / "cluster.json").read_text())["nodes"]
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"nodes": nodes}))
+    assert "revoked" in refusal(leaver) and "revoked" in refusal(lost) and not refusal(kept)
+
+
+def test_an_operator_cannot_lock_themselves_out(shared_cluster):
+    done = run_hopstep("credentials", "revoke", "operator", cluster=shared_cluster, check=False)
+    assert "the credential you are using" in done.stderr
+
+
+def connect(cluster, layer):
+    host, port = cluster.status()["n0"].address.split(":")
+    connection = socket.create_connection((host, int(port)), timeout=60)
+    if layer == "tcp":
+        return connection
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if layer == "tls with a credential":
+        context.load_cert_chain(cluster.dir / "operator.pem")
+    return context.wrap_socket(connection)
+
+
+@pytest.mark.parametrize("layer", ["tcp", "tls", "tls with a credential"])
+def test_garbage_and_oversized_frames_end_only_their_connection(make_cluster, layer):
+    cluster = make_cluster(nodes=1)
+    noise = random.Random(1).randbytes(100_000)
+    for garbage in (noise, b"\xff" * 64, b"\x10\0\0\0" + noise[:60], b"GET / HTTP/1.1\r\n\r\n"):
+        with connect(cluster, layer) as connection:
+            # Only a timeout fails: the node must hang up, with or without a word.
+            with contextlib.suppress(ConnectionError, ssl.SSLError):
+                connection.sendall(garbage)
+                while connection.recv(4096):
+                    pass
+        assert hopstep.get(double.remote(4), timeout=60) == 8
+    assert cluster.status()["n0"].pid == cluster.pid("n0")
