@@ -97,11 +97,10 @@ def test_garbage_and_oversized_frames_end_only_their_connection(make_cluster, la
     cluster = make_cluster(nodes=1)
     noise = random.Random(1).randbytes(100_000)
     for garbage in (noise, b"\xff" * 64, b"\x10\0\0\0" + noise[:60], b"GET / HTTP/1.1\r\n\r\n"):
-        with connect(cluster, layer) as connection:
-            # Only a timeout fails: the node must hang up, with or without a word.
-            with contextlib.suppress(ConnectionError, ssl.SSLError):
-                connection.sendall(garbage)
-                while connection.recv(4096):
-                    pass
+        # Only a timeout fails: the node must hang up, with or without a word.
+        with connect(cluster, layer) as peer, contextlib.suppress(ConnectionError, ssl.SSLError):
+            peer.sendall(garbage)
+            while peer.recv(4096):
+                pass
         assert hopstep.get(double.remote(4), timeout=60) == 8
     assert cluster.status()["n0"].pid == cluster.pid("n0")
