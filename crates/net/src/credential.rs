@@ -110,6 +110,13 @@ impl Holder {
         let fingerprint = blake3::hash(certificate).to_hex()[..32].to_owned();
         Some(Self { identity: Identity { user, role }, fingerprint })
     }
+
+    pub fn require_node(&self) -> Result<(), Error> {
+        match self.identity.role {
+            Role::Node => Ok(()),
+            _ => Err(Error::NotANode(self.identity.user.clone())),
+        }
+    }
 }
 
 /// Proves a user and a role to one cluster. Cheap to clone.
@@ -150,6 +157,7 @@ impl Credential {
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())

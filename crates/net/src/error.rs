@@ -20,6 +20,8 @@ pub enum Error {
     /// Trying again cannot help: the credential or the version is wrong.
     #[error("refused at {address}: {why}")]
     Refused { address: String, why: String },
+    #[error("the credential of {0} has been revoked")]
+    Revoked(String),
     #[error("no node of the cluster answers ({0})")]
     NoNode(String),
     #[error("the cluster has no node named {0:?}")]

@@ -15,15 +15,33 @@
 //! ```
 //!
 //! Nothing runs in the background: a `Net` answers its peers only while `next` is awaited.
+//!
+//! From the bottom up: a `link` is one TLS connection. The `mesh` carries packets between nodes over links,
+//! and may lose or reorder them. A `channel` makes that reliable from end to end, and `peers` keeps every
+//! channel's life and timers. A `node` relays for its guests, and a `guest` keeps itself connected.
 
-mod api;
+mod channel;
 mod cluster;
 mod credential;
 mod error;
 mod event;
+mod frame;
+mod guest;
+mod handshake;
+mod link;
+mod listener;
+mod members;
+mod mesh;
+mod net;
+mod node;
+mod peers;
+mod shared;
+mod stream;
 
-pub use api::*;
 pub use cluster::{Cluster, NodeAddress};
 pub use credential::{Authority, Credential};
 pub use error::Error;
 pub use event::{Asker, Counters, Event};
+pub use listener::{Incoming, Listener};
+pub use net::Net;
+pub use stream::{Stream, StreamReader, StreamWriter, dial};

@@ -1,0 +1,237 @@
+//! One life of a reliable, ordered channel, over packets that can be lost, repeated and reordered.
+//!
+//! Packets are lost only when a route changes, so nothing is ever sent again on a timer. Every segment says
+//! how far its sender has got; a receiver that sees a gap says so, and the sender goes back. A sender that
+//! hears nothing sends empty pings, so a stalled peer is never sent a second copy of a large value.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use serde::{Deserialize, Serialize};
+
+/// Batches travel in chunks of this size, between which other packets get their turn.
+pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+/// The most that is sent and not yet acknowledged, which bounds what a relay holds for one channel.
+const WINDOW_BYTES: usize = 2 << 20;
+/// This much is acknowledged at once, and less only when traffic or a tick gives the chance.
+const ACK_AFTER_BYTES: usize = WINDOW_BYTES / 8;
+/// A batch of this size takes no further message.
+const FULL_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    /// Names the sender's side of this life. Later lives have higher epochs.
+    pub epoch: u64,
+    /// The receiver's epoch, or 0 while the sender has not heard from it.
+    pub peer_epoch: u64,
+    /// The receiver's lives up to this epoch have ended at the sender.
+    pub ended: u64,
+    /// The number of the chunk that follows, or else of the next to be sent.
+    seq: u64,
+    /// The next chunk that the sender needs.
+    ack: u64,
+    /// How often the sender has gone back.
+    round: u32,
+    /// Chunks of this round of the receiver's went missing.
+    gap: Option<u32>,
+    /// The batch goes on in the next chunk.
+    more: bool,
+    pub ping: bool,
+    pong: bool,
+    /// The sender, if it is a guest, still needs its gateway to say who it is.
+    pub introduce: bool,
+}
+
+/// The peer acknowledged what was never sent, or its batch is over the limit.
+#[derive(Debug)]
+pub(crate) struct Violation;
+
+#[derive(Default)]
+pub(crate) struct Channel {
+    pub epoch: u64,
+    pub peer_epoch: u64,
+    ended: u64,
+    /// The peer has taken a segment of this life.
+    introduced: bool,
+
+    open: Vec<u8>,
+    /// From the first that is not acknowledged, each with its `more`.
+    chunks: VecDeque<(Bytes, bool)>,
+    acked: u64,
+    /// How many of `chunks` this round has sent, and their size.
+    sent: usize,
+    sent_bytes: usize,
+    round: u32,
+
+    expected: u64,
+    partial: Vec<u8>,
+    unacked_bytes: usize,
+    gap: Option<u32>,
+    ping: bool,
+    pong: bool,
+    ack_now: bool,
+
+    /// When anything last came.
+    pub heard: Duration,
+    /// When the peer last showed that it hears us.
+    pub answered: Duration,
+    /// When data last went either way.
+    pub used: Duration,
+    pub pinged: Duration,
+    waiting_since: Option<Duration>,
+}
+
+impl Channel {
+    pub fn new(epoch: u64, ended: u64, now: Duration) -> Self {
+        Self { epoch, ended, heard: now, answered: now, used: now, pinged: now, ..Self::default() }
+    }
+
+    /// The batch to append the next message to.
+    pub fn open_batch(&mut self) -> &mut Vec<u8> {
+        if self.open.len() >= FULL_BATCH_BYTES {
+            self.seal();
+        }
+        &mut self.open
+    }
+
+    /// Ends the open batch. False if it was empty.
+    pub fn seal(&mut self) -> bool {
+        let mut batch = match self.open.len() {
+            0 => return false,
+            // A copy of the right size is cheaper than growing a new buffer on every turn.
+            1..=CHUNK_BYTES => Bytes::copy_from_slice(&self.open),
+            _ => std::mem::take(&mut self.open).into(),
+        };
+        self.open.clear();
+        while batch.len() > CHUNK_BYTES {
+            self.chunks.push_back((batch.split_to(CHUNK_BYTES), true));
+        }
+        self.chunks.push_back((batch, false));
+        true
+    }
+
+    pub fn has_unacked(&self) -> bool {
+        !self.chunks.is_empty()
+    }
+
+    /// For how long data or a ping has had no answer.
+    pub fn waited(&self, now: Duration) -> Option<Duration> {
+        self.waiting_since.map(|since| now - since)
+    }
+
+    pub fn ping(&mut self) {
+        self.ping = true;
+    }
+
+    /// Sends the acknowledgement that found no traffic to ride on, and frees what an idle channel holds.
+    pub fn on_tick(&mut self, now: Duration) {
+        self.ack_now |= self.unacked_bytes > 0;
+        if now - self.used > Duration::from_secs(1) {
+            self.open.shrink_to_fit();
+            self.chunks.shrink_to_fit();
+        }
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.ping || self.pong || self.ack_now || self.gap.is_some() || self.can_send()
+    }
+
+    fn can_send(&self) -> bool {
+        self.sent < self.chunks.len() && self.sent_bytes < WINDOW_BYTES
+    }
+
+    pub fn poll_segment(&mut self, now: Duration) -> Option<(Segment, &[u8])> {
+        if !self.has_output() {
+            return None;
+        }
+        let mut segment = Segment {
+            epoch: self.epoch,
+            peer_epoch: self.peer_epoch,
+            ended: self.ended,
+            seq: self.acked + self.sent as u64,
+            ack: self.expected,
+            round: self.round,
+            gap: self.gap.take(),
+            more: false,
+            ping: std::mem::take(&mut self.ping),
+            pong: std::mem::take(&mut self.pong),
+            introduce: !self.introduced,
+        };
+        (self.ack_now, self.unacked_bytes) = (false, 0);
+        if segment.ping {
+            self.pinged = now;
+            self.waiting_since.get_or_insert(now);
+        }
+        if !self.can_send() {
+            return Some((segment, &[]));
+        }
+        let (chunk, more) = &self.chunks[self.sent];
+        segment.more = *more;
+        self.sent += 1;
+        self.sent_bytes += chunk.len();
+        self.used = now;
+        self.waiting_since.get_or_insert(now);
+        Some((segment, chunk))
+    }
+
+    /// Takes a segment of this life, and returns the batch that it completes.
+    pub fn on_segment(
+        &mut self,
+        segment: &Segment,
+        chunk: Bytes,
+        now: Duration,
+    ) -> Result<Option<Bytes>, Violation> {
+        self.peer_epoch = segment.epoch;
+        self.introduced |= segment.peer_epoch == self.epoch;
+        self.heard = now;
+        self.pong |= segment.ping;
+        let progress = self.on_ack(segment)?;
+        let is_next = segment.seq == self.expected && !chunk.is_empty();
+        // On a slow route our answer is stuck behind a large value, whose own progress proves the peer alive.
+        if progress || segment.pong || is_next && segment.more {
+            self.answered = now;
+            self.waiting_since = self.has_unacked().then_some(now);
+        }
+        if segment.seq > self.expected {
+            self.gap = self.gap.max(Some(segment.round));
+        }
+        self.unacked_bytes += chunk.len();
+        self.ack_now |= self.unacked_bytes >= ACK_AFTER_BYTES;
+        if !is_next {
+            return Ok(None);
+        }
+        self.expected += 1;
+        self.used = now;
+        if !segment.more && self.partial.is_empty() {
+            return Ok(Some(chunk));
+        }
+        if self.partial.len() + chunk.len() > MAX_MESSAGE_BYTES + FULL_BATCH_BYTES {
+            return Err(Violation);
+        }
+        self.partial.extend_from_slice(&chunk);
+        Ok((!segment.more).then(|| std::mem::take(&mut self.partial).into()))
+    }
+
+    /// Whether it acknowledged anything new.
+    fn on_ack(&mut self, segment: &Segment) -> Result<bool, Violation> {
+        let count = segment.ack.saturating_sub(self.acked);
+        if count > self.chunks.len() as u64 {
+            return Err(Violation);
+        }
+        for (chunk, _) in self.chunks.drain(..count as usize) {
+            if self.sent > 0 {
+                self.sent -= 1;
+                self.sent_bytes -= chunk.len();
+            }
+        }
+        self.acked += count;
+        // Every segment behind a lost one reports the gap. Only the first report of a round counts.
+        if segment.gap == Some(self.round) {
+            self.round += 1;
+            (self.sent, self.sent_bytes) = (0, 0);
+        }
+        Ok(count > 0)
+    }
+}

@@ -1,0 +1,347 @@
+//! A guest's side: one link to a gateway, and the search for another when that fails.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::{GuestKind, Member, PeerId};
+use rand::seq::{IteratorRandom, SliceRandom};
+use rustc_hash::FxHashMap;
+
+use crate::cluster::NodeAddress;
+use crate::credential::Credential;
+use crate::error::Error;
+use crate::event::Event;
+use crate::frame::Frame;
+use crate::handshake::{Hello, Welcome, guest_id};
+use crate::link::{Input, LinkId};
+use crate::node::LOOK_UP_EVERY;
+use crate::peers::PROBE_EVERY;
+use crate::shared::Shared;
+
+/// A gateway that leaves a frame unanswered for this long is no longer relied on to judge other peers.
+const DOUBT_AFTER: Duration = Duration::from_millis(500);
+const LEAVE_AFTER: Duration = Duration::from_secs(1);
+/// The next candidate is dialled this long after the last, which goes on trying. The first to answer wins.
+const STAGGER: Duration = Duration::from_millis(240);
+/// The head start of a node that the user named.
+const HEAD_START: Duration = Duration::from_secs(2);
+/// The least time on a gateway before silent nodes are blamed on it.
+const STAY_FOR: Duration = Duration::from_millis(1500);
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(2);
+/// How many addresses a round of the search takes from the cluster file, and how many from the membership.
+const CANDIDATES: usize = 3;
+/// A first connection fails once this many nodes have refused the credential or the version.
+const ENOUGH_REFUSALS: usize = 3;
+
+#[derive(Default)]
+struct Search {
+    candidates: VecDeque<String>,
+    dials: FxHashMap<LinkId, String>,
+    began: Duration,
+    next_dial: Duration,
+    /// It ends after one round, and does not mean that the gateway has failed.
+    optional: bool,
+    refusals: usize,
+}
+
+pub(crate) struct Guest {
+    pub me: PeerId,
+    credential: Credential,
+    hello: Hello,
+    listed: Vec<NodeAddress>,
+    link: Option<LinkId>,
+    /// Of the gateway, as it was dialled.
+    address: String,
+    steady_since: Duration,
+    search: Option<Search>,
+    /// The most telling reason why a dial failed.
+    trouble: Option<Error>,
+    unreachable: bool,
+    stopped: bool,
+    requests: BTreeMap<u64, Bytes>,
+    last_request: u64,
+    wants_guests: bool,
+    next_look_up: Duration,
+}
+
+impl Guest {
+    pub fn new(listed: Vec<NodeAddress>, credential: Credential, kind: GuestKind) -> Self {
+        let nonce = rand::random();
+        Self {
+            me: guest_id(&credential.holder, nonce),
+            credential,
+            hello: Hello::Guest { nonce, kind },
+            listed,
+            link: None,
+            address: String::new(),
+            steady_since: Duration::ZERO,
+            search: None,
+            trouble: None,
+            unreachable: false,
+            stopped: false,
+            requests: BTreeMap::new(),
+            last_request: 0,
+            wants_guests: false,
+            next_look_up: Duration::ZERO,
+        }
+    }
+
+    /// Tries `preferred`, and then every listed node unless there is a gateway already.
+    pub fn connect(&mut self, preferred: Option<&str>, shared: &mut Shared) {
+        let others = self.listed.iter().map(|node| &node.address).filter(|it| Some(it.as_str()) != preferred);
+        let mut candidates: VecDeque<_> = others.filter(|_| self.link.is_none()).cloned().collect();
+        candidates.make_contiguous().shuffle(&mut rand::rng());
+        preferred.inspect(|address| candidates.push_front((*address).to_owned()));
+        self.search = Some(Search { candidates, optional: true, ..Search::default() });
+        self.continue_search(shared);
+        if let Some(search) = self.search.as_mut().filter(|_| preferred.is_some()) {
+            search.next_dial = shared.links.now + HEAD_START;
+        }
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    /// Whether `connect` found a gateway.
+    pub fn outcome(&mut self) -> Result<(), Error> {
+        match self.trouble.take() {
+            _ if self.link.is_some() => Ok(()),
+            Some(error @ (Error::Refused { .. } | Error::Revoked(_))) => Err(error),
+            other => Err(Error::NoNode(describe(other.as_ref()))),
+        }
+    }
+
+    pub fn stop(&mut self) {
+        (self.stopped, self.link, self.search) = (true, None, None);
+    }
+
+    pub fn on_input(&mut self, link: LinkId, input: Input, shared: &mut Shared) {
+        match input {
+            Input::Frame(frame, body) if self.link == Some(link) => self.on_frame(frame, body, shared),
+            Input::Closed(_) if self.link == Some(link) => self.leave(shared),
+            Input::Frame(..) | Input::Closed(_) => {}
+            Input::Opened(welcome) if shared.peers.is_gone(welcome.node) => {
+                self.on_failed(link, Error::NoNode("the one that did has been evicted".into()), shared);
+            }
+            Input::Opened(welcome) => self.settle(link, &welcome, shared),
+            Input::Failed(error) => self.on_failed(link, error, shared),
+        }
+    }
+
+    fn on_frame(&mut self, frame: Frame, body: Bytes, shared: &mut Shared) {
+        match frame {
+            Frame::Packet(packet) => shared.peers.on_packet(packet, body),
+            Frame::Member(member) => self.on_member(&member, shared),
+            Frame::Guests(guests) => {
+                shared.peers.on_directory(&guests);
+                if std::mem::take(&mut self.wants_guests) {
+                    shared.peers.emit(Event::Guests(guests));
+                }
+            }
+            Frame::Reply(request) if self.requests.remove(&request).is_some() => {
+                shared.peers.emit(Event::Reply { request, body });
+            }
+            Frame::Reply(_) | Frame::Ping | Frame::ListGuests | Frame::Request(_) => {}
+        }
+    }
+
+    fn on_member(&mut self, member: &Member, shared: &mut Shared) {
+        shared.update_member(member, |shared, news| shared.peers.emit(Event::Member(news.clone())));
+        if self.link.is_some() && shared.peers.is_gone(shared.peers.here.node) {
+            self.leave(shared);
+        }
+    }
+
+    fn on_failed(&mut self, link: LinkId, error: Error, shared: &mut Shared) {
+        shared.links.close(link);
+        let Some(search) = &mut self.search else { return };
+        search.dials.remove(&link);
+        if !search.candidates.is_empty() {
+            search.next_dial = shared.links.now;
+        }
+        search.refusals += usize::from(matches!(error, Error::Refused { .. }));
+        if search.optional && search.refusals >= ENOUGH_REFUSALS {
+            search.candidates.clear();
+        }
+        if let Error::Revoked(_) = error {
+            shared.peers.emit(Event::Refused(error.to_string()));
+            shared.links.close_all();
+            self.stop();
+            self.trouble = Some(error);
+        } else if !matches!(self.trouble, Some(Error::Refused { .. })) {
+            self.trouble = Some(error);
+        }
+        self.continue_search(shared);
+    }
+
+    fn settle(&mut self, link: LinkId, welcome: &Welcome, shared: &mut Shared) {
+        let Some(address) = self.search.as_mut().and_then(|search| search.dials.remove(&link)) else {
+            return;
+        };
+        self.end_search(shared);
+        if let Some(old) = self.link.replace(link) {
+            shared.links.close(old);
+        }
+        (self.address, self.steady_since, self.unreachable) = (address, shared.links.now, false);
+        self.trouble = None;
+        shared.peers.here.node = welcome.node;
+        shared.peers.moves += 1;
+        shared.peers.ping_all(false);
+        shared.links.ping(link);
+        for (request, body) in &self.requests {
+            shared.links.send(link, &Frame::Request(*request), body);
+        }
+        if self.wants_guests {
+            self.ask_guests(shared);
+        }
+        for member in &welcome.members {
+            self.on_member(member, shared);
+        }
+        if shared.peers.moves > 1 {
+            shared.peers.emit(Event::Gateway(welcome.node));
+        }
+    }
+
+    fn leave(&mut self, shared: &mut Shared) {
+        if let Some(link) = self.link.take() {
+            shared.links.close(link);
+        }
+        self.begin_search(false, shared);
+    }
+
+    fn begin_search(&mut self, optional: bool, shared: &mut Shared) {
+        let now = shared.links.now;
+        match &mut self.search {
+            Some(search) if search.optional && !optional => (search.optional, search.began) = (false, now),
+            Some(_) => {}
+            None => {
+                let candidates = self.candidates(optional, shared);
+                self.search = Some(Search { candidates, began: now, optional, ..Search::default() });
+            }
+        }
+        self.continue_search(shared);
+    }
+
+    /// The file's addresses take turns with the members', as a laptop may reach only the former.
+    fn candidates(&self, optional: bool, shared: &Shared) -> VecDeque<String> {
+        let sample = |addresses: &mut dyn Iterator<Item = &String>| {
+            let mut few =
+                addresses.filter(|it| **it != self.address).cloned().sample(&mut rand::rng(), CANDIDATES);
+            few.shuffle(&mut rand::rng());
+            few
+        };
+        let is_down = |node: &&NodeAddress| shared.members.named(&node.name).is_some_and(|it| !it.up);
+        let listed = sample(&mut self.listed.iter().filter(|node| !is_down(node)).map(|node| &node.address));
+        let members = sample(&mut shared.members.iter().filter(|it| it.up).map(|it| &it.address));
+        let restarted = sample(&mut self.listed.iter().filter(is_down).map(|node| &node.address));
+        let in_turn = (0..CANDIDATES).flat_map(|index| [listed.get(index), members.get(index)]).flatten();
+        let last_resorts = [&self.address].into_iter().chain(&restarted).filter(|_| !optional);
+        let mut candidates = VecDeque::new();
+        for address in in_turn.chain(last_resorts) {
+            if !candidates.contains(address) {
+                candidates.push_back(address.clone());
+            }
+        }
+        candidates
+    }
+
+    fn continue_search(&mut self, shared: &mut Shared) {
+        let now = shared.links.now;
+        let Some(mut search) = self.search.take() else { return };
+        if now >= search.next_dial {
+            if search.candidates.is_empty() && !search.optional {
+                search.candidates = self.candidates(false, shared);
+            }
+            search.candidates.retain(|address| search.dials.values().all(|dialled| dialled != address));
+            if let Some(address) = search.candidates.pop_front() {
+                search.dials.insert(shared.links.dial(&address, &self.credential, self.hello), address);
+            }
+            search.next_dial = now + STAGGER;
+        }
+        if !search.optional
+            && now - search.began >= UNREACHABLE_AFTER
+            && !std::mem::replace(&mut self.unreachable, true)
+        {
+            shared.peers.emit(Event::Unreachable(describe(self.trouble.as_ref())));
+        }
+        if !search.optional || !search.candidates.is_empty() || !search.dials.is_empty() {
+            self.search = Some(search);
+        }
+    }
+
+    fn end_search(&mut self, shared: &mut Shared) {
+        for link in self.search.take().into_iter().flat_map(|search| search.dials.into_keys()) {
+            shared.links.close(link);
+        }
+    }
+
+    pub fn on_tick(&mut self, shared: &mut Shared) {
+        let now = shared.links.now;
+        let link = self.link.and_then(|id| Some((id, shared.links.get(id)?)));
+        let waited = link.map(|(_, link)| link.waited(now).unwrap_or_default());
+        if let Some((id, _)) = link.filter(|(_, link)| now - link.answered >= PROBE_EVERY) {
+            shared.links.ping(id);
+        }
+        if waited.is_none_or(|waited| waited >= DOUBT_AFTER) {
+            self.steady_since = now;
+        }
+        let findings = shared.peers.on_tick(now - self.steady_since >= DOUBT_AFTER);
+        if self.stopped {
+            return;
+        }
+        match waited {
+            Some(waited) if waited >= LEAVE_AFTER => self.begin_search(false, shared),
+            Some(_) if self.search.as_ref().is_some_and(|search| !search.optional) => {
+                self.end_search(shared);
+                if std::mem::take(&mut self.unreachable) {
+                    shared.peers.emit(Event::Gateway(shared.peers.here.node));
+                }
+            }
+            // The gateway answers us, but may itself be cut off from the others.
+            Some(_) if findings.try_elsewhere && now - self.steady_since >= STAY_FOR => {
+                self.begin_search(true, shared);
+            }
+            _ => self.continue_search(shared),
+        }
+        if findings.needs_directory && now >= self.next_look_up {
+            self.next_look_up = now + LOOK_UP_EVERY;
+            self.send(&Frame::ListGuests, &[], shared);
+        }
+    }
+
+    pub fn transmit(&self, Shared { links, peers, .. }: &mut Shared) {
+        peers.transmit(|packet, body| {
+            if let Some(link) = self.link {
+                links.send(link, &Frame::Packet(packet), body);
+            }
+        });
+    }
+
+    pub fn ask_guests(&mut self, shared: &mut Shared) {
+        self.wants_guests = true;
+        self.send(&Frame::ListGuests, &[], shared);
+    }
+
+    pub fn request(&mut self, body: Bytes, shared: &mut Shared) -> u64 {
+        self.last_request += 1;
+        self.send(&Frame::Request(self.last_request), &body, shared);
+        self.requests.insert(self.last_request, body);
+        self.last_request
+    }
+
+    fn send(&self, frame: &Frame, body: &[u8], shared: &mut Shared) {
+        if let Some(link) = self.link {
+            shared.links.send(link, frame, body);
+        }
+    }
+}
+
+fn describe(trouble: Option<&Error>) -> String {
+    match trouble {
+        Some(Error::NoNode(why)) => why.clone(),
+        Some(error) => error.to_string(),
+        None => "every address is silent".into(),
+    }
+}

@@ -1,0 +1,134 @@
+//! The start of every connection: mutual TLS, then a hello and its answer.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use hopstep_protocol::{GuestKind, Member, PeerId, wire};
+use rustls::pki_types::ServerName;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::credential::{Credential, Holder, SERVER_NAME};
+use crate::error::Error;
+use crate::frame::{self, MAX_FRAME_BYTES, malformed};
+
+pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+const MAX_HELLO_BYTES: usize = 1024;
+/// By itself, rustls asks the kernel for only 4 KiB at a time.
+const READ_BYTES: usize = 32 << 10;
+
+pub(crate) type Socket = TlsStream<BufReader<TcpStream>>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Hello {
+    Stream,
+    Node(PeerId),
+    Guest { nonce: u64, kind: GuestKind },
+}
+
+/// The answer to a hello is a `Result` of these two. A stream's welcome is `()`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Welcome {
+    pub node: PeerId,
+    /// For a guest.
+    pub members: Vec<Member>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    Because(String),
+    Revoked,
+}
+
+/// A guest's id follows from its certificate, so it is the same at every gateway and nobody else's to claim.
+pub(crate) fn guest_id(holder: &Holder, nonce: u64) -> PeerId {
+    let hash =
+        blake3::Hasher::new().update(holder.fingerprint.as_bytes()).update(&nonce.to_le_bytes()).finalize();
+    PeerId::guest(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
+}
+
+pub(crate) async fn connect<W: DeserializeOwned>(
+    address: String,
+    credential: Credential,
+    hello: Hello,
+) -> Result<(Socket, W), Error> {
+    let attempt = async {
+        let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+        let tcp = buffered(TcpStream::connect(&address).await?)?;
+        let mut socket = TlsConnector::from(credential.client.clone()).connect(name, tcp).await?.into();
+        write(&mut socket, &(wire::VERSION, hello)).await?;
+        let answer = postcard::from_bytes(&read(&mut socket, MAX_FRAME_BYTES).await?).map_err(malformed)?;
+        io::Result::Ok((socket, answer))
+    };
+    match tokio::time::timeout(HANDSHAKE_WITHIN, attempt).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok((socket, Ok(welcome))) => Ok((socket, welcome)),
+        Ok((_, Err(Refusal::Because(why)))) => Err(Error::Refused { address, why }),
+        Ok((_, Err(Refusal::Revoked))) => Err(Error::Revoked(credential.identity().user.clone())),
+        Err(source) => Err(match source.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_) | rustls::Error::AlertReceived(_)) => {
+                Error::Refused { address, why: format!("the credential is not this cluster's ({source})") }
+            }
+            _ => Error::Unreachable { address, source },
+        }),
+    }
+}
+
+/// A connection whose hello is still to be answered.
+pub(crate) struct Accepted {
+    pub socket: Socket,
+    pub holder: Holder,
+    pub hello: Hello,
+}
+
+pub(crate) async fn accept(tcp: TcpStream, credential: &Credential) -> io::Result<Accepted> {
+    let mut socket: Socket =
+        TlsAcceptor::from(credential.server.clone()).accept(buffered(tcp)?).await?.into();
+    let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let holder =
+        certificate.and_then(|it| Holder::of(it)).ok_or_else(|| malformed("a certificate names no user"))?;
+    let bytes = read(&mut socket, MAX_HELLO_BYTES).await?;
+    let (version, rest): (&str, _) = postcard::take_from_bytes(&bytes).map_err(malformed)?;
+    let why = if version == wire::VERSION {
+        let hello = postcard::from_bytes(rest).map_err(malformed)?;
+        match holder.require_node() {
+            Err(error) if !matches!(hello, Hello::Guest { .. }) => error.to_string(),
+            _ => return Ok(Accepted { socket, holder, hello }),
+        }
+    } else {
+        format!(
+            "the node speaks {:?} and the caller {version:?}: install the same build on both",
+            wire::VERSION
+        )
+    };
+    write(&mut socket, &Err::<(), _>(Refusal::Because(why.clone()))).await?;
+    Err(io::Error::other(why))
+}
+
+/// Moves a socket to the current runtime, so that the thread that accepted it is never woken for it again.
+pub(crate) fn adopt(socket: &mut Socket) -> io::Result<()> {
+    let tcp = socket.get_mut().0.get_mut();
+    *tcp = TcpStream::from_std(tcp.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
+
+pub(crate) async fn write(socket: &mut Socket, message: &impl Serialize) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    frame::append(&mut bytes, |bytes| wire::encode(message, bytes));
+    socket.write_all(&bytes).await?;
+    socket.flush().await
+}
+
+async fn read(socket: &mut Socket, limit: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; frame::checked_length(socket.read_u32_le().await? as usize, limit)?];
+    socket.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}
+
+fn buffered(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    tcp.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_BYTES, tcp))
+}

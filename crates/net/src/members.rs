@@ -1,0 +1,48 @@
+//! The latest life of every named node.
+
+use std::collections::BTreeMap;
+
+use hopstep_protocol::{Member, PeerId};
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(crate) struct Members {
+    by_name: BTreeMap<String, Member>,
+    /// Of those that are up.
+    addresses: FxHashMap<PeerId, String>,
+}
+
+impl Members {
+    pub fn iter(&self) -> impl Iterator<Item = &Member> {
+        self.by_name.values()
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.by_name.get(name)
+    }
+
+    pub fn address(&self, node: PeerId) -> Option<&str> {
+        self.addresses.get(&node).map(String::as_str)
+    }
+
+    /// Returns what is news. A name's new life ends its old one, and old news changes nothing.
+    pub fn update(&mut self, member: &Member) -> Vec<Member> {
+        let mut news = Vec::new();
+        match self.by_name.get(&member.name) {
+            Some(old) if old == member || old.incarnation > member.incarnation => return news,
+            Some(old) if old.peer == member.peer && !old.up => return news,
+            Some(old) if old.peer != member.peer && old.up => news.push(Member { up: false, ..old.clone() }),
+            _ => {}
+        }
+        news.push(member.clone());
+        self.by_name.insert(member.name.clone(), member.clone());
+        for member in &news {
+            if member.up {
+                self.addresses.insert(member.peer, member.address.clone());
+            } else {
+                self.addresses.remove(&member.peer);
+            }
+        }
+        news
+    }
+}

@@ -1,0 +1,287 @@
+//! Carries packets between nodes: on a link that opens on demand, or through a third node while that is cut.
+
+use std::io;
+use std::time::Duration;
+
+use hopstep_protocol::PeerId;
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashMap;
+
+use crate::credential::Credential;
+use crate::error::Error;
+use crate::frame::{Frame, Packet, Place, Signal};
+use crate::handshake::Hello;
+use crate::link::{LinkId, Links};
+use crate::members::Members;
+use crate::peers::PROBE_EVERY;
+
+/// A link whose frames have no receipt for this long is routed around.
+const STALLED_AFTER: Duration = Duration::from_millis(600);
+/// A stalled link is then dialled afresh, as TCP itself retries ever more rarely.
+const REDIAL_STALLED_AFTER: Duration = Duration::from_secs(5);
+const REDIAL_FAILED_AFTER: Duration = Duration::from_millis(500);
+const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(60);
+/// A relay through which no echo returns for this long is replaced.
+const CHANGE_RELAY_AFTER: Duration = Duration::from_millis(700);
+/// A detour that carries nothing for this long is given up.
+const FORGET_AFTER: Duration = Duration::from_secs(5);
+
+/// How to reach one other node.
+#[derive(Default)]
+struct Path {
+    /// Two when both sides dialled at once, each with whether the lower id dialled it.
+    links: Vec<(LinkId, bool)>,
+    detour: Option<Detour>,
+    /// When it last carried a packet of ours or of our guests. Only such a path takes a detour: if relays
+    /// took their own, one dead node would set the whole cluster dialling.
+    wanted: Option<Duration>,
+    failure: Option<Failure>,
+}
+
+struct Failure {
+    at: Duration,
+    /// Nothing listens there, or another peer does.
+    gone: bool,
+}
+
+struct Detour {
+    relay: PeerId,
+    began: Duration,
+    /// When the relay was chosen or last proved itself.
+    trusted: Duration,
+    echoed: Duration,
+}
+
+pub(crate) struct Mesh {
+    pub detours: u64,
+    me: PeerId,
+    credential: Credential,
+    paths: FxHashMap<PeerId, Path>,
+    far_ends: FxHashMap<LinkId, PeerId>,
+}
+
+impl Path {
+    /// Both sides come to choose the same link, so the other falls idle and closes.
+    fn best(&self, links: &Links) -> Option<LinkId> {
+        if let [(only, _)] = self.links[..] {
+            return Some(only);
+        }
+        self.links
+            .iter()
+            .max_by_key(|(id, by_lower)| (is_sound(links, *id), *by_lower, *id))
+            .map(|(id, _)| *id)
+    }
+
+    fn is_cut(&self, links: &Links) -> bool {
+        match self.best(links).and_then(|id| links.get(id)) {
+            Some(link) => link.waited(links.now) >= Some(STALLED_AFTER),
+            None => self.failure.is_some(),
+        }
+    }
+
+    fn is_gone(&self, now: Duration) -> bool {
+        self.failure.as_ref().is_some_and(|it| it.gone && now - it.at < 3 * REDIAL_FAILED_AFTER)
+    }
+
+    fn is_wanted(&self, now: Duration) -> bool {
+        self.wanted.is_some_and(|at| now - at < FORGET_AFTER)
+    }
+}
+
+fn is_sound(links: &Links, id: LinkId) -> bool {
+    links.get(id).is_some_and(|link| link.is_open() && link.waited(links.now) < Some(STALLED_AFTER))
+}
+
+impl Mesh {
+    pub fn new(me: PeerId, credential: Credential) -> Self {
+        Self { detours: 0, me, credential, paths: FxHashMap::default(), far_ends: FxHashMap::default() }
+    }
+
+    pub fn far_end(&self, link: LinkId) -> Option<PeerId> {
+        self.far_ends.get(&link).copied()
+    }
+
+    /// Sends a packet towards `packet.to.node`. False if every node that could be asked finds it gone.
+    pub fn send(&mut self, links: &mut Links, members: &Members, mut packet: Packet, body: &[u8]) -> bool {
+        let node = packet.to.node;
+        if members.address(node).is_none() && !self.paths.contains_key(&node) {
+            return true;
+        }
+        let path = self.paths.entry(node).or_default();
+        let mut hop = node;
+        if !packet.detoured {
+            path.wanted = Some(links.now);
+            if let Some(detour) = &path.detour {
+                (hop, packet.detoured) = (detour.relay, true);
+            }
+        }
+        let gone = hop == node && path.is_gone(links.now);
+        if let Some(link) = self.link_to(hop, links, members) {
+            links.send(link, &Frame::Packet(packet), body);
+        }
+        !gone
+    }
+
+    fn link_to(&mut self, node: PeerId, links: &mut Links, members: &Members) -> Option<LinkId> {
+        let path = self.paths.entry(node).or_default();
+        let best = path.best(links);
+        if best.is_some() || path.failure.as_ref().is_some_and(|it| links.now - it.at < REDIAL_FAILED_AFTER) {
+            return best;
+        }
+        let link = links.dial(members.address(node)?, &self.credential, Hello::Node(self.me));
+        path.links.push((link, self.me < node));
+        self.far_ends.insert(link, node);
+        Some(link)
+    }
+
+    pub fn on_accepted(&mut self, link: LinkId, node: PeerId) {
+        let path = self.paths.entry(node).or_default();
+        path.links.push((link, node < self.me));
+        path.failure = None;
+        self.far_ends.insert(link, node);
+    }
+
+    pub fn on_opened(&mut self, link: LinkId, node: PeerId, links: &mut Links, members: &Members) {
+        if self.far_end(link) != Some(node) {
+            self.fail(link, true, links, members);
+        } else if let Some(path) = self.paths.get_mut(&node) {
+            path.failure = None;
+        }
+    }
+
+    pub fn on_failed(&mut self, link: LinkId, error: &Error, links: &mut Links, members: &Members) {
+        tracing::debug!("{error}");
+        let gone = matches!(error, Error::Unreachable { source, .. } if source.kind() == io::ErrorKind::ConnectionRefused);
+        self.fail(link, gone, links, members);
+    }
+
+    fn fail(&mut self, link: LinkId, gone: bool, links: &mut Links, members: &Members) {
+        let Some(node) = self.close(link, links) else { return };
+        if let Some(path) = self.paths.get_mut(&node).filter(|path| path.links.is_empty()) {
+            path.failure = Some(Failure { at: links.now, gone });
+            self.mend(node, links, members);
+        }
+    }
+
+    pub fn close(&mut self, link: LinkId, links: &mut Links) -> Option<PeerId> {
+        links.close(link);
+        let node = self.far_ends.remove(&link)?;
+        self.paths.get_mut(&node)?.links.retain(|(id, _)| *id != link);
+        Some(node)
+    }
+
+    pub fn forget(&mut self, node: PeerId, links: &mut Links) {
+        for (link, _) in self.paths.remove(&node).into_iter().flat_map(|path| path.links) {
+            self.close(link, links);
+        }
+    }
+
+    /// `node` cannot reach us directly, so our own packets had better take the same way back.
+    pub fn on_echo(&mut self, node: PeerId, link: LinkId, links: &mut Links) {
+        let Some(relay) = self.far_end(link).filter(|relay| *relay != node) else { return };
+        links.send(link, &self.probe(node, Signal::EchoReply), &[]);
+        let now = links.now;
+        let path = self.paths.entry(node).or_default();
+        path.detour.get_or_insert(Detour { relay, began: now, trusted: now, echoed: now });
+        if let Some(direct) = path.best(links) {
+            links.ping(direct);
+        }
+    }
+
+    pub fn on_echo_reply(&mut self, node: PeerId, link: LinkId, now: Duration) {
+        let relay = self.far_end(link);
+        if let Some(detour) = self.paths.get_mut(&node).and_then(|path| path.detour.as_mut())
+            && relay == Some(detour.relay)
+        {
+            detour.trusted = now;
+        }
+    }
+
+    fn probe(&self, node: PeerId, signal: Signal) -> Frame {
+        Frame::Packet(Packet {
+            detoured: true,
+            ..Packet::new(Place::node(self.me), Place::node(node), signal)
+        })
+    }
+
+    pub fn on_tick(&mut self, links: &mut Links, members: &Members) {
+        let now = links.now;
+        let is_spent = |id: &LinkId| {
+            links.get(*id).is_none_or(|link| {
+                link.is_open() && link.waited(now) >= Some(REDIAL_STALLED_AFTER)
+                    || now - link.used >= CLOSE_IDLE_AFTER
+            })
+        };
+        for link in self.far_ends.keys().copied().filter(is_spent).collect::<Vec<_>>() {
+            self.close(link, links);
+        }
+        self.paths.retain(|_, path| {
+            if !path.is_wanted(now) {
+                path.detour.take_if(|detour| now - detour.began >= FORGET_AFTER);
+                path.failure.take_if(|failure| now - failure.at >= FORGET_AFTER);
+            }
+            !path.links.is_empty() || path.detour.is_some() || path.failure.is_some()
+        });
+        let troubled = self.paths.iter().filter(|(_, path)| path.detour.is_some() || path.is_cut(links));
+        for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
+            self.mend(node, links, members);
+        }
+    }
+
+    /// Begins, checks or ends the detour of a path that is in trouble.
+    fn mend(&mut self, node: PeerId, links: &mut Links, members: &Members) {
+        let now = links.now;
+        let Some(path) = self.paths.get_mut(&node) else { return };
+        let direct = path.best(links).filter(|id| is_sound(links, *id)).and_then(|id| links.get(id));
+        if path.detour.take_if(|detour| direct.is_some_and(|link| link.answered > detour.began)).is_some() {
+            return tracing::debug!("the link to {node} works again");
+        }
+        if !path.is_wanted(now) {
+            return;
+        }
+        let mut detour = path.detour.take();
+        let mut must_echo = detour.as_ref().is_none_or(|it| now - it.echoed >= PROBE_EVERY);
+        if detour.as_ref().is_none_or(|it| now - it.trusted >= CHANGE_RELAY_AFTER)
+            && let Some(relay) = self.choose_relay(node, detour.as_ref().map(|it| it.relay), links, members)
+        {
+            tracing::debug!("reaching {node} through {relay}");
+            self.detours += u64::from(detour.is_none());
+            detour =
+                Some(Detour { relay, began: detour.map_or(now, |it| it.began), trusted: now, echoed: now });
+            must_echo = true;
+        }
+        detour = detour.filter(|it| members.address(it.relay).is_some());
+        if let Some(detour) = detour.as_mut().filter(|_| must_echo) {
+            detour.echoed = now;
+            if let Some(link) = self.link_to(detour.relay, links, members) {
+                links.send(link, &self.probe(node, Signal::Echo), &[]);
+            }
+            if let Some(link) = self.link_to(node, links, members) {
+                links.ping(link);
+            }
+        }
+        self.paths.entry(node).or_default().detour = detour;
+    }
+
+    /// A warm link comes first. After a failure any node may be next, so the one that works is found.
+    fn choose_relay(
+        &self,
+        node: PeerId,
+        failed: Option<PeerId>,
+        links: &Links,
+        members: &Members,
+    ) -> Option<PeerId> {
+        let rng = &mut rand::rng();
+        let eligible = |it: &PeerId| {
+            *it != node && *it != self.me && Some(*it) != failed && members.address(*it).is_some()
+        };
+        let warm = self.far_ends.iter().filter(|(link, _)| is_sound(links, **link)).map(|(_, far)| *far);
+        let any = members.iter().map(|member| member.peer);
+        let warm = warm.filter(eligible).choose(rng).filter(|_| failed.is_none() || rand::random_bool(0.75));
+        warm.or_else(|| {
+            any.filter(eligible)
+                .filter(|it| !self.paths.get(it).is_some_and(|path| path.is_cut(links)))
+                .choose(rng)
+        })
+    }
+}

@@ -1,0 +1,348 @@
+//! The driver's face of the network, and its clock.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::{GuestKind, Identity, Member, PeerId, wire};
+use serde::Serialize;
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::credential::Credential;
+use crate::error::Error;
+use crate::event::{Asker, Counters, Event};
+use crate::guest::Guest;
+use crate::link::{Input, LinkId, Links};
+use crate::listener::Listener;
+use crate::members::Members;
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::shared::Shared;
+
+const TICK: Duration = Duration::from_millis(125);
+/// A node with nothing in flight ticks this rarely.
+const IDLE_TICK: Duration = Duration::from_secs(1);
+/// A tick that is later than this shows that we were frozen. That time is not held against any peer.
+const MAX_LATENESS: Duration = Duration::from_millis(250);
+const CONNECT_WITHIN: Duration = Duration::from_secs(15);
+/// How long `close` waits for a silent peer, and then for a silent link.
+const CLOSE_PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(300)];
+
+enum Side {
+    Node(Node),
+    Guest(Guest),
+}
+
+/// One peer's channels to all the others. It is `Send`, but must stay on the runtime that made it.
+///
+/// The calls marked "for a node" do nothing on a guest, and the other way round.
+pub struct Net {
+    shared: Shared,
+    side: Side,
+    inputs: VecDeque<(LinkId, Input)>,
+    timer: Pin<Box<Sleep>>,
+    tick: Duration,
+    clock_read: Instant,
+    /// The bytes moved up to the last tick.
+    traffic: u64,
+    messages_sent: u64,
+}
+
+impl Net {
+    /// Call it inside the runtime that will drive it.
+    pub fn node(me: PeerId, listener: Listener) -> Self {
+        Self::new(me, Side::Node(Node::new(me, listener)))
+    }
+
+    /// Connects to the `preferred` node or else to any, and learns the membership. It fails if no node answers.
+    pub async fn guest(
+        cluster: &Cluster,
+        credential: &Credential,
+        kind: GuestKind,
+        preferred: Option<&str>,
+    ) -> Result<Self, Error> {
+        let guest = Guest::new(cluster.nodes.clone(), credential.clone(), kind);
+        let mut net = Self::new(guest.me, Side::Guest(guest));
+        let listed = cluster.nodes.iter().find(|node| Some(node.name.as_str()) == preferred);
+        net.connect(listed.map(|node| node.address.as_str()), CONNECT_WITHIN).await?;
+        if let Some(name) = preferred.filter(|_| listed.is_none()) {
+            let member =
+                net.shared.members.named(name).ok_or_else(|| Error::UnknownNode(name.into()))?.clone();
+            if member.up && member.peer != net.gateway() {
+                net.connect(Some(&member.address), CLOSE_PATIENCE[0]).await?;
+            }
+        }
+        Ok(net)
+    }
+
+    fn new(me: PeerId, side: Side) -> Self {
+        Self {
+            shared: Shared { links: Links::default(), peers: Peers::new(me), members: Members::default() },
+            side,
+            inputs: VecDeque::new(),
+            timer: Box::pin(sleep(TICK)),
+            tick: TICK,
+            clock_read: Instant::now(),
+            traffic: 0,
+            messages_sent: 0,
+        }
+    }
+
+    async fn connect(&mut self, preferred: Option<&str>, within: Duration) -> Result<(), Error> {
+        self.as_guest(|guest, shared| guest.connect(preferred, shared));
+        let over = |net: &mut Self| net.as_guest(|guest, _| !guest.is_searching()).filter(|over| *over);
+        let _ = timeout(within, self.run_until(over)).await;
+        self.as_guest(|guest, _| guest.outcome()).unwrap_or(Ok(()))
+    }
+
+    pub fn me(&self) -> PeerId {
+        self.shared.peers.here.peer
+    }
+
+    /// The node through which a guest is, or last was, connected. For a node, itself.
+    pub fn gateway(&self) -> PeerId {
+        self.shared.peers.here.node
+    }
+
+    /// The latest life of every name, up or not.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.shared.members.iter()
+    }
+
+    /// Whose credential a guest holds, if it has sent us something or is connected here.
+    pub fn identity(&self, guest: PeerId) -> Option<Identity> {
+        self.shared.peers.identity(guest).or_else(|| Some(&self.node_side()?.guest(guest)?.identity)).cloned()
+    }
+
+    pub fn counters(&self) -> Counters {
+        let Shared { links, peers, .. } = &self.shared;
+        let node = self.node_side();
+        Counters {
+            links: links.len() as u64,
+            guests: node.map_or(0, |node| node.guests().count() as u64),
+            channels: peers.len() as u64,
+            messages_sent: self.messages_sent,
+            batches_sent: peers.batches_sent,
+            batches_received: peers.batches_received,
+            bytes_sent: links.bytes_sent,
+            bytes_received: links.bytes_received,
+            packets_relayed: node.map_or(0, |node| node.packets_relayed),
+            detours: node.map_or(0, |node| node.mesh.detours),
+        }
+    }
+
+    /// Appends a message to the peer's open batch. Nothing is written before `flush` or `next`.
+    pub fn queue(&mut self, to: PeerId, message: &impl Serialize) {
+        if let Some(batch) = self.shared.peers.open_batch(to) {
+            self.messages_sent += 1;
+            wire::encode(message, batch);
+        }
+    }
+
+    /// Appends messages that are already encoded.
+    pub fn send(&mut self, to: PeerId, batch: &[u8]) {
+        if let Some(open) = self.shared.peers.open_batch(to) {
+            open.extend_from_slice(batch);
+        }
+    }
+
+    /// Writes all that is queued, without blocking. `next` writes whatever a socket could not take.
+    pub fn flush(&mut self) {
+        self.read_clock();
+        self.write();
+    }
+
+    /// Does all the IO until there is an event. Cancel-safe.
+    pub async fn next(&mut self) -> Event {
+        poll_fn(|cx| self.poll_next(cx)).await
+    }
+
+    pub fn poll_next(&mut self, cx: &mut Context) -> Poll<Event> {
+        let event = self.try_next().or_else(|| {
+            self.turn(cx);
+            self.try_next()
+        });
+        event.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// An event that has already been read. It does no IO.
+    pub fn try_next(&mut self) -> Option<Event> {
+        self.shared.peers.next_event()
+    }
+
+    /// Delivers what is queued and says goodbye, so that peers report `Lost` at once. Silent peers get 2 s.
+    pub async fn close(&mut self) {
+        self.flush();
+        self.shared.peers.ping_all(true);
+        self.run_until(|net| net.shared.peers.is_drained(CLOSE_PATIENCE[0]).then_some(())).await;
+        self.shared.peers.say_goodbye();
+        self.flush();
+        self.shared.links.hurry();
+        let drained = self.run_until(|net| net.shared.links.is_drained(CLOSE_PATIENCE[1]).then_some(()));
+        let _ = timeout(CLOSE_PATIENCE[0], drained).await;
+        self.shared.links.close_all();
+        self.as_guest(|guest, _| guest.stop());
+    }
+
+    /// Ends a channel, as after a malformed message. Both sides get `Lost`.
+    pub fn reset(&mut self, peer: PeerId) {
+        self.shared.peers.reset(peer);
+    }
+
+    /// A node through which `guest` could lately be reached.
+    pub fn route_hint(&mut self, guest: PeerId, via: PeerId) {
+        self.shared.peers.route_hint(guest, via);
+    }
+
+    /// Starts or stops probing a peer, for `Suspected` and `Recovered`.
+    pub fn watch(&mut self, peer: PeerId, on: bool) {
+        self.shared.peers.watch(peer, on);
+    }
+
+    /// For a node: a change of membership, its own included. Its guests are told.
+    pub fn set_member(&mut self, member: &Member) {
+        self.as_node(|node, shared| node.set_member(member, shared));
+    }
+
+    /// For a node: whether the control group can evict. While it cannot, long idle channels are probed too.
+    pub fn set_has_majority(&mut self, has_majority: bool) {
+        self.shared.peers.has_majority = has_majority;
+    }
+
+    /// For a node: the whole revoked set, of user names and `Credential::fingerprint`s. It binds guests only.
+    pub fn set_revoked(&mut self, revoked: impl IntoIterator<Item = String>) {
+        self.as_node(|node, shared| node.set_revoked(revoked.into_iter().collect(), shared));
+    }
+
+    /// For a node: the guests that are connected to it.
+    pub fn guests(&self) -> Vec<hopstep_protocol::Guest> {
+        self.node_side().into_iter().flat_map(Node::guests).cloned().collect()
+    }
+
+    /// For a node: answers `NeedDirectory`.
+    pub fn set_directory(&mut self, guests: Vec<hopstep_protocol::Guest>) {
+        self.as_node(|node, shared| node.set_directory(guests, shared));
+    }
+
+    /// For a node: answers a `Request`, in at most 4 MiB.
+    pub fn reply(&mut self, asker: Asker, body: Bytes) {
+        self.as_node(|node, shared| node.reply(asker, &body, &mut shared.links));
+    }
+
+    /// For a guest: asks for the guests of the whole cluster. `Guests` follows.
+    pub fn ask_guests(&mut self) {
+        self.as_guest(Guest::ask_guests);
+    }
+
+    /// For a guest: asks its gateway's driver, and the next gateway's if it moves. `Reply` follows.
+    pub fn request(&mut self, body: Bytes) -> u64 {
+        self.as_guest(|guest, shared| guest.request(body, shared)).unwrap_or_default()
+    }
+
+    /// `ask_guests`, and its answer. Other events stay queued. Put a timeout on it.
+    pub async fn list_guests(&mut self) -> Vec<hopstep_protocol::Guest> {
+        self.ask_guests();
+        self.run_until(|net| match net.shared.peers.take_event(|it| matches!(it, Event::Guests(_)))? {
+            Event::Guests(guests) => Some(guests),
+            _ => None,
+        })
+        .await
+    }
+
+    /// `request`, and its answer. Other events stay queued. Put a timeout on it.
+    pub async fn ask(&mut self, body: Bytes) -> Bytes {
+        let ours = self.request(body);
+        let is_ours = |event: &Event| matches!(event, Event::Reply { request, .. } if *request == ours);
+        self.run_until(|net| match net.shared.peers.take_event(is_ours)? {
+            Event::Reply { body, .. } => Some(body),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn run_until<T>(&mut self, mut done: impl FnMut(&mut Self) -> Option<T>) -> T {
+        poll_fn(|cx| {
+            self.turn(cx);
+            done(self).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    /// Reads, then runs the timers, so that no peer is judged on news that has merely not been read.
+    fn turn(&mut self, cx: &mut Context) {
+        self.read_clock();
+        self.as_node(|node, shared| node.poll_accept(cx, shared));
+        self.shared.links.poll(cx, &mut self.inputs);
+        while let Some((link, input)) = self.inputs.pop_front() {
+            match &mut self.side {
+                Side::Node(node) => node.on_input(link, input, &mut self.shared),
+                Side::Guest(guest) => guest.on_input(link, input, &mut self.shared),
+            }
+        }
+        while self.timer.as_mut().poll(cx).is_ready() {
+            self.on_tick();
+        }
+        self.write();
+    }
+
+    fn on_tick(&mut self) {
+        let busy = match &mut self.side {
+            Side::Node(node) => node.on_tick(&mut self.shared),
+            Side::Guest(guest) => {
+                guest.on_tick(&mut self.shared);
+                true
+            }
+        };
+        // Packets first, so that receipts ride on them.
+        self.transmit();
+        let busy = self.shared.links.on_tick() || busy;
+        self.traffic = self.shared.links.bytes_sent + self.shared.links.bytes_received;
+        self.set_tick(if busy { TICK } else { IDLE_TICK });
+    }
+
+    fn transmit(&mut self) {
+        match &mut self.side {
+            Side::Node(node) => node.transmit(&mut self.shared),
+            Side::Guest(guest) => guest.transmit(&mut self.shared),
+        }
+    }
+
+    fn write(&mut self) {
+        self.transmit();
+        self.shared.links.flush();
+        if self.tick > TICK && self.shared.links.bytes_sent + self.shared.links.bytes_received != self.traffic
+        {
+            self.set_tick(TICK);
+        }
+    }
+
+    fn set_tick(&mut self, tick: Duration) {
+        self.tick = tick;
+        self.timer.as_mut().reset(Instant::now() + tick);
+    }
+
+    fn read_clock(&mut self) {
+        let now = Instant::now();
+        let passed = now - std::mem::replace(&mut self.clock_read, now);
+        self.shared.links.now += passed.min(self.tick + MAX_LATENESS);
+        self.shared.peers.now = self.shared.links.now;
+    }
+
+    fn node_side(&self) -> Option<&Node> {
+        if let Side::Node(node) = &self.side { Some(node) } else { None }
+    }
+
+    fn as_node(&mut self, act: impl FnOnce(&mut Node, &mut Shared)) {
+        if let Side::Node(node) = &mut self.side {
+            act(node, &mut self.shared);
+        }
+    }
+
+    fn as_guest<T>(&mut self, act: impl FnOnce(&mut Guest, &mut Shared) -> T) -> Option<T> {
+        if let Side::Guest(guest) = &mut self.side { Some(act(guest, &mut self.shared)) } else { None }
+    }
+}

@@ -1,0 +1,289 @@
+//! A node's side: it takes connections, and relays for its guests and for other nodes.
+
+use std::collections::HashSet;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::{Guest, Member, PeerId, Role};
+use rustc_hash::FxHashMap;
+
+use crate::credential::Holder;
+use crate::event::{Asker, Event};
+use crate::frame::{Frame, Packet, Place, Signal};
+use crate::handshake::{Accepted, Hello, Refusal, Welcome, guest_id};
+use crate::link::{Input, LinkId, Links};
+use crate::listener::Listener;
+use crate::members::Members;
+use crate::mesh::Mesh;
+use crate::shared::Shared;
+
+/// How soon the directory is asked for again, while it is needed.
+pub(crate) const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
+
+struct Visit {
+    guest: Guest,
+    holder: Holder,
+    wants_directory: bool,
+}
+
+pub(crate) struct Node {
+    pub mesh: Mesh,
+    pub packets_relayed: u64,
+    me: PeerId,
+    listener: Listener,
+    visits: FxHashMap<LinkId, Visit>,
+    /// The link that each guest last spoke on. A guest dials several nodes, and speaks to only one.
+    guests: FxHashMap<PeerId, LinkId>,
+    refused: Vec<LinkId>,
+    revoked: HashSet<String>,
+    next_look_up: Duration,
+    /// Packets for this node's own channels.
+    arrived: Vec<(Packet, Bytes)>,
+}
+
+impl Node {
+    pub fn new(me: PeerId, listener: Listener) -> Self {
+        Self {
+            mesh: Mesh::new(me, listener.credential.clone()),
+            packets_relayed: 0,
+            me,
+            listener,
+            visits: FxHashMap::default(),
+            guests: FxHashMap::default(),
+            refused: Vec::new(),
+            revoked: HashSet::new(),
+            next_look_up: Duration::ZERO,
+            arrived: Vec::new(),
+        }
+    }
+
+    pub fn guests(&self) -> impl Iterator<Item = &Guest> {
+        self.guests.keys().filter_map(|peer| self.guest(*peer))
+    }
+
+    pub fn guest(&self, peer: PeerId) -> Option<&Guest> {
+        Some(&self.visits.get(self.guests.get(&peer)?)?.guest)
+    }
+
+    pub fn poll_accept(&mut self, cx: &mut Context, shared: &mut Shared) {
+        while let Poll::Ready(Some(accepted)) = self.listener.accepted.poll_recv(cx) {
+            if let Err(error) = self.accept(accepted, shared) {
+                tracing::warn!("cannot take on a connection: {error}");
+            }
+        }
+    }
+
+    fn accept(
+        &mut self,
+        Accepted { socket, holder, hello }: Accepted,
+        shared: &mut Shared,
+    ) -> std::io::Result<()> {
+        let welcome = |members| Ok(Welcome { node: self.me, members });
+        match hello {
+            Hello::Node(node) => {
+                self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)
+            }
+            Hello::Guest { .. } if self.is_revoked(&holder) => {
+                tracing::info!("turned away a revoked credential of {}", holder.identity.user);
+                self.refused.push(shared.links.accept(socket, &Err(Refusal::Revoked))?);
+            }
+            Hello::Guest { nonce, kind } => {
+                let link = shared.links.accept(socket, &welcome(shared.members.iter().cloned().collect()))?;
+                let (peer, identity) = (guest_id(&holder, nonce), holder.identity.clone());
+                let guest = Guest { peer, gateway: self.me, identity, kind };
+                self.visits.insert(link, Visit { guest, holder, wants_directory: false });
+            }
+            Hello::Stream => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_input(&mut self, link: LinkId, input: Input, shared: &mut Shared) {
+        let Shared { links, members, .. } = shared;
+        match input {
+            Input::Opened(welcome) => self.mesh.on_opened(link, welcome.node, links, members),
+            Input::Failed(error) => self.mesh.on_failed(link, &error, links, members),
+            Input::Closed(error) => {
+                if error.kind() == std::io::ErrorKind::InvalidData {
+                    tracing::warn!("dropped a connection: {error}");
+                }
+                self.close(link, shared);
+            }
+            Input::Frame(frame, body) => match (self.mesh.far_end(link), frame) {
+                (Some(_), Frame::Packet(packet)) => self.on_node_packet(link, packet, body, shared),
+                (Some(_), _) => {}
+                (None, frame) => self.on_guest_frame(link, frame, body, shared),
+            },
+        }
+    }
+
+    fn on_node_packet(&mut self, link: LinkId, packet: Packet, body: Bytes, shared: &mut Shared) {
+        let from = packet.from.node;
+        // An evicted node is not heard, and nor are the guests that still speak through it.
+        if shared.peers.is_gone(from) {
+            return;
+        }
+        match (packet.to.peer == self.me, packet.signal) {
+            (true, Signal::Echo) => self.mesh.on_echo(from, link, &mut shared.links),
+            (true, Signal::EchoReply) => self.mesh.on_echo_reply(from, link, shared.links.now),
+            _ => self.pass_on(packet, body, shared),
+        }
+    }
+
+    fn on_guest_frame(&mut self, link: LinkId, frame: Frame, body: Bytes, shared: &mut Shared) {
+        let Some(visit) = self.visits.get_mut(&link) else { return };
+        let Guest { peer, identity, .. } = &visit.guest;
+        if self.guests.insert(*peer, link).is_none() {
+            shared.peers.emit(Event::GuestsChanged);
+        }
+        match frame {
+            Frame::Packet(
+                packet @ Packet { signal: Signal::Segment(_) | Signal::Reset(_) | Signal::Goodbye, .. },
+            ) => {
+                // Nothing that a guest says of itself is passed on.
+                let introduce = matches!(packet.signal, Signal::Segment(segment) if segment.introduce);
+                let identity = introduce.then(|| identity.clone());
+                let from = Place { peer: *peer, node: self.me };
+                self.pass_on(Packet { from, identity, detoured: false, ..packet }, body, shared);
+            }
+            Frame::Ping => {}
+            Frame::ListGuests => {
+                visit.wants_directory = true;
+                self.next_look_up = shared.links.now + LOOK_UP_EVERY;
+                shared.peers.emit(Event::NeedDirectory);
+            }
+            Frame::Request(request) => {
+                let asker = Asker { guest: *peer, request };
+                shared.peers.emit(Event::Request { asker, identity: identity.clone(), body });
+            }
+            _ => {
+                tracing::warn!("dropped a connection of {}, which sent what only a node may", identity.user);
+                self.close(link, shared);
+            }
+        }
+    }
+
+    fn pass_on(&mut self, packet: Packet, body: Bytes, shared: &mut Shared) {
+        if packet.to.peer == self.me {
+            shared.peers.on_packet(packet, body);
+        } else if matches!(packet.signal, Signal::Segment(_)) && shared.peers.is_gone(packet.to.peer) {
+            let gone = Packet::new(Place::node(self.me), packet.from, Signal::Gone(packet.to.peer));
+            self.route(gone, &[], &mut shared.links, &shared.members);
+        } else {
+            self.packets_relayed += 1;
+            self.route(packet, &body, &mut shared.links, &shared.members);
+        }
+    }
+
+    fn route(&mut self, packet: Packet, body: &[u8], links: &mut Links, members: &Members) {
+        let (from, to) = (packet.from, packet.to);
+        let is_ping = matches!(packet.signal, Signal::Segment(segment) if segment.ping);
+        if to.peer == self.me {
+            self.arrived.push((packet, Bytes::copy_from_slice(body)));
+        } else if to.node == self.me {
+            if let Some(link) = self.guests.get(&to.peer) {
+                links.send(*link, &Frame::Packet(packet), body);
+            }
+        } else if !self.mesh.send(links, members, packet, body) && is_ping && to.peer == to.node {
+            self.route(Packet::new(Place::node(self.me), from, Signal::Gone(to.node)), &[], links, members);
+        }
+    }
+
+    pub fn transmit(&mut self, Shared { links, peers, members }: &mut Shared) {
+        loop {
+            peers.transmit(|packet, body| self.route(packet, body, links, members));
+            if self.arrived.is_empty() {
+                return;
+            }
+            for (packet, body) in self.arrived.drain(..) {
+                peers.on_packet(packet, body);
+            }
+        }
+    }
+
+    fn close(&mut self, link: LinkId, shared: &mut Shared) {
+        self.mesh.close(link, &mut shared.links);
+        if let Some(visit) = self.visits.remove(&link)
+            && self.guests.get(&visit.guest.peer) == Some(&link)
+        {
+            self.guests.remove(&visit.guest.peer);
+            shared.peers.emit(Event::GuestsChanged);
+        }
+    }
+
+    fn close_visits(
+        &mut self,
+        shared: &mut Shared,
+        must_close: impl Fn(&Self, &Links, LinkId, &Visit) -> bool,
+    ) {
+        let visits =
+            self.visits.iter().filter(|(link, visit)| must_close(self, &shared.links, **link, visit));
+        for link in visits.map(|(link, _)| *link).collect::<Vec<_>>() {
+            self.close(link, shared);
+        }
+    }
+
+    /// Returns whether a timer is running.
+    pub fn on_tick(&mut self, shared: &mut Shared) -> bool {
+        let now = shared.links.now;
+        let findings = shared.peers.on_tick(true);
+        self.mesh.on_tick(&mut shared.links, &shared.members);
+        self.close_visits(shared, |_, links, link, _| {
+            links.get(link).is_none_or(|it| now - it.heard >= GRACE)
+        });
+        for link in self.refused.drain(..) {
+            shared.links.close(link);
+        }
+        if now >= self.next_look_up
+            && (findings.needs_directory || self.visits.values().any(|it| it.wants_directory))
+        {
+            self.next_look_up = now + LOOK_UP_EVERY;
+            shared.peers.emit(Event::NeedDirectory);
+        }
+        findings.busy
+    }
+
+    pub fn set_member(&mut self, member: &Member, shared: &mut Shared) {
+        shared.update_member(member, |shared, news| {
+            let frame = Frame::Member(news.clone());
+            for link in self.visits.keys() {
+                shared.links.send(*link, &frame, &[]);
+            }
+            if !news.up {
+                self.mesh.forget(news.peer, &mut shared.links);
+            }
+        });
+    }
+
+    /// A dropped guest learns why when it dials again.
+    pub fn set_revoked(&mut self, revoked: HashSet<String>, shared: &mut Shared) {
+        self.revoked = revoked;
+        self.close_visits(shared, |node, _, _, visit| node.is_revoked(&visit.holder));
+    }
+
+    fn is_revoked(&self, holder: &Holder) -> bool {
+        holder.identity.role != Role::Node && self.revoked.contains(&holder.identity.user)
+            || self.revoked.contains(&holder.fingerprint)
+    }
+
+    pub fn set_directory(&mut self, mut directory: Vec<Guest>, shared: &mut Shared) {
+        // Our own guests are known here before any heartbeat has told of them.
+        directory.retain(|guest| guest.gateway != self.me && !self.guests.contains_key(&guest.peer));
+        directory.extend(self.guests().cloned());
+        shared.peers.on_directory(&directory);
+        let frame = Frame::Guests(directory);
+        for (link, visit) in &mut self.visits {
+            if std::mem::take(&mut visit.wants_directory) {
+                shared.links.send(*link, &frame, &[]);
+            }
+        }
+    }
+
+    pub fn reply(&self, asker: Asker, body: &[u8], links: &mut Links) {
+        if let Some(link) = self.guests.get(&asker.guest) {
+            links.send(*link, &Frame::Reply(asker.request), body);
+        }
+    }
+}

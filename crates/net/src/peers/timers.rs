@@ -1,0 +1,120 @@
+//! What silence means: when a peer is pinged, quiet, suspected and lost.
+
+use std::time::Duration;
+
+use hopstep_protocol::limits::{GRACE, SUSPECT_AFTER};
+use hopstep_protocol::{Guest, PeerId};
+
+use super::{DOUBT_ROUTE_AFTER, Peer, Peers};
+use crate::event::Event;
+
+/// Between pings of a peer that is watched or owes an answer.
+pub(crate) const PROBE_EVERY: Duration = Duration::from_millis(240);
+/// The same, once it has been silent for `SUSPECT_AFTER`.
+const SLOW_PROBE_EVERY: Duration = Duration::from_secs(1);
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
+/// Two nodes stop pinging after this long without data, so that their link can close. Eviction covers them.
+const DORMANT_AFTER: Duration = Duration::from_secs(60);
+const QUIET_AFTER: Duration = Duration::from_secs(1);
+/// Added to `SUSPECT_AFTER` while our own gateway is in doubt.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
+/// A guest that has never answered, and that the directory does not list, is lost after this long. That
+/// leaves one that was changing gateways the time to turn up.
+const MISSING_AFTER: Duration = Duration::from_millis(2500);
+const HINT_LIFE: Duration = Duration::from_secs(600);
+/// While a node has been silent for this long, the fault may lie with our own gateway.
+const TRY_ELSEWHERE: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(5);
+
+/// What a tick found.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// Some timer is running, so the next tick should come soon.
+    pub busy: bool,
+    /// No known route to some guest answers.
+    pub needs_directory: bool,
+    /// Another gateway might reach a node that this one does not.
+    pub try_elsewhere: bool,
+}
+
+impl Peers {
+    /// `steady` says that our own way into the cluster works, and has for a while.
+    pub fn on_tick(&mut self, steady: bool) -> Findings {
+        let now = self.now;
+        let keep_all_alive = self.here.peer.is_guest() || !self.has_majority;
+        let suspect_after = if steady { SUSPECT_AFTER } else { SUSPECT_AFTER + BENEFIT_OF_DOUBT };
+        let mut findings = Findings::default();
+        let mut lost = Vec::new();
+        for (&id, peer) in &mut self.table {
+            let waited = peer.channel.waited(now);
+            if waited >= Some(GRACE) || id.is_guest() && now - peer.channel.heard >= GRACE {
+                lost.push(id);
+                continue;
+            }
+            peer.channel.on_tick(now);
+            if peer.is_ping_due(id, keep_all_alive, now) {
+                peer.channel.ping();
+            }
+            if peer.channel.has_output() {
+                peer.mark_dirty(id, &mut self.dirty);
+            }
+            if peer.watched_since.is_some_and(|since| now - since.max(peer.channel.answered) >= suspect_after)
+            {
+                peer.suspect(id, &mut self.events);
+            }
+            findings.busy |= waited.is_some() || peer.watched_since.is_some();
+            let Some(waited) = waited else { continue };
+            if id.is_guest() {
+                findings.needs_directory |= peer.via.is_none() || waited >= 2 * DOUBT_ROUTE_AFTER;
+                continue;
+            }
+            findings.try_elsewhere |= !peer.gone && TRY_ELSEWHERE.contains(&waited);
+            if waited >= QUIET_AFTER
+                && peer.channel.has_unacked()
+                && !std::mem::replace(&mut peer.quiet, true)
+            {
+                self.events.push_back(Event::Quiet(id, true));
+            }
+        }
+        for id in lost {
+            tracing::info!("{id} has been silent for {GRACE:?}");
+            self.reset(id);
+        }
+        for id in std::mem::take(&mut self.doomed) {
+            self.report_lost(id, None);
+        }
+        self.hints.retain(|_, (_, heard)| now - *heard < HINT_LIFE);
+        findings
+    }
+
+    /// Tries the routes of the whole cluster's guests, and gives up on strangers that are not among them.
+    pub fn on_directory(&mut self, directory: &[Guest]) {
+        for guest in directory {
+            self.repair_route(guest.peer, guest.gateway);
+        }
+        let is_missing = |(id, peer): &(&PeerId, &Peer)| {
+            id.is_guest()
+                && peer.channel.peer_epoch == 0
+                && peer.channel.waited(self.now) >= Some(MISSING_AFTER)
+                && directory.iter().all(|guest| guest.peer != **id)
+        };
+        for id in self.table.iter().filter(is_missing).map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.reset(id);
+        }
+    }
+}
+
+impl Peer {
+    fn is_ping_due(&self, id: PeerId, keep_all_alive: bool, now: Duration) -> bool {
+        let channel = &self.channel;
+        let since_ping = now - channel.pinged;
+        match channel.waited(now) {
+            Some(waited) if waited >= SUSPECT_AFTER => since_ping >= SLOW_PROBE_EVERY,
+            Some(waited) => waited.min(since_ping) >= PROBE_EVERY,
+            None if self.watched_since.is_some() => since_ping >= PROBE_EVERY,
+            None => {
+                let awake = keep_all_alive || id.is_guest() || now - channel.used < DORMANT_AFTER;
+                awake && now - channel.heard >= KEEP_ALIVE_AFTER
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Raw framed streams between nodes, for services that cannot wait for a membership.
+
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+use crate::credential::Credential;
+use crate::error::Error;
+use crate::frame;
+use crate::handshake::{self, Hello, Socket};
+
+const READ_BYTES: usize = 1024;
+
+/// Opens a raw stream to a node. It gives up after 10 s.
+pub async fn dial(address: &str, credential: &Credential) -> Result<Stream, Error> {
+    let (socket, ()) = handshake::connect(address.to_owned(), credential.clone(), Hello::Stream).await?;
+    Ok(Stream::new(socket))
+}
+
+/// Frames of up to `limits::MAX_MESSAGE_BYTES` each way, between two nodes.
+pub struct Stream {
+    pub reader: StreamReader,
+    pub writer: StreamWriter,
+}
+
+pub struct StreamReader {
+    socket: ReadHalf<Socket>,
+    buffer: BytesMut,
+}
+
+pub struct StreamWriter(WriteHalf<Socket>);
+
+impl Stream {
+    pub(crate) fn new(socket: Socket) -> Self {
+        let (socket, writer) = tokio::io::split(socket);
+        Self { reader: StreamReader { socket, buffer: BytesMut::new() }, writer: StreamWriter(writer) }
+    }
+}
+
+impl StreamReader {
+    /// Cancel-safe. The end of the stream is an error.
+    pub async fn recv(&mut self) -> io::Result<Bytes> {
+        loop {
+            if let Some(frame) = frame::take(&mut self.buffer, MAX_MESSAGE_BYTES)? {
+                if frame.len() > 64 * READ_BYTES {
+                    // Or the stream would keep a buffer as large as its largest frame.
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
+                return Ok(frame);
+            }
+            self.buffer.reserve(READ_BYTES);
+            if self.socket.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+}
+
+impl StreamWriter {
+    /// Not cancel-safe: drop the stream if this is cut short.
+    pub async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+        let length = (frame::checked_length(frame.len(), MAX_MESSAGE_BYTES)? as u32).to_le_bytes();
+        self.0.write_all_buf(&mut Buf::chain(&length[..], frame)).await?;
+        self.0.flush().await
+    }
+}
