@@ -1,1 +1,69 @@
-"""A task runtime whose debugger steps across machines."""
+"""A task runtime whose debugger steps across machines. The task API is Ray's."""
+
+import _thread
+import atexit
+import os
+
+from hopstep import _core, exceptions
+from hopstep._core import (
+    Job,
+    ObjectRef,
+    RemoteFunction,
+    TaskContext,
+    __version__,
+    cancel,
+    current,
+    get,
+    init,
+    is_initialized,
+    job,
+    nodes,
+    put,
+    remote,
+    shutdown,
+    submit,
+    wait,
+)
+from hopstep._core import Connection as Connection
+from hopstep._core import WithOptions as WithOptions
+
+__all__ = [
+    "Job",
+    "ObjectRef",
+    "RemoteFunction",
+    "TaskContext",
+    "__version__",
+    "cancel",
+    "current",
+    "exceptions",
+    "get",
+    "init",
+    "is_initialized",
+    "job",
+    "nodes",
+    "put",
+    "remote",
+    "shutdown",
+    "submit",
+    "wait",
+]
+
+# Held by `init`, so that threads which all begin with `.remote()` make one client.
+_connecting = _thread.RLock()
+
+
+def _no_actors(*args: object, **kwargs: object) -> None:
+    raise NotImplementedError("hopstep runs tasks and has no actors")
+
+
+get_actor = kill = method = _no_actors
+
+
+def _after_fork() -> None:
+    global _connecting
+    _connecting = _thread.RLock()
+    _core.disown()
+
+
+os.register_at_fork(after_in_child=_after_fork)
+atexit.register(shutdown)

@@ -1,22 +1,88 @@
 //! The Python extension: task API and worker loop.
 
+mod bundle;
+mod client;
+mod courier;
 #[cfg(feature = "debugger")]
 mod debug;
+mod errors;
+mod function;
+mod group;
+mod inbox;
+mod launch;
+mod link;
+mod options;
+mod pickling;
+mod refs;
 #[cfg(feature = "debugger")]
 mod session;
+mod waits;
+mod worker;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
 
 use pyo3::prelude::*;
 
+/// A module's attribute, looked up once.
+macro_rules! imported {
+    ($py:expr, $module:literal, $name:literal) => {{
+        static FOUND: pyo3::sync::PyOnceLock<Py<PyAny>> = pyo3::sync::PyOnceLock::new();
+        FOUND.import($py, $module, $name)
+    }};
+}
+pub(crate) use imported;
+
 /// The `cluster.json` of this process's client, which is started if there is none yet.
-#[allow(dead_code)]
-pub(crate) fn cluster_file(_py: Python<'_>) -> PyResult<std::path::PathBuf> {
-    todo!()
+#[cfg(feature = "debugger")]
+pub(crate) fn cluster_file(py: Python<'_>) -> PyResult<PathBuf> {
+    match &link::Link::ensure(py)?.port {
+        link::Port::Client(client) => Ok(client.cluster_file.clone()),
+        link::Port::Worker(_) => Err(pyo3::exceptions::PyRuntimeError::new_err("a task cannot open a debug session")),
+    }
 }
 
-#[pymodule]
-fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+/// Runs the `hopstep` command, and gives its exit code.
+#[pyfunction]
+fn main(py: Python<'_>, args: Vec<OsString>, python: PathBuf) -> i32 {
+    py.detach(|| hopstep_cli::main(args, python))
+}
+
+/// `sys.breakpointhook` in a worker or a debugged script: it stops marked work, and does nothing elsewhere.
+#[pyfunction]
+#[pyo3(signature = (*_args, **_kwargs))]
+fn breakpoint(_py: Python<'_>, _args: Py<PyAny>, _kwargs: Option<Py<PyAny>>) -> PyResult<()> {
     #[cfg(feature = "debugger")]
-    session::register(module)?;
+    hopstep_tracer::breakpoint(_py)?;
     Ok(())
+}
+
+#[pymodule(gil_used = true)]
+mod _core {
+    use pyo3::prelude::*;
+
+    #[cfg(feature = "debugger")]
+    #[pymodule_export]
+    use crate::debug::script::run_enlisted;
+    #[pymodule_export]
+    use crate::{
+        breakpoint,
+        bundle::{bundled_file, bundled_module},
+        client::{Connection, disown, init, is_initialized, shutdown},
+        function::{_function, _with_options, RemoteFunction, WithOptions, remote},
+        launch::{Job, job, submit},
+        main,
+        refs::{_ref, ObjectRef},
+        waits::{cancel, get, nodes, put, wait, when_ready, withdraw},
+        worker::output::print_for_task,
+        worker::owner::{TaskContext, current, owned, unowned},
+        worker::serve,
+    };
+
+    #[pymodule_init]
+    fn finish(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        #[cfg(feature = "debugger")]
+        crate::session::register(module)?;
+        module.add("__version__", env!("CARGO_PKG_VERSION"))
+    }
 }

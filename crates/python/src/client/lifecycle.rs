@@ -1,0 +1,203 @@
+//! `init`, `shutdown`, and what a fork does to them.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hopstep_client::{Client, Embedded};
+use parking_lot::Mutex;
+use pyo3::exceptions::{PyConnectionError, PyRuntimeError, PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+
+use super::ClientPort;
+use super::replies::Replies;
+use crate::link::{Link, Port};
+use crate::{bundle, imported};
+
+const CLUSTER_VARIABLE: &str = "HOPSTEP_CLUSTER";
+const MAX_SLOTS: i64 = 4096;
+/// How long `shutdown` waits for a blocked `sys.stdout` to take what tasks have printed.
+const LAST_PRINTING: Duration = Duration::from_secs(2);
+/// Keywords of Ray's `init` that change no result.
+const IGNORED: &[&str] = &[
+    "configure_logging",
+    "dashboard_host",
+    "dashboard_port",
+    "include_dashboard",
+    "local_mode",
+    "log_to_driver",
+    "logging_config",
+    "logging_format",
+    "logging_level",
+    "namespace",
+    "num_gpus",
+    "object_store_memory",
+];
+
+/// What one `init` asked for.
+#[derive(Default)]
+struct Wanted {
+    address: Option<PathBuf>,
+    node: Option<String>,
+    num_cpus: Option<u32>,
+}
+
+/// What `init` returns. As a context manager, it shuts down at the end of the block.
+#[pyclass(frozen, module = "hopstep")]
+pub struct Connection {
+    /// The path of the cluster's `cluster.json`. `None` inside a task.
+    #[pyo3(get)]
+    address: Option<OsString>,
+}
+
+#[pymethods]
+impl Connection {
+    fn __enter__(slf: Py<Self>) -> Py<Self> {
+        slf
+    }
+
+    fn __exit__(&self, py: Python<'_>, _type: Py<PyAny>, _value: Py<PyAny>, _traceback: Py<PyAny>) {
+        shutdown(py);
+    }
+}
+
+/// Connects to the cluster that `address` or `$HOPSTEP_CLUSTER` names, or else starts an embedded one.
+#[pyfunction]
+#[pyo3(signature = (address=None, node=None, num_cpus=None, *, ignore_reinit_error=false, **others))]
+pub fn init(
+    py: Python<'_>,
+    address: Option<PathBuf>,
+    node: Option<String>,
+    num_cpus: Option<i64>,
+    ignore_reinit_error: bool,
+    others: Option<&Bound<'_, PyDict>>,
+) -> PyResult<Connection> {
+    for (key, value) in others.into_iter().flatten() {
+        let key = key.to_string();
+        if !(IGNORED.contains(&key.as_str()) || key.starts_with('_') || !value.is_truthy()?) {
+            return Err(PyTypeError::new_err(format!("hopstep.init() does not support {key:?}")));
+        }
+    }
+    if num_cpus.is_some_and(|count| !(1..=MAX_SLOTS).contains(&count)) {
+        return Err(PyValueError::new_err(format!("num_cpus must be from 1 to {MAX_SLOTS}")));
+    }
+    let wanted = Wanted { address, node, num_cpus: num_cpus.map(|count| count as u32) };
+    let (link, is_new) = connect_once(py, &wanted)?;
+    // A module that calls `init` as it is imported must still be importable in a task.
+    let Port::Client(port) = &link.port else { return Ok(Connection { address: None }) };
+    #[cfg(feature = "debugger")]
+    let is_new = is_new || crate::debug::script::takes_init(port, wanted.cluster_file().as_deref())?;
+    if !is_new && !ignore_reinit_error {
+        return Err(PyRuntimeError::new_err(
+            "hopstep is already initialised: call shutdown() first, or pass ignore_reinit_error=True",
+        ));
+    }
+    Ok(Connection { address: Some(port.cluster_file.clone().into()) })
+}
+
+pub fn connect_by_default(py: Python<'_>) -> PyResult<Arc<Link>> {
+    connect_once(py, &Wanted::default()).map(|(link, _)| link)
+}
+
+/// The link, and whether this call made it.
+fn connect_once(py: Python<'_>, wanted: &Wanted) -> PyResult<(Arc<Link>, bool)> {
+    // Python's, so that it can be waited for under Ctrl-C and renewed after a fork.
+    let lock = py.import("hopstep")?.getattr("_connecting")?;
+    lock.call_method0("acquire")?;
+    let connected = match Link::current() {
+        Some(link) => Ok((link, false)),
+        None => connect(py, wanted).map(|link| (link, true)),
+    };
+    lock.call_method0("release")?;
+    connected
+}
+
+impl Wanted {
+    /// `None` means an embedded cluster. "auto" and "local" mean what they do to Ray.
+    fn cluster_file(&self) -> Option<PathBuf> {
+        let inherited = std::env::var_os(CLUSTER_VARIABLE).filter(|path| !path.is_empty()).map(PathBuf::from);
+        match self.address.as_deref() {
+            Some(address) if address == Path::new("local") => None,
+            Some(address) if address != Path::new("auto") => Some(address.to_owned()),
+            _ => inherited,
+        }
+    }
+}
+
+fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
+    let given = wanted.cluster_file().map(std::path::absolute).transpose()?;
+    if given.is_none() && wanted.address.as_deref() == Some(Path::new("auto")) {
+        return Err(PyConnectionError::new_err("address=\"auto\" needs $HOPSTEP_CLUSTER to name a cluster.json"));
+    }
+    bundle::notice_imports(py)?;
+    let python: OsString = imported!(py, "sys", "executable")?.extract()?;
+    let replies = Arc::new(Replies::default());
+    let connecting = || -> Result<_, hopstep_client::Error> {
+        let (cluster_file, embedded) = match given {
+            Some(file) => (file, None),
+            None => {
+                let command = [python, "-P".into(), "-m".into(), "hopstep".into()];
+                Embedded::start(&command, wanted.num_cpus).map(|node| (node.cluster_file(), Some(node)))?
+            }
+        };
+        let replies = replies.clone();
+        let deliver = move |delivery| replies.deliver(delivery);
+        Ok((Arc::new(Client::connect(&cluster_file, wanted.node.as_deref(), deliver)?), cluster_file, embedded))
+    };
+    let (client, cluster_file, embedded) =
+        py.detach(connecting).map_err(|error| PyConnectionError::new_err(error.to_string()))?;
+    replies.client.get_or_init(|| Arc::downgrade(&client));
+    let mint = client.mint();
+    let port = ClientPort { client, replies, cluster_file, embedded: Mutex::new(embedded), code: Mutex::default() };
+    Ok(Link::install(Port::Client(port), mint))
+}
+
+#[pyfunction]
+pub fn is_initialized() -> bool {
+    #[cfg(feature = "debugger")]
+    if crate::debug::script::awaits_init() {
+        return false;
+    }
+    Link::current().is_some()
+}
+
+/// Disconnects, which ends this client's unfinished work and its embedded cluster. Saved jobs run on.
+#[pyfunction]
+pub fn shutdown(py: Python<'_>) {
+    #[cfg(feature = "debugger")]
+    if crate::debug::script::takes_shutdown() {
+        return;
+    }
+    if Link::current().is_none_or(|link| link.is_worker()) {
+        return;
+    }
+    let Some(link) = Link::uninstall() else { return };
+    let Port::Client(port) = &link.port else { return };
+    port.code.lock().take();
+    py.detach(|| {
+        port.client.close();
+        let began = Instant::now();
+        while port.replies.is_behind() && began.elapsed() < LAST_PRINTING {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        port.replies.end("hopstep has been shut down".into());
+        let embedded = port.embedded.lock().take();
+        drop(embedded);
+    });
+}
+
+/// In a forked child: lets go of the parent's link without touching it, as its threads are not here.
+#[pyfunction]
+pub fn disown() {
+    #[cfg(feature = "debugger")]
+    crate::debug::script::disown();
+    let Some(link) = Link::uninstall() else { return };
+    if let Port::Client(port) = &link.port
+        && let Some(embedded) = port.embedded.try_lock().and_then(|mut embedded| embedded.take())
+    {
+        embedded.disown();
+    }
+    std::mem::forget(link);
+}

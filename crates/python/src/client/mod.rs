@@ -1,0 +1,88 @@
+//! A client's side of the link.
+
+mod lifecycle;
+mod replies;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use hopstep_client::{Client, Embedded};
+use hopstep_protocol::worker::{FromWorker, Reply, RequestId};
+pub use lifecycle::*;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use replies::{Asker, Replies};
+
+use crate::bundle;
+use crate::inbox::Inbox;
+use crate::link::{Defined, Link, granted};
+
+/// How often a blocked call looks for Ctrl-C.
+const SIGNAL_POLL: Duration = Duration::from_millis(50);
+
+pub struct ClientPort {
+    client: Arc<Client>,
+    replies: Arc<Replies>,
+    pub cluster_file: PathBuf,
+    embedded: Mutex<Option<Embedded>>,
+    code: Mutex<Option<Arc<Defined>>>,
+}
+
+impl ClientPort {
+    pub fn send(&self, message: FromWorker) {
+        self.client.send(message);
+    }
+
+    pub fn wait_for_room(&self, py: Python<'_>) -> PyResult<()> {
+        while self.client.is_overloaded() {
+            py.detach(|| self.client.wait_for_room(SIGNAL_POLL));
+            py.check_signals()?;
+        }
+        self.replies.check_open()
+    }
+
+    /// The code bundle as it now stands.
+    pub fn code(&self, py: Python<'_>, link: &Arc<Link>) -> PyResult<Arc<Defined>> {
+        let blob = bundle::current(py)?;
+        let mut code = self.code.lock();
+        code.take_if(|defined| defined.id != blob.id);
+        Ok(code.get_or_insert_with(|| Arc::new(link.define(&blob))).clone())
+    }
+
+    pub fn ask(&self, py: Python<'_>, request: RequestId, message: FromWorker) -> PyResult<Reply> {
+        let inbox = Inbox::new();
+        self.replies.expect(request, Asker::Thread(inbox.clone()));
+        self.send(message);
+        loop {
+            let answer = py.detach(|| {
+                inbox.take().or_else(|| {
+                    thread::park_timeout(SIGNAL_POLL);
+                    inbox.take()
+                })
+            });
+            if let Some(answer) = answer {
+                return answer;
+            }
+            if let Err(error) = py.check_signals() {
+                self.withdraw(request);
+                if let Some(Ok(reply)) = inbox.take() {
+                    granted(&reply).for_each(|id| self.send(FromWorker::Release(id)));
+                }
+                return Err(error);
+            }
+        }
+    }
+
+    pub fn ask_later(&self, request: RequestId, message: FromWorker, callback: Py<PyAny>) {
+        self.replies.expect(request, Asker::Callback(callback));
+        self.send(message);
+    }
+
+    pub fn withdraw(&self, request: RequestId) {
+        if self.replies.forget(request).is_some() {
+            self.send(FromWorker::Withdraw(request));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What the client's thread tells this process: replies, tasks' printing and the debugger's messages.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock, Weak};
+
+use hopstep_client::{Client, Delivery};
+use hopstep_protocol::worker::{FromWorker, Reply, RequestId, ToWorker};
+use hopstep_protocol::{Printed, Stream};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyConnectionError;
+use pyo3::prelude::*;
+use rustc_hash::FxHashMap;
+
+use crate::courier::Courier;
+use crate::imported;
+use crate::inbox::Inbox;
+use crate::link::granted;
+
+pub enum Asker {
+    Thread(Arc<Inbox<PyResult<Reply>>>),
+    Callback(Py<PyAny>),
+}
+
+#[derive(Default)]
+pub struct Replies {
+    pub client: OnceLock<Weak<Client>>,
+    askers: Mutex<FxHashMap<RequestId, Asker>>,
+    /// Why no more replies will come.
+    ended: OnceLock<String>,
+    /// Takes the batches that need Python, and all behind them. So a task's printing comes before its result.
+    in_order: Courier,
+    batches_behind: AtomicUsize,
+    /// Apart from `in_order`, as a callback may itself wait for a reply.
+    callbacks: Courier,
+}
+
+impl Replies {
+    pub fn expect(&self, request: RequestId, asker: Asker) {
+        let mut askers = self.askers.lock();
+        match self.check_open() {
+            Ok(()) => drop(askers.insert(request, asker)),
+            Err(error) => self.tell(asker, Err(error)),
+        }
+    }
+
+    pub fn forget(&self, request: RequestId) -> Option<Asker> {
+        self.askers.lock().remove(&request)
+    }
+
+    pub fn check_open(&self) -> PyResult<()> {
+        self.ended.get().map_or(Ok(()), |why| Err(PyConnectionError::new_err(why.clone())))
+    }
+
+    /// Fails every wait, now and from now on.
+    pub fn end(&self, why: String) {
+        let why = self.ended.get_or_init(|| why);
+        for (_, asker) in self.askers.lock().drain() {
+            self.tell(asker, Err(PyConnectionError::new_err(why.clone())));
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.batches_behind.load(SeqCst) > 0
+    }
+
+    pub fn deliver(self: &Arc<Self>, delivery: Delivery) {
+        let messages = match delivery {
+            Delivery::Messages(messages) => messages,
+            Delivery::Failed(why) => return self.end(why),
+        };
+        if !self.is_behind() && messages.iter().all(|message| matches!(message, ToWorker::Reply { .. })) {
+            return messages.into_iter().for_each(|message| self.answer(message));
+        }
+        self.batches_behind.fetch_add(1, SeqCst);
+        let this = self.clone();
+        self.in_order.run(move |py| {
+            for message in messages {
+                match message {
+                    // A closed or broken stream loses the text, and nothing else.
+                    ToWorker::Print(printed) => drop(print(py, printed)),
+                    #[cfg(feature = "debugger")]
+                    ToWorker::Debug(message) => hopstep_tracer::handle(py, *message),
+                    other => this.answer(other),
+                }
+            }
+            this.batches_behind.fetch_sub(1, SeqCst);
+            Ok(())
+        });
+    }
+
+    fn answer(&self, message: ToWorker) {
+        let ToWorker::Reply { request, reply, .. } = message else { return };
+        // Under the lock, so that an asker who gives up finds the reply, or else its request.
+        let mut askers = self.askers.lock();
+        if let Some(asker) = askers.remove(&request) {
+            self.tell(asker, Ok(reply));
+        } else if let Some(client) = self.client.get().and_then(Weak::upgrade) {
+            granted(&reply).for_each(|id| client.send(FromWorker::Release(id)));
+        }
+    }
+
+    fn tell(&self, asker: Asker, answer: PyResult<Reply>) {
+        match asker {
+            Asker::Thread(inbox) => {
+                inbox.put(answer);
+                inbox.wake();
+            }
+            Asker::Callback(callback) => self.callbacks.call(callback),
+        }
+    }
+}
+
+fn print(py: Python<'_>, printed: Printed) -> PyResult<()> {
+    let name = match printed.stream {
+        Stream::Stdout => "stdout",
+        Stream::Stderr => "stderr",
+    };
+    imported!(py, "hopstep._output", "show")?.call1((name, printed.text)).map(drop)
+}

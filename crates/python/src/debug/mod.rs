@@ -1,0 +1,116 @@
+//! Where the task API and the worker meet the tracer.
+
+pub mod script;
+
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute};
+use hopstep_protocol::worker::{FromWorker, Offer};
+use hopstep_protocol::{ObjectId, PeerId, Ticket};
+use hopstep_tracer::{self as tracer, ThreadHandle};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+use crate::link::{Link, Port};
+use crate::refs::ObjectRef;
+use crate::worker::{Attempt, Loaded};
+
+/// A `ContextVar`, made when a session first marks anything.
+static MARKING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+
+/// Sets the session that marks what this thread (or asyncio task) launches, and returns the one before.
+pub(crate) fn set_marking(py: Python<'_>, route: Option<SessionRoute>) -> PyResult<Option<SessionRoute>> {
+    let make = || py.import("contextvars")?.call_method1("ContextVar", ("hopstep_marking",)).map(Bound::unbind);
+    let variable = MARKING.get_or_try_init(py, make)?;
+    let before = marking(py)?;
+    variable.call_method1(py, "set", (route.map(|route| (route.session.0, route.via.0)),))?;
+    Ok(before)
+}
+
+pub fn marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
+    let Some(variable) = MARKING.get(py) else { return Ok(None) };
+    let peers: Option<(u64, u64)> = variable.call_method1(py, intern!(py, "get"), (py.None(),))?.extract(py)?;
+    Ok(peers.map(|(session, via)| SessionRoute { session: PeerId(session), via: PeerId(via) }))
+}
+
+struct Host(Arc<Link>);
+
+pub fn install(link: &Arc<Link>) {
+    tracer::install(Arc::new(Host(link.clone())));
+}
+
+impl Host {
+    fn set_paused(&self, ticket: Ticket, paused: bool) {
+        if let Port::Worker(worker) = &self.0.port {
+            worker.set_paused(ticket, paused);
+        }
+    }
+}
+
+impl tracer::Host for Host {
+    fn send(&self, message: FromTracer) {
+        self.0.send_now(FromWorker::Debug(Box::new(message)));
+    }
+
+    fn free_slot(&self, _py: Python<'_>, ticket: Ticket) {
+        self.set_paused(ticket, true);
+    }
+
+    fn retake_slot(&self, _py: Python<'_>, ticket: Ticket) {
+        self.set_paused(ticket, false);
+    }
+
+    fn object_id(&self, value: &Bound<'_, PyAny>) -> Option<ObjectId> {
+        value.cast_exact::<ObjectRef>().ok().map(|found| found.get().id)
+    }
+
+    fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {
+        let Port::Worker(worker) = &self.0.port else { return Vec::new() };
+        worker.attempt(ticket).map(|attempt| attempt.threads.lock().to_vec()).unwrap_or_default()
+    }
+}
+
+/// What to send in place of running the task, if a catch takes it.
+pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<FromWorker> {
+    let OfferDebug::Test(catches) = offer.debug.as_deref()? else { return None };
+    let Loaded { function, args, kwargs } = loaded.as_ref().ok()?;
+    let (session, catch) = tracer::test_catches(catches, function, args, Some(kwargs))?;
+    Some(FromWorker::Debug(Box::new(FromTracer::Matched { ticket: offer.ticket, session, catch })))
+}
+
+pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
+    if let Some(OfferDebug::Marked { session, stop }) = offer.debug.as_deref() {
+        tracer::enter(offer.ticket, *session, stop.clone(), function);
+    }
+}
+
+pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
+    attempt.threads.lock().clear();
+    let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
+    tracer::leave(py, attempt.ticket, error).and(value)
+}
+
+/// While this lives, the tracer takes the calling thread to be one of an attempt's.
+pub struct SideThread<'a, 'py>(Python<'py>, &'a Attempt);
+
+impl<'a, 'py> SideThread<'a, 'py> {
+    pub fn start(py: Python<'py>, attempt: &'a Attempt) -> Option<Self> {
+        let mut threads = attempt.threads.lock();
+        let thread = ThreadHandle::current(py);
+        if threads.is_empty() || threads.contains(&thread) {
+            return None;
+        }
+        threads.push(thread);
+        drop(threads);
+        tracer::thread_started(py, attempt.ticket);
+        Some(Self(py, attempt))
+    }
+}
+
+impl Drop for SideThread<'_, '_> {
+    fn drop(&mut self) {
+        self.1.threads.lock().retain(|thread| *thread != ThreadHandle::current(self.0));
+        tracer::thread_ended(self.0);
+    }
+}

@@ -1,0 +1,253 @@
+//! `@remote` and what it returns.
+
+use std::hash::BuildHasher;
+use std::sync::{Arc, OnceLock};
+
+use hopstep_protocol::{Options, wire};
+use parking_lot::Mutex;
+use pyo3::exceptions::{PyNotImplementedError, PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyString, PyTuple, PyType};
+use pyo3::{PyTraverseError, PyVisit, intern};
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use crate::group::{self, Shipped};
+use crate::link::Link;
+use crate::{bundle, imported, launch, options};
+
+/// The most ways of passing arguments that are remembered to fit a function's signature.
+const REMEMBERED_SHAPES: usize = 256;
+
+/// A function that runs as a task when called with `.remote(...)`.
+#[pyclass(frozen, dict, weakref, module = "hopstep")]
+pub struct RemoteFunction {
+    name: String,
+    options: Options,
+    /// Unset only while unpickling, as the function may refer back to this object.
+    function: OnceLock<Py<PyAny>>,
+    shipped: Mutex<Option<Shipped>>,
+    good_shapes: Mutex<FxHashSet<u64>>,
+}
+
+impl RemoteFunction {
+    fn blank(name: String, options: Options) -> Self {
+        Self { name, options, function: OnceLock::new(), shipped: Mutex::default(), good_shapes: Mutex::default() }
+    }
+
+    pub fn wrap<'py>(function: &Bound<'py, PyAny>, options: Options) -> PyResult<Bound<'py, Self>> {
+        let py = function.py();
+        if function.is_instance_of::<PyType>() {
+            return Err(PyNotImplementedError::new_err(format!(
+                "hopstep runs tasks and has no actors: @remote takes a function, and {function} is a class"
+            )));
+        }
+        if !function.is_callable() || function.is_instance_of::<Self>() {
+            return Err(PyTypeError::new_err(format!(
+                "@remote takes a plain function, or options as keywords, not {function:?}"
+            )));
+        }
+        let name = function.getattr_opt(intern!(py, "__name__"))?;
+        let name = name.map_or_else(|| function.get_type().name(), |name| name.str())?;
+        let remote = Bound::new(py, Self::blank(name.to_string(), options))?;
+        Self::__setstate__(&remote, (function.clone(),))?;
+        bundle::notice_definition(function)?;
+        Ok(remote)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn function<'py>(&self, py: Python<'py>) -> PyResult<&Bound<'py, PyAny>> {
+        let function = self.function.get().map(|function| function.bind(py));
+        function.ok_or_else(|| PyValueError::new_err(format!("{} is still being unpickled", self.name)))
+    }
+
+    pub fn set_shipped(&self, shipped: Shipped) {
+        let earlier = self.shipped.lock().replace(shipped);
+        drop(earlier);
+    }
+
+    /// The function's group. It is pickled on the first call only.
+    pub fn ship(slf: &Bound<'_, Self>, link: &Arc<Link>) -> PyResult<Shipped> {
+        let known = slf.get().shipped.lock().clone();
+        match known.filter(|shipped| Arc::ptr_eq(&shipped.group.link, link)) {
+            Some(shipped) => Ok(shipped),
+            None => Shipped::new(link, slf).inspect(|shipped| slf.get().set_shipped(shipped.clone())),
+        }
+    }
+
+    /// Raises what calling the function with these arguments would, if they do not fit its signature.
+    pub fn check_signature(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
+        let mut shape = args.len() as u64;
+        for (key, _) in kwargs.into_iter().flatten() {
+            shape = FxBuildHasher.hash_one((shape, key.hash()?));
+        }
+        if self.good_shapes.lock().contains(&shape) {
+            return Ok(());
+        }
+        let py = args.py();
+        imported!(py, "hopstep._errors", "check_signature")?.call1((self.function(py)?, &self.name, args, kwargs))?;
+        let mut good_shapes = self.good_shapes.lock();
+        if good_shapes.len() < REMEMBERED_SHAPES {
+            good_shapes.insert(shape);
+        }
+        Ok(())
+    }
+
+    /// The name under which a worker that imports the function's module finds this very object.
+    fn importable_name<'py>(slf: &Bound<'py, Self>) -> Option<Bound<'py, PyAny>> {
+        let module_name = slf.getattr("__module__").ok().filter(|name| name.ne("__main__").unwrap_or(false))?;
+        let module = imported!(slf.py(), "sys", "modules").ok()?.get_item(module_name).ok()?;
+        module.getattr("__spec__").ok().filter(|spec| !spec.is_none())?;
+        let name = slf.getattr("__qualname__").ok()?;
+        let path = name.cast::<PyString>().ok()?.to_str().ok()?;
+        let found = path.split('.').try_fold(module, |holder, part| holder.getattr(part).ok())?;
+        found.is(slf).then_some(name)
+    }
+}
+
+#[pymethods]
+impl RemoteFunction {
+    /// Launches the function as a task, and returns at once with a ref to its result.
+    #[pyo3(signature = (*args, **kwargs))]
+    fn remote(
+        slf: &Bound<'_, Self>,
+        args: &Bound<'_, PyTuple>,
+        kwargs: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Py<PyAny>> {
+        launch::launch(slf, &slf.get().options, args, kwargs)
+    }
+
+    /// The same function with other options.
+    #[pyo3(signature = (**options))]
+    fn options(slf: &Bound<'_, Self>, options: Option<&Bound<'_, PyDict>>) -> PyResult<WithOptions> {
+        Ok(WithOptions { function: slf.clone().unbind(), options: options::parse(&slf.get().options, options)? })
+    }
+
+    #[pyo3(signature = (*_args, **_kwargs))]
+    fn __call__(&self, _args: &Bound<'_, PyTuple>, _kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
+        let name = &self.name;
+        Err(PyTypeError::new_err(format!(
+            "remote functions cannot be called directly: instead of {name}(...), use {name}.remote(...)"
+        )))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<remote function {}>", self.name)
+    }
+
+    fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        if let Some(name) = Self::importable_name(slf) {
+            return Ok(name);
+        }
+        group::meet(slf);
+        let (py, this) = (slf.py(), slf.get());
+        let restore = imported!(py, "hopstep._core", "_function")?;
+        Ok((restore, (&this.name, encode(py, &this.options)), (this.function(py)?,)).into_pyobject(py)?.into_any())
+    }
+
+    fn __setstate__<'py>(slf: &Bound<'py, Self>, state: (Bound<'py, PyAny>,)) -> PyResult<()> {
+        slf.get().function.get_or_init(|| state.0.clone().unbind());
+        imported!(slf.py(), "functools", "update_wrapper")?.call1((slf, state.0))?;
+        slf.setattr(intern!(slf.py(), "__name__"), &slf.get().name)
+    }
+
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(self.function.get())
+    }
+}
+
+/// A remote function with some of its options changed.
+#[pyclass(frozen, module = "hopstep")]
+pub struct WithOptions {
+    pub function: Py<RemoteFunction>,
+    pub options: Options,
+}
+
+impl WithOptions {
+    /// What `submit` makes of its first argument.
+    pub fn of(target: &Bound<'_, PyAny>) -> PyResult<Self> {
+        if let Ok(bound) = target.cast::<Self>() {
+            return bound.get().options(target.py(), None);
+        }
+        match target.cast::<RemoteFunction>() {
+            Ok(function) => RemoteFunction::options(function, None),
+            Err(_) => RemoteFunction::options(&RemoteFunction::wrap(target, Options::default())?, None),
+        }
+    }
+}
+
+#[pymethods]
+impl WithOptions {
+    #[pyo3(signature = (*args, **kwargs))]
+    fn remote(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
+        launch::launch(self.function.bind(args.py()), &self.options, args, kwargs)
+    }
+
+    #[pyo3(signature = (**options))]
+    fn options(&self, py: Python<'_>, options: Option<&Bound<'_, PyDict>>) -> PyResult<Self> {
+        Ok(Self { function: self.function.clone_ref(py), options: options::parse(&self.options, options)? })
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        let restore = imported!(py, "hopstep._core", "_with_options")?;
+        (restore, (&self.function, encode(py, &self.options))).into_pyobject(py)
+    }
+
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.function)
+    }
+}
+
+/// What `remote(...)` returns when it is given only options.
+#[pyclass(frozen, module = "hopstep")]
+struct Decorator(Options);
+
+#[pymethods]
+impl Decorator {
+    fn __call__<'py>(&self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, RemoteFunction>> {
+        RemoteFunction::wrap(function, self.0.clone())
+    }
+}
+
+/// Makes a function remote: `@remote`, or `@remote(max_retries=3, timeout=2.0, ...)`.
+#[pyfunction]
+#[pyo3(signature = (function=None, /, **options))]
+pub fn remote<'py>(
+    py: Python<'py>,
+    function: Option<&Bound<'py, PyAny>>,
+    options: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    const ACTOR_OPTIONS: [&str; 4] = ["max_restarts", "max_task_retries", "max_concurrency", "lifetime"];
+    if let Some(name) = ACTOR_OPTIONS.iter().find(|name| options.is_some_and(|o| o.contains(name).unwrap_or(false))) {
+        return Err(PyNotImplementedError::new_err(format!("{name} is for actors, and hopstep has no actors")));
+    }
+    let options = options::parse(&Options::default(), options)?;
+    match function {
+        Some(function) => RemoteFunction::wrap(function, options).map(Bound::into_any),
+        None => Bound::new(py, Decorator(options)).map(Bound::into_any),
+    }
+}
+
+/// Restores a pickled remote function. Its state follows.
+#[pyfunction]
+pub fn _function<'py>(py: Python<'py>, name: String, options: &[u8]) -> PyResult<Bound<'py, RemoteFunction>> {
+    Bound::new(py, RemoteFunction::blank(name, decode(options)?)).inspect(group::meet)
+}
+
+#[pyfunction]
+pub fn _with_options(function: Py<RemoteFunction>, options: &[u8]) -> PyResult<WithOptions> {
+    Ok(WithOptions { function, options: decode(options)? })
+}
+
+fn encode<'py>(py: Python<'py>, options: &Options) -> Bound<'py, PyBytes> {
+    let mut bytes = Vec::new();
+    wire::encode(options, &mut bytes);
+    PyBytes::new(py, &bytes)
+}
+
+fn decode(bytes: &[u8]) -> PyResult<Options> {
+    let options = wire::decode(bytes).next().and_then(Result::ok);
+    options.ok_or_else(|| PyValueError::new_err("a pickled remote function is damaged"))
+}

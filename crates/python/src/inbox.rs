@@ -1,0 +1,35 @@
+//! Hands one value to one parked thread.
+
+use std::sync::Arc;
+use std::thread::{self, Thread};
+
+use parking_lot::Mutex;
+
+pub struct Inbox<T> {
+    thread: Thread,
+    value: Mutex<Option<T>>,
+}
+
+impl<T> Inbox<T> {
+    /// For the calling thread.
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { thread: thread::current(), value: Mutex::new(None) })
+    }
+
+    /// Follow with `wake`.
+    pub fn put(&self, value: T) {
+        *self.value.lock() = Some(value);
+    }
+
+    pub fn wake(&self) {
+        self.thread.unpark();
+    }
+
+    pub fn take(&self) -> Option<T> {
+        self.value.lock().take()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.value.lock().is_none()
+    }
+}

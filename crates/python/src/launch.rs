@@ -1,0 +1,191 @@
+//! Making calls: `.remote()`, and saved jobs.
+
+use hopstep_protocol::worker::{FromWorker, Launch, Reply};
+use hopstep_protocol::{Call, JobId, Options, TaskId};
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyList, PyString, PyTuple};
+
+use crate::function::{RemoteFunction, WithOptions};
+use crate::link::{Caller, Port, Slot};
+use crate::pickling::{self, Pickled};
+use crate::refs::ObjectRef;
+use crate::{errors, imported, waits};
+
+pub fn launch(
+    function: &Bound<'_, RemoteFunction>,
+    options: &Options,
+    args: &Bound<'_, PyTuple>,
+    kwargs: Option<&Bound<'_, PyDict>>,
+) -> PyResult<Py<PyAny>> {
+    let py = function.py();
+    let caller = Caller::here(py)?;
+    if let Port::Client(client) = &caller.link.port {
+        client.wait_for_room(py)?;
+    }
+    let task = caller.link.mint.lock().task(options.returns);
+    let invocation = Invocation { function, options, args, kwargs };
+    invocation.with_launch(&caller, task, |launch| {
+        caller.link.send(FromWorker::Launch(launch));
+        Ok(())
+    })?;
+    let result = |index| ObjectRef::granted(&caller.link, task.result(index));
+    match options.returns {
+        0 => Ok(py.None()),
+        1 => result(0).into_py_any(py),
+        returns => PyList::new(py, (0..returns).map(result))?.into_py_any(py),
+    }
+}
+
+struct Invocation<'a, 'py> {
+    function: &'a Bound<'py, RemoteFunction>,
+    options: &'a Options,
+    args: &'a Bound<'py, PyTuple>,
+    kwargs: Option<&'a Bound<'py, PyDict>>,
+}
+
+impl Invocation<'_, '_> {
+    /// Gives `send` the launch, and keeps all that it names alive meanwhile.
+    fn with_launch<T>(&self, caller: &Caller, task: TaskId, send: impl FnOnce(Launch) -> PyResult<T>) -> PyResult<T> {
+        let py = self.function.py();
+        #[cfg(feature = "debugger")]
+        let _unseen = hopstep_tracer::unseen();
+        self.function.get().check_signature(self.args, self.kwargs)?;
+        let shipped = RemoteFunction::ship(self.function, &caller.link)?;
+        let (mut pickled, deps) = self.pickle_arguments()?;
+        let mut args = pickled.take_payload();
+        args.refs.extend(pickling::ids(&shipped.group.captured));
+        // Last, as pickling can import modules.
+        let (code, _defined) = match &caller.link.port {
+            Port::Client(client) => client.code(py, &caller.link).map(|code| (code.id, Some(code)))?,
+            Port::Worker(worker) => (worker.code, None),
+        };
+        let deps = deps.iter().map(|dep| dep.get().live_id()).collect::<PyResult<_>>()?;
+        let call = Call { task, code, function: shipped.define(), args, deps, options: self.options.clone() };
+        #[cfg(feature = "debugger")]
+        {
+            let (function, args, kwargs) = (self.function.get().name(), self.args, self.kwargs);
+            let marking = crate::debug::marking(py)?;
+            let launching = hopstep_tracer::Launching { task, function, args, kwargs, marking };
+            hopstep_tracer::launch(launching, |debug| send(Launch { by: caller.live_ticket()?, call, debug }))?
+        }
+        #[cfg(not(feature = "debugger"))]
+        send(Launch { by: caller.live_ticket()?, call })
+    }
+
+    /// Pickles `(args, kwargs, places)`. Each top-level ref gives way to `None`, and its position or keyword
+    /// is listed in `places`.
+    fn pickle_arguments(&self) -> PyResult<(Pickled, Vec<Py<ObjectRef>>)> {
+        let py = self.function.py();
+        let (mut deps, mut places) = (Vec::new(), Vec::new());
+        let mut args = self.args.clone();
+        if args.iter_borrowed().any(|arg| arg.is_exact_instance_of::<ObjectRef>()) {
+            let list = args.to_list();
+            for (index, arg) in args.iter().enumerate() {
+                if let Ok(dep) = arg.cast_into_exact::<ObjectRef>() {
+                    deps.push(dep.unbind());
+                    places.push(index.into_py_any(py)?);
+                    list.set_item(index, py.None())?;
+                }
+            }
+            args = list.to_tuple();
+        }
+        let kwargs = PyDict::new(py);
+        for (key, arg) in self.kwargs.into_iter().flatten() {
+            match arg.cast_exact::<ObjectRef>() {
+                Ok(dep) => {
+                    deps.push(dep.clone().unbind());
+                    kwargs.set_item(&key, py.None())?;
+                    places.push(key.unbind());
+                }
+                Err(_) => kwargs.set_item(key, arg)?,
+            }
+        }
+        let all = (args, kwargs, PyTuple::new(py, places)?).into_pyobject(py)?;
+        let what = || format!("the arguments of {}", self.function.get().name());
+        Ok((pickling::dump(&all, what)?, deps))
+    }
+}
+
+/// A saved job.
+#[pyclass(frozen, eq, hash, module = "hopstep")]
+#[derive(PartialEq, Eq, Hash)]
+pub struct Job(JobId);
+
+#[pymethods]
+impl Job {
+    #[getter]
+    fn id(&self) -> String {
+        self.0.to_string()
+    }
+
+    /// Waits for the job's result, which is saved before it is returned.
+    #[pyo3(signature = (timeout=None))]
+    fn result<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
+        let link = Caller::here(py)?.link;
+        link.note(FromWorker::OpenJob(self.0));
+        let result = Bound::new(py, ObjectRef::granted(&link, self.0.result()))?;
+        waits::get(&result, timeout)
+    }
+
+    fn __repr__(&self) -> String {
+        format!("Job({})", self.0)
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        (imported!(py, "hopstep._core", "job")?, (self.id(),)).into_pyobject(py)
+    }
+}
+
+/// The saved job with this id.
+#[pyfunction]
+pub fn job(job_id: &str) -> PyResult<Job> {
+    let id: JobId = job_id.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?;
+    if id.client().is_some() {
+        return Err(PyValueError::new_err(format!("job {id} is not a saved job: only submit() makes those")));
+    }
+    Ok(Job(id))
+}
+
+/// Runs `function(*args, **kwargs)` as a saved job, and returns once it is saved. The same key gives the same job.
+#[pyfunction]
+#[pyo3(signature = (function, /, *args, key=None, **kwargs))]
+pub fn submit<'py>(
+    function: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    key: Option<&Bound<'py, PyAny>>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Job> {
+    let py = function.py();
+    let WithOptions { function, options } = WithOptions::of(function)?;
+    if options.returns != 1 {
+        return Err(PyValueError::new_err("a saved job has one result, so num_returns must be 1"));
+    }
+    let id = saved_id(key)?;
+    let caller = Caller::here(py)?;
+    let request = caller.new_request();
+    let invocation = Invocation { function: function.bind(py), options: &options, args, kwargs };
+    let submit = |launch| caller.ask(py, request, FromWorker::Submit { request, launch }, Slot::Kept);
+    match invocation.with_launch(&caller, id.0, submit)? {
+        Reply::Saved(Ok(())) => Ok(Job(id)),
+        Reply::Saved(Err(why)) => Err(errors::RefusedError::new_err(why)),
+        other => Err(errors::unexpected(&other)),
+    }
+}
+
+fn saved_id(key: Option<&Bound<'_, PyAny>>) -> PyResult<JobId> {
+    let Some(key) = key else {
+        // From the system, as a generator's state would be shared with forked processes.
+        let mut random = [0; 32];
+        getrandom::fill(&mut random).map_err(|error| PyOSError::new_err(error.to_string()))?;
+        return Ok(JobId::saved(&random));
+    };
+    if let Ok(text) = key.cast::<PyString>() {
+        Ok(JobId::saved(text.to_str()?.as_bytes()))
+    } else if let Ok(bytes) = key.cast::<PyBytes>() {
+        Ok(JobId::saved(bytes.as_bytes()))
+    } else {
+        Err(PyTypeError::new_err(format!("key must be a string, not {key:?}")))
+    }
+}

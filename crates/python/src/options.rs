@@ -1,0 +1,121 @@
+//! The keywords of `remote(...)` and `.options(...)`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::Options;
+use hopstep_protocol::limits::MAX_RETURNS;
+use pyo3::exceptions::{PyBaseException, PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyDict, PyList, PyString, PyTuple, PyType};
+
+use crate::pickling;
+
+const NAMES: &str =
+    "max_retries, retry_exceptions, num_returns, name, num_cpus, scheduling_strategy, node and timeout";
+const MAX_CPUS: f64 = 4096.0;
+const MAX_NAME_BYTES: usize = 1024;
+/// Any longer timeout, infinity too, means none. It keeps sums of times far from overflow.
+const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
+/// `base`, changed by `keywords`. `None` gives an option its default.
+pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<Options> {
+    let mut options = base.clone();
+    let default = Options::default();
+    for (key, value) in keywords.into_iter().flatten() {
+        let name = key.cast::<PyString>()?.to_str()?;
+        let given = (!value.is_none()).then_some(Given { name, value: &value });
+        match name {
+            "max_retries" => options.max_retries = given.map_or(Ok(default.max_retries), Given::retries)?,
+            "retry_exceptions" => options.retry_exceptions = given.map_or(Ok(None), Given::exceptions)?,
+            "num_returns" => options.returns = given.map_or(Ok(default.returns), Given::returns)?,
+            "num_cpus" => options.milli_cpus = given.map_or(Ok(default.milli_cpus), Given::milli_cpus)?,
+            "scheduling_strategy" => options.spread = given.map_or(Ok(false), Given::spreads)?,
+            "node" => options.node = given.map(Given::text).transpose()?,
+            "name" => options.name = given.map(Given::text).transpose()?,
+            "timeout" => options.timeout = given.map_or(Ok(None), Given::timeout)?,
+            // Ray's hints, and requests for nothing, change no result.
+            "memory" | "enable_task_events" => {}
+            "num_gpus" | "resources" | "runtime_env" | "max_calls" if !value.is_truthy()? => {}
+            _ => return Err(PyValueError::new_err(format!("unknown option {name:?}: there are {NAMES}"))),
+        }
+    }
+    Ok(options)
+}
+
+/// The `timeout=` of a wait.
+pub fn seconds(timeout: Option<f64>) -> PyResult<Option<Duration>> {
+    match timeout {
+        Some(seconds) if seconds.is_nan() || seconds < 0.0 => {
+            Err(PyValueError::new_err(format!("timeout must be None or at least 0, not {seconds}")))
+        }
+        Some(seconds) => Ok(Duration::try_from_secs_f64(seconds).ok().filter(|time| *time < FOREVER)),
+        None => Ok(None),
+    }
+}
+
+struct Given<'a, 'py> {
+    name: &'a str,
+    value: &'a Bound<'py, PyAny>,
+}
+
+impl<'py> Given<'_, 'py> {
+    fn complaint(&self, expected: &str) -> String {
+        format!("{} must be {expected}, not {:?}", self.name, self.value)
+    }
+
+    fn checked<T: FromPyObjectOwned<'py>>(&self, expected: &str, fits: impl Fn(&T) -> bool) -> PyResult<T> {
+        match self.value.extract::<T>() {
+            Ok(value) if fits(&value) => Ok(value),
+            Ok(_) => Err(PyValueError::new_err(self.complaint(expected))),
+            Err(_) => Err(PyTypeError::new_err(self.complaint(expected))),
+        }
+    }
+
+    fn retries(self) -> PyResult<u32> {
+        let count: i64 = self.checked("a whole number, or -1 for no limit", |count| *count >= -1)?;
+        Ok(count.try_into().unwrap_or(u32::MAX))
+    }
+
+    fn returns(self) -> PyResult<u32> {
+        let allowed = 0..=i64::from(MAX_RETURNS);
+        let expected = format!("a whole number from 0 to {MAX_RETURNS}");
+        self.checked::<i64>(&expected, |count| allowed.contains(count)).map(|count| count as u32)
+    }
+
+    fn milli_cpus(self) -> PyResult<u32> {
+        let cpus: f64 = self.checked("a number from 0 to 4096", |cpus| (0.0..=MAX_CPUS).contains(cpus))?;
+        Ok((cpus * 1000.0).round() as u32)
+    }
+
+    fn spreads(self) -> PyResult<bool> {
+        let known = |name: &String| name == "SPREAD" || name == "DEFAULT";
+        Ok(self.checked("\"DEFAULT\" or \"SPREAD\"", known)? == "SPREAD")
+    }
+
+    fn text(self) -> PyResult<Box<str>> {
+        let fits = |text: &String| text.len() <= MAX_NAME_BYTES;
+        self.checked("a string of at most 1024 bytes", fits).map(String::into_boxed_str)
+    }
+
+    fn timeout(self) -> PyResult<Option<Duration>> {
+        seconds(Some(self.checked("a number of seconds above 0", |seconds: &f64| *seconds > 0.0)?))
+    }
+
+    /// No bytes for any exception, or else a pickled tuple of types.
+    fn exceptions(self) -> PyResult<Option<Bytes>> {
+        if let Ok(flag) = self.value.cast::<PyBool>() {
+            return Ok(flag.is_true().then(Bytes::new));
+        }
+        let is_exception = |item: &Bound<'_, PyAny>| {
+            item.cast::<PyType>().is_ok_and(|class| class.is_subclass_of::<PyBaseException>().unwrap_or(false))
+        };
+        let listed = self.value.is_instance_of::<PyList>() || self.value.is_instance_of::<PyTuple>();
+        let types = listed.then(|| self.value.extract::<Vec<Bound<'py, PyAny>>>()).transpose()?;
+        let Some(types) = types.filter(|types| types.iter().all(is_exception)) else {
+            return Err(PyTypeError::new_err(self.complaint("True, False or a list of exception types")));
+        };
+        let types = PyTuple::new(self.value.py(), types)?;
+        Ok(Some(pickling::dump(&types, || self.name.to_owned())?.bytes))
+    }
+}

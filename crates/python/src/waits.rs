@@ -1,0 +1,209 @@
+//! The calls that take refs: `get`, `wait`, `cancel`; and `put` and `nodes`.
+
+use std::time::Duration;
+
+use hopstep_protocol::worker::{FromWorker, Reply, RequestId, Waiting};
+use hopstep_protocol::{ObjectId, Outcome};
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyList, PyTuple};
+use rustc_hash::FxHashSet;
+
+use crate::link::{Caller, Link, Port, Slot};
+use crate::pickling::{self, Received};
+use crate::refs::ObjectRef;
+use crate::worker::owner;
+use crate::{errors, options};
+
+type Refs<'py> = Vec<Bound<'py, ObjectRef>>;
+
+/// The refs in a list or tuple, or `None` if it is neither.
+fn listed<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Option<Refs<'py>>> {
+    let one = |item: Bound<'py, PyAny>| {
+        item.cast_into_exact::<ObjectRef>().map_err(|error| {
+            let found = error.into_inner().get_type();
+            PyTypeError::new_err(format!("{call}() takes a list of ObjectRefs, and this one holds a {found}"))
+        })
+    };
+    if let Ok(list) = refs.cast::<PyList>() {
+        list.iter().map(one).collect::<PyResult<_>>().map(Some)
+    } else {
+        refs.cast::<PyTuple>().ok().map(|tuple| tuple.iter().map(one).collect()).transpose()
+    }
+}
+
+/// Begins a wait for `refs`, of which there is at least one.
+fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult<(Caller, Waiting, Slot)> {
+    let objects = refs.iter().map(|one| one.get().live_id()).collect::<PyResult<Vec<ObjectId>>>()?;
+    let caller = Caller::on(refs[0].get().link.clone())?;
+    let slot = if timeout == Some(Duration::ZERO) { Slot::Kept } else { Slot::Freed };
+    #[cfg(feature = "debugger")]
+    if slot == Slot::Freed {
+        hopstep_tracer::before_wait(refs[0].py(), &objects)?;
+    }
+    #[cfg(feature = "debugger")]
+    let marking = crate::debug::marking(refs[0].py())?.is_some();
+    let waiting = Waiting {
+        by: caller.live_ticket()?,
+        request: caller.new_request(),
+        objects,
+        timeout,
+        aside: slot == Slot::Kept || owner::is_side_thread(),
+        #[cfg(feature = "debugger")]
+        marking,
+    };
+    Ok((caller, waiting, slot))
+}
+
+/// The value of a ref, or the values of a list of refs. A task's exception is raised here.
+#[pyfunction]
+#[pyo3(signature = (object_refs, timeout=None))]
+pub fn get<'py>(object_refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
+    let (py, timeout) = (object_refs.py(), options::seconds(timeout)?);
+    if let Ok(one) = object_refs.cast_exact::<ObjectRef>() {
+        return Ok(values(std::slice::from_ref(one), timeout)?.swap_remove(0));
+    }
+    match listed(object_refs, "get")? {
+        Some(refs) if refs.is_empty() => Ok(PyList::empty(py).into_any()),
+        Some(refs) => Ok(PyList::new(py, values(&refs, timeout)?)?.into_any()),
+        None => Err(PyValueError::new_err(format!(
+            "get() takes an ObjectRef or a list of them, not a {}",
+            object_refs.get_type()
+        ))),
+    }
+}
+
+fn values<'py>(refs: &[Bound<'py, ObjectRef>], timeout: Option<Duration>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let py = refs[0].py();
+    let (caller, waiting, slot) = waiting(refs, timeout)?;
+    let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
+    #[cfg(feature = "debugger")]
+    let (reply, landed) = match reply {
+        Reply::Landed(outcomes, step) => (Reply::Got(outcomes), Some(step)),
+        other => (other, None),
+    };
+    let values = match reply {
+        Reply::Got(outcomes) => open(py, &caller, outcomes),
+        Reply::TimedOut => Err(errors::GetTimeoutError::new_err(format!(
+            "get() timed out after {} s",
+            timeout.unwrap_or_default().as_secs_f64()
+        ))),
+        other => Err(errors::unexpected(&other)),
+    };
+    #[cfg(feature = "debugger")]
+    hopstep_tracer::after_wait(py, caller.ticket(), landed)?;
+    values
+}
+
+fn open<'py>(py: Python<'py>, caller: &Caller, outcomes: Vec<Outcome>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    #[cfg(feature = "debugger")]
+    let _unseen = hopstep_tracer::unseen();
+    // All grants are taken over first, so that an error in one value leaks none of the others'.
+    let mut received = Vec::with_capacity(outcomes.len());
+    for outcome in outcomes {
+        match outcome {
+            Outcome::Value(payload) => received.push(Received::new(py, &caller.link, payload)?),
+            Outcome::Raised(payload) => {
+                return Err(PyErr::from_value(Received::new(py, &caller.link, payload)?.load(py)?));
+            }
+            Outcome::Failed(failure, why) => return Err(errors::of_failure(failure, why)),
+        }
+    }
+    received.iter_mut().map(|value| value.load(py)).collect()
+}
+
+/// Waits until `num_returns` of the refs are ready. Returns those and the rest, both in the order given.
+#[pyfunction]
+#[pyo3(signature = (object_refs, num_returns=1, timeout=None, fetch_local=true))]
+pub fn wait<'py>(
+    object_refs: &Bound<'py, PyAny>,
+    num_returns: i64,
+    timeout: Option<f64>,
+    fetch_local: bool,
+) -> PyResult<(Refs<'py>, Refs<'py>)> {
+    // Ray's keyword. Values are fetched by `get`.
+    let _ = fetch_local;
+    let timeout = options::seconds(timeout)?;
+    let refs = listed(object_refs, "wait")?.ok_or_else(|| {
+        PyTypeError::new_err(format!("wait() takes a list of ObjectRefs, not a {}", object_refs.get_type()))
+    })?;
+    if refs.is_empty() {
+        return Ok((Vec::new(), refs));
+    }
+    if !(1..=refs.len() as i64).contains(&num_returns) {
+        let problem = format!("num_returns must be from 1 to the number of refs, {}", refs.len());
+        return Err(PyValueError::new_err(format!("{problem}, not {num_returns}")));
+    }
+    if refs.iter().map(|one| one.get().id).collect::<FxHashSet<_>>().len() < refs.len() {
+        return Err(PyValueError::new_err("wait() takes a list of unique ObjectRefs"));
+    }
+    let (caller, waiting, slot) = waiting(&refs, timeout)?;
+    let (request, count) = (waiting.request, num_returns as u32);
+    let indices = match caller.ask(object_refs.py(), request, FromWorker::Wait { waiting, count }, slot)? {
+        Reply::Ready(indices) => indices,
+        other => return Err(errors::unexpected(&other)),
+    };
+    #[cfg(feature = "debugger")]
+    hopstep_tracer::after_wait(object_refs.py(), caller.ticket(), None)?;
+    let mut indices = indices.into_iter().take(count as usize).peekable();
+    let (mut ready, mut rest) = (Vec::new(), Vec::with_capacity(refs.len()));
+    for (one, index) in refs.into_iter().zip(0..) {
+        if indices.next_if_eq(&index).is_some() { &mut ready } else { &mut rest }.push(one);
+    }
+    Ok((ready, rest))
+}
+
+/// Has `callback` called on another thread once `get` would not block. Returns an id for `withdraw`.
+#[pyfunction]
+pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Py<PyAny>) -> PyResult<RequestId> {
+    let (caller, waiting, _) = waiting(&[object_ref], None)?;
+    let request = waiting.request;
+    let message = FromWorker::Wait { waiting: Waiting { aside: true, ..waiting }, count: 1 };
+    caller.ask_later(request, message, callback).map(|()| request)
+}
+
+/// Ends a `when_ready`, unless it is over.
+#[pyfunction]
+pub fn withdraw(object_ref: &ObjectRef, request: RequestId) {
+    match &object_ref.link.port {
+        _ if !object_ref.link.is_open() => {}
+        Port::Client(client) => client.withdraw(request),
+        Port::Worker(worker) => worker.withdraw(request),
+    }
+}
+
+/// Stores a value, and returns a ref to it.
+#[pyfunction]
+pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
+    if value.is_exact_instance_of::<ObjectRef>() {
+        return Err(PyTypeError::new_err("put() takes a value, not an ObjectRef: to store a ref, wrap it in a list"));
+    }
+    let caller = Caller::here(value.py())?;
+    #[cfg(feature = "debugger")]
+    let _unseen = hopstep_tracer::unseen();
+    let mut pickled = pickling::dump(value, || "the value given to put()".to_owned())?;
+    let object = caller.link.mint.lock().object();
+    caller.link.note(FromWorker::Put { by: caller.live_ticket()?, object, value: pickled.take_payload() });
+    Ok(ObjectRef::granted(&caller.link, object))
+}
+
+/// Cancels the task behind a ref, and what it launched. A task that has ended keeps its result.
+#[pyfunction]
+#[pyo3(signature = (object_ref, *, force=false, recursive=true))]
+pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
+    // Ray's keywords. A task that will not end is always killed, and its children always end with it.
+    let _ = (force, recursive);
+    object_ref.link.send(FromWorker::Cancel(object_ref.live_id()?));
+    Ok(())
+}
+
+/// The names of the live nodes.
+#[pyfunction]
+pub fn nodes(py: Python<'_>) -> PyResult<Vec<String>> {
+    let caller = Caller::on(Link::ensure(py)?)?;
+    let request = caller.new_request();
+    match caller.ask(py, request, FromWorker::Nodes(request), Slot::Kept)? {
+        Reply::Nodes(names) => Ok(names),
+        other => Err(errors::unexpected(&other)),
+    }
+}

@@ -1,0 +1,48 @@
+//! A task's printing, which goes to its client a line at a time.
+
+use hopstep_protocol::Stream;
+use hopstep_protocol::worker::FromWorker;
+use pyo3::prelude::*;
+use pyo3::types::PyString;
+
+use super::{Attempt, Worker, owner};
+
+/// The most text in one message. A longer line goes in pieces.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// The unfinished line of each stream.
+#[derive(Default)]
+pub struct Unsent([String; 2]);
+
+/// Takes text that this thread prints. False if the thread works for no live task, so nobody would get it.
+#[pyfunction]
+pub fn print_for_task(is_stderr: bool, text: &Bound<'_, PyString>, flush: bool) -> bool {
+    let worker = Worker::get().filter(|worker| worker.link().is_open());
+    let (Some(worker), Some(attempt)) = (worker, owner::attempt().filter(|it| !it.has_ended())) else {
+        return false;
+    };
+    let stream = if is_stderr { Stream::Stderr } else { Stream::Stdout };
+    write(worker, &attempt, stream, &text.to_string_lossy(), flush);
+    true
+}
+
+pub fn flush(worker: &Worker, attempt: &Attempt) {
+    write(worker, attempt, Stream::Stdout, "", true);
+    write(worker, attempt, Stream::Stderr, "", true);
+}
+
+fn write(worker: &Worker, attempt: &Attempt, stream: Stream, text: &str, flush: bool) {
+    let mut unsent = attempt.unsent.lock();
+    let line = &mut unsent.0[stream as usize];
+    let earlier = line.len();
+    line.push_str(text);
+    let whole_lines = text.rfind('\n').map_or(0, |end| earlier + end + 1);
+    let due = if flush || line.len() >= PIECE_BYTES { line.len() } else { whole_lines };
+    let mut rest = &line[..due];
+    while !rest.is_empty() {
+        let piece;
+        (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+        worker.send(&FromWorker::Output { by: attempt.ticket, stream, text: piece.to_owned() });
+    }
+    line.drain(..due);
+}

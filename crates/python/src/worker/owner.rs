@@ -1,0 +1,220 @@
+//! Attempts, and which one a thread works for.
+
+use std::cell::RefCell;
+use std::ffi::c_long;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use hopstep_protocol::worker::Offer;
+use hopstep_protocol::{JobId, TaskId, Ticket};
+use parking_lot::Mutex;
+use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError};
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+use pyo3::{PyTraverseError, PyVisit, ffi};
+
+use super::Worker;
+use super::output::Unsent;
+
+
+/// Its atomics change only under Python's lock.
+pub struct Attempt {
+    pub ticket: Ticket,
+    task: TaskId,
+    job: JobId,
+    number: u32,
+    /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
+    interruptible: AtomicU64,
+    interrupted: AtomicBool,
+    ended: AtomicBool,
+    pub unsent: Mutex<Unsent>,
+    #[cfg(feature = "debugger")]
+    pub threads: Mutex<smallvec::SmallVec<[hopstep_tracer::ThreadHandle; 1]>>,
+}
+
+#[derive(Clone)]
+struct Owner {
+    attempt: Arc<Attempt>,
+    is_side_thread: bool,
+}
+
+thread_local! {
+    static OWNER: RefCell<Option<Owner>> = const { RefCell::new(None) };
+}
+
+impl Attempt {
+    pub fn new(offer: &Offer) -> Self {
+        Self {
+            ticket: offer.ticket,
+            task: offer.spec.call.task,
+            job: offer.spec.job,
+            number: offer.attempt,
+            interruptible: AtomicU64::new(0),
+            interrupted: AtomicBool::new(false),
+            ended: AtomicBool::new(false),
+            unsent: Mutex::default(),
+            #[cfg(feature = "debugger")]
+            threads: Mutex::default(),
+        }
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.load(Relaxed)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.load(Relaxed)
+    }
+
+    pub fn end(&self) {
+        self.ended.store(true, Relaxed);
+    }
+
+    pub fn check_alive(&self) -> PyResult<()> {
+        if self.is_interrupted() || self.has_ended() { Err(self.why_over()) } else { Ok(()) }
+    }
+
+    pub fn why_over(&self) -> PyErr {
+        if self.is_interrupted() {
+            PyKeyboardInterrupt::new_err("the task was cancelled or timed out")
+        } else {
+            PyRuntimeError::new_err(format!("task {}, which this thread belongs to, has ended", self.task))
+        }
+    }
+
+    /// Runs `work` so that `interrupt` raises inside it, and never after it.
+    pub fn interruptibly<T>(&self, _py: Python<'_>, work: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+        self.check_alive()?;
+        // SAFETY: it only reads the calling thread's id.
+        let thread = unsafe { ffi::PyThread_get_thread_ident() };
+        self.interruptible.store(thread, Relaxed);
+        let result = work();
+        self.interruptible.store(0, Relaxed);
+        if self.is_interrupted() {
+            // SAFETY: Python's lock is held, and null clears an exception that has not been raised yet.
+            unsafe { ffi::PyThreadState_SetAsyncExc(thread as c_long, std::ptr::null_mut()) };
+        }
+        result
+    }
+
+    pub fn interrupt(&self, py: Python<'_>) {
+        self.interrupted.store(true, Relaxed);
+        let exception = py.get_type::<PyKeyboardInterrupt>();
+        let thread = self.interruptible.load(Relaxed);
+        if thread != 0 {
+            // SAFETY: Python's lock is held, and `exception` is a live exception type.
+            unsafe { ffi::PyThreadState_SetAsyncExc(thread as c_long, exception.as_ptr()) };
+        }
+        #[cfg(feature = "debugger")]
+        hopstep_tracer::interrupt(self.ticket, &exception);
+    }
+}
+
+/// While this lives, the thread works for an attempt.
+pub struct Working(Option<Owner>);
+
+impl Working {
+    pub fn on(attempt: &Arc<Attempt>, is_side_thread: bool) -> Self {
+        Self(OWNER.replace(Some(Owner { attempt: attempt.clone(), is_side_thread })))
+    }
+}
+
+impl Drop for Working {
+    fn drop(&mut self) {
+        OWNER.set(self.0.take());
+    }
+}
+
+pub fn attempt() -> Option<Arc<Attempt>> {
+    OWNER.with_borrow(|owner| owner.as_ref().map(|owner| owner.attempt.clone()))
+}
+
+pub fn required() -> PyResult<Arc<Attempt>> {
+    attempt().ok_or_else(|| {
+        PyRuntimeError::new_err("this thread belongs to no task: start it from a task, with threading.Thread")
+    })
+}
+
+pub fn is_side_thread() -> bool {
+    OWNER.with_borrow(|owner| owner.as_ref().is_some_and(|owner| owner.is_side_thread))
+}
+
+/// A callable that works for the attempt that made it, on whichever thread it runs.
+#[pyclass(frozen, module = "hopstep._core")]
+struct Owned {
+    attempt: Arc<Attempt>,
+    callable: Py<PyAny>,
+}
+
+#[pymethods]
+impl Owned {
+    #[pyo3(signature = (*args, **kwargs))]
+    fn __call__(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
+        let py = args.py();
+        let _working = Working::on(&self.attempt, true);
+        #[cfg(feature = "debugger")]
+        let _traced = crate::debug::SideThread::start(py, &self.attempt);
+        self.callable.call(py, args, kwargs)
+    }
+
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.callable)
+    }
+}
+
+/// Binds `callable` to the calling thread's attempt, if it has one.
+#[pyfunction]
+pub fn owned(py: Python<'_>, callable: Py<PyAny>) -> PyResult<Py<PyAny>> {
+    match attempt() {
+        Some(attempt) => Ok(Py::new(py, Owned { attempt, callable })?.into_any()),
+        None => Ok(callable),
+    }
+}
+
+/// Calls `callable` for no attempt, so that the threads which it starts belong to none.
+#[pyfunction]
+#[pyo3(signature = (callable, /, *args, **kwargs))]
+pub fn unowned<'py>(
+    callable: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let _restore = Working(OWNER.take());
+    callable.call(args, kwargs)
+}
+
+/// The task that is running.
+#[pyclass(frozen, get_all, module = "hopstep")]
+pub struct TaskContext {
+    task_id: String,
+    job_id: String,
+    node: String,
+    attempt: u32,
+}
+
+#[pymethods]
+impl TaskContext {
+    #[new]
+    fn new(task_id: String, job_id: String, node: String, attempt: u32) -> Self {
+        Self { task_id, job_id, node, attempt }
+    }
+
+    fn __getnewargs__(&self) -> (&str, &str, &str, u32) {
+        (&self.task_id, &self.job_id, &self.node, self.attempt)
+    }
+
+    fn __repr__(&self) -> String {
+        let Self { task_id, job_id, node, attempt } = self;
+        format!("TaskContext(task_id='{task_id}', job_id='{job_id}', node='{node}', attempt={attempt})")
+    }
+}
+
+/// The task that this thread works for.
+#[pyfunction]
+pub fn current() -> PyResult<TaskContext> {
+    let (Some(attempt), Some(worker)) = (attempt(), Worker::get()) else {
+        return Err(PyRuntimeError::new_err("current() works only inside a task"));
+    };
+    Ok(TaskContext::new(attempt.task.to_string(), attempt.job.to_string(), worker.node.clone(), attempt.number))
+}

@@ -1,0 +1,258 @@
+//! Who has the worker's one slot. This decides; `Worker` does the waking.
+//!
+//! An attempt counts against the slot unless one of its threads is blocked. A new task starts only when none
+//! counts, and only after every task whose reply has come has resumed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hopstep_protocol::worker::{Offer, Reply, RequestId};
+use hopstep_protocol::{ObjectId, Ticket};
+use hopstep_ring::Signals;
+use pyo3::prelude::*;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::Attempt;
+use super::task::{Functions, Started};
+use crate::inbox::Inbox;
+use crate::link::{Slot, granted};
+
+/// A thread that finishes a task while this many others are idle ends.
+const IDLE_THREADS: usize = 64;
+
+pub type Sleeper = Arc<Inbox<Wake>>;
+
+pub enum Wake {
+    Run(Box<Started>),
+    Reply(Reply),
+    /// The attempt that asked has been interrupted, or has ended.
+    Over,
+}
+
+pub enum Asker {
+    Thread(Sleeper),
+    Callback(Py<PyAny>),
+}
+
+pub struct Queued {
+    pub offer: Offer,
+    pub functions: Option<Arc<Functions>>,
+}
+
+struct Request {
+    by: Ticket,
+    slot: Slot,
+    asker: Asker,
+}
+
+struct Live {
+    attempt: Arc<Attempt>,
+    /// Its threads that are blocked or paused. Being given up counts as one more, for good.
+    blocks: u32,
+    requests: SmallVec<[RequestId; 1]>,
+}
+
+/// What must be done once the lock is released.
+#[derive(Default)]
+pub struct Effects {
+    pub wake: SmallVec<[Sleeper; 2]>,
+    /// Wake the thread that watches the ring.
+    pub ring: bool,
+    /// New threads, each with its first task or else none.
+    pub spawn: SmallVec<[Option<Box<Started>>; 1]>,
+    pub callbacks: Vec<Py<PyAny>>,
+    pub unused_grants: Vec<ObjectId>,
+    pub is_idle: bool,
+    pub is_watcher: bool,
+}
+
+#[derive(Default)]
+pub struct Schedule {
+    /// Deepest first, then oldest first.
+    offers: VecDeque<Queued>,
+    live: FxHashMap<Ticket, Live>,
+    /// The attempts that count against the slot, the latest to take it last.
+    unblocked: SmallVec<[Ticket; 2]>,
+    requests: FxHashMap<RequestId, Request>,
+    /// Replies that wait for the slot.
+    answered: VecDeque<(RequestId, Reply)>,
+    /// The most recently used is last.
+    idle: Vec<Sleeper>,
+    watcher: Option<Sleeper>,
+    /// A thread is starting in order to watch the ring.
+    watcher_starts: bool,
+    effects: Effects,
+}
+
+impl Schedule {
+    pub fn attempt(&self, ticket: Ticket) -> Option<Arc<Attempt>> {
+        self.live.get(&ticket).map(|live| live.attempt.clone())
+    }
+
+    pub fn queue(&mut self, queued: Queued) {
+        let place = self.offers.partition_point(|other| other.offer.spec.depth >= queued.offer.spec.depth);
+        self.offers.insert(place, queued);
+    }
+
+    /// Forgets an offer that has not started. True if the node now takes it to have started.
+    pub fn drop_offer(&mut self, ticket: Ticket, signals: &Signals) -> bool {
+        let place = self.offers.iter().position(|queued| queued.offer.ticket == ticket);
+        let Some(Queued { offer, .. }) = place.and_then(|place| self.offers.remove(place)) else { return false };
+        self.return_grants(&offer);
+        signals.claim(offer.seat, ticket)
+    }
+
+    fn return_grants(&mut self, offer: &Offer) {
+        let payloads = offer.deps.iter().chain([&offer.spec.call.args]);
+        self.effects.unused_grants.extend(payloads.flat_map(|payload| &payload.refs));
+    }
+
+    pub fn block(&mut self, ticket: Ticket) {
+        if let Some(live) = self.live.get_mut(&ticket) {
+            live.blocks += 1;
+            self.unblocked.retain(|other| *other != ticket);
+        }
+    }
+
+    pub fn unblock(&mut self, ticket: Ticket) {
+        if let Some(live) = self.live.get_mut(&ticket).filter(|live| live.blocks > 0) {
+            live.blocks -= 1;
+            if live.blocks == 0 {
+                self.unblocked.push(ticket);
+            }
+        }
+    }
+
+    pub fn expect(&mut self, request: RequestId, by: Ticket, slot: Slot, asker: Asker) {
+        let Some(live) = self.live.get_mut(&by) else { return self.tell(asker, Wake::Over) };
+        live.requests.push(request);
+        self.requests.insert(request, Request { by, slot, asker });
+        if slot == Slot::Freed {
+            self.block(by);
+        }
+    }
+
+    pub fn withdraw(&mut self, id: RequestId) -> Option<Asker> {
+        let Request { by, slot, asker } = self.requests.remove(&id)?;
+        if let Some(live) = self.live.get_mut(&by) {
+            live.requests.retain(|other| *other != id);
+        }
+        if slot == Slot::Freed {
+            self.unblock(by);
+        }
+        Some(asker)
+    }
+
+    pub fn answer(&mut self, request: RequestId, reply: Reply, aside: bool) {
+        let keeps_slot = self.requests.get(&request).is_some_and(|request| request.slot == Slot::Kept);
+        if aside || keeps_slot {
+            self.resume(request, reply);
+        } else {
+            self.answered.push_back((request, reply));
+        }
+    }
+
+    fn resume(&mut self, request: RequestId, reply: Reply) {
+        match self.withdraw(request) {
+            Some(asker) => self.tell(asker, Wake::Reply(reply)),
+            None => self.effects.unused_grants.extend(granted(&reply)),
+        }
+    }
+
+    pub fn resume_all(&mut self) {
+        while let Some((request, reply)) = self.answered.pop_front() {
+            self.resume(request, reply);
+        }
+    }
+
+    /// Fails the attempt's waits. It no longer counts, as it may be stuck where no exception reaches it.
+    pub fn give_up(&mut self, ticket: Ticket) {
+        self.block(ticket);
+        let requests = self.live.get_mut(&ticket).map(|live| std::mem::take(&mut live.requests));
+        for request in requests.into_iter().flatten() {
+            if let Some(asker) = self.withdraw(request) {
+                self.tell(asker, Wake::Over);
+            }
+        }
+    }
+
+    /// A pool thread is free, having `finished` an attempt or just started. False if it is to end.
+    pub fn rest(&mut self, finished: Option<Ticket>, me: &Sleeper) -> bool {
+        match finished {
+            Some(ticket) => {
+                self.give_up(ticket);
+                self.live.remove(&ticket);
+            }
+            None => self.watcher_starts = false,
+        }
+        let stays = self.idle.len() < IDLE_THREADS;
+        if stays {
+            self.idle.push(me.clone());
+        }
+        stays
+    }
+
+    fn tell(&mut self, asker: Asker, wake: Wake) {
+        match asker {
+            Asker::Thread(sleeper) => {
+                sleeper.put(wake);
+                self.effects.wake.push(sleeper);
+            }
+            Asker::Callback(callback) => self.effects.callbacks.push(callback),
+        }
+    }
+
+    /// Gives out the slot if it is free, and sees that a thread watches the ring if it stays free.
+    /// `me` is the calling thread, if it is about to sleep.
+    pub fn settle(&mut self, me: Option<&Sleeper>, signals: &Signals) -> Effects {
+        while self.unblocked.is_empty() {
+            if let Some((request, reply)) = self.answered.pop_front() {
+                self.resume(request, reply);
+            } else if let Some(queued) = self.offers.pop_front() {
+                self.start(queued, signals);
+            } else {
+                break;
+            }
+        }
+        signals.set_running(self.unblocked.last().copied());
+        let is_me = |sleeper: &Sleeper| me.is_some_and(|me| Arc::ptr_eq(me, sleeper));
+        let is_idle = self.unblocked.is_empty();
+        // The watcher sleeps on the ring's doorbell, so nothing else wakes it.
+        if let Some(watcher) = self.watcher.take_if(|it| self.effects.wake.iter().any(|woken| Arc::ptr_eq(it, woken))) {
+            self.effects.ring = !is_me(&watcher);
+        }
+        self.watcher.take_if(|watcher| !is_idle && is_me(watcher));
+        if is_idle && self.watcher.is_none() {
+            self.appoint_watcher(me);
+        }
+        self.effects.wake.retain(|sleeper| !is_me(sleeper));
+        let is_watcher = self.watcher.as_ref().is_some_and(is_me);
+        Effects { is_idle, is_watcher, ..std::mem::take(&mut self.effects) }
+    }
+
+    fn appoint_watcher(&mut self, me: Option<&Sleeper>) {
+        if let Some(me) = me.filter(|me| me.is_empty()) {
+            self.watcher = Some(me.clone());
+        } else if let Some(idle) = self.idle.last() {
+            self.watcher = Some(idle.clone());
+            self.effects.wake.push(idle.clone());
+        } else if !std::mem::replace(&mut self.watcher_starts, true) {
+            self.effects.spawn.push(None);
+        }
+    }
+
+    fn start(&mut self, Queued { offer, functions }: Queued, signals: &Signals) {
+        if !signals.claim(offer.seat, offer.ticket) {
+            return self.return_grants(&offer);
+        }
+        let attempt = Arc::new(Attempt::new(&offer));
+        self.live.insert(offer.ticket, Live { attempt: attempt.clone(), blocks: 0, requests: SmallVec::new() });
+        self.unblocked.push(offer.ticket);
+        let started = Box::new(Started { offer, functions, attempt });
+        match self.idle.pop() {
+            Some(sleeper) => self.tell(Asker::Thread(sleeper), Wake::Run(started)),
+            None => self.effects.spawn.push(Some(started)),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Running one attempt.
+
+use std::sync::{Arc, OnceLock};
+
+use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::worker::{Ending, FromWorker, Offer};
+use hopstep_protocol::{Blob, Options, Payload, Ticket};
+use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyInt, PyTuple};
+use smallvec::SmallVec;
+
+use super::owner::Working;
+use super::{Attempt, Worker, die, output};
+use crate::function::RemoteFunction;
+use crate::pickling::{self, Pickled, Received};
+use crate::{group, imported};
+
+/// A group of functions, unpickled by the first task that needs it.
+pub struct Functions {
+    blob: Blob,
+    members: OnceLock<Vec<Py<RemoteFunction>>>,
+}
+
+impl Functions {
+    pub fn new(blob: Blob) -> Arc<Self> {
+        Arc::new(Self { blob, members: OnceLock::new() })
+    }
+
+    fn get<'py>(&self, py: Python<'py>, worker: &Worker, index: u32) -> PyResult<Bound<'py, PyAny>> {
+        if self.members.get().is_none() {
+            let _ = self.members.set(group::load(py, worker.link(), &self.blob)?);
+        }
+        let member = self.members.get().and_then(|members| members.get(index as usize));
+        member.ok_or_else(unknown_function)?.get().function(py).cloned()
+    }
+}
+
+fn unknown_function() -> PyErr {
+    PyRuntimeError::new_err("the task's function did not reach its worker")
+}
+
+/// An offer whose seat has been won.
+pub struct Started {
+    pub offer: Offer,
+    pub functions: Option<Arc<Functions>>,
+    pub attempt: Arc<Attempt>,
+}
+
+/// A function with its arguments, ready to be called.
+pub struct Loaded<'py> {
+    pub function: Bound<'py, PyAny>,
+    pub args: Bound<'py, PyTuple>,
+    pub kwargs: Bound<'py, PyDict>,
+}
+
+type Results = SmallVec<[Pickled; 1]>;
+
+struct Task<'py> {
+    py: Python<'py>,
+    worker: &'static Worker,
+    started: Started,
+    /// The arguments and then the value of each dependency. Their refs are held until the end.
+    inputs: SmallVec<[Received; 1]>,
+}
+
+/// Runs the attempt, and reports how it ended.
+pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket {
+    let attempt = started.attempt.clone();
+    let _working = Working::on(&attempt, false);
+    #[cfg(feature = "debugger")]
+    attempt.threads.lock().push(hopstep_tracer::ThreadHandle::current(py));
+    let mut task = Task { py, worker, started, inputs: SmallVec::new() };
+    let loaded = task.load();
+    #[cfg(feature = "debugger")]
+    if let Some(matched) = crate::debug::test_catches(&task.started.offer, &loaded) {
+        attempt.end();
+        worker.post(&matched);
+        return attempt.ticket;
+    }
+    let value = loaded.and_then(|loaded| attempt.interruptibly(py, || task.call(loaded)));
+    if !worker.link().is_open() {
+        die("a process that a task forked has returned from the task");
+    }
+    #[cfg(feature = "debugger")]
+    let value = crate::debug::leave(py, &attempt, value);
+    let results = value.and_then(|value| attempt.interruptibly(py, || task.pickle_results(&value)));
+    let (mut pickles, retry) = match results {
+        _ if attempt.is_interrupted() => (Results::new(), None),
+        Ok(results) => (results, None),
+        Err(error) => {
+            let retry = is_retried(py, worker, task.options(), &error).unwrap_or(false);
+            (Results::from_iter([task.pickle_error(error)]), Some(retry))
+        }
+    };
+    let ending = match retry {
+        _ if attempt.is_interrupted() => Ending::Interrupted,
+        Some(retry) => Ending::Raised { error: pickles[0].take_payload(), retry },
+        None => Ending::Returned(pickles.iter_mut().map(Pickled::take_payload).collect()),
+    };
+    output::flush(worker, &attempt);
+    attempt.end();
+    worker.post(&FromWorker::Finished { ticket: attempt.ticket, ending });
+    attempt.ticket
+}
+
+impl<'py> Task<'py> {
+    fn options(&self) -> &Options {
+        &self.started.offer.spec.call.options
+    }
+
+    fn name(&self) -> &str {
+        let index = self.started.offer.spec.call.function.index as usize;
+        let given = self.options().name.as_deref();
+        given.or_else(|| Some(self.started.functions.as_ref()?.blob.functions.get(index)?)).unwrap_or("a task")
+    }
+
+    fn load(&mut self) -> PyResult<Loaded<'py>> {
+        let (py, worker, offer) = (self.py, self.worker, &mut self.started.offer);
+        for payload in [std::mem::take(&mut offer.spec.call.args)].into_iter().chain(offer.deps.drain(..)) {
+            self.inputs.push(Received::new(py, worker.link(), payload)?);
+        }
+        if let Some(why) = &worker.unfit {
+            return Err(PyRuntimeError::new_err(why.clone()));
+        }
+        let functions = self.started.functions.as_ref().ok_or_else(unknown_function)?;
+        let function = functions.get(py, worker, offer.spec.call.function.index)?;
+        let (mut args, kwargs, places): (Bound<PyTuple>, Bound<PyDict>, Bound<PyTuple>) =
+            self.inputs[0].load(py)?.extract()?;
+        if !places.is_empty() {
+            let list = args.to_list();
+            for (place, dep) in places.iter().zip(&mut self.inputs[1..]) {
+                let holder = if place.is_instance_of::<PyInt>() { list.as_any() } else { kwargs.as_any() };
+                holder.set_item(place, dep.load(py)?)?;
+            }
+            args = list.to_tuple();
+        }
+        Ok(Loaded { function, args, kwargs })
+    }
+
+    /// Calls the function in a context of its own, so that no `ContextVar` outlives a task.
+    fn call(&self, loaded: Loaded<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let (py, offer) = (self.py, &self.started.offer);
+        let context = imported!(py, "_contextvars", "Context")?.call0()?;
+        let mut call = SmallVec::<[_; 8]>::from_iter([loaded.function.clone()]);
+        call.extend(&loaded.args);
+        let call = PyTuple::new(py, call)?;
+        if self.options().timeout.is_some() {
+            self.worker.send(&FromWorker::Started(offer.ticket));
+        }
+        #[cfg(feature = "debugger")]
+        crate::debug::enter(offer, &loaded.function);
+        let kwargs = (!loaded.kwargs.is_empty()).then_some(&loaded.kwargs);
+        let value = context.call_method(intern!(py, "run"), call, kwargs)?;
+        let kind = value.get_type();
+        if kind.is(imported!(py, "types", "CoroutineType")?) {
+            context.call_method1("run", (imported!(py, "hopstep._futures", "run")?, value))
+        } else if kind.is(imported!(py, "types", "GeneratorType")?) && self.options().returns > 1 {
+            // One more than is wanted shows that there are too many.
+            let most = imported!(py, "itertools", "islice")?.call1((value, self.options().returns + 1))?;
+            context.call_method1("run", (py.get_type::<PyTuple>(), most))
+        } else {
+            Ok(value)
+        }
+    }
+
+    fn pickle_results(&self, value: &Bound<'py, PyAny>) -> PyResult<Results> {
+        let (name, returns) = (self.name(), self.options().returns as usize);
+        let dump = |value: &Bound<'py, PyAny>| pickling::dump(value, || format!("the result of {name}"));
+        if returns <= 1 {
+            return (0..returns).map(|_| dump(value)).collect();
+        }
+        let mismatch = |got| PyValueError::new_err(format!("{name} has num_returns={returns}, but returned {got}"));
+        let items = value.try_iter().map_err(|_| mismatch(format!("one {}", value.get_type())))?;
+        let results = items.take(returns + 1).map(|item| dump(&item?)).collect::<PyResult<Results>>()?;
+        if results.len() != returns {
+            let count = if results.len() > returns { "more".to_owned() } else { results.len().to_string() };
+            return Err(mismatch(format!("{count} values")));
+        }
+        if results.iter().map(|result| result.bytes.len()).sum::<usize>() > MAX_VALUE_BYTES {
+            let limit = MAX_VALUE_BYTES >> 20;
+            return Err(PyValueError::new_err(format!("the results of {name} are over the limit of {limit} MiB")));
+        }
+        Ok(results)
+    }
+
+    /// If the exception cannot be sent, the reason for that is.
+    fn pickle_error(&self, error: PyErr) -> Pickled {
+        let py = self.py;
+        let pickle = |error: PyErr| {
+            let pack = imported!(py, "hopstep._errors", "Packed")?;
+            let packed = pack.call1((error.into_value(py), self.name(), &self.worker.node))?;
+            pickling::dump(&packed, || format!("the exception that {} raised", self.name()))
+        };
+        pickle(error).or_else(pickle).unwrap_or_else(|error| die(error))
+    }
+}
+
+fn is_retried(py: Python<'_>, worker: &Worker, options: &Options, error: &PyErr) -> PyResult<bool> {
+    match &options.retry_exceptions {
+        None => Ok(false),
+        Some(types) if types.is_empty() => Ok(error.is_instance_of::<PyException>(py)),
+        Some(types) => {
+            let types = Payload { bytes: types.clone(), refs: Vec::new() };
+            error.value(py).is_instance(&Received::new(py, worker.link(), types)?.load(py)?)
+        }
+    }
+}

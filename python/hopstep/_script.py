@@ -1,0 +1,51 @@
+"""Runs a script under the debugger: `python -m hopstep._script SCRIPT ARGS...`."""
+
+import builtins
+import functools
+import os
+import sys
+import types
+from importlib.machinery import SourceFileLoader
+
+from hopstep import _core
+
+
+def _as_main(script: str) -> types.ModuleType:
+    """Sets the process up as `python SCRIPT` would."""
+    path = os.path.abspath(script)
+    module = types.ModuleType("__main__")
+    loader = SourceFileLoader("__main__", path)
+    vars(module).update(__file__=path, __loader__=loader, __builtins__=builtins, __cached__=None)
+    sys.modules["__main__"] = module
+    sys.path[: 0 if sys.flags.safe_path else 1] = [os.path.dirname(os.path.realpath(path))]
+    return module
+
+
+def main() -> None:
+    route = os.environ.pop("HOPSTEP_DEBUG_SESSION", None)
+    stop_at_entry = os.environ.pop("HOPSTEP_DEBUG_STOP", None) == "1"
+    del sys.argv[0]
+    if route is None or not sys.argv:
+        sys.exit("hopstep: run a script with `hopstep debug SCRIPT`")
+    try:
+        with open(sys.argv[0], "rb") as file:
+            source = file.read()
+    except OSError as error:
+        print(f"hopstep: cannot open {sys.argv[0]!r}: {error.strerror}", file=sys.stderr)
+        sys.exit(2)
+    namespace = vars(_as_main(sys.argv[0]))
+    sys.breakpointhook = _core.breakpoint
+    try:
+        code = compile(source, namespace["__file__"], "exec", dont_inherit=True)
+        _core.run_enlisted(route, stop_at_entry, functools.partial(exec, code, namespace))
+    except SystemExit:
+        raise
+    except BaseException as error:
+        # Python would show none of this module's frames.
+        frames = error.__traceback__ and error.__traceback__.tb_next
+        sys.excepthook(type(error), error.with_traceback(frames), frames)
+        sys.exit(130 if isinstance(error, KeyboardInterrupt) else 1)
+
+
+if __name__ == "__main__":
+    main()

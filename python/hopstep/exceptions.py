@@ -1,0 +1,46 @@
+"""What the task API raises."""
+
+
+class HopstepError(Exception):
+    """The base of every exception here."""
+
+
+class TaskError(HopstepError):
+    """A task raised an exception. What `get` raises is also of that exception's own type.
+
+    `cause` is the exception itself, and `traceback_str` its traceback on the remote machine.
+    """
+
+    cause: BaseException | None = None
+    function_name = ""
+    traceback_str = ""
+
+
+class GetTimeoutError(HopstepError, TimeoutError):
+    """The timeout of a `get` ran out. The task runs on."""
+
+
+class TaskTimeoutError(HopstepError, TimeoutError):
+    """The task's last attempt ran for longer than its `timeout` option."""
+
+
+class TaskCancelledError(HopstepError):
+    """The task was cancelled."""
+
+
+class WorkerCrashedError(HopstepError):
+    """The task's worker or machine was lost, and its retries are used up."""
+
+
+class ObjectLostError(HopstepError):
+    """The ref's owner is gone, or there is no such saved job."""
+
+
+class RefusedError(HopstepError):
+    """The cluster cannot take the task or job: it is past a limit, or the store is full."""
+
+
+RayError = HopstepError
+RayTaskError = TaskError
+OwnerDiedError = ObjectLostError
+TaskUnschedulableError = RefusedError
