@@ -31,7 +31,13 @@ pub struct RemoteFunction {
 
 impl RemoteFunction {
     fn blank(name: String, options: Options) -> Self {
-        Self { name, options, function: OnceLock::new(), shipped: Mutex::default(), good_shapes: Mutex::default() }
+        Self {
+            name,
+            options,
+            function: OnceLock::new(),
+            shipped: Mutex::default(),
+            good_shapes: Mutex::default(),
+        }
     }
 
     pub fn wrap<'py>(function: &Bound<'py, PyAny>, options: Options) -> PyResult<Bound<'py, Self>> {
@@ -78,7 +84,11 @@ impl RemoteFunction {
     }
 
     /// Raises what calling the function with these arguments would, if they do not fit its signature.
-    pub fn check_signature(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
+    pub fn check_signature(
+        &self,
+        args: &Bound<'_, PyTuple>,
+        kwargs: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<()> {
         let mut shape = args.len() as u64;
         for (key, _) in kwargs.into_iter().flatten() {
             shape = FxBuildHasher.hash_one((shape, key.hash()?));
@@ -87,7 +97,12 @@ impl RemoteFunction {
             return Ok(());
         }
         let py = args.py();
-        imported!(py, "hopstep._errors", "check_signature")?.call1((self.function(py)?, &self.name, args, kwargs))?;
+        imported!(py, "hopstep._errors", "check_signature")?.call1((
+            self.function(py)?,
+            &self.name,
+            args,
+            kwargs,
+        ))?;
         let mut good_shapes = self.good_shapes.lock();
         if good_shapes.len() < REMEMBERED_SHAPES {
             good_shapes.insert(shape);
@@ -97,7 +112,8 @@ impl RemoteFunction {
 
     /// The name under which a worker that imports the function's module finds this very object.
     fn importable_name<'py>(slf: &Bound<'py, Self>) -> Option<Bound<'py, PyAny>> {
-        let module_name = slf.getattr("__module__").ok().filter(|name| name.ne("__main__").unwrap_or(false))?;
+        let module_name =
+            slf.getattr("__module__").ok().filter(|name| name.ne("__main__").unwrap_or(false))?;
         let module = imported!(slf.py(), "sys", "modules").ok()?.get_item(module_name).ok()?;
         module.getattr("__spec__").ok().filter(|spec| !spec.is_none())?;
         let name = slf.getattr("__qualname__").ok()?;
@@ -122,7 +138,10 @@ impl RemoteFunction {
     /// The same function with other options.
     #[pyo3(signature = (**options))]
     fn options(slf: &Bound<'_, Self>, options: Option<&Bound<'_, PyDict>>) -> PyResult<WithOptions> {
-        Ok(WithOptions { function: slf.clone().unbind(), options: options::parse(&slf.get().options, options)? })
+        Ok(WithOptions {
+            function: slf.clone().unbind(),
+            options: options::parse(&slf.get().options, options)?,
+        })
     }
 
     #[pyo3(signature = (*_args, **_kwargs))]
@@ -144,13 +163,20 @@ impl RemoteFunction {
         group::meet(slf);
         let (py, this) = (slf.py(), slf.get());
         let restore = imported!(py, "hopstep._core", "_function")?;
-        Ok((restore, (&this.name, encode(py, &this.options)), (this.function(py)?,)).into_pyobject(py)?.into_any())
+        Ok((restore, (&this.name, encode(py, &this.options)), (this.function(py)?,))
+            .into_pyobject(py)?
+            .into_any())
     }
 
     fn __setstate__<'py>(slf: &Bound<'py, Self>, state: (Bound<'py, PyAny>,)) -> PyResult<()> {
         slf.get().function.get_or_init(|| state.0.clone().unbind());
         imported!(slf.py(), "functools", "update_wrapper")?.call1((slf, state.0))?;
         slf.setattr(intern!(slf.py(), "__name__"), &slf.get().name)
+    }
+
+    #[classmethod]
+    fn __class_getitem__<'py>(class: &Bound<'py, PyType>, item: Bound<'py, PyAny>) -> PyResult<Py<PyAny>> {
+        Ok(imported!(class.py(), "types", "GenericAlias")?.call1((class, item))?.unbind())
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
@@ -220,8 +246,12 @@ pub fn remote<'py>(
     options: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Bound<'py, PyAny>> {
     const ACTOR_OPTIONS: [&str; 4] = ["max_restarts", "max_task_retries", "max_concurrency", "lifetime"];
-    if let Some(name) = ACTOR_OPTIONS.iter().find(|name| options.is_some_and(|o| o.contains(name).unwrap_or(false))) {
-        return Err(PyNotImplementedError::new_err(format!("{name} is for actors, and hopstep has no actors")));
+    if let Some(name) =
+        ACTOR_OPTIONS.iter().find(|name| options.is_some_and(|o| o.contains(name).unwrap_or(false)))
+    {
+        return Err(PyNotImplementedError::new_err(format!(
+            "{name} is for actors, and hopstep has no actors"
+        )));
     }
     let options = options::parse(&Options::default(), options)?;
     match function {

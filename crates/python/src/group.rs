@@ -38,7 +38,8 @@ pub struct Shipped {
 impl Shipped {
     /// Pickles `root` as a new group.
     pub fn new(link: &Arc<Link>, root: &Bound<'_, RemoteFunction>) -> PyResult<Self> {
-        let (pickled, members) = gather(|| pickling::dump(root, || format!("the function {}", root.get().name())));
+        let (pickled, members) =
+            gather(|| pickling::dump(root, || format!("the function {}", root.get().name())));
         let pickled = pickled?;
         let members = or_only(members, root);
         let functions = members.iter().map(|member| member.get().name().to_owned()).collect();
@@ -58,7 +59,8 @@ impl Shipped {
 pub fn load(py: Python<'_>, link: &Arc<Link>, blob: &Blob) -> PyResult<Members> {
     let (loaded, members) = gather(|| pickling::load_functions(py, link, blob.bytes.clone()));
     let (root, captured) = loaded?;
-    let group = Arc::new(Group { link: link.clone(), blob: blob.clone(), captured, defined: OnceLock::new() });
+    let group =
+        Arc::new(Group { link: link.clone(), blob: blob.clone(), captured, defined: OnceLock::new() });
     for (member, index) in members.iter().zip(0..) {
         member.get().set_shipped(Shipped { group: group.clone(), index });
     }
@@ -67,7 +69,8 @@ pub fn load(py: Python<'_>, link: &Arc<Link>, blob: &Blob) -> PyResult<Members> 
 
 /// Notes a function that is being pickled by value, or restored.
 pub fn meet(function: &Bound<'_, RemoteFunction>) {
-    MEMBERS.with_borrow_mut(|members| members.as_mut().map(|members| members.push(function.clone().unbind())));
+    MEMBERS
+        .with_borrow_mut(|members| members.as_mut().map(|members| members.push(function.clone().unbind())));
 }
 
 fn gather<T>(work: impl FnOnce() -> T) -> (T, Members) {

@@ -47,7 +47,12 @@ struct Invocation<'a, 'py> {
 
 impl Invocation<'_, '_> {
     /// Gives `send` the launch, and keeps all that it names alive meanwhile.
-    fn with_launch<T>(&self, caller: &Caller, task: TaskId, send: impl FnOnce(Launch) -> PyResult<T>) -> PyResult<T> {
+    fn with_launch<T>(
+        &self,
+        caller: &Caller,
+        task: TaskId,
+        send: impl FnOnce(Launch) -> PyResult<T>,
+    ) -> PyResult<T> {
         let py = self.function.py();
         #[cfg(feature = "debugger")]
         let _unseen = hopstep_tracer::unseen();
@@ -68,7 +73,9 @@ impl Invocation<'_, '_> {
             let (function, args, kwargs) = (self.function.get().name(), self.args, self.kwargs);
             let marking = crate::debug::marking(py)?;
             let launching = hopstep_tracer::Launching { task, function, args, kwargs, marking };
-            hopstep_tracer::launch(launching, |debug| send(Launch { by: caller.live_ticket()?, call, debug }))?
+            hopstep_tracer::launch(launching, |debug| {
+                send(Launch { by: caller.live_ticket()?, call, debug })
+            })?
         }
         #[cfg(not(feature = "debugger"))]
         send(Launch { by: caller.live_ticket()?, call })

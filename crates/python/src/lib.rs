@@ -38,7 +38,9 @@ pub(crate) use imported;
 pub(crate) fn cluster_file(py: Python<'_>) -> PyResult<PathBuf> {
     match &link::Link::ensure(py)?.port {
         link::Port::Client(client) => Ok(client.cluster_file.clone()),
-        link::Port::Worker(_) => Err(pyo3::exceptions::PyRuntimeError::new_err("a task cannot open a debug session")),
+        link::Port::Worker(_) => {
+            Err(pyo3::exceptions::PyRuntimeError::new_err("a task cannot open a debug session"))
+        }
     }
 }
 

@@ -178,7 +178,13 @@ impl Caller {
     }
 
     /// Sends a request and blocks until its reply.
-    pub fn ask(&self, py: Python<'_>, request: RequestId, message: FromWorker, slot: Slot) -> PyResult<Reply> {
+    pub fn ask(
+        &self,
+        py: Python<'_>,
+        request: RequestId,
+        message: FromWorker,
+        slot: Slot,
+    ) -> PyResult<Reply> {
         match (&self.link.port, &self.attempt) {
             (Port::Client(client), _) => client.ask(py, request, message),
             (Port::Worker(worker), Some(attempt)) => worker.ask(py, attempt, request, &message, slot),

@@ -108,7 +108,8 @@ impl<'py> Given<'_, 'py> {
             return Ok(flag.is_true().then(Bytes::new));
         }
         let is_exception = |item: &Bound<'_, PyAny>| {
-            item.cast::<PyType>().is_ok_and(|class| class.is_subclass_of::<PyBaseException>().unwrap_or(false))
+            item.cast::<PyType>()
+                .is_ok_and(|class| class.is_subclass_of::<PyBaseException>().unwrap_or(false))
         };
         let listed = self.value.is_instance_of::<PyList>() || self.value.is_instance_of::<PyTuple>();
         let types = listed.then(|| self.value.extract::<Vec<Bound<'py, PyAny>>>()).transpose()?;

@@ -145,12 +145,14 @@ fn load_in(py: Python<'_>, bytes: Bytes, scope: Loading) -> (PyResult<Bound<'_, 
 
 pub fn record_ref(found: &Bound<'_, ObjectRef>) -> PyResult<()> {
     found.get().live_id()?;
-    DUMPING.with_borrow_mut(|refs| refs.as_mut().map(|refs| refs.push(found.clone().unbind()))).ok_or_else(|| {
-        PyTypeError::new_err(
-            "an ObjectRef can only be pickled by hopstep, in a task's arguments or result or in put(): \
+    DUMPING.with_borrow_mut(|refs| refs.as_mut().map(|refs| refs.push(found.clone().unbind()))).ok_or_else(
+        || {
+            PyTypeError::new_err(
+                "an ObjectRef can only be pickled by hopstep, in a task's arguments or result or in put(): \
              nothing would keep the value of any other copy alive",
-        )
-    })
+            )
+        },
+    )
 }
 
 pub fn restore_ref(py: Python<'_>, id: ObjectId) -> PyResult<Py<ObjectRef>> {

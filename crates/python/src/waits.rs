@@ -73,7 +73,10 @@ pub fn get<'py>(object_refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResu
     }
 }
 
-fn values<'py>(refs: &[Bound<'py, ObjectRef>], timeout: Option<Duration>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+fn values<'py>(
+    refs: &[Bound<'py, ObjectRef>],
+    timeout: Option<Duration>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let py = refs[0].py();
     let (caller, waiting, slot) = waiting(refs, timeout)?;
     let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
@@ -176,7 +179,9 @@ pub fn withdraw(object_ref: &ObjectRef, request: RequestId) {
 #[pyfunction]
 pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
     if value.is_exact_instance_of::<ObjectRef>() {
-        return Err(PyTypeError::new_err("put() takes a value, not an ObjectRef: to store a ref, wrap it in a list"));
+        return Err(PyTypeError::new_err(
+            "put() takes a value, not an ObjectRef: to store a ref, wrap it in a list",
+        ));
     }
     let caller = Caller::here(value.py())?;
     #[cfg(feature = "debugger")]

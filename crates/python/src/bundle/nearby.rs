@@ -67,7 +67,8 @@ impl Nearby {
         let (max_bytes, max_modules) =
             if is_named { (MAX_BYTES, MAX_MODULES) } else { (MAX_UNNAMED_BYTES, MAX_UNNAMED_MODULES) };
         let mut queue = VecDeque::from([(top.to_owned(), root.join(top), 0)]);
-        while let Some((name, place, depth)) = queue.pop_front().filter(|_| self.modules.len() < max_modules) {
+        while let Some((name, place, depth)) = queue.pop_front().filter(|_| self.modules.len() < max_modules)
+        {
             let room = max_bytes.saturating_sub(self.bytes);
             let (source, is_package) = if let Some(source) = read(place.join("__init__.py"), room) {
                 (source, true)
@@ -80,7 +81,9 @@ impl Nearby {
             };
             if is_package && depth < MAX_DEPTH {
                 let below = |child: String| (format!("{name}.{child}"), place.join(child), depth + 1);
-                queue.extend(listing(&place).into_iter().take(max_modules.saturating_sub(queue.len())).map(below));
+                queue.extend(
+                    listing(&place).into_iter().take(max_modules.saturating_sub(queue.len())).map(below),
+                );
             }
             self.bytes += source.size();
             self.modules.insert(name, source);

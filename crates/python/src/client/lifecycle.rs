@@ -129,7 +129,9 @@ impl Wanted {
 fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
     let given = wanted.cluster_file().map(std::path::absolute).transpose()?;
     if given.is_none() && wanted.address.as_deref() == Some(Path::new("auto")) {
-        return Err(PyConnectionError::new_err("address=\"auto\" needs $HOPSTEP_CLUSTER to name a cluster.json"));
+        return Err(PyConnectionError::new_err(
+            "address=\"auto\" needs $HOPSTEP_CLUSTER to name a cluster.json",
+        ));
     }
     bundle::notice_imports(py)?;
     let python: OsString = imported!(py, "sys", "executable")?.extract()?;
@@ -144,13 +146,18 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
         };
         let replies = replies.clone();
         let deliver = move |delivery| replies.deliver(delivery);
-        Ok((Arc::new(Client::connect(&cluster_file, wanted.node.as_deref(), deliver)?), cluster_file, embedded))
+        Ok((
+            Arc::new(Client::connect(&cluster_file, wanted.node.as_deref(), deliver)?),
+            cluster_file,
+            embedded,
+        ))
     };
     let (client, cluster_file, embedded) =
         py.detach(connecting).map_err(|error| PyConnectionError::new_err(error.to_string()))?;
     replies.client.get_or_init(|| Arc::downgrade(&client));
     let mint = client.mint();
-    let port = ClientPort { client, replies, cluster_file, embedded: Mutex::new(embedded), code: Mutex::default() };
+    let port =
+        ClientPort { client, replies, cluster_file, embedded: Mutex::new(embedded), code: Mutex::default() };
     Ok(Link::install(Port::Client(port), mint))
 }
 
@@ -197,7 +204,7 @@ pub fn disown() {
     if let Port::Client(port) = &link.port
         && let Some(embedded) = port.embedded.try_lock().and_then(|mut embedded| embedded.take())
     {
-        embedded.disown();
+        std::mem::forget(embedded);
     }
     std::mem::forget(link);
 }

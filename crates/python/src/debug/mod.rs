@@ -21,7 +21,8 @@ static MARKING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
 
 /// Sets the session that marks what this thread (or asyncio task) launches, and returns the one before.
 pub(crate) fn set_marking(py: Python<'_>, route: Option<SessionRoute>) -> PyResult<Option<SessionRoute>> {
-    let make = || py.import("contextvars")?.call_method1("ContextVar", ("hopstep_marking",)).map(Bound::unbind);
+    let make =
+        || py.import("contextvars")?.call_method1("ContextVar", ("hopstep_marking",)).map(Bound::unbind);
     let variable = MARKING.get_or_try_init(py, make)?;
     let before = marking(py)?;
     variable.call_method1(py, "set", (route.map(|route| (route.session.0, route.via.0)),))?;
@@ -30,7 +31,8 @@ pub(crate) fn set_marking(py: Python<'_>, route: Option<SessionRoute>) -> PyResu
 
 pub fn marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
     let Some(variable) = MARKING.get(py) else { return Ok(None) };
-    let peers: Option<(u64, u64)> = variable.call_method1(py, intern!(py, "get"), (py.None(),))?.extract(py)?;
+    let peers: Option<(u64, u64)> =
+        variable.call_method1(py, intern!(py, "get"), (py.None(),))?.extract(py)?;
     Ok(peers.map(|(session, via)| SessionRoute { session: PeerId(session), via: PeerId(via) }))
 }
 
@@ -77,6 +79,11 @@ pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<From
     let Loaded { function, args, kwargs } = loaded.as_ref().ok()?;
     let (session, catch) = tracer::test_catches(catches, function, args, Some(kwargs))?;
     Some(FromWorker::Debug(Box::new(FromTracer::Matched { ticket: offer.ticket, session, catch })))
+}
+
+/// Timers stand still for a marked task until it says that it has started.
+pub fn is_marked(offer: &Offer) -> bool {
+    matches!(offer.debug.as_deref(), Some(OfferDebug::Marked { .. }))
 }
 
 pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {

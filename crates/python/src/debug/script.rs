@@ -29,8 +29,10 @@ pub fn run_enlisted(route: &str, stop_at_entry: bool, script: &Bound<'_, PyAny>)
     ENLISTED.store(true, Relaxed);
     hopstep_tracer::enlist(py, route, stop_at_entry);
     let result = script.call0();
-    let error = result.as_ref().err().filter(|error| !error.is_instance_of::<pyo3::exceptions::PySystemExit>(py));
-    let left = if ENLISTED.swap(false, Relaxed) { hopstep_tracer::leave(py, Ticket::CLIENT, error) } else { Ok(()) };
+    let error =
+        result.as_ref().err().filter(|error| !error.is_instance_of::<pyo3::exceptions::PySystemExit>(py));
+    let left =
+        if ENLISTED.swap(false, Relaxed) { hopstep_tracer::leave(py, Ticket::CLIENT, error) } else { Ok(()) };
     result.and(left)
 }
 
@@ -39,7 +41,9 @@ pub fn takes_init(port: &ClientPort, wanted: Option<&Path>) -> PyResult<bool> {
     if !awaits_init() {
         return Ok(false);
     }
-    if let Some(other) = wanted.filter(|file| file.canonicalize().ok() != port.cluster_file.canonicalize().ok()) {
+    if let Some(other) =
+        wanted.filter(|file| file.canonicalize().ok() != port.cluster_file.canonicalize().ok())
+    {
         return Err(PyRuntimeError::new_err(format!(
             "the script asks for the cluster {0}, but is being debugged on {1}: pass --cluster {0} to the debugger",
             other.display(),

@@ -140,7 +140,13 @@ impl Worker {
         }
     }
 
-    pub fn ask_later(&'static self, by: Ticket, request: RequestId, message: &FromWorker, callback: Py<PyAny>) {
+    pub fn ask_later(
+        &'static self,
+        by: Ticket,
+        request: RequestId,
+        message: &FromWorker,
+        callback: Py<PyAny>,
+    ) {
         self.schedule.lock().expect(request, by, Slot::Freed, Asker::Callback(callback));
         self.post(message);
         self.reschedule(None);
@@ -213,10 +219,10 @@ impl Worker {
                 let finished = started.take().map(|started| task::run(py, self, *started));
                 if !self.schedule.lock().rest(finished, &me) {
                     py.detach(|| {
- self.pump();
- self.reschedule(None)
-});
-return;
+                        self.pump();
+                        self.reschedule(None)
+                    });
+                    return;
                 }
                 if let Wake::Run(next) = py.detach(|| self.sleep(&me)) {
                     started = Some(next);
@@ -238,9 +244,10 @@ return;
                     let functions = incoming.groups.get(&offer.spec.call.function.group).cloned();
                     self.schedule.lock().queue(Queued { offer, functions });
                 }
-                ToWorker::Reply { request, reply, aside } => self.schedule.lock().answer(request, reply, aside),
+                ToWorker::Reply { request, reply, aside } => {
+                    self.schedule.lock().answer(request, reply, aside)
+                }
                 ToWorker::Functions(blob) => drop(incoming.groups.insert(blob.id, Functions::new(blob))),
-                ToWorker::Forget(group) => drop(incoming.groups.remove(&group)),
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
                 ToWorker::Interrupt(ticket) => Python::attach(|py| self.interrupt(py, ticket)),
                 #[cfg(feature = "debugger")]

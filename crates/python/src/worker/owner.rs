@@ -17,7 +17,6 @@ use pyo3::{PyTraverseError, PyVisit, ffi};
 use super::Worker;
 use super::output::Unsent;
 
-
 /// Its atomics change only under Python's lock.
 pub struct Attempt {
     pub ticket: Ticket,
@@ -216,5 +215,10 @@ pub fn current() -> PyResult<TaskContext> {
     let (Some(attempt), Some(worker)) = (attempt(), Worker::get()) else {
         return Err(PyRuntimeError::new_err("current() works only inside a task"));
     };
-    Ok(TaskContext::new(attempt.task.to_string(), attempt.job.to_string(), worker.node.clone(), attempt.number))
+    Ok(TaskContext::new(
+        attempt.task.to_string(),
+        attempt.job.to_string(),
+        worker.node.clone(),
+        attempt.number,
+    ))
 }

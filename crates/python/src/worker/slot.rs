@@ -98,7 +98,9 @@ impl Schedule {
     /// Forgets an offer that has not started. True if the node now takes it to have started.
     pub fn drop_offer(&mut self, ticket: Ticket, signals: &Signals) -> bool {
         let place = self.offers.iter().position(|queued| queued.offer.ticket == ticket);
-        let Some(Queued { offer, .. }) = place.and_then(|place| self.offers.remove(place)) else { return false };
+        let Some(Queued { offer, .. }) = place.and_then(|place| self.offers.remove(place)) else {
+            return false;
+        };
         self.return_grants(&offer);
         signals.claim(offer.seat, ticket)
     }
@@ -219,7 +221,9 @@ impl Schedule {
         let is_me = |sleeper: &Sleeper| me.is_some_and(|me| Arc::ptr_eq(me, sleeper));
         let is_idle = self.unblocked.is_empty();
         // The watcher sleeps on the ring's doorbell, so nothing else wakes it.
-        if let Some(watcher) = self.watcher.take_if(|it| self.effects.wake.iter().any(|woken| Arc::ptr_eq(it, woken))) {
+        if let Some(watcher) =
+            self.watcher.take_if(|it| self.effects.wake.iter().any(|woken| Arc::ptr_eq(it, woken)))
+        {
             self.effects.ring = !is_me(&watcher);
         }
         self.watcher.take_if(|watcher| !is_idle && is_me(watcher));
@@ -247,7 +251,8 @@ impl Schedule {
             return self.return_grants(&offer);
         }
         let attempt = Arc::new(Attempt::new(&offer));
-        self.live.insert(offer.ticket, Live { attempt: attempt.clone(), blocks: 0, requests: SmallVec::new() });
+        self.live
+            .insert(offer.ticket, Live { attempt: attempt.clone(), blocks: 0, requests: SmallVec::new() });
         self.unblocked.push(offer.ticket);
         let started = Box::new(Started { offer, functions, attempt });
         match self.idle.pop() {

@@ -113,7 +113,9 @@ impl<'py> Task<'py> {
     fn name(&self) -> &str {
         let index = self.started.offer.spec.call.function.index as usize;
         let given = self.options().name.as_deref();
-        given.or_else(|| Some(self.started.functions.as_ref()?.blob.functions.get(index)?)).unwrap_or("a task")
+        given
+            .or_else(|| Some(self.started.functions.as_ref()?.blob.functions.get(index)?))
+            .unwrap_or("a task")
     }
 
     fn load(&mut self) -> PyResult<Loaded<'py>> {
@@ -146,7 +148,10 @@ impl<'py> Task<'py> {
         let mut call = SmallVec::<[_; 8]>::from_iter([loaded.function.clone()]);
         call.extend(&loaded.args);
         let call = PyTuple::new(py, call)?;
-        if self.options().timeout.is_some() {
+        let is_timed = self.options().timeout.is_some();
+        #[cfg(feature = "debugger")]
+        let is_timed = is_timed || crate::debug::is_marked(offer);
+        if is_timed {
             self.worker.send(&FromWorker::Started(offer.ticket));
         }
         #[cfg(feature = "debugger")]
@@ -171,7 +176,8 @@ impl<'py> Task<'py> {
         if returns <= 1 {
             return (0..returns).map(|_| dump(value)).collect();
         }
-        let mismatch = |got| PyValueError::new_err(format!("{name} has num_returns={returns}, but returned {got}"));
+        let mismatch =
+            |got| PyValueError::new_err(format!("{name} has num_returns={returns}, but returned {got}"));
         let items = value.try_iter().map_err(|_| mismatch(format!("one {}", value.get_type())))?;
         let results = items.take(returns + 1).map(|item| dump(&item?)).collect::<PyResult<Results>>()?;
         if results.len() != returns {
@@ -180,7 +186,9 @@ impl<'py> Task<'py> {
         }
         if results.iter().map(|result| result.bytes.len()).sum::<usize>() > MAX_VALUE_BYTES {
             let limit = MAX_VALUE_BYTES >> 20;
-            return Err(PyValueError::new_err(format!("the results of {name} are over the limit of {limit} MiB")));
+            return Err(PyValueError::new_err(format!(
+                "the results of {name} are over the limit of {limit} MiB"
+            )));
         }
         Ok(results)
     }
