@@ -4,28 +4,79 @@
 //! It returns the exit code.
 
 mod args;
+mod command;
+mod complete;
+mod debugger;
+mod lines;
+mod listing;
+mod prompt;
+mod screen;
+mod source;
+mod table;
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow, ensure};
 pub use args::{DebugArgs, JobsArgs, SessionsArgs, TasksArgs};
+use hopstep_frontend::printable;
+use hopstep_session::{JobId, Options, PeerId, Session};
+use screen::{Screen, Text};
+use serde_json::{Value, json};
 
 /// `hopstep debug`.
-pub fn debug(_args: DebugArgs, _cluster: Option<&Path>, _python: &Path) -> Result<u8> {
-    todo!()
+pub fn debug(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8> {
+    debugger::run(args, cluster, python).map_err(defused)
 }
 
 /// `hopstep jobs`.
-pub fn jobs(_args: JobsArgs, _cluster: Option<&Path>, _python: &Path) -> Result<u8> {
-    todo!()
+pub fn jobs(args: JobsArgs, cluster: Option<&Path>, _python: &Path) -> Result<u8> {
+    look(cluster, |session| {
+        let jobs = session.jobs().wait()?;
+        Ok(if args.json { as_json("jobs", &jobs, listing::task_json) } else { listing::jobs(&jobs) })
+    })
 }
 
 /// `hopstep tasks`.
-pub fn tasks(_args: TasksArgs, _cluster: Option<&Path>, _python: &Path) -> Result<u8> {
-    todo!()
+pub fn tasks(args: TasksArgs, cluster: Option<&Path>, _python: &Path) -> Result<u8> {
+    let job: JobId = args.job.parse()?;
+    look(cluster, |session| {
+        let tasks = session.tasks(job).wait()?;
+        ensure!(!tasks.is_empty(), "job {job} is not running");
+        Ok(if args.json { as_json("tasks", &tasks, listing::task_json) } else { listing::tasks(&tasks) })
+    })
 }
 
 /// `hopstep sessions`.
-pub fn sessions(_args: SessionsArgs, _cluster: Option<&Path>, _python: &Path) -> Result<u8> {
-    todo!()
+pub fn sessions(args: SessionsArgs, cluster: Option<&Path>, _python: &Path) -> Result<u8> {
+    look(cluster, |session| {
+        if let Some(id) = args.release {
+            let peer = u64::from_str_radix(&id, 16).map_err(|_| anyhow!("{id:?} is not a session's id"))?;
+            session.release(PeerId(peer)).wait()?;
+            return Ok(format!("Released session {id}. Its tasks run on.").into());
+        }
+        let all = session.sessions().wait()?;
+        Ok(if args.json { as_json("sessions", &all, listing::session_json) } else { listing::sessions(&all) })
+    })
+}
+
+fn look(cluster: Option<&Path>, ask: impl FnOnce(&Session) -> Result<Text>) -> Result<u8> {
+    let cluster = cluster.context("name a cluster: --cluster FILE or $HOPSTEP_CLUSTER")?.to_owned();
+    let session = Session::connect(Options { cluster, tool: true, ..Options::default() });
+    let text = session.map_err(Into::into).and_then(|session| ask(&session)).map_err(defused)?;
+    Screen::new().show(text);
+    Ok(0)
+}
+
+fn as_json<T>(key: &str, rows: &[T], convert: fn(&T) -> Value) -> Text {
+    format!("{:#}", json!({key: rows.iter().map(convert).collect::<Vec<_>>()})).into()
+}
+
+/// Errors may quote a job's text, and the caller prints them.
+fn defused(error: anyhow::Error) -> anyhow::Error {
+    anyhow!(printable(&format!("{error:#}")))
+}
+
+#[cfg(test)]
+fn seeded() -> proptest::test_runner::Config {
+    proptest::test_runner::Config { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() }
 }

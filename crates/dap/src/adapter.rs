@@ -1,0 +1,284 @@
+//! The adapter's loop, and the life of what it debugs.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use hopstep_frontend::{Debuggee, Happening, Script, catch_spec};
+use hopstep_session::{Event, EventKind, Update};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use crate::arguments::{self, Attach, Disconnect, Initialize, Launch};
+use crate::breakpoints::Breakpoints;
+use crate::inspect::Inspector;
+use crate::sources::Sources;
+use crate::threads::Threads;
+use crate::wire::{Editor, Incoming, Request};
+
+pub enum Input {
+    Editor(io::Result<Incoming>),
+    Happened(Happening),
+}
+
+#[derive(Default)]
+enum Program {
+    /// Nothing is launched: the adapter is new, or attached.
+    #[default]
+    None,
+    /// It starts when the editor has sent its breakpoints.
+    Ready {
+        script: Script,
+        debugged: bool,
+    },
+    Running,
+    Ended,
+}
+
+pub struct Adapter {
+    pub editor: Arc<Editor>,
+    pub threads: Arc<Mutex<Threads>>,
+    pub sources: Arc<Sources>,
+    pub breakpoints: Breakpoints,
+    pub stop_on_entry: bool,
+    debuggee: Option<Debuggee>,
+    program: Program,
+    configured: bool,
+    cluster: Option<PathBuf>,
+    python: PathBuf,
+    inputs: mpsc::SyncSender<Input>,
+}
+
+impl Adapter {
+    pub fn new(
+        editor: Arc<Editor>,
+        cluster: Option<&Path>,
+        python: &Path,
+        inputs: mpsc::SyncSender<Input>,
+    ) -> Self {
+        Self {
+            threads: Arc::new(Mutex::new(Threads::new(editor.clone()))),
+            editor,
+            sources: Arc::default(),
+            breakpoints: Breakpoints::default(),
+            stop_on_entry: false,
+            debuggee: None,
+            program: Program::None,
+            configured: false,
+            cluster: cluster.map(Path::to_owned),
+            python: python.to_owned(),
+            inputs,
+        }
+    }
+
+    pub fn serve(mut self, inputs: mpsc::Receiver<Input>) -> io::Result<()> {
+        while let Ok(input) = inputs.recv() {
+            match input {
+                Input::Happened(happening) => self.report(happening),
+                Input::Editor(Ok(Incoming::Request(request))) if request.command == "disconnect" => {
+                    // Nothing that reports to us may block from here on.
+                    drop(inputs);
+                    self.disconnect(&request);
+                    break;
+                }
+                Input::Editor(Ok(Incoming::Request(request))) => self.take(request),
+                Input::Editor(Ok(Incoming::Malformed(request, why))) => {
+                    self.editor.respond(&request, Err(anyhow!(why)))
+                }
+                Input::Editor(Ok(Incoming::End)) => break,
+                Input::Editor(Err(error)) => {
+                    self.editor
+                        .output("important", &format!("hopstep cannot read the editor's message: {error}\n"));
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn debuggee(&self) -> Result<&Debuggee> {
+        self.debuggee.as_ref().context("nothing is being debugged: send launch or attach first")
+    }
+
+    pub fn inspector(&self) -> Result<Inspector> {
+        let debuggee = self.debuggee()?;
+        let (threads, sources) = (self.threads.clone(), self.sources.clone());
+        Ok(Inspector { session: debuggee.session.clone(), jobs: debuggee.jobs(), threads, sources })
+    }
+
+    fn take(&mut self, request: Request) {
+        let outcome = match request.command.as_str() {
+            "initialize" => self.initialize(&request),
+            "launch" => self.launch(&request),
+            "attach" => self.attach(&request),
+            "configurationDone" => self.configuration_done(),
+            "setBreakpoints" | "setFunctionBreakpoints" => self.set_breakpoints(&request),
+            "setExceptionBreakpoints" => self.set_exception_breakpoints(&request),
+            "continue" => self.resume(&request),
+            "next" | "stepIn" | "stepOut" => self.step(&request),
+            "pause" => self.pause(&request),
+            "terminate" => self.terminate(),
+            "threads" if self.debuggee.is_none() => Ok(json!({"threads": []})),
+            "evaluate" if request.arguments["expression"].as_str().is_some_and(|it| it.starts_with(':')) => {
+                self.console_command(&request)
+            }
+            command => match (Inspector::handler(command), self.inspector()) {
+                (Some(handler), Ok(inspector)) => {
+                    return inspector.answer(handler, request, self.editor.clone());
+                }
+                (Some(_), Err(error)) => Err(error),
+                (None, _) => Err(anyhow!("hopstep does not support the request {command:?}")),
+            },
+        };
+        let initialized = request.command == "initialize" && outcome.is_ok();
+        self.editor.respond(&request, outcome);
+        if initialized {
+            self.editor.event("initialized", Value::Null);
+        }
+    }
+
+    fn initialize(&mut self, request: &Request) -> Result<Value> {
+        let Initialize { lines_start_at1, columns_start_at1, path_format } = request.arguments()?;
+        ensure!(
+            path_format.is_none_or(|format| format == "path"),
+            "hopstep supports only the pathFormat \"path\""
+        );
+        self.sources =
+            Arc::new(Sources::new(lines_start_at1.unwrap_or(true), columns_start_at1.unwrap_or(true)));
+        Ok(arguments::capabilities())
+    }
+
+    fn connect(
+        &self,
+        cluster: Option<PathBuf>,
+        cwd: Option<&Path>,
+        script: Option<&Script>,
+    ) -> Result<Debuggee> {
+        ensure!(self.debuggee.is_none(), "this adapter is already debugging something");
+        let named = cluster
+            .filter(|file| !file.as_os_str().is_empty())
+            .map(|file| cwd.unwrap_or(Path::new("")).join(file));
+        let inputs = self.inputs.clone();
+        let tell = move |happening| drop(inputs.send(Input::Happened(happening)));
+        Debuggee::connect(named.as_deref().or(self.cluster.as_deref()), &self.python, script, tell)
+    }
+
+    fn launch(&mut self, request: &Request) -> Result<Value> {
+        let Launch { program, args, cwd, env, cluster, stop_on_entry, no_debug } = request.arguments()?;
+        let (args, env) = (args.into_iter().flatten().map(Into::into).collect(), env.unwrap_or_default());
+        let cluster = cluster.or_else(|| env.get("HOPSTEP_CLUSTER").cloned().flatten().map(PathBuf::from));
+        let script = Script { program, args, cwd, env, ..Script::default() };
+        self.debuggee = Some(self.connect(cluster, script.cwd.as_deref(), Some(&script))?);
+        self.program = Program::Ready { script, debugged: no_debug != Some(true) };
+        self.stop_on_entry = stop_on_entry == Some(true);
+        self.set_early_breakpoints()?;
+        self.start_if_ready()
+    }
+
+    fn attach(&mut self, request: &Request) -> Result<Value> {
+        let Attach { job, catch, cwd, cluster } = request.arguments()?;
+        let (job, catch) =
+            (job.map(|job| job.trim().parse()).transpose()?, catch.as_deref().map(catch_spec).transpose()?);
+        if job.is_none() && catch.is_none() {
+            bail!("attach needs a \"job\" (see `hopstep jobs`) or a \"catch\"");
+        }
+        let debuggee = self.connect(cluster, cwd.as_deref(), None)?;
+        if let Some(job) = job {
+            debuggee.session.attach(job).wait()?;
+            debuggee.watch(job);
+        }
+        catch.map(|catch| debuggee.session.catch(catch).wait()).transpose()?;
+        self.sources.set_checkout(cwd);
+        self.debuggee = Some(debuggee);
+        self.set_early_breakpoints()?;
+        Ok(Value::Null)
+    }
+
+    fn configuration_done(&mut self) -> Result<Value> {
+        self.configured = true;
+        self.start_if_ready()
+    }
+
+    fn start_if_ready(&mut self) -> Result<Value> {
+        if let (Program::Ready { script, debugged }, Some(debuggee), true) =
+            (&self.program, &mut self.debuggee, self.configured)
+        {
+            debuggee.start(script, *debugged)?;
+            self.program = Program::Running;
+        }
+        Ok(Value::Null)
+    }
+
+    /// Ends a launched script. A job that was attached to is somebody's work, and runs on.
+    fn terminate(&mut self) -> Result<Value> {
+        let debuggee = self.debuggee()?;
+        debuggee.end_script();
+        debuggee.session.detach();
+        Ok(Value::Null)
+    }
+
+    fn disconnect(&mut self, request: &Request) {
+        let keep = request.arguments().is_ok_and(|it: Disconnect| it.terminate_debuggee == Some(false));
+        let Some(debuggee) = self.debuggee.take().filter(|_| keep) else {
+            return self.editor.respond(request, Ok(Value::Null));
+        };
+        debuggee.session.detach();
+        self.editor.respond(request, Ok(Value::Null));
+        // The script needs its pipes read, and maybe our cluster.
+        debuggee.wait_for_script();
+    }
+
+    fn report(&mut self, happening: Happening) {
+        let Some(debuggee) = &self.debuggee else { return };
+        let running = matches!(self.program, Program::Running);
+        match happening {
+            Happening::Update(Update::Stopped(stop)) => self.stopped(stop),
+            Happening::Update(Update::Resumed(stop)) => self.threads.lock().resumed(stop.key),
+            Happening::Update(Update::StepWaiting(step)) => self.threads.lock().waiting(&step),
+            Happening::Update(Update::StepFailed { .. }) => {}
+            Happening::StepEnded { from, error } => self.step_ended(from, error),
+            Happening::Update(Update::Point(point)) => self.breakpoint_changed(&point),
+            Happening::Update(Update::Event(event)) => self.notice(&event),
+            Happening::Printed { stream, text } => self.editor.output(stream, &text.replace("\r\n", "\n")),
+            Happening::Update(Update::Closed(_)) if running => {}
+            Happening::Update(Update::Closed(_)) => self.end(),
+            Happening::ScriptEnded(code) => {
+                self.editor.event("exited", json!({"exitCode": code}));
+                self.program = Program::None;
+                self.end_if_idle();
+            }
+            Happening::JobEnded(job) if matches!(self.program, Program::None) => {
+                if debuggee.jobs().is_empty() {
+                    self.editor.output("console", &format!("Job {job} has ended.\n"));
+                }
+                self.end_if_idle();
+            }
+            Happening::JobEnded(_) => {}
+        }
+    }
+
+    fn end_if_idle(&mut self) {
+        let idle = |it: &Debuggee| it.jobs().is_empty() && it.session.catches().is_empty();
+        if matches!(self.program, Program::None) && self.debuggee.as_ref().is_some_and(idle) {
+            self.end();
+        }
+    }
+
+    fn end(&mut self) {
+        if !matches!(std::mem::replace(&mut self.program, Program::Ended), Program::Ended) {
+            self.editor.event("terminated", json!({}));
+        }
+    }
+
+    fn notice(&mut self, event: &Event) {
+        let category = match event.kind {
+            EventKind::MachineLost | EventKind::PauseLimit | EventKind::Released => "important",
+            _ => "console",
+        };
+        self.editor.output(category, &format!("{}\n", event.detail));
+        if event.kind == EventKind::CatchEnded {
+            self.end_if_idle();
+        }
+    }
+}

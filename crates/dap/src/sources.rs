@@ -1,0 +1,114 @@
+//! Where the editor finds the code that a task runs: in a file here with the same text, or else from us.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hopstep_frontend::printable;
+use hopstep_frontend::python::normalized;
+use hopstep_session::{JobId, Session, Stop};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use crate::arguments::Source;
+
+#[derive(Default)]
+pub struct Sources {
+    lines_from_0: bool,
+    columns_from_0: bool,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// The editor's copy of an attached job's code, which may have been submitted from another folder.
+    checkout: Option<PathBuf>,
+    /// Each version of each file. A `sourceReference` is an index here, from 1.
+    versions: Vec<(String, Arc<str>)>,
+    references: HashMap<(JobId, String), usize>,
+}
+
+impl Sources {
+    pub fn new(lines_from_1: bool, columns_from_1: bool) -> Self {
+        Self { lines_from_0: !lines_from_1, columns_from_0: !columns_from_1, ..Self::default() }
+    }
+
+    pub fn editor_line(&self, line: u32) -> u32 {
+        line.saturating_sub(self.lines_from_0.into())
+    }
+
+    pub fn our_line(&self, line: u32) -> u32 {
+        line.saturating_add(self.lines_from_0.into())
+    }
+
+    pub fn first_column(&self) -> u32 {
+        (!self.columns_from_0).into()
+    }
+
+    pub fn set_checkout(&self, folder: Option<PathBuf>) {
+        self.known.lock().checkout = folder;
+    }
+
+    /// A file of the checkout is named by its last components, which match wherever the job came from.
+    pub fn cluster_path(&self, file: &str) -> String {
+        let checkout = self.known.lock().checkout.clone();
+        let relative = checkout.and_then(|folder| Path::new(file).strip_prefix(folder).ok());
+        relative.map_or(file.into(), |path| path.display().to_string())
+    }
+
+    pub fn path_of(&self, source: Source) -> Result<String> {
+        match source.source_reference {
+            Some(reference @ 1..) => Ok(self.version(reference)?.0),
+            _ => source.path.context("the source has neither a path nor a sourceReference"),
+        }
+    }
+
+    pub fn version(&self, reference: usize) -> Result<(String, Arc<str>)> {
+        let version = self.known.lock().versions.get(reference.wrapping_sub(1)).cloned();
+        version.with_context(|| format!("there is no source {reference}"))
+    }
+
+    /// The reference and text of `file` as the stop's job runs it.
+    pub fn fetch(&self, session: &Session, stop: &Stop, file: &str) -> Result<(usize, Arc<str>)> {
+        let key = (stop.job, file.to_owned());
+        let known = self.known.lock().references.get(&key).copied();
+        if let Some(reference) = known {
+            return Ok((reference, self.version(reference)?.1));
+        }
+        let version = (file.to_owned(), Arc::from(normalized(&session.source(stop.key, file).wait()?)));
+        let mut known = self.known.lock();
+        let index = known.versions.iter().position(|other| *other == version).unwrap_or_else(|| {
+            known.versions.push(version.clone());
+            known.versions.len() - 1
+        });
+        known.references.insert(key, index + 1);
+        Ok((index + 1, version.1))
+    }
+
+    /// DAP's `Source` for a frame's file, if it has any text.
+    pub fn describe(&self, session: &Session, stop: &Stop, file: &str) -> Option<Value> {
+        let (reference, text) = self.fetch(session, stop, file).ok()?;
+        let name = printable(&Path::new(file).file_name()?.to_string_lossy());
+        Some(match self.copies(Path::new(file)).into_iter().find(|copy| holds(copy, &text)) {
+            Some(copy) => json!({"name": name, "path": copy}),
+            None => json!({"name": name, "sourceReference": reference, "origin": "from the cluster"}),
+        })
+    }
+
+    /// Where this machine may have the file: under the checkout by any of its tails, or at the same path.
+    fn copies(&self, file: &Path) -> Vec<PathBuf> {
+        let checkout = self.known.lock().checkout.clone();
+        let tails = file.ancestors().skip(1).filter_map(|head| file.strip_prefix(head).ok());
+        let mut copies: Vec<_> = tails.filter_map(|tail| Some(checkout.as_ref()?.join(tail))).collect();
+        copies.reverse();
+        copies.push(file.to_owned());
+        copies
+    }
+}
+
+fn holds(file: &Path, text: &str) -> bool {
+    // The path comes from a job, so it may name a device or something huge.
+    let plausible = file.metadata().is_ok_and(|it| it.is_file() && it.len() <= 2 * text.len() as u64 + 3);
+    plausible && std::fs::read_to_string(file).is_ok_and(|here| normalized(&here) == text)
+}

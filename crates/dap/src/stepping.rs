@@ -1,0 +1,184 @@
+//! Requests that move a task, and the stops that follow.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use hopstep_frontend::{call, catch_spec, in_script, into_target, printable, python};
+use hopstep_session::{Error, Motion, Reason, Stop, StopKey, Target};
+use serde_json::{Value, json};
+
+use crate::adapter::Adapter;
+use crate::arguments::{Evaluate, OnFrame, OnThread};
+use crate::inspect::Inspector;
+use crate::wire::Request;
+
+const CONSOLE_COMMANDS: &str =
+    ":into [TARGET], :follow [EXPR], :catch [COUNT] FUNCTION [if COND] and :cancel";
+
+impl Inspector {
+    /// The ways to step in at this stop, each with its label. Step Into takes the first.
+    fn ways_in(&self, stop: &Stop) -> Vec<(String, Motion)> {
+        if let Reason::Ambiguous(held) = &stop.reason
+            && !held.is_empty()
+        {
+            let way = |it: &hopstep_session::Candidate| {
+                (
+                    format!("{}: {}", it.index, call(&it.function, &it.args)),
+                    Motion::Into(Target::Index(it.index)),
+                )
+            };
+            return held.iter().map(way).collect();
+        }
+        let source = self.sources.fetch(&self.session, stop, &stop.file);
+        let launches = source.map(|(_, text)| python::launches(&text, stop.line)).unwrap_or_default();
+        let local = ("a local call".to_owned(), Motion::Step);
+        let any = |label: String| (label, Motion::Into(Target::Only));
+        let named = |(name, index): (&String, u32)| {
+            let repeated = launches.iter().filter(|other| *other == name).count() > 1;
+            (
+                format!("{name} (remote)"),
+                Motion::Into(if repeated { Target::Index(index) } else { Target::Name(name.clone()) }),
+            )
+        };
+        match &launches[..] {
+            [] => vec![local, any("a task that this line launches".into())],
+            [name] => vec![any(format!("{name} (remote)")), local],
+            several => several.iter().zip(0..).map(named).chain([local]).collect(),
+        }
+    }
+
+    pub fn step_in_targets(&self, request: &Request) -> Result<Value> {
+        let OnFrame { frame_id } = request.arguments()?;
+        let handle = self.handle(frame_id)?;
+        let ways = if handle.frame == 0 { self.ways_in(&handle.stop) } else { Vec::new() };
+        let targets: Vec<_> = ways
+            .iter()
+            .zip(1..)
+            .map(|((label, _), id)| json!({"id": id, "label": printable(label)}))
+            .collect();
+        Ok(json!({"targets": targets}))
+    }
+}
+
+impl Adapter {
+    pub fn resume(&mut self, request: &Request) -> Result<Value> {
+        let OnThread { thread_id, single_thread, .. } = request.arguments()?;
+        let (session, all) = (&self.debuggee()?.session, single_thread != Some(true));
+        let stops =
+            if all { self.threads.lock().stops() } else { vec![self.threads.lock().stop(thread_id)?] };
+        let resumed: Vec<_> = stops.iter().map(|stop| (stop.key, session.resume(stop.key))).collect();
+        for (key, outcome) in resumed {
+            self.threads.lock().resumed(key);
+            // One lost machine must not keep the others paused. Its own notice says what happened.
+            outcome.wait().or_else(|error| if all { Ok(()) } else { Err(error) })?;
+        }
+        Ok(json!({"allThreadsContinued": all}))
+    }
+
+    /// A step moves one task, whatever `singleThread` says.
+    pub fn step(&mut self, request: &Request) -> Result<Value> {
+        let OnThread { thread_id, target_id, .. } = request.arguments()?;
+        let stop = self.threads.lock().stop(thread_id)?;
+        let motion = match request.command.as_str() {
+            "next" => Motion::Next,
+            "stepOut" => Motion::Finish,
+            _ => {
+                let id = target_id.unwrap_or(1);
+                let way = self.inspector()?.ways_in(&stop).into_iter().nth(id.wrapping_sub(1));
+                way.with_context(|| format!("there is no target {id}"))?.1
+            }
+        };
+        self.begin_step(&stop, motion)?;
+        Ok(Value::Null)
+    }
+
+    fn begin_step(&self, from: &Arc<Stop>, motion: Motion) -> Result<()> {
+        self.debuggee()?.step(from.key, motion);
+        self.threads.lock().stepping(from);
+        Ok(())
+    }
+
+    pub fn pause(&mut self, request: &Request) -> Result<Value> {
+        let OnThread { thread_id, .. } = request.arguments()?;
+        let threads = self.threads.lock();
+        if threads.stop(thread_id).is_err() {
+            self.debuggee()?.pause(threads.task(thread_id)?);
+        }
+        Ok(Value::Null)
+    }
+
+    /// What DAP has no request for is typed in the debug console, after a colon.
+    pub fn console_command(&mut self, request: &Request) -> Result<Value> {
+        let Evaluate { expression, frame_id } = request.arguments()?;
+        let (name, rest) = expression.trim().split_once(' ').unwrap_or((expression.trim(), ""));
+        let (inspector, rest) = (self.inspector()?, rest.trim());
+        let step = |motion| self.begin_step(&inspector.frame_or_newest(frame_id)?.stop, motion);
+        match name {
+            ":into" => step(Motion::Into(into_target(rest)))?,
+            ":follow" => step(Motion::Follow((!rest.is_empty()).then(|| rest.to_owned())))?,
+            ":catch" => drop(inspector.session.catch(catch_spec(rest)?).wait()?),
+            ":cancel" => inspector.session.cancel_step(None).wait()?,
+            _ => bail!("the commands are {CONSOLE_COMMANDS}"),
+        }
+        Ok(json!({"result": "OK", "variablesReference": 0}))
+    }
+
+    pub fn stopped(&mut self, stop: Arc<Stop>) {
+        let Ok(debuggee) = self.debuggee() else { return };
+        if !in_script(&stop.node) {
+            debuggee.watch(stop.job);
+        }
+        // A script always stops on entry, which is how we learn the id to pause it by.
+        if stop.reason == Reason::Entry && !self.stop_on_entry {
+            self.threads.lock().thread_for(&stop);
+            return drop(debuggee.session.resume(stop.key));
+        }
+        let (reason, description) = match &stop.reason {
+            Reason::Breakpoint(_) | Reason::Hardcoded => ("breakpoint", None),
+            Reason::Step | Reason::Into | Reason::Follow => ("step", None),
+            Reason::Pause => ("pause", None),
+            Reason::Entry => ("entry", None),
+            Reason::Caught => ("breakpoint", Some("Caught in live traffic".into())),
+            Reason::Raised(error) => ("exception", Some(error.clone())),
+            Reason::Ambiguous(held) if held.is_empty() => {
+                ("step", Some("That line launched no matching task".into()))
+            }
+            Reason::Ambiguous(held) => {
+                let advice = "Step Into enters the first; Step Into Target or `:into INDEX` chooses";
+                let text = format!("{} launches are held. {advice}", held.len());
+                self.editor.output("console", &format!("{text}.\n"));
+                ("step", Some(text))
+            }
+        };
+        self.show_stop(stop, reason, description);
+    }
+
+    fn show_stop(&self, stop: Arc<Stop>, reason: &str, description: Option<String>) {
+        let asked_for = stop.step.is_some() || reason == "step";
+        let hit = if let Reason::Breakpoint(points) = &stop.reason {
+            self.breakpoints.ids(points)
+        } else {
+            Vec::new()
+        };
+        let (thread, busy) = self.threads.lock().stopped(stop);
+        let mut body = json!({
+            "reason": reason, "threadId": thread, "allThreadsStopped": false, "hitBreakpointIds": hit,
+            "preserveFocusHint": busy && !asked_for,
+        });
+        if let Some(description) = description {
+            body["description"] = printable(&description).into();
+            body["text"] = body["description"].clone();
+        }
+        self.editor.event("stopped", body);
+    }
+
+    /// If the task has not moved, the editor is put back where it was.
+    pub fn step_ended(&mut self, from: Option<StopKey>, error: Option<Error>) {
+        let stop = from.and_then(|from| self.threads.lock().end_step(from));
+        let Some(error) = error else { return };
+        self.editor.output("important", &format!("{error}\n"));
+        if let Some(stop) = stop.filter(|stop| self.debuggee().is_ok_and(|it| it.is_paused(stop.key))) {
+            self.show_stop(stop, "step", Some(error.to_string()));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Tasks as the editor's threads, and the numbers that name their frames and values while they are paused.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hopstep_frontend::{in_script, printable};
+use hopstep_session::{ArmedStep, Stop, StopKey, TaskId, TaskInfo};
+use serde_json::{Value, json};
+
+use crate::wire::Editor;
+
+/// The most running tasks that are listed. Paused ones always are.
+const MAX_RUNNING: usize = 200;
+
+struct Thread {
+    task: TaskId,
+    name: String,
+    is_script: bool,
+    /// Where the editor believes that it is paused.
+    stop: Option<Arc<Stop>>,
+    /// The stop that it is stepping from, and what it last said that it waits for.
+    step: Option<(Arc<Stop>, String)>,
+}
+
+/// A frame, or a value in it.
+#[derive(Clone)]
+pub struct Handle {
+    pub stop: Arc<Stop>,
+    /// An index into the backtrace.
+    pub frame: usize,
+    /// `None` stands for the frame and its variables.
+    pub value: Option<ValueAt>,
+}
+
+#[derive(Clone)]
+pub struct ValueAt {
+    pub expression: String,
+    pub path: Vec<u32>,
+    pub children: u32,
+}
+
+pub struct Threads {
+    editor: Arc<Editor>,
+    threads: BTreeMap<u32, Thread>,
+    handles: HashMap<u32, Handle>,
+    last_thread: u32,
+    last_handle: u32,
+}
+
+fn name(function: &str, node: &str, task: TaskId) -> String {
+    printable(&if in_script(node) {
+        format!("script on {node}")
+    } else {
+        format!("{function} on {node} ({task})")
+    })
+}
+
+impl Threads {
+    pub fn new(editor: Arc<Editor>) -> Self {
+        Self { editor, threads: BTreeMap::new(), handles: HashMap::new(), last_thread: 0, last_handle: 0 }
+    }
+
+    fn add(&mut self, task: TaskId, name: String, is_script: bool) -> u32 {
+        self.last_thread += 1;
+        self.threads.insert(self.last_thread, Thread { task, name, is_script, stop: None, step: None });
+        self.editor.event("thread", json!({"reason": "started", "threadId": self.last_thread}));
+        self.last_thread
+    }
+
+    /// A thread of the stop's task that is not paused. A task with several Python threads can need several.
+    pub fn thread_for(&mut self, stop: &Stop) -> u32 {
+        let name = name(&stop.task_function, &stop.node, stop.task);
+        let free = |thread: &Thread| {
+            thread.task == stop.task && thread.stop.as_ref().is_none_or(|it| it.key == stop.key)
+        };
+        let landing = stop.step.is_some();
+        let fitting = self.threads.iter_mut().filter(|(_, thread)| free(thread));
+        match fitting.min_by_key(|(_, thread)| thread.step.is_some() != landing) {
+            Some((&id, thread)) => {
+                thread.name = name;
+                id
+            }
+            None => self.add(stop.task, name, in_script(&stop.node)),
+        }
+    }
+
+    /// Gives the thread's id, and whether the editor may be looking at another stop.
+    pub fn stopped(&mut self, stop: Arc<Stop>) -> (u32, bool) {
+        let busy = self.threads.values().any(|thread| thread.stop.is_some());
+        let id = self.thread_for(&stop);
+        self.threads.entry(id).and_modify(|thread| (thread.stop, thread.step) = (Some(stop), None));
+        (id, busy)
+    }
+
+    /// The editor sees the thread run from now on, though a failed step may put it back.
+    pub fn stepping(&mut self, stop: &Arc<Stop>) {
+        if let Some(thread) = self.threads.values_mut().find(|thread| is_at(thread, stop.key)) {
+            thread.step = Some((stop.clone(), String::new()));
+        }
+        self.resumed(stop.key);
+    }
+
+    pub fn resumed(&mut self, key: StopKey) {
+        self.handles.retain(|_, handle| handle.stop.key != key);
+        if let Some((id, thread)) = self.threads.iter_mut().find(|(_, thread)| is_at(thread, key)) {
+            thread.stop = None;
+            self.editor.event("continued", json!({"threadId": id, "allThreadsContinued": false}));
+        }
+    }
+
+    pub fn waiting(&mut self, step: &ArmedStep) {
+        let mut steps = self.threads.values_mut().filter_map(|thread| thread.step.as_mut());
+        if let Some((_, said)) =
+            steps.find(|(from, said)| Some(from.key) == step.from && *said != step.waiting_for)
+        {
+            said.clone_from(&step.waiting_for);
+            self.editor.output("console", &format!("Waiting for {said}\n"));
+        }
+    }
+
+    /// Gives the stop that the step began at.
+    pub fn end_step(&mut self, from: StopKey) -> Option<Arc<Stop>> {
+        let mut threads = self.threads.values_mut();
+        threads.find_map(|thread| thread.step.take_if(|(stop, _)| stop.key == from)).map(|(stop, _)| stop)
+    }
+
+    pub fn task(&self, id: u32) -> Result<TaskId> {
+        Ok(self.threads.get(&id).with_context(|| format!("there is no thread {id}"))?.task)
+    }
+
+    pub fn stop(&self, id: u32) -> Result<Arc<Stop>> {
+        self.task(id)?;
+        self.threads[&id].stop.clone().with_context(|| format!("thread {id} is not paused"))
+    }
+
+    pub fn stops(&self) -> Vec<Arc<Stop>> {
+        self.threads.values().filter_map(|thread| thread.stop.clone()).collect()
+    }
+
+    /// The answer to `threads`. With `live`, tasks that have begun are added and those that have ended go.
+    pub fn list(&mut self, live: Option<&[TaskInfo]>) -> Value {
+        if let Some(live) = live {
+            let live = &live[..live.len().min(MAX_RUNNING)];
+            let stays = |it: &Thread| {
+                it.is_script
+                    || it.stop.is_some()
+                    || it.step.is_some()
+                    || live.iter().any(|task| task.task == it.task)
+            };
+            for (id, _) in self.threads.extract_if(.., |_, thread| !stays(thread)) {
+                self.editor.event("thread", json!({"reason": "exited", "threadId": id}));
+            }
+            for task in live {
+                if let Some(node) = &task.node
+                    && !self.threads.values().any(|thread| thread.task == task.task)
+                {
+                    self.add(task.task, name(&task.function, node, task.task), false);
+                }
+            }
+        }
+        let rows: Vec<_> =
+            self.threads.iter().map(|(id, thread)| json!({"id": id, "name": thread.name})).collect();
+        json!({"threads": rows})
+    }
+
+    /// The number is good until the stop's thread runs on.
+    pub fn register(&mut self, handle: Handle) -> u32 {
+        self.last_handle = self.last_handle % i32::MAX as u32 + 1;
+        if self.threads.values().any(|thread| is_at(thread, handle.stop.key)) {
+            self.handles.insert(self.last_handle, handle);
+        }
+        self.last_handle
+    }
+
+    pub fn handle(&self, id: u32) -> Result<Handle> {
+        self.handles
+            .get(&id)
+            .cloned()
+            .with_context(|| format!("{id} names no frame or value of a paused task"))
+    }
+}
+
+fn is_at(thread: &Thread, key: StopKey) -> bool {
+    thread.stop.as_ref().is_some_and(|stop| stop.key == key)
+}

@@ -1,0 +1,155 @@
+//! The program under debug: a session, its cluster, and maybe a script. All that they do comes as one stream.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use hopstep_client::Embedded;
+use hopstep_session::{Error, JobId, Motion, Options, Pending, Session, Stop, StopKey, TaskId, Update};
+use parking_lot::Mutex;
+
+use crate::Script;
+use crate::script::Process;
+
+/// How often a watched job's owner is asked whether it has ended.
+const WATCH_EVERY: Duration = Duration::from_millis(500);
+
+pub enum Happening {
+    /// Steps land here, as `Update::Stopped`.
+    Update(Update),
+    /// A step is over, with an `error` if it did not land. `from` is `None` for a pause.
+    StepEnded {
+        from: Option<StopKey>,
+        error: Option<Error>,
+    },
+    Printed {
+        stream: &'static str,
+        text: String,
+    },
+    /// With its exit code, or 128 plus the signal that ended it.
+    ScriptEnded(u8),
+    JobEnded(JobId),
+}
+
+pub(crate) type Tell = Arc<dyn Fn(Happening) + Send + Sync>;
+
+/// Dropping it ends the script, detaches, and stops an embedded cluster.
+pub struct Debuggee {
+    pub session: Session,
+    process: Option<Process>,
+    watched: Arc<Mutex<BTreeSet<JobId>>>,
+    cluster: PathBuf,
+    python: PathBuf,
+    tell: Tell,
+    embedded: Option<Embedded>,
+}
+
+impl Debuggee {
+    /// With a script but no cluster, this starts an embedded one. The script waits for [`Self::start`].
+    pub fn connect(
+        cluster: Option<&Path>,
+        python: &Path,
+        script: Option<&Script>,
+        tell: impl Fn(Happening) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let sources = script.map(Script::folder).into_iter().collect::<Result<_>>()?;
+        let (cluster, embedded) = match (cluster, script) {
+            (Some(file), _) => (std::path::absolute(file)?, None),
+            (None, Some(_)) => {
+                let embedded =
+                    Embedded::start(&[python.as_os_str(), "-m".as_ref(), "hopstep".as_ref()], None)?;
+                (embedded.cluster_file(), Some(embedded))
+            }
+            (None, None) => {
+                bail!("with no script to run, name a cluster: --cluster FILE or $HOPSTEP_CLUSTER")
+            }
+        };
+        let session = Session::connect(Options { cluster: cluster.clone(), sources, ..Options::default() })?;
+        let tell: Tell = Arc::new(tell);
+        let (updates, relay) = (session.updates(), tell.clone());
+        thread::spawn(move || updates.into_iter().for_each(|update| relay(Happening::Update(update))));
+        Ok(Self {
+            session,
+            process: None,
+            watched: Arc::default(),
+            cluster,
+            python: python.into(),
+            tell,
+            embedded,
+        })
+    }
+
+    /// A script that is `debugged` stops on its first statement. Call this from a thread that outlives it.
+    pub fn start(&mut self, script: &Script, debugged: bool) -> Result<()> {
+        let command = script.command(&self.python, &self.cluster, debugged.then(|| self.session.route()));
+        self.process = Some(Process::spawn(command, self.embedded.is_some(), self.tell.clone())?);
+        Ok(())
+    }
+
+    pub fn wait_for_script(&self) {
+        self.process.iter().for_each(Process::wait);
+    }
+
+    pub fn end_script(&self) {
+        self.process.iter().for_each(Process::end);
+    }
+
+    /// Returns at once. The landing or the failure is a [`Happening`].
+    pub fn step(&self, from: StopKey, motion: Motion) {
+        self.report_end(Some(from), self.session.step(from, motion, None));
+    }
+
+    /// Like a step.
+    pub fn pause(&self, task: TaskId) {
+        self.report_end(None, self.session.pause(task, None));
+    }
+
+    fn report_end(&self, from: Option<StopKey>, landing: Pending<Arc<Stop>>) {
+        let tell = self.tell.clone();
+        thread::spawn(move || {
+            let error =
+                landing.wait().err().filter(|it| !matches!(it, Error::Ambiguous { .. } | Error::Closed(_)));
+            tell(Happening::StepEnded { from, error });
+        });
+    }
+
+    /// Reports the job's end as [`Happening::JobEnded`].
+    pub fn watch(&self, job: JobId) {
+        if !self.watched.lock().insert(job) {
+            return;
+        }
+        let (session, watched, tell) = (self.session.clone(), self.watched.clone(), self.tell.clone());
+        thread::spawn(move || {
+            loop {
+                thread::sleep(WATCH_EVERY);
+                match session.tasks(job).wait() {
+                    Ok(tasks) if tasks.is_empty() => break,
+                    Err(Error::TaskFinished(_)) => break,
+                    Err(Error::Closed(_)) => return,
+                    _ => {}
+                }
+            }
+            watched.lock().remove(&job);
+            tell(Happening::JobEnded(job));
+        });
+    }
+
+    /// The watched jobs that have not ended.
+    pub fn jobs(&self) -> Vec<JobId> {
+        self.watched.lock().iter().copied().collect()
+    }
+
+    pub fn is_paused(&self, key: StopKey) -> bool {
+        self.session.stops().iter().any(|stop| stop.key == key)
+    }
+}
+
+impl Drop for Debuggee {
+    fn drop(&mut self) {
+        self.end_script();
+        self.session.detach();
+    }
+}

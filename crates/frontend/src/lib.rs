@@ -1,0 +1,10 @@
+//! What the terminal and the editor adapter share: the program under debug, and the words for what it does.
+
+mod debuggee;
+pub mod python;
+mod script;
+mod words;
+
+pub use debuggee::{Debuggee, Happening};
+pub use script::{Script, Streams};
+pub use words::{call, catch_spec, in_script, into_target, printable, ref_summary};

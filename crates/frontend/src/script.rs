@@ -1,0 +1,158 @@
+//! The debugged script, as a child process.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::io::{BufRead, BufReader, Read};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hopstep_session::SessionRoute;
+use nix::sys::signal::{self, SigHandler, Signal};
+use nix::unistd::Pid;
+
+use crate::Happening;
+use crate::debuggee::Tell;
+
+/// How long a script has between `SIGTERM` and `SIGKILL`.
+const END_WITHIN: Duration = Duration::from_secs(2);
+/// How long output may trail the script's end. A process that it left behind can hold its pipes for ever.
+const DRAIN_WITHIN: Duration = Duration::from_secs(1);
+/// A longer line of output is passed on in pieces.
+const MAX_LINE_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Streams {
+    /// It shares the debugger's input and output.
+    Shared,
+    /// It shares the output. The input holds debugger commands, so it gets none.
+    OutputOnly,
+    /// Its output comes as [`Happening::Printed`].
+    #[default]
+    Captured,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Script {
+    /// Relative to `cwd`.
+    pub program: PathBuf,
+    pub args: Vec<OsString>,
+    pub cwd: Option<PathBuf>,
+    /// `None` unsets the variable.
+    pub env: BTreeMap<String, Option<String>>,
+    pub streams: Streams,
+}
+
+impl Script {
+    /// The folder that its modules are in. It fails if there is no such script.
+    pub(crate) fn folder(&self) -> Result<PathBuf> {
+        let path = self.cwd.clone().unwrap_or_default().join(&self.program);
+        let mut path = path.canonicalize().with_context(|| format!("cannot open {}", path.display()))?;
+        ensure!(path.is_file(), "{} is not a file", path.display());
+        path.pop();
+        Ok(path)
+    }
+
+    /// With a `session`, the script stops on its first statement.
+    pub(crate) fn command(&self, python: &Path, cluster: &Path, session: Option<SessionRoute>) -> Command {
+        let mut command = Command::new(python);
+        command.env("PYTHONUNBUFFERED", "1");
+        for (name, value) in &self.env {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
+        if let Some(SessionRoute { session, via }) = session {
+            command.args(["-m", "hopstep._script"]);
+            command.env("HOPSTEP_DEBUG_SESSION", format!("{session}:{via}")).env("HOPSTEP_DEBUG_STOP", "1");
+        }
+        command.arg(&self.program).args(&self.args).env("HOPSTEP_CLUSTER", cluster);
+        if let Some(cwd) = &self.cwd {
+            command.current_dir(cwd);
+        }
+        match self.streams {
+            Streams::Shared => &mut command,
+            Streams::OutputOnly => command.stdin(Stdio::null()),
+            Streams::Captured => command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()),
+        };
+        command
+    }
+}
+
+/// Dropping it ends the script.
+pub(crate) struct Process {
+    pid: Pid,
+    /// Disconnected once the script has ended.
+    alive: mpsc::Receiver<()>,
+}
+
+impl Process {
+    /// With `dies_with_us`, even a debugger that is killed takes the script along.
+    pub(crate) fn spawn(mut command: Command, dies_with_us: bool, tell: Tell) -> Result<Self> {
+        // SAFETY: between fork and exec this makes two system calls, and installs no handler.
+        unsafe {
+            command.pre_exec(move || {
+                // Ctrl-C is for the debugger. A process group of its own would keep the script from `input()`.
+                signal::signal(Signal::SIGINT, SigHandler::SigIgn)?;
+                Ok(nix::sys::prctl::set_pdeathsig(dies_with_us.then_some(Signal::SIGKILL))?)
+            });
+        }
+        let mut child = command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
+        let (running, alive) = mpsc::channel();
+        let pid = Pid::from_raw(child.id() as i32);
+        thread::spawn(move || {
+            let drained = relay_output(&mut child, &tell);
+            let code =
+                child.wait().ok().and_then(|end| end.code().or(end.signal().map(|number| 128 + number)));
+            drop(running);
+            let _ = drained.recv_timeout(DRAIN_WITHIN);
+            tell(Happening::ScriptEnded(code.map_or(1, |code| code as u8)));
+        });
+        Ok(Self { pid, alive })
+    }
+
+    pub(crate) fn wait(&self) {
+        let _ = self.alive.recv();
+    }
+
+    pub(crate) fn end(&self) {
+        for (patience, signal) in [(Duration::ZERO, Signal::SIGTERM), (END_WITHIN, Signal::SIGKILL)] {
+            if self.alive.recv_timeout(patience) == Err(RecvTimeoutError::Timeout) {
+                let _ = signal::kill(self.pid, signal);
+            }
+        }
+        self.wait();
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
+
+/// The receiver is disconnected once every captured stream has ended.
+fn relay_output(child: &mut Child, tell: &Tell) -> mpsc::Receiver<()> {
+    let (open, drained) = mpsc::channel();
+    let pipes: [(_, Option<Box<dyn Read + Send>>); 2] = [
+        ("stdout", child.stdout.take().map(|pipe| Box::new(pipe) as _)),
+        ("stderr", child.stderr.take().map(|pipe| Box::new(pipe) as _)),
+    ];
+    for (stream, pipe) in pipes {
+        let (Some(pipe), tell, open) = (pipe, tell.clone(), open.clone()) else { continue };
+        thread::spawn(move || {
+            let (mut pipe, mut line) = (BufReader::new(pipe), Vec::new());
+            while let Ok(1..) = pipe.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line) {
+                tell(Happening::Printed { stream, text: String::from_utf8_lossy(&line).into_owned() });
+                line.clear();
+            }
+            drop(open);
+        });
+    }
+    drained
+}

@@ -1,0 +1,98 @@
+//! Text that both front ends read or show.
+
+use std::fmt::Write;
+
+use anyhow::{Result, bail};
+use hopstep_session::{CatchSpec, Location, PointSpec, RefInfo, Target};
+
+/// Spells out, as Python would, each character that could drive a terminal or reorder text.
+pub fn printable(text: &str) -> String {
+    let mut safe = String::with_capacity(text.len());
+    for letter in text.chars() {
+        let _ = match letter {
+            '\n' | '\t' => safe.write_char(letter),
+            '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => write!(safe, "\\u{:04x}", letter as u32),
+            _ if letter.is_control() => write!(safe, "\\x{:02x}", letter as u32),
+            _ => safe.write_char(letter),
+        };
+    }
+    safe
+}
+
+/// Whether a stop or frame on this node is in a client's own code, and not in a task.
+pub fn in_script(node: &str) -> bool {
+    node == "client"
+}
+
+/// A task as a call, on one short line.
+pub fn call(function: &str, args: &str) -> String {
+    const MAX_LETTERS: usize = 72;
+    let shown: String = args.chars().take(MAX_LETTERS).collect();
+    let more = if shown.len() < args.len() { "..." } else { "" };
+    format!("{function}({}{more})", shown.replace(['\n', '\t'], " "))
+}
+
+/// A ref's task, machine, state and value.
+pub fn ref_summary(info: &RefInfo) -> String {
+    let mut text = format!("ref to task {}", info.object);
+    if let Some(task) = &info.pending {
+        let _ = write!(text, " {}", call(&task.function, &task.args));
+    }
+    if let Some(node) = &info.node {
+        let _ = write!(text, " on {node}");
+    }
+    let _ = write!(text, ", {}", info.state_name());
+    if let Some(value) = &info.value {
+        let _ = write!(text, ": {value}");
+    }
+    text
+}
+
+/// What follows `into`.
+pub fn into_target(text: &str) -> Target {
+    match text.trim() {
+        "" => Target::Only,
+        text => text.parse().map_or_else(|_| Target::Name(text.to_owned()), Target::Index),
+    }
+}
+
+/// What follows `catch`: `[COUNT] FUNCTION [if CONDITION]`.
+pub fn catch_spec(text: &str) -> Result<CatchSpec> {
+    let (head, condition) = match text.split_once(" if ") {
+        Some((head, condition)) => (head, Some(condition.trim().to_owned())),
+        None => (text, None),
+    };
+    let (count, function) = match head.split_whitespace().collect::<Vec<_>>()[..] {
+        [function] => (Ok(1), function),
+        [count, function] => (count.parse(), function),
+        _ => (Ok(0), ""),
+    };
+    match (count, function.parse().map(|spec: PointSpec| spec.location)) {
+        (Ok(count @ 1..), Ok(Location::Function(function))) => {
+            Ok(CatchSpec { condition, count, ..CatchSpec::next(function) })
+        }
+        _ => bail!("a catch names a task's function, as in: catch 2 price_route if order['lane'] == 'X'"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_control_code_is_printable() {
+        let everything: String = ('\0'..='\u{ffff}').collect();
+        assert!(printable(&everything).chars().all(|it| !it.is_control() || "\n\t".contains(it)));
+        assert_eq!(printable("é\x1b[2J\r\u{9b}\u{202e}"), r"é\x1b[2J\x0d\x9b\u202e");
+    }
+
+    #[test]
+    fn a_catch_has_a_count_and_a_condition() {
+        let spec = catch_spec("3 pricing.route if a if b else c").unwrap();
+        assert_eq!((spec.count, &*spec.function), (3, "route"));
+        assert_eq!(spec.condition.as_deref(), Some("a if b else c"));
+        for bad in ["", "0 route", "route if", "pricing.py:3", "a b c"] {
+            assert!(catch_spec(bad).is_err(), "{bad}");
+        }
+    }
+}

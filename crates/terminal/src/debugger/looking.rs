@@ -1,0 +1,236 @@
+//! Frames, source and values.
+
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hopstep_frontend::{in_script, python, ref_summary};
+use hopstep_session::{Frame, Scope, Variable};
+
+use super::{Debugger, answer, points};
+use crate::command::Listing;
+use crate::screen::{FAINT, MACHINE, PLAIN, STRONG, Text};
+use crate::source::{Source, position};
+
+/// How many lines `list` shows on each side.
+const LIST_CONTEXT: u32 = 5;
+/// How many lines a terminal shows on each side, on arriving somewhere new.
+const ARRIVAL_CONTEXT: u32 = 2;
+const PRETTY_WIDTH: usize = 80;
+const MAX_CACHED_SOURCES: usize = 256;
+const AS_AT_LAUNCH: &str = "variables as they were at the launch";
+
+pub(super) fn pretty(repr: &str) -> String {
+    python::reflow(repr, PRETTY_WIDTH)
+}
+
+fn around(line: u32, context: u32) -> RangeInclusive<u32> {
+    line.saturating_sub(context)..=line.saturating_add(context)
+}
+
+fn frame_row(index: usize, frame: &Frame) -> Text {
+    let at = match frame.line {
+        0 => "(launched before the attach)".into(),
+        line => format!("at {}", position(&frame.file, line)),
+    };
+    Text::new(FAINT, format!("#{index:<2} ")).and(STRONG, &frame.function).and(PLAIN, format!(" {at}"))
+}
+
+impl Debugger {
+    pub(super) fn frame(&self) -> Result<Frame> {
+        let focus = self.focus()?;
+        Ok(focus.stop.backtrace().swap_remove(focus.frame))
+    }
+
+    pub(super) fn backtrace(&self) -> Result<()> {
+        let (focus, mut hops) = (self.focus()?, None);
+        for (index, frame) in focus.stop.backtrace().iter().enumerate() {
+            if hops.replace(frame.hops) != Some(frame.hops) {
+                let whose =
+                    if in_script(&frame.node) { "the script".into() } else { format!("task {}", frame.task) };
+                let by = if frame.hops > 0 { "launched by " } else { "" };
+                self.screen.show(Text::new(PLAIN, format!("{by}{whose} on ")).and(MACHINE, &frame.node));
+            }
+            self.screen.show(
+                Text::new(STRONG, if index == focus.frame { "> " } else { "  " })
+                    .join(frame_row(index, frame)),
+            );
+        }
+        Ok(())
+    }
+
+    /// Moves towards the callers, or with a negative count away from them, as far as there are frames.
+    pub(super) fn climb(&mut self, count: i64) -> Result<()> {
+        let focus = self.focus()?;
+        let index = (focus.frame as i64 + count).clamp(0, focus.stop.backtrace().len() as i64 - 1) as usize;
+        let end = if count > 0 { "outermost" } else { "innermost" };
+        ensure!(index != focus.frame || count == 0, "this is the {end} frame");
+        self.select(index)
+    }
+
+    pub(super) fn select(&mut self, index: usize) -> Result<()> {
+        let stop = self.focus()?.stop.clone();
+        let frame =
+            stop.backtrace().into_iter().nth(index).with_context(|| format!("there is no frame {index}"))?;
+        let mut row = frame_row(index, &frame).and(PLAIN, " on ").and(MACHINE, &frame.node);
+        if frame.hops > 0 {
+            let live = answer(self.session.locals(stop.key, index))?.live;
+            row = row.and(FAINT, format!(" ({})", if live { "live variables" } else { AS_AT_LAUNCH }));
+        }
+        self.focus = Some(super::Focus { stop, frame: index, listed: None });
+        self.screen.show(row);
+        self.show_line(true);
+        Ok(())
+    }
+
+    fn source(&mut self) -> Result<Rc<Source>> {
+        let (stop, file) = (&self.focus()?.stop, self.frame()?.file);
+        ensure!(!file.is_empty(), "this frame's line is not known: it launched its child before the attach");
+        let key = (stop.job, file);
+        if let Some(source) = self.sources.get(&key) {
+            return Ok(source.clone());
+        }
+        let source = Rc::new(Source::new(&answer(self.session.source(stop.key, &key.1))?));
+        if self.sources.len() == MAX_CACHED_SOURCES {
+            self.sources.clear();
+        }
+        self.sources.insert(key, source.clone());
+        Ok(source)
+    }
+
+    /// Shows the selected frame's line, if it has any source.
+    pub(super) fn show_line(&mut self, arriving: bool) {
+        let context = if arriving && self.screen.is_terminal { ARRIVAL_CONTEXT } else { 0 };
+        let _ = self.frame().and_then(|frame| self.show_lines(around(frame.line, context)));
+    }
+
+    fn show_lines(&mut self, lines: RangeInclusive<u32>) -> Result<()> {
+        let (frame, source, points) = (self.frame()?, self.source()?, self.session.points());
+        ensure!(*lines.start() <= source.last_line(), "the file ends at line {}", source.last_line());
+        for number in *lines.start()..=source.last_line().min(*lines.end()) {
+            let marked = points.iter().any(|point| points::is_at(point, &frame.file, number));
+            source
+                .line(number, number == frame.line, marked)
+                .into_iter()
+                .for_each(|line| self.screen.show(line));
+        }
+        Ok(())
+    }
+
+    pub(super) fn list(&mut self, listing: Listing) -> Result<()> {
+        let lines = match (listing, self.focus()?.listed) {
+            (Listing::More, Some(last)) => around(last.saturating_add(LIST_CONTEXT + 1), LIST_CONTEXT),
+            (Listing::More | Listing::Here, _) => around(self.frame()?.line, LIST_CONTEXT),
+            (Listing::Around(line), _) => around(line, LIST_CONTEXT),
+            (Listing::Between(first, last), _) => first..=last,
+        };
+        self.show_lines(lines.clone())?;
+        self.focus.iter_mut().for_each(|focus| focus.listed = Some(*lines.end()));
+        Ok(())
+    }
+
+    fn definition(&mut self) -> Result<Option<python::Definition>> {
+        let frame = self.frame()?;
+        Ok(python::definition(&self.source()?.text, &frame.function, frame.line))
+    }
+
+    pub(super) fn list_function(&mut self) -> Result<()> {
+        let lines = self.definition()?.map_or(1..=u32::MAX, |definition| definition.lines);
+        self.show_lines(lines)
+    }
+
+    fn evaluate(&self, expression: &str) -> Result<(Variable, bool)> {
+        let focus = self.focus()?;
+        let Scope { mut variables, live } =
+            answer(self.session.eval(focus.stop.key, focus.frame, expression))?;
+        Ok((variables.pop().context("the expression gave no value")?, live))
+    }
+
+    /// For a ref, how it stands. Otherwise the repr.
+    fn value(&self, variable: &Variable) -> String {
+        let info = self.focus.as_ref().zip(variable.object).and_then(|(focus, object)| {
+            answer(self.session.describe(focus.stop.key, focus.frame, object)).ok()
+        });
+        info.map_or_else(|| variable.display.clone(), |info| ref_summary(&info))
+    }
+
+    pub(super) fn print(&self, expression: &str, lay_out: fn(&str) -> String) -> Result<()> {
+        let (variable, live) = self.evaluate(expression)?;
+        let remark = if live { "" } else { "  (as at the launch)" };
+        self.screen.show(Text::new(PLAIN, lay_out(&self.value(&variable))).and(FAINT, remark));
+        Ok(())
+    }
+
+    /// A line that is no command may be a mistyped one.
+    pub(super) fn expression(&self, text: &str) -> Result<()> {
+        self.print(text, str::to_owned).map_err(|error| {
+            let unparsed = ["NameError", "SyntaxError"].iter().any(|kind| error.to_string().contains(kind));
+            match unparsed || self.focus.is_none() {
+                true => anyhow!("{error}\nThat is not a command either: see `help`."),
+                false => error,
+            }
+        })
+    }
+
+    pub(super) fn what_is(&self, expression: &str) -> Result<()> {
+        self.screen.show(self.evaluate(expression)?.0.type_name);
+        Ok(())
+    }
+
+    pub(super) fn args(&mut self) -> Result<()> {
+        let parameters = self.definition()?.map(|definition| definition.parameters);
+        self.locals(Some(parameters.unwrap_or_default()))
+    }
+
+    pub(super) fn locals(&self, only: Option<Vec<String>>) -> Result<()> {
+        let focus = self.focus()?;
+        let Scope { mut variables, live } = answer(self.session.locals(focus.stop.key, focus.frame))?;
+        variables.retain(|variable| only.as_ref().is_none_or(|names| names.contains(&variable.name)));
+        if !live {
+            self.screen.show(Text::new(FAINT, format!("({AS_AT_LAUNCH})")));
+        }
+        if variables.is_empty() {
+            self.screen.show(if only.is_some() { "No arguments." } else { "No variables." });
+        }
+        variables.iter().for_each(|variable| self.show_named(&variable.name, variable));
+        Ok(())
+    }
+
+    fn show_named(&self, name: &str, variable: &Variable) {
+        self.screen.show(Text::new(STRONG, name).and(PLAIN, format!(" = {}", self.value(variable))));
+    }
+
+    pub(super) fn display(&mut self, expression: Option<String>) -> Result<()> {
+        let Some(expression) = expression else {
+            self.screen.show(if self.displays.is_empty() {
+                "Nothing is displayed.".into()
+            } else {
+                self.displays.join("\n")
+            });
+            return Ok(());
+        };
+        match self.evaluate(&expression) {
+            Ok((variable, _)) => self.show_named(&expression, &variable),
+            Err(error) => self.screen.show(format!("{expression} has no value yet ({error})")),
+        }
+        if !self.displays.contains(&expression) {
+            self.displays.push(expression);
+        }
+        Ok(())
+    }
+
+    pub(super) fn undisplay(&mut self, expression: Option<String>) -> Result<()> {
+        let before = self.displays.len();
+        self.displays.retain(|shown| expression.as_ref().is_some_and(|unwanted| unwanted != shown));
+        ensure!(self.displays.len() < before, "that is not displayed");
+        Ok(())
+    }
+
+    pub(super) fn show_displays(&self) {
+        for expression in &self.displays {
+            if let Ok((variable, _)) = self.evaluate(expression) {
+                self.show_named(expression, &variable);
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Commands that let tasks run, the waits that follow them, and what happens meanwhile.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use hopstep_frontend::{Happening, Script};
+use hopstep_session::{Error, Event, EventKind, JobId, Motion, Update};
+
+use super::{Debugger, ScriptState, TICK, answer, interrupted};
+use crate::screen::{FAINT, PLAIN, Text};
+
+/// A wait that lasts this long says what it is for.
+const EXPLAIN_AFTER: Duration = Duration::from_millis(600);
+
+impl Debugger {
+    pub(super) fn start(&mut self, script: &Script) -> Result<()> {
+        self.debuggee.start(script, true)?;
+        self.script = ScriptState::Running;
+        self.wait_until(|this| this.focus.is_some() || this.nothing_runs(), |_| None);
+        self.leave_if_over();
+        Ok(())
+    }
+
+    pub(super) fn attach(&mut self, job: &str) -> Result<()> {
+        let job: JobId = job.parse()?;
+        answer(self.session.attach(job))?;
+        self.debuggee.watch(job);
+        self.last_job = Some(job);
+        self.screen.show(format!("Attached to job {job}. It runs on: see `tasks`, then `break` or `pause`."));
+        Ok(())
+    }
+
+    pub(super) fn carry_on(&mut self) -> Result<()> {
+        if let Some(focus) = self.focus.take() {
+            answer(self.session.resume(focus.stop.key))?;
+        }
+        match self.others.next().or_else(|| self.left_paused()) {
+            Some(stop) if !self.stepping => self.go_to(stop),
+            _ => self.wait()?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn step(&mut self, motion: Motion) -> Result<()> {
+        let from = self.focus()?.stop.key;
+        self.begin_step()?;
+        self.debuggee.step(from, motion);
+        self.wait()
+    }
+
+    pub(super) fn pause(&mut self, task: &str) -> Result<()> {
+        let task = task.parse()?;
+        self.begin_step()?;
+        self.debuggee.pause(task);
+        self.wait()
+    }
+
+    fn begin_step(&mut self) -> Result<()> {
+        ensure!(!self.stepping, "another step is under way: `wait` for it or `cancel` it");
+        self.stepping = true;
+        Ok(())
+    }
+
+    pub(super) fn cancel(&mut self) -> Result<()> {
+        ensure!(self.stepping, "no step is under way");
+        answer(self.session.cancel_step(None))?;
+        self.stepping = false;
+        self.screen.show("The step is cancelled.");
+        Ok(())
+    }
+
+    pub(super) fn wait(&mut self) -> Result<()> {
+        if self.stepping {
+            let why = |this: &Self| this.session.armed_steps().pop().map(|step| step.waiting_for);
+            if !self.wait_until(|this| !this.stepping, why) {
+                self.screen.notice("The step is still under way: `wait` for it or `cancel` it.");
+            }
+        } else {
+            let why = |this: &Self| (this.script == ScriptState::None).then(|| "a task to stop".to_owned());
+            let before = self.focus.as_ref().map(|focus| focus.stop.key);
+            let moved =
+                move |this: &Self| this.focus.as_ref().is_some_and(|focus| Some(focus.stop.key) != before);
+            if !self.wait_until(|this| moved(this) || this.others.any() || this.nothing_runs(), why) {
+                self.screen.notice("Everything runs on. `continue` waits again.");
+            } else if !moved(self) {
+                match self.others.next() {
+                    Some(stop) => self.go_to(stop),
+                    None if self.script == ScriptState::None => {
+                        self.screen.show("There is nothing to wait for.")
+                    }
+                    None => {}
+                }
+            }
+        }
+        self.leave_if_over();
+        Ok(())
+    }
+
+    /// False if Ctrl-C came first. `why` completes "Waiting for".
+    fn wait_until(&mut self, done: impl Fn(&Self) -> bool, why: impl Fn(&Self) -> Option<String>) -> bool {
+        let (mut explain_at, mut said) = (Instant::now() + EXPLAIN_AFTER, None);
+        while !done(self) {
+            if interrupted() {
+                self.screen.show("");
+                return false;
+            }
+            self.pump(TICK);
+            if Instant::now() >= explain_at && !done(self) {
+                explain_at = Instant::now() + EXPLAIN_AFTER;
+                self.announce_others(true);
+                if let Some(why) = why(self).filter(|why| said.as_ref() != Some(why)) {
+                    let hint =
+                        if self.interactive && said.is_none() { " (Ctrl-C for the prompt)" } else { "" };
+                    self.screen.notice(format!("Waiting for {why}{hint}"));
+                    said = Some(why);
+                }
+            }
+        }
+        true
+    }
+
+    fn nothing_runs(&self) -> bool {
+        self.leaving
+            || self.script != ScriptState::Running
+                && self.debuggee.jobs().is_empty()
+                && self.session.catches().is_empty()
+    }
+
+    fn leave_if_over(&mut self) {
+        self.leaving |= matches!(self.script, ScriptState::Ended(_))
+            && self.nothing_runs()
+            && self.session.stops().is_empty();
+    }
+
+    /// Detaches, lets the script finish, and gives its exit code.
+    pub(super) fn leave(&mut self) -> u8 {
+        (self.leaving, self.focus) = (true, None);
+        self.session.detach();
+        let (deadline, mut hinted) = (Instant::now() + EXPLAIN_AFTER, !self.interactive);
+        loop {
+            match self.script {
+                ScriptState::None => return 0,
+                ScriptState::Ended(code) => return code,
+                ScriptState::Running if interrupted() => self.debuggee.end_script(),
+                ScriptState::Running => _ = self.pump(TICK),
+            }
+            if self.script == ScriptState::Running
+                && Instant::now() > deadline
+                && !std::mem::replace(&mut hinted, true)
+            {
+                self.screen.notice("Detached. Waiting for the script to finish (Ctrl-C ends it)");
+            }
+        }
+    }
+
+    pub(super) fn show(&mut self, happening: Happening) {
+        match happening {
+            Happening::ScriptEnded(code) => {
+                self.script = ScriptState::Ended(code);
+                self.screen.show(format!("The script exited with code {code}."));
+            }
+            _ if self.leaving => {}
+            Happening::Update(Update::Stopped(stop)) => self.stopped(stop),
+            Happening::Update(Update::Resumed(stop)) => self.resumed(&stop),
+            Happening::Update(Update::Event(event)) => self.show_event(&event),
+            Happening::Update(Update::Closed(why)) => {
+                self.screen.error(why);
+                (self.leaving, self.stepping) = (true, false);
+            }
+            Happening::StepEnded { error: None | Some(Error::Cancelled), .. } => {}
+            Happening::StepEnded { error: Some(error), .. } => {
+                self.stepping = false;
+                self.screen.error(error);
+            }
+            Happening::JobEnded(job) => self.screen.show(format!("Job {job} has ended.")),
+            Happening::Update(Update::StepWaiting(_) | Update::StepFailed { .. } | Update::Point(_))
+            | Happening::Printed { .. } => {}
+        }
+    }
+
+    fn show_event(&self, event: &Event) {
+        match (event.kind, &event.node) {
+            (EventKind::Log, Some(node)) => {
+                self.screen.show(Text::new(FAINT, format!("[log, {node}] ")).and(PLAIN, &event.detail));
+            }
+            // The command or the stop says as much.
+            (EventKind::Attached | EventKind::Caught | EventKind::Released, _) => {}
+            (kind, _) => self.screen.notice(format!("[{}] {}", kind.name().replace('_', " "), event.detail)),
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Paused tasks: showing a stop, telling of the others, and moving among them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use hopstep_frontend::{call, in_script};
+use hopstep_session::{Candidate, Reason, Stop, StopKey};
+
+use super::{Debugger, Focus, ScriptState, answer};
+use crate::listing::{self, some_of};
+use crate::screen::{ERROR, FAINT, MACHINE, PLAIN, STRONG, Text};
+use crate::source::position;
+
+/// Stops that come within this time are told of together.
+const GATHER_FOR: Duration = Duration::from_millis(200);
+/// More tasks than this at one line share a row.
+const MAX_ROWS_A_LINE: usize = 5;
+const MAX_CANDIDATES_SHOWN: usize = 100;
+
+/// Stops that the user has not been at.
+#[derive(Default)]
+pub(super) struct Others {
+    unvisited: VecDeque<Arc<Stop>>,
+    untold: Vec<Arc<Stop>>,
+    first_untold: Option<Instant>,
+    /// The session may know of newer stops, whose news is still on its way here.
+    newest: Option<StopKey>,
+}
+
+impl Others {
+    pub(super) fn any(&self) -> bool {
+        !self.unvisited.is_empty()
+    }
+
+    pub(super) fn next(&self) -> Option<Arc<Stop>> {
+        self.unvisited.front().cloned()
+    }
+
+    fn forget(&mut self, stop: &Stop) {
+        self.unvisited.retain(|other| other.key != stop.key);
+        self.untold.retain(|other| other.key != stop.key);
+    }
+}
+
+impl Debugger {
+    pub(super) fn stopped(&mut self, stop: Arc<Stop>) {
+        let landing = stop.step.is_some() || matches!(stop.reason, Reason::Ambiguous(_));
+        self.others.newest = self.others.newest.max(Some(stop.key));
+        if self.script == ScriptState::None && !in_script(&stop.node) {
+            self.debuggee.watch(stop.job);
+        }
+        if landing && self.stepping || self.focus.is_none() && !self.stepping {
+            self.stepping = false;
+            self.go_to(stop);
+        } else {
+            self.others.first_untold.get_or_insert_with(Instant::now);
+            self.others.untold.push(stop.clone());
+            self.others.unvisited.push_back(stop);
+        }
+    }
+
+    /// The oldest stop that the user has moved away from.
+    pub(super) fn left_paused(&self) -> Option<Arc<Stop>> {
+        self.session.stops().into_iter().find(|stop| Some(stop.key) <= self.others.newest)
+    }
+
+    pub(super) fn resumed(&mut self, stop: &Stop) {
+        self.others.forget(stop);
+        self.focus.take_if(|focus| focus.stop.key == stop.key);
+    }
+
+    pub(super) fn announce_others(&mut self, now: bool) {
+        if self.others.first_untold.take_if(|since| now || since.elapsed() > GATHER_FOR).is_none() {
+            return;
+        }
+        let mut by_line: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for stop in self.others.untold.drain(..) {
+            by_line.entry(position(&stop.file, stop.line)).or_default().push(stop);
+        }
+        for (place, stops) in by_line {
+            self.screen.notice(match &stops[..] {
+                [stop] => format!("[also paused] {stop} at {place}: `switch {}`", stop.key.0),
+                _ => format!("[also paused] {} tasks at {place}: see `paused`", stops.len()),
+            });
+        }
+    }
+
+    /// Makes this the stop that commands are about, and shows it.
+    pub(super) fn go_to(&mut self, stop: Arc<Stop>) {
+        self.others.forget(&stop);
+        if !in_script(&stop.node) {
+            self.last_job = Some(stop.job);
+        }
+        self.focus = Some(Focus { stop: stop.clone(), frame: 0, listed: None });
+        if let Reason::Ambiguous(candidates) = &stop.reason {
+            self.show_candidates(candidates);
+        }
+        self.screen.show(headline(&stop));
+        if let Reason::Raised(error) = &stop.reason {
+            self.screen.show(Text::new(ERROR, error));
+        }
+        self.show_line(stop.reason != Reason::Step);
+        self.show_displays();
+    }
+
+    fn show_candidates(&self, candidates: &[Candidate]) {
+        if candidates.is_empty() {
+            return self.screen.error("that line launched no matching task");
+        }
+        self.screen.error(format!(
+            "{} launches match, and are held. Choose one with `into INDEX`:",
+            candidates.len()
+        ));
+        let row =
+            |it: &Candidate| vec![it.index.to_string(), it.task.to_string(), call(&it.function, &it.args)];
+        self.screen.show(Text::table(
+            &["INDEX", "TASK", "CALL"],
+            candidates.iter().take(MAX_CANDIDATES_SHOWN).map(row),
+        ));
+        if candidates.len() > MAX_CANDIDATES_SHOWN {
+            self.screen.show(format!("... and {} more", candidates.len() - MAX_CANDIDATES_SHOWN));
+        }
+    }
+
+    pub(super) fn list_paused(&self, all: bool) -> Result<()> {
+        let current = self.focus.as_ref().map(|focus| focus.stop.key);
+        let mark =
+            |stops: &[Arc<Stop>]| if stops.iter().any(|stop| Some(stop.key) == current) { "*" } else { "" };
+        let mut rows = Vec::new();
+        for group in self.session.stop_groups() {
+            let together = if all || group.stops.len() <= MAX_ROWS_A_LINE { 1 } else { group.stops.len() };
+            rows.extend(
+                group
+                    .stops
+                    .chunks(together)
+                    .map(|stops| [vec![mark(stops).into()], paused_row(stops)].concat()),
+            );
+        }
+        self.screen.show(match rows.is_empty() {
+            true => "No task is paused.".into(),
+            false => Text::table(&["", "N", "TASK", "MACHINE", "PARENT", "AT", "CALL"], rows),
+        });
+        Ok(())
+    }
+
+    fn find(&self, which: &str) -> Result<Arc<Stop>> {
+        let named = |stop: &Arc<Stop>| stop.key.0.to_string() == which || stop.task.to_string() == which;
+        self.session
+            .stops()
+            .into_iter()
+            .find(named)
+            .with_context(|| format!("{which} is not paused: see `paused`"))
+    }
+
+    pub(super) fn switch(&mut self, which: &str) -> Result<()> {
+        self.go_to(self.find(which)?);
+        Ok(())
+    }
+
+    pub(super) fn resume(&mut self, which: Option<&str>) -> Result<()> {
+        let stop = match which {
+            Some("all") => {
+                let count = answer(self.session.resume_all())?;
+                (self.focus, self.others) = (None, Others::default());
+                self.screen.show(format!("Resumed {count} {}.", if count == 1 { "task" } else { "tasks" }));
+                return Ok(());
+            }
+            Some(which) => self.find(which)?,
+            None => self.focus()?.stop.clone(),
+        };
+        answer(self.session.resume(stop.key))?;
+        self.resumed(&stop);
+        self.screen.show(format!("Resumed {stop}."));
+        Ok(())
+    }
+
+    pub(super) fn list_jobs(&self) -> Result<()> {
+        self.screen.show(listing::jobs(&answer(self.session.jobs())?));
+        Ok(())
+    }
+
+    pub(super) fn list_tasks(&self, job: Option<String>) -> Result<()> {
+        let job =
+            job.map(|job| job.parse()).transpose()?.or(self.last_job).context("name a job: see `jobs`")?;
+        let tasks = answer(self.session.tasks(job))?;
+        ensure!(!tasks.is_empty(), "job {job} is not running");
+        self.screen.show(listing::tasks(&tasks));
+        Ok(())
+    }
+}
+
+fn paused_row(stops: &[Arc<Stop>]) -> Vec<String> {
+    let first = &stops[0];
+    let (number, at) = (first.key.0.to_string(), position(&first.file, first.line));
+    if stops.len() == 1 {
+        let parent = first.parent.map_or("-".into(), |parent| parent.to_string());
+        return vec![
+            number,
+            first.task.to_string(),
+            first.node.clone(),
+            parent,
+            at,
+            call(&first.task_function, &first.args),
+        ];
+    }
+    let mut nodes: Vec<_> = stops.iter().map(|stop| &stop.node).collect();
+    nodes.sort();
+    nodes.dedup();
+    vec![
+        number,
+        format!("{} tasks", stops.len()),
+        some_of(&nodes),
+        "-".into(),
+        at,
+        call(&first.task_function, "..."),
+    ]
+}
+
+fn headline(stop: &Stop) -> Text {
+    let how = match &stop.reason {
+        Reason::Breakpoint(ids) => format!("Breakpoint {} in", some_of(ids)),
+        Reason::Hardcoded => "breakpoint() in".into(),
+        Reason::Step => "In".into(),
+        Reason::Into => "Stepped into".into(),
+        Reason::Follow => "Followed the result to".into(),
+        Reason::Pause | Reason::Ambiguous(_) => "Paused in".into(),
+        Reason::Caught => "Caught".into(),
+        Reason::Entry => "Starting in".into(),
+        Reason::Raised(_) => "Exception in".into(),
+    };
+    let whose = match stop.attempt {
+        _ if in_script(&stop.node) => "the script".into(),
+        ..=1 => format!("task {}", stop.task),
+        attempt => format!("task {}, attempt {attempt}", stop.task),
+    };
+    Text::new(PLAIN, how + " ")
+        .and(STRONG, &stop.function)
+        .and(PLAIN, format!(" at {} on ", position(&stop.file, stop.line)))
+        .and(MACHINE, &stop.node)
+        .and(FAINT, format!(" ({whose})"))
+}

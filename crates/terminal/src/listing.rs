@@ -1,0 +1,113 @@
+//! Jobs, tasks and sessions, as tables and as JSON.
+
+use std::time::Duration;
+
+use hopstep_frontend::{call, printable};
+use hopstep_session::{SessionInfo, TaskInfo};
+use serde_json::{Value, json};
+
+use crate::screen::Text;
+
+/// The most ids in one cell.
+const MAX_IDS: usize = 3;
+
+pub fn jobs(jobs: &[TaskInfo]) -> Text {
+    if jobs.is_empty() {
+        return "No job is running.".into();
+    }
+    let row = |job: &TaskInfo| {
+        let session = job.session.map_or("-".into(), |session| session.to_string());
+        [vec![job.job.to_string()], standing(job), vec![session, call(&job.function, &job.args)]].concat()
+    };
+    Text::table(&["JOB", "MACHINE", "STATE", "AGE", "SESSION", "CALL"], jobs.iter().map(row))
+}
+
+pub fn tasks(tasks: &[TaskInfo]) -> Text {
+    const MAX_INDENT: usize = 20;
+    let row = |task: &TaskInfo| {
+        let mut text = "  ".repeat(MAX_INDENT.min(task.depth as usize)) + &call(&task.function, &task.args);
+        if task.attempt > 1 {
+            text += &format!(", attempt {}", task.attempt);
+        }
+        [vec![task.task.to_string()], standing(task), vec![text, some_of(&task.waits_for)]].concat()
+    };
+    Text::table(&["TASK", "MACHINE", "STATE", "AGE", "CALL", "WAITS FOR"], tasks.iter().map(row))
+}
+
+pub fn sessions(sessions: &[SessionInfo]) -> Text {
+    if sessions.is_empty() {
+        return "Nobody is debugging.".into();
+    }
+    let row = |session: &SessionInfo| {
+        let paused: Vec<_> =
+            session.paused.iter().map(|(_, function, node)| format!("{function} on {node}")).collect();
+        let jobs = if session.answered { some_of(&session.jobs) } else { "(no answer)".into() };
+        vec![
+            session.id.to_string(),
+            session.user.clone(),
+            role(session),
+            session.gateway.clone(),
+            jobs,
+            some_of(&paused),
+        ]
+    };
+    Text::table(&["SESSION", "USER", "ROLE", "THROUGH", "JOBS", "PAUSED"], sessions.iter().map(row))
+}
+
+pub fn task_json(task: &TaskInfo) -> Value {
+    json!({
+        "task_id": task.task.to_string(),
+        "job_id": task.job.to_string(),
+        "parent": task.parent.map(|parent| parent.to_string()),
+        "depth": task.depth,
+        "function": printable(&task.function),
+        "args": printable(&task.args),
+        "attempt": task.attempt,
+        "node": task.node,
+        "state": task.state_name(),
+        "age_seconds": task.age.as_secs_f64(),
+        "waits_for": strings(&task.waits_for),
+        "session": task.session.map(|session| session.to_string()),
+    })
+}
+
+pub fn session_json(session: &SessionInfo) -> Value {
+    let paused = session.paused.iter().map(|(task, function, node)| {
+        json!({"task_id": task.to_string(), "function": printable(function), "node": node})
+    });
+    json!({
+        "id": session.id.to_string(),
+        "user": session.user,
+        "role": role(session),
+        "node": session.gateway,
+        "answered": session.answered,
+        "jobs": strings(&session.jobs),
+        "paused": paused.collect::<Vec<_>>(),
+    })
+}
+
+fn role(session: &SessionInfo) -> String {
+    format!("{:?}", session.role).to_lowercase()
+}
+
+fn standing(task: &TaskInfo) -> Vec<String> {
+    vec![task.node.clone().unwrap_or("-".into()), task.state_name().into(), age(task.age)]
+}
+
+fn age(age: Duration) -> String {
+    match age.as_secs() {
+        0..60 => format!("{:.1}s", age.as_secs_f64()),
+        seconds @ 60..3600 => format!("{}m{:02}s", seconds / 60, seconds % 60),
+        seconds => format!("{}h{:02}m", seconds / 3600, seconds / 60 % 60),
+    }
+}
+
+fn strings(items: &[impl ToString]) -> Vec<String> {
+    items.iter().map(ToString::to_string).collect()
+}
+
+pub fn some_of(items: &[impl ToString]) -> String {
+    let (shown, more) = items.split_at(items.len().min(MAX_IDS));
+    let shown = strings(shown).join(", ");
+    if more.is_empty() { shown } else { format!("{shown} and {} more", more.len()) }
+}
