@@ -1,7 +1,11 @@
 //! What the tracer needs from the process that it lives in.
 
+use std::sync::Arc;
+
 use hopstep_protocol::debug::FromTracer;
 use hopstep_protocol::{ObjectId, Ticket};
+use parking_lot::RwLock;
+use pyo3::ffi;
 use pyo3::prelude::*;
 
 /// Implemented by a worker and by a client. No method may call back into the tracer.
@@ -24,6 +28,33 @@ pub trait Host: Send + Sync {
     fn threads(&self, py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle>;
 }
 
+static HOST: RwLock<Option<Arc<dyn Host>>> = RwLock::new(None);
+
+/// Sets the process's host, in place of any earlier one. It does not touch Python.
+pub fn install(host: Arc<dyn Host>) {
+    *HOST.write() = Some(host);
+}
+
+pub(crate) fn host() -> Option<Arc<dyn Host>> {
+    HOST.read().clone()
+}
+
+pub(crate) fn send(message: FromTracer) {
+    if let Some(host) = host() {
+        host.send(message);
+    }
+}
+
+pub(crate) fn object_id(value: &Bound<'_, PyAny>) -> Option<ObjectId> {
+    host()?.object_id(value)
+}
+
+// Every CPython exports these, though the stable ABI does not list them.
+unsafe extern "C" {
+    fn PyInterpreterState_ThreadHead(interpreter: *mut ffi::PyInterpreterState) -> *mut ffi::PyThreadState;
+    fn PyThreadState_Next(state: *mut ffi::PyThreadState) -> *mut ffi::PyThreadState;
+}
+
 /// Names a Python thread, for as long as its thread state lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ThreadHandle(usize);
@@ -32,6 +63,22 @@ impl ThreadHandle {
     #[inline]
     pub fn current(_py: Python<'_>) -> Self {
         // SAFETY: the token shows that this thread has a thread state.
-        Self(unsafe { pyo3::ffi::PyThreadState_Get() } as usize)
+        Self(unsafe { ffi::PyThreadState_Get() } as usize)
+    }
+
+    /// The thread state, if it still exists. It stays valid while the caller keeps Python's lock.
+    pub(crate) fn state(self, py: Python<'_>) -> Option<*mut ffi::PyThreadState> {
+        let wanted = self.0 as *mut ffi::PyThreadState;
+        if self == Self::current(py) {
+            return Some(wanted);
+        }
+        // SAFETY: a thread state is only deleted under Python's lock, which this thread holds.
+        unsafe {
+            let mut state = PyInterpreterState_ThreadHead(ffi::PyInterpreterState_Get());
+            while !state.is_null() && state != wanted {
+                state = PyThreadState_Next(state);
+            }
+            (!state.is_null()).then_some(state)
+        }
     }
 }

@@ -1,0 +1,133 @@
+//! Events from a C trace function, on Python 3.11. It is installed only on threads that could stop.
+
+use std::cell::RefCell;
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use pyo3::{ffi, intern};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::ThreadHandle;
+use crate::events::{self, Event};
+use crate::frames::{Live, address};
+use crate::guard::is_active;
+
+const TRACE_CALL: c_int = 0;
+const TRACE_LINE: c_int = 2;
+const TRACE_RETURN: c_int = 3;
+const YIELD_VALUE: u8 = 86;
+
+type TraceFunction =
+    unsafe extern "C" fn(*mut ffi::PyObject, *mut ffi::PyObject, c_int, *mut ffi::PyObject) -> c_int;
+type SetTrace =
+    unsafe extern "C" fn(*mut ffi::PyThreadState, Option<TraceFunction>, *mut ffi::PyObject) -> c_int;
+
+/// The traced threads, each with the number of its installation.
+static TRACED: Mutex<FxHashMap<ThreadHandle, u64>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
+static INSTALLATIONS: AtomicU64 = AtomicU64::new(0);
+
+pub(super) fn sync(py: Python<'_>, wanted: &[ThreadHandle]) -> PyResult<()> {
+    let mut changes: Vec<(ThreadHandle, Option<TraceFunction>)> = Vec::new();
+    {
+        let mut traced = TRACED.lock();
+        let mut old = std::mem::take(&mut *traced);
+        for thread in wanted {
+            let installation = old.remove(thread).unwrap_or_else(|| {
+                changes.push((*thread, Some(trace)));
+                INSTALLATIONS.fetch_add(1, Ordering::Relaxed) + 1
+            });
+            traced.insert(*thread, installation);
+        }
+        changes.extend(old.into_keys().map(|thread| (thread, None)));
+    }
+    changes.into_iter().try_for_each(|(thread, function)| set_trace(py, thread, function))
+}
+
+/// The only way on 3.11 to trace a thread that is already running. Later versions do not export it.
+fn set_trace(py: Python<'_>, thread: ThreadHandle, function: Option<TraceFunction>) -> PyResult<()> {
+    // SAFETY: on 3.11 the symbol has this signature, and a missing one becomes `None`.
+    let set_trace: Option<SetTrace> =
+        unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"_PyEval_SetTrace".as_ptr())) };
+    let set_trace =
+        set_trace.ok_or_else(|| PyRuntimeError::new_err("this Python has no _PyEval_SetTrace"))?;
+    let Some(state) = thread.state(py) else { return Ok(()) };
+    // SAFETY: the thread state is alive, and this thread holds Python's lock.
+    if unsafe { set_trace(state, function, std::ptr::null_mut()) } < 0 {
+        Err(PyErr::fetch(py))
+    } else {
+        Ok(())
+    }
+}
+
+/// The last line of each of a thread's frames. 3.11 reports a jump within a line as a new line; 3.12 does not.
+#[derive(Default)]
+struct LastLines {
+    frames: Vec<(usize, u32)>,
+    installation: u64,
+    checked_at: u64,
+}
+
+thread_local! {
+    static LAST_LINES: RefCell<LastLines> = RefCell::default();
+}
+
+impl LastLines {
+    fn line(&mut self, py: Python<'_>, frame: usize, line: u32) -> Event {
+        // What an earlier installation saw is stale, as frames have come and gone unseen.
+        let installations = INSTALLATIONS.load(Ordering::Relaxed);
+        if std::mem::replace(&mut self.checked_at, installations) != installations {
+            let own = TRACED.lock().get(&ThreadHandle::current(py)).copied().unwrap_or(0);
+            if std::mem::replace(&mut self.installation, own) != own {
+                self.frames.clear();
+            }
+        }
+        match self.frames.last_mut().filter(|(last, _)| *last == frame) {
+            Some((_, last)) if *last == line => return Event::Jump,
+            Some((_, last)) => *last = line,
+            None => self.frames.push((frame, line)),
+        }
+        Event::Line(line)
+    }
+}
+
+/// # Safety
+/// Only CPython may call it, as a trace function.
+unsafe extern "C" fn trace(
+    _: *mut ffi::PyObject,
+    frame: *mut ffi::PyObject,
+    what: c_int,
+    value: *mut ffi::PyObject,
+) -> c_int {
+    let handle = |py: Python<'_>| {
+        // SAFETY: CPython passes a live frame.
+        let frame = Live(unsafe { Bound::from_borrowed_ptr(py, frame) });
+        on_event(py, &frame, what, value.is_null()).map_err(|error| error.restore(py))
+    };
+    -c_int::from(is_active() && Python::try_attach(handle) == Some(Err(())))
+}
+
+fn on_event(py: Python<'_>, frame: &Live<'_>, what: c_int, raised: bool) -> PyResult<()> {
+    let code = frame.code();
+    let event = match what {
+        TRACE_CALL => Event::Start,
+        TRACE_LINE => LAST_LINES.with_borrow_mut(|lines| lines.line(py, address(&frame.0), frame.line())),
+        TRACE_RETURN => {
+            LAST_LINES.with_borrow_mut(|lines| lines.frames.pop_if(|(last, _)| *last == address(&frame.0)));
+            if !raised && is_yielding(frame).unwrap_or(false) {
+                return Ok(());
+            }
+            Event::Return { raised }
+        }
+        _ => return Ok(()),
+    };
+    events::dispatch(py, address(&code.0), event).map(drop)
+}
+
+fn is_yielding(frame: &Live<'_>) -> PyResult<bool> {
+    let bytecode = frame.code().0.getattr(intern!(frame.0.py(), "co_code"))?.cast_into::<PyBytes>()?;
+    Ok(bytecode.as_bytes().get(frame.offset()? as usize) == Some(&YIELD_VALUE))
+}

@@ -1,0 +1,211 @@
+//! A session's breakpoints: their conditions, their log messages, and which of them a line hits.
+
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{Answer, Breakpoint, Breakpoints, FromTracer, Location, Remark};
+use hopstep_protocol::{PeerId, Ticket};
+use pyo3::prelude::*;
+
+use crate::frames::{Live, Scope, address, stack_from};
+use crate::host::send;
+use crate::inspect::display::{exception, shorten};
+use crate::inspect::expression::{Expression, Failure, printed};
+use crate::inspect::question::Question;
+use crate::inspect::sandbox;
+use crate::sites::{Sites, When};
+use crate::{ThreadHandle, pace, state};
+
+pub(crate) struct Points {
+    pub all: Vec<Point>,
+    pub on_raise: bool,
+}
+
+pub(crate) struct Point {
+    id: u32,
+    location: Location,
+    condition: Option<Expression>,
+    log: Option<Vec<Piece>>,
+}
+
+enum Piece {
+    Text(String),
+    Value(Question),
+}
+
+impl Points {
+    pub fn new(py: Python<'_>, breakpoints: Breakpoints) -> Self {
+        let point = |point: Breakpoint| Point {
+            id: point.id,
+            location: point.location,
+            condition: point.condition.map(|text| Expression::parse(py, &text)),
+            log: point.log.map(|template| pieces(py, &template)),
+        };
+        Self { all: breakpoints.points.into_iter().map(point).collect(), on_raise: breakpoints.on_raise }
+    }
+}
+
+/// Splits a log message at its outermost braces. One that is never closed is text.
+fn pieces(py: Python<'_>, mut template: &str) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    while let Some((text, rest)) = template.split_once('{') {
+        let mut depth = 1;
+        let closes = |letter| {
+            depth += i32::from(letter == '{') - i32::from(letter == '}');
+            depth == 0
+        };
+        let Some(end) = rest.find(closes) else { break };
+        pieces.push(Piece::Text(text.to_owned()));
+        pieces.push(Piece::Value(Question::Value(Expression::parse(py, &rest[..end]))));
+        template = &rest[end + 1..];
+    }
+    pieces.push(Piece::Text(template.to_owned()));
+    pieces
+}
+
+/// Finds and files the sites of a session's breakpoints in this frame's code, and says where they fell.
+pub(crate) fn bind(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyResult<()> {
+    let code = frame.code();
+    let file = code.file()?;
+    // Filing no sites after a failure keeps it from being repeated on every line.
+    let (sites, outcome) = match Sites::find(frame, points.all.iter().map(|point| &point.location)) {
+        Ok(sites) => (sites, Ok(())),
+        Err(error) => (Sites::none(&code), Err(error)),
+    };
+    let sites = Arc::new(sites);
+    state::with(|state| {
+        let ticket = state.attempts.iter().find(|(_, attempt)| attempt.session == Some(session));
+        let ticket = ticket.map(|(ticket, _)| *ticket);
+        let Some(known) = state.sessions.get_mut(&session).filter(|known| Arc::ptr_eq(&known.points, points))
+        else {
+            return;
+        };
+        known.sites.insert(address(&code.0), sites.clone());
+        for site in &sites.all {
+            let point = points.all[site.point].id;
+            if let Some(ticket) = ticket.filter(|_| known.reported.insert(point)) {
+                send(FromTracer::Remark {
+                    ticket,
+                    remark: Remark::Bound { point, file: file.clone(), line: site.shown },
+                });
+            }
+        }
+    });
+    outcome
+}
+
+/// A line that a traced thread has reached.
+pub(crate) struct Visit<'a, 'py> {
+    pub frame: &'a Live<'py>,
+    pub line: u32,
+    /// It is the frame's first.
+    pub entering: bool,
+    /// If not, only logpoints matter.
+    pub may_stop: bool,
+}
+
+/// The breakpoints that stop a thread, and the line to show.
+pub(crate) struct Hit {
+    pub ids: Vec<u32>,
+    pub line: u32,
+}
+
+/// Tests the breakpoints on a line, and writes its logpoints' messages.
+pub(crate) fn hit(py: Python<'_>, visit: &Visit<'_, '_>) -> PyResult<Option<Hit>> {
+    let me = ThreadHandle::current(py);
+    let code = address(&visit.frame.code().0);
+    let Some((ticket, points, sites)) = state::with(|state| {
+        let session = state.session_of(me)?;
+        Some((state.threads.get(&me)?.ticket, session.points.clone(), session.sites.get(&code)?.clone()))
+    }) else {
+        return Ok(None);
+    };
+    let mut hit = Hit { ids: Vec::new(), line: visit.line };
+    for site in sites.all.iter().filter(|site| site.line == visit.line) {
+        let point = &points.all[site.point];
+        let is_due = match site.when {
+            When::Always => true,
+            When::At(offset) => visit.frame.offset()? == offset,
+            When::Entering => visit.entering,
+        };
+        if !is_due
+            || !(visit.may_stop || point.log.is_some())
+            || caller_had_it(visit.frame, site.point, site.shown)?
+        {
+            continue;
+        }
+        if point.fires(py, ticket, visit.frame)? {
+            hit.ids.push(point.id);
+            hit.line = site.shown;
+        }
+    }
+    Ok((!hit.ids.is_empty()).then_some(hit))
+}
+
+/// Whether `frame` is a lambda or comprehension in a line at which the function around it has already stopped.
+fn caller_had_it(frame: &Live<'_>, point: usize, line: u32) -> PyResult<bool> {
+    let code = frame.code();
+    if !code.is_comprehension()? && code.name()? != "<lambda>" {
+        return Ok(false);
+    }
+    let callers: Vec<_> = frame.outwards().skip(1).map(|caller| address(&caller.code().0)).collect();
+    let me = ThreadHandle::current(frame.0.py());
+    Ok(state::with(|state| {
+        let Some(session) = state.session_of(me) else { return false };
+        let mut sites =
+            callers.iter().filter_map(|code| session.sites.get(code)).flat_map(|sites| &sites.all);
+        sites.any(|site| site.point == point && site.shown == line)
+    }))
+}
+
+impl Point {
+    /// Whether the thread stops.
+    fn fires(&self, py: Python<'_>, ticket: Ticket, frame: &Live<'_>) -> PyResult<bool> {
+        if self.condition.is_none() && self.log.is_none() {
+            return Ok(true);
+        }
+        let remark = |remark| send(FromTracer::Remark { ticket, remark });
+        let scope = match frame.code().is_comprehension()? {
+            true => stack_from(Some(frame.clone()))?
+                .first()
+                .map_or_else(|| frame.scope(), |view| view.scope(py))?,
+            false => frame.scope()?,
+        };
+        match self.condition.as_ref().map_or(Ok(true), |condition| holds(py, condition, &scope)) {
+            Ok(true) => {}
+            Ok(false) => return Ok(false),
+            Err(error) => remark(Remark::BadCondition { point: self.id, error }),
+        }
+        let Some(pieces) = &self.log else { return Ok(true) };
+        let text = pieces.iter().map(|piece| piece.fill(py, &scope)).collect();
+        remark(Remark::Logged { point: self.id, text });
+        Ok(false)
+    }
+}
+
+fn holds(py: Python<'_>, condition: &Expression, scope: &Scope) -> Result<bool, String> {
+    match condition.is_true_in_place(py, scope) {
+        Ok(holds) => Ok(holds),
+        Err(Failure::Raised(error)) => Err(exception(py, &error)),
+        Err(Failure::NeedsSandbox) => pace::stopped(py, || {
+            let test = || condition.run(py, scope)?.is_truthy();
+            sandbox::run(py, || test().map_err(|error| printed(py, &error)))
+        }),
+    }
+}
+
+impl Piece {
+    fn fill(&self, py: Python<'_>, scope: &Scope) -> String {
+        let question = match self {
+            Self::Text(text) => return text.clone(),
+            Self::Value(question) => question,
+        };
+        match question
+            .in_place(py, scope)
+            .unwrap_or_else(|| pace::stopped(py, || question.in_sandbox(py, scope)))
+        {
+            Answer::Value(value) => shorten(&value.display),
+            Answer::Error(error) => format!("<{error}>"),
+            _ => String::new(),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Acts on the agent's messages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{
+    Answer, FrameOf, FromTracer, Paused, Query, Reason, StepError, StepId, StopId, ToTracer,
+};
+use hopstep_protocol::{PeerId, Ticket};
+use pyo3::prelude::*;
+use pyo3::types::PyType;
+
+use crate::breakpoints::Points;
+use crate::frames::{Live, View, stack_from};
+use crate::guard::{contained, is_active};
+use crate::host::{host, send};
+use crate::inspect::MAX_LAUNCH_FRAMES;
+use crate::inspect::display::exception;
+use crate::inspect::expression::Expression;
+use crate::inspect::question::Question;
+use crate::mode::Mode;
+use crate::search::Held;
+use crate::state::{self, State, fail};
+use crate::stop::{self, Scene};
+use crate::{ThreadHandle, alarm, backend, motion, source};
+
+/// How long a thread has to reach a line by itself, before it is shown as paused where it is.
+const HALT_PATIENCE: Duration = Duration::from_millis(20);
+
+/// Acts on a message from the agent. It never waits for a task or for an evaluation.
+pub fn handle(py: Python<'_>, message: ToTracer) {
+    let _ = contained(py, || act(py, message));
+    let _ = contained(py, || backend::sync(py));
+}
+
+fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
+    match message {
+        ToTracer::Configure { session, version, breakpoints } => {
+            let points = Arc::new(Points::new(py, breakpoints));
+            state::with(|state| state.configure(session, points));
+            let synced = backend::sync(py);
+            send(FromTracer::Configured { session, version });
+            synced?;
+        }
+        ToTracer::Trace { ticket, session } => trace(py, ticket, Some(session)),
+        ToTracer::End { session } => state::with(|state| state.end_session(session)),
+        ToTracer::Move { stop, motion, step } => motion::depart(py, stop, motion, step)
+            .unwrap_or_else(|error| fail(stop.ticket, step, StepError::Invalid, exception(py, &error))),
+        ToTracer::Armed { step, success } => state::with(|state| state.armed(step, success)),
+        ToTracer::Pause { ticket, step, reason } => halt(py, ticket, step, reason),
+        ToTracer::Disarm(step) => state::with(|state| state.disarm(step)),
+        ToTracer::Ask { id, ticket, query } => {
+            let answer =
+                ask(py, id, ticket, query).unwrap_or_else(|error| Some(Answer::Error(exception(py, &error))));
+            if let Some(answer) = answer {
+                send(FromTracer::Answer { id, answer });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Traces an attempt that has already started, if it has not ended.
+pub(crate) fn trace(py: Python<'_>, ticket: Ticket, session: Option<PeerId>) {
+    let threads = host().map_or_else(Vec::new, |host| host.threads(py, ticket));
+    state::with(|state| state.trace(ticket, session, &threads));
+}
+
+fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason) {
+    // The attempt may still be loading its arguments.
+    trace(py, ticket, None);
+    state::with(|state| {
+        if let Some((_, stop)) = state.find_stop(|stop| stop.paused.stop.ticket == ticket) {
+            return send(FromTracer::Paused(Paused { reason, step: Some(step), ..stop.paused.clone() }));
+        }
+        let Some(thread) = state.attempts.get(&ticket).map(|attempt| attempt.main) else {
+            return fail(ticket, step, StepError::TaskFinished, "the task has already finished");
+        };
+        state.abandon_step(thread, Some(step), StepError::Invalid, "the task was paused first");
+        state.set_mode(thread, Mode::Halt { step, reason });
+        alarm::after(HALT_PATIENCE, move || {
+            while alarm::attached(|py| halt_in_place(py, thread, step)) {
+                std::thread::sleep(HALT_PATIENCE);
+            }
+        });
+    });
+}
+
+/// Pauses a thread that is asleep or blocked. True if it is not yet in the user's code.
+fn halt_in_place(py: Python<'_>, thread: ThreadHandle, wanted: StepId) -> PyResult<bool> {
+    let reason = |state: &mut State| match &state.threads.get(&thread)?.mode {
+        Mode::Halt { step, reason } if *step == wanted => Some(reason.clone()),
+        _ => None,
+    };
+    if state::with(reason).is_none() {
+        return Ok(false);
+    }
+    let Some(scene) = Scene::of_thread(py, thread)? else { return Ok(true) };
+    state::with(|state| match reason(state) {
+        Some(reason) => state.pause(thread, scene, reason, Some(wanted), Held::default()),
+        None => state.discard(scene),
+    });
+    stop::catch_up(py).map(|()| false)
+}
+
+/// For `ToWorker::Interrupt`: each paused thread of the attempt wakes and raises `exception`,
+/// which must not derive from `Exception`.
+pub fn interrupt(ticket: Ticket, exception: &Bound<'_, PyType>) {
+    if !is_active() {
+        return;
+    }
+    for thread in state::with(|state| state.threads_of(ticket)) {
+        let error = PyErr::from_type(exception.clone(), ());
+        if let Some(errands) = state::with(|state| state.threads.get(&thread)?.errands.clone()) {
+            let _ = errands.send(Box::new(|_| Err(error)));
+        }
+        state::with(|state| {
+            state.abandon_step(thread, None, StepError::TaskFinished, "the task was cancelled or timed out");
+            state.resume(thread, Mode::Run, None);
+        });
+    }
+}
+
+/// `None` if the answer will be sent later, from the sandbox.
+fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option<Answer>> {
+    let (frame, question) = match query {
+        Query::Source(file) => return source_of(py, ticket, &file).map(Some),
+        Query::Locals(frame) => (frame, Question::Locals),
+        Query::Eval(frame, text) => (frame, Question::Value(Expression::parse(py, &text))),
+        Query::Children { frame, expression, path, start, count } => {
+            (frame, Question::Children { of: Expression::parse(py, &expression), path, start, count })
+        }
+    };
+    let Some((thread, view)) = find_frame(py, ticket, &frame)? else { return Ok(Some(Answer::Gone)) };
+    let scope = view.scope(py)?;
+    let answer = question.in_place(py, &scope);
+    if answer.is_none() {
+        stop::run_on(thread, move |py| {
+            send(FromTracer::Answer { id, answer: question.in_sandbox(py, &scope) });
+            Ok(())
+        });
+    }
+    Ok(answer)
+}
+
+/// The shown frames of each of an attempt's threads.
+fn stacks(py: Python<'_>, ticket: Ticket) -> PyResult<Vec<(ThreadHandle, Vec<View>)>> {
+    let threads = state::with(|state| state.threads_of(ticket));
+    threads.into_iter().map(|thread| Ok((thread, stack_from(Live::of_thread(py, thread))?))).collect()
+}
+
+fn find_frame(py: Python<'_>, ticket: Ticket, frame: &FrameOf) -> PyResult<Option<(ThreadHandle, View)>> {
+    Ok(match frame {
+        FrameOf::Stop { serial, index } => state::with(|state| {
+            let (thread, stop) =
+                state.find_stop(|stop| stop.paused.stop == StopId { ticket, serial: *serial })?;
+            Some((thread, stop.stack.get(*index as usize)?.clone()))
+        }),
+        FrameOf::Live { depth, function } => stacks(py, ticket)?.into_iter().find_map(|(thread, stack)| {
+            // A launch from deeper than this did not record its outermost frames, so `depth` would mislead.
+            let view =
+                stack.iter().rev().nth(*depth as usize).filter(|_| stack.len() <= MAX_LAUNCH_FRAMES)?;
+            (view.shown.function == *function).then(|| (thread, view.clone()))
+        }),
+    })
+}
+
+/// Only Python source is handed out, so that this is no way to read other files on the machine.
+fn source_of(py: Python<'_>, ticket: Ticket, file: &str) -> PyResult<Answer> {
+    let running =
+        stacks(py, ticket)?.into_iter().flat_map(|(_, stack)| stack).find(|view| view.shown.file == file);
+    let text = match running {
+        Some(view) => source::text(py, file, Some(&view.live(py).globals()?))?,
+        None if file.ends_with(".py") => source::text(py, file, None)?,
+        None => String::new(),
+    };
+    Ok(if text.is_empty() {
+        Answer::Error(format!("there is no source for {file}"))
+    } else {
+        Answer::Source(text)
+    })
+}

@@ -1,0 +1,201 @@
+//! The one stepping logic, above both ways of getting events from CPython.
+
+use std::sync::Arc;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::Reason;
+use pyo3::prelude::*;
+
+use crate::breakpoints::{self, Points, Visit};
+use crate::frames::{Live, address, stack_from};
+use crate::guard::{contained, is_active, is_unseen};
+use crate::mode::{Anchor, Mode, Position, Stride};
+use crate::search::{self, Reached};
+use crate::sites::Sites;
+use crate::state::{self, State};
+use crate::stop::{self, Scene, Standing};
+use crate::{ThreadHandle, backend};
+
+/// What an event that needs a closer look costs, in events that do not.
+const ATTENDED_COST: u64 = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Event {
+    /// A frame starts, or perhaps resumes.
+    Start,
+    /// A frame moves to another line.
+    Line(u32),
+    /// A frame jumps, perhaps within its line.
+    Jump,
+    /// A frame ends for good.
+    Return { raised: bool },
+}
+
+impl Event {
+    fn concerns(self, sites: &Sites) -> bool {
+        match self {
+            Self::Start => sites.has_entry(),
+            Self::Line(line) => sites.has_line(line),
+            Self::Jump | Self::Return { .. } => false,
+        }
+    }
+}
+
+enum Glance {
+    Pass,
+    /// This session's breakpoints have not yet been looked for in the code.
+    Bind(PeerId, Arc<Points>),
+    Attend,
+}
+
+impl State {
+    fn glance(&mut self, me: ThreadHandle, code: usize, event: Event) -> Glance {
+        let mut is_due = false;
+        if matches!(event, Event::Start | Event::Line(_)) {
+            // Another thread's event can switch this place off for all, so every session's sites must be known.
+            for (id, session) in self.sessions.iter().filter(|(_, session)| !session.points.all.is_empty()) {
+                let Some(sites) = session.sites.get(&code) else {
+                    return Glance::Bind(*id, session.points.clone());
+                };
+                is_due |= event.concerns(sites);
+            }
+        }
+        let Some(thread) = self.threads.get_mut(&me) else { return Glance::Pass };
+        let is_stepped = matches!(event, Event::Line(_) | Event::Return { .. }) && thread.mode.watches(code);
+        let attend = (is_due || is_stepped || thread.stop.is_some()) && !is_unseen();
+        if thread.meter.count(if attend { ATTENDED_COST } else { 1 }) {
+            self.slow_down(me);
+        }
+        if attend { Glance::Attend } else { Glance::Pass }
+    }
+
+    /// Whether any thread could need this event, at this place in this code.
+    pub fn wants(&self, code: usize, event: Event) -> bool {
+        let mut sites = self.sessions.values().filter_map(|session| session.sites.get(&code));
+        sites.any(|sites| event.concerns(sites))
+            || self.threads.values().any(|thread| match event {
+                Event::Start | Event::Jump => thread.is_unparked(),
+                Event::Line(_) | Event::Return { .. } => thread.watches(code),
+            })
+    }
+}
+
+/// Takes an event of the calling thread's innermost frame. True if it needed no attention.
+pub(crate) fn dispatch(py: Python<'_>, code: usize, event: Event) -> PyResult<bool> {
+    let me = ThreadHandle::current(py);
+    contained(py, || {
+        while is_active() {
+            let glance = state::with(|state| state.glance(me, code, event));
+            if matches!(glance, Glance::Pass) {
+                break;
+            }
+            let Some(frame) = Live::current(py).filter(|frame| address(&frame.code().0) == code) else {
+                return Ok(false);
+            };
+            match glance {
+                Glance::Bind(session, points) => breakpoints::bind(&frame, session, &points)?,
+                _ => return attend(py, &frame, event).map(|()| false),
+            }
+        }
+        Ok(true)
+    })
+}
+
+fn attend(py: Python<'_>, frame: &Live<'_>, event: Event) -> PyResult<()> {
+    if !frame.is_shown()? {
+        return Ok(());
+    }
+    stop::park(py)?;
+    match event {
+        Event::Start => on_start(py, frame),
+        Event::Line(line) => on_line(py, frame, line),
+        Event::Jump => Ok(()),
+        Event::Return { raised } => {
+            // A step that begins at a stop on this very return is measured from a frame that is still to end.
+            while on_return(py, frame, raised)? {}
+            Ok(())
+        }
+    }
+}
+
+fn on_start(py: Python<'_>, frame: &Live<'_>) -> PyResult<()> {
+    let (me, code, offset) = (ThreadHandle::current(py), address(&frame.code().0), frame.offset()?);
+    state::with(|state| {
+        let sites = state.session_of(me).and_then(|session| session.sites.get(&code));
+        if sites.is_some_and(|sites| sites.has_entry() && offset <= sites.start)
+            && let Some(thread) = state.threads.get_mut(&me)
+        {
+            thread.entering = Some(code);
+        }
+    });
+    Ok(())
+}
+
+fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    let code = frame.code();
+    let here = Position {
+        frame: address(&frame.0),
+        code: address(&code.0),
+        line,
+        in_comprehension: code.is_comprehension()?,
+    };
+    let (entering, search_ends) = state::with(|state| {
+        let entering =
+            state.threads.get_mut(&me).and_then(|thread| thread.entering.take()) == Some(here.code);
+        (entering, state.search_mut(me).is_some_and(|search| search.ends_at(here.frame, line)))
+    });
+    let has_paused = search_ends && search::settle(py, Reached::NextLine)?;
+    let landing = |state: &State| state.threads.get(&me)?.mode.lands_at(&here);
+    let may_stop = !has_paused && state::with(|state| landing(state).is_none() && !state.is_muted(me));
+    let hit = breakpoints::hit(py, &Visit { frame, line, entering, may_stop })?;
+    if has_paused {
+        return Ok(());
+    }
+    // Other threads ran while a condition was tested, so the thread may have been paused or redirected.
+    stop::park(py)?;
+    let (landing, step) =
+        state::with(|state| (landing(state), state.threads.get(&me).and_then(|thread| thread.mode.step())));
+    let (reason, line) = match (landing, hit) {
+        (Some(reason), _) => (reason, line),
+        (None, Some(hit)) => (Reason::Breakpoint(hit.ids), hit.line),
+        (None, None) => return Ok(()),
+    };
+    let Some(mut scene) = Scene::of_thread(py, me)? else { return Ok(()) };
+    scene.show_line(line);
+    stop::pause_here(py, scene, reason, step)
+}
+
+/// True if the thread paused, and has now been resumed.
+fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
+    let (me, ending) = (ThreadHandle::current(py), address(&frame.0));
+    if state::with(|state| state.search_mut(me).is_some_and(|search| search.anchor.is(ending))) {
+        return search::settle(py, Reached::Return(frame));
+    }
+    let stepping = |state: &mut State| match &state.threads.get(&me)?.mode {
+        Mode::Stepping { step, stride, anchor } if anchor.is(ending) => Some((*step, *stride)),
+        _ => None,
+    };
+    let Some((step, stride)) = state::with(stepping) else { return Ok(false) };
+    let callers = stack_from(frame.caller())?;
+    let is_awaited_by_loop =
+        frame.code().is_coroutine()? && !frame.caller().map_or(Ok(false), |caller| caller.is_shown())?;
+    let mode = match callers.first() {
+        // Whoever waits for the coroutine is not on the stack.
+        _ if is_awaited_by_loop => Mode::Halt { step, reason: Reason::Step },
+        None => Mode::Leaving(step),
+        Some(_) if stride == Stride::Finish && !raised => {
+            let Some(scene) = Scene::new(py, callers, Standing::InLine)? else { return Ok(false) };
+            return stop::pause_here(py, scene, Reason::Step, Some(step)).map(|()| true);
+        }
+        Some(caller) => {
+            let stride = if stride == Stride::Step { stride } else { Stride::Next };
+            Mode::Stepping { step, stride, anchor: Anchor::new(py, caller) }
+        }
+    };
+    state::with(
+        |state| if stepping(state).is_some() { state.set_mode(me, mode) } else { state.discard(mode) },
+    );
+    backend::sync(py)?;
+    Ok(false)
+}

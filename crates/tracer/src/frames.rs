@@ -1,0 +1,317 @@
+//! Which Python frames the engineer sees, and the variables in them.
+
+use std::sync::Arc;
+
+use hopstep_protocol::debug::Frame;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyString, PyTuple};
+use pyo3::{ffi, intern};
+
+use crate::ThreadHandle;
+
+const CO_OPTIMIZED: u32 = 0x1;
+const CO_COROUTINE: u32 = 0x80;
+
+/// The parts of the standard library that only start, schedule or import the user's code.
+const MACHINERY: [&str; 7] =
+    ["threading.py", "runpy.py", "pkgutil.py", "selectors.py", "asyncio/", "concurrent/", "importlib/"];
+
+/// A frame or a code object that can be shared and compared without Python's lock.
+pub(crate) type Shared = Arc<Py<PyAny>>;
+
+pub(crate) fn share(object: &Bound<'_, PyAny>) -> Shared {
+    Arc::new(object.clone().unbind())
+}
+
+pub(crate) fn address(object: &Bound<'_, PyAny>) -> usize {
+    object.as_ptr() as usize
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    User,
+    /// Shown only where the user's code calls it.
+    Library,
+    Machinery,
+}
+
+/// A code object.
+pub(crate) struct Code<'py>(pub Bound<'py, PyAny>);
+
+impl<'py> Code<'py> {
+    /// The code that calling `function` is meant to reach, beneath any decorators. No user code runs.
+    pub fn of_function(function: &Bound<'py, PyAny>) -> Option<Self> {
+        let function = unwrapped(function)?;
+        function.getattr(intern!(function.py(), "__code__")).ok().map(Self)
+    }
+
+    fn text(&self, attribute: &Bound<'py, PyString>) -> PyResult<String> {
+        Ok(self.0.getattr(attribute)?.cast::<PyString>()?.to_string_lossy().into_owned())
+    }
+
+    pub fn name(&self) -> PyResult<String> {
+        self.text(intern!(self.0.py(), "co_name"))
+    }
+
+    pub fn file(&self) -> PyResult<String> {
+        self.text(intern!(self.0.py(), "co_filename"))
+    }
+
+    pub fn number(&self, attribute: &str) -> PyResult<u32> {
+        self.0.getattr(attribute)?.extract()
+    }
+
+    pub fn is_coroutine(&self) -> PyResult<bool> {
+        Ok(self.number("co_flags")? & CO_COROUTINE != 0)
+    }
+
+    pub fn is_comprehension(&self) -> PyResult<bool> {
+        Ok(matches!(self.name()?.as_str(), "<listcomp>" | "<setcomp>" | "<dictcomp>" | "<genexpr>"))
+    }
+
+    /// The code objects that are written directly inside this one.
+    pub fn nested(&self) -> PyResult<Vec<Self>> {
+        let constants = self.0.getattr(intern!(self.0.py(), "co_consts"))?.cast_into::<PyTuple>()?;
+        Ok(constants.iter().filter(|constant| constant.get_type().is(self.0.get_type())).map(Self).collect())
+    }
+
+    pub fn parameters(&self) -> PyResult<Parameters> {
+        let names: Vec<String> = self.0.getattr("co_varnames")?.extract()?;
+        let flags = self.number("co_flags")?;
+        let mut names = names.into_iter();
+        Ok(Parameters {
+            positional: names.by_ref().take(self.number("co_argcount")? as usize).collect(),
+            keyword: names.by_ref().take(self.number("co_kwonlyargcount")? as usize).collect(),
+            star: if flags & 0x4 != 0 { names.next() } else { None },
+            double_star: if flags & 0x8 != 0 { names.next() } else { None },
+        })
+    }
+
+    pub fn origin(&self) -> PyResult<Origin> {
+        let file = self.file()?;
+        let (library, hopstep) = roots(self.0.py())?;
+        Ok(if let Some(module) = file.strip_prefix(hopstep) {
+            if module.starts_with("kestrel/") { Origin::User } else { Origin::Machinery }
+        } else if file.contains("/cloudpickle/")
+            || file.ends_with("/bin/hopstep")
+            || file.starts_with("<frozen importlib")
+            || file == "<frozen runpy>"
+        {
+            Origin::Machinery
+        } else if file.starts_with("<frozen ") || file == "<string>" {
+            Origin::Library
+        } else {
+            match file.strip_prefix(library) {
+                Some(module) if MACHINERY.iter().any(|part| module.starts_with(part)) => Origin::Machinery,
+                Some(module) if !module.starts_with("site-packages/") => Origin::Library,
+                _ => Origin::User,
+            }
+        })
+    }
+}
+
+pub(crate) struct Parameters {
+    pub positional: Vec<String>,
+    pub keyword: Vec<String>,
+    pub star: Option<String>,
+    pub double_star: Option<String>,
+}
+
+/// The innermost plain function along `__wrapped__`.
+pub(crate) fn unwrapped<'py>(function: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    const MOST_DECORATORS: usize = 32;
+    let inner = |outer: &Bound<'py, PyAny>| instance_dict(outer)?.get_item("__wrapped__").ok()?;
+    std::iter::successors(Some(function.clone()), inner)
+        .take(MOST_DECORATORS)
+        .filter(|layer| layer.get_type().name().is_ok_and(|name| name == "function"))
+        .last()
+}
+
+/// An object's own `__dict__`, whatever its class overrides.
+pub(crate) fn instance_dict<'py>(object: &Bound<'py, PyAny>) -> Option<Bound<'py, PyDict>> {
+    // SAFETY: the call takes any object, and returns a new reference or sets an error.
+    let dict = unsafe {
+        let dict = ffi::PyObject_GenericGetDict(object.as_ptr(), std::ptr::null_mut());
+        Bound::from_owned_ptr_or_err(object.py(), dict)
+    };
+    dict.ok()?.cast_into_exact().ok()
+}
+
+/// The folders of the standard library and of hopstep, each with its final slash.
+fn roots(py: Python<'_>) -> PyResult<&(String, String)> {
+    static ROOTS: PyOnceLock<(String, String)> = PyOnceLock::new();
+    let folder = |module: &str| -> PyResult<String> {
+        let mut file: String = py.import(module)?.getattr("__file__")?.extract()?;
+        file.truncate(file.rfind('/').map_or(0, |slash| slash + 1));
+        Ok(file)
+    };
+    ROOTS.get_or_try_init(py, || Ok((folder("os")?, folder("hopstep")?)))
+}
+
+/// A frame object.
+#[derive(Clone)]
+pub(crate) struct Live<'py>(pub Bound<'py, PyAny>);
+
+impl<'py> Live<'py> {
+    pub fn current(py: Python<'py>) -> Option<Self> {
+        Self::of_thread(py, ThreadHandle::current(py))
+    }
+
+    /// A thread's innermost frame.
+    pub fn of_thread(py: Python<'py>, thread: ThreadHandle) -> Option<Self> {
+        let state = thread.state(py)?;
+        // SAFETY: the thread state is alive, and the call returns a new reference or null.
+        unsafe { Bound::from_owned_ptr_or_opt(py, ffi::PyThreadState_GetFrame(state).cast()) }.map(Self)
+    }
+
+    pub fn code(&self) -> Code<'py> {
+        // SAFETY: this is a frame object, and every frame has code. The reference is new.
+        Code(unsafe {
+            Bound::from_owned_ptr(self.0.py(), ffi::PyFrame_GetCode(self.0.as_ptr().cast()).cast())
+        })
+    }
+
+    pub fn line(&self) -> u32 {
+        // SAFETY: this is a frame object.
+        unsafe { ffi::PyFrame_GetLineNumber(self.0.as_ptr().cast()) }.max(0) as u32
+    }
+
+    /// The offset of the instruction that is running.
+    pub fn offset(&self) -> PyResult<i64> {
+        self.0.getattr(intern!(self.0.py(), "f_lasti"))?.extract()
+    }
+
+    pub fn caller(&self) -> Option<Self> {
+        self.0.getattr(intern!(self.0.py(), "f_back")).ok().filter(|frame| !frame.is_none()).map(Self)
+    }
+
+    /// This frame and its callers.
+    pub fn outwards(&self) -> impl Iterator<Item = Self> + use<'py> {
+        std::iter::successors(Some(self.clone()), Self::caller)
+    }
+
+    pub fn is_shown(&self) -> PyResult<bool> {
+        for frame in self.outwards() {
+            match frame.code().origin()? {
+                Origin::Library => {}
+                origin => return Ok(origin == Origin::User),
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn globals(&self) -> PyResult<Bound<'py, PyDict>> {
+        Ok(self.0.getattr(intern!(self.0.py(), "f_globals"))?.cast_into()?)
+    }
+
+    pub fn scope(&self) -> PyResult<Scope> {
+        let locals = PyDict::new(self.0.py());
+        self.copy_locals(&locals)?;
+        Ok(Scope { locals: locals.unbind(), globals: self.globals()?.unbind() })
+    }
+
+    fn copy_locals(&self, into: &Bound<'py, PyDict>) -> PyResult<()> {
+        let locals = self.0.getattr(intern!(self.0.py(), "f_locals"))?;
+        let code = self.code();
+        let is_function = code.number("co_flags")? & CO_OPTIMIZED != 0;
+        let Ok(dict) = locals.cast_exact::<PyDict>() else {
+            // A function's is CPython's own proxy. A class body's may be the user's mapping.
+            return if is_function { into.call_method1("update", (locals,)).map(drop) } else { Ok(()) };
+        };
+        into.update(dict.as_mapping())?;
+        // Before 3.13 the frame keeps this snapshot, which would keep deleted variables' refs alive.
+        // SAFETY: `dict` is a live object.
+        if is_function && unsafe { ffi::Py_REFCNT(dict.as_ptr()) } == 2 {
+            for group in ["co_varnames", "co_cellvars", "co_freevars"] {
+                for name in code.0.getattr(group)?.try_iter()? {
+                    let name = name?;
+                    if dict.contains(&name)? {
+                        dict.del_item(name)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The names that an expression can see.
+pub(crate) struct Scope {
+    pub locals: Py<PyDict>,
+    pub globals: Py<PyDict>,
+}
+
+/// A frame as the engineer sees it. A comprehension is part of the function around it, on every Python.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub shown: Frame,
+    pub frame: Shared,
+    /// Outermost first.
+    comprehensions: Vec<Shared>,
+}
+
+impl View {
+    pub fn live<'py>(&self, py: Python<'py>) -> Live<'py> {
+        Live(self.frame.bind(py).clone())
+    }
+
+    pub fn scope(&self, py: Python<'_>) -> PyResult<Scope> {
+        let scope = self.live(py).scope()?;
+        for frame in &self.comprehensions {
+            Live(frame.bind(py).clone()).copy_locals(scope.locals.bind(py))?;
+        }
+        Ok(scope)
+    }
+}
+
+/// The shown frames of a stack that is given outermost first, with each frame's line. Innermost first.
+fn views<'py>(stack: impl Iterator<Item = (Live<'py>, u32)>) -> PyResult<Vec<View>> {
+    let mut views: Vec<View> = Vec::new();
+    let mut shown_caller: Option<Code<'py>> = None;
+    for (frame, line) in stack {
+        let code = frame.code();
+        let caller = shown_caller.take();
+        match code.origin()? {
+            Origin::Machinery => continue,
+            Origin::Library if caller.is_none() => continue,
+            _ => {}
+        }
+        match (views.last_mut(), caller) {
+            (Some(view), Some(caller))
+                if code.is_comprehension()? && caller.nested()?.iter().any(|inner| inner.0.is(&code.0)) =>
+            {
+                view.shown.line = line;
+                view.comprehensions.push(share(&frame.0));
+            }
+            _ => views.push(View {
+                shown: Frame { function: code.name()?, file: code.file()?, line },
+                frame: share(&frame.0),
+                comprehensions: Vec::new(),
+            }),
+        }
+        shown_caller = Some(code);
+    }
+    views.reverse();
+    Ok(views)
+}
+
+/// The shown frames from this one outwards.
+pub(crate) fn stack_from(frame: Option<Live<'_>>) -> PyResult<Vec<View>> {
+    let frames: Vec<_> = frame.iter().flat_map(Live::outwards).collect();
+    views(frames.into_iter().rev().map(|frame| {
+        let line = frame.line();
+        (frame, line)
+    }))
+}
+
+/// The shown frames that an exception has ended, from where it was raised outwards.
+pub(crate) fn stack_of_error(py: Python<'_>, error: &PyErr) -> PyResult<Vec<View>> {
+    let mut frames = Vec::new();
+    let mut entry = error.traceback(py).map_or_else(|| py.None().into_bound(py), Bound::into_any);
+    while !entry.is_none() {
+        frames.push((Live(entry.getattr("tb_frame")?), entry.getattr("tb_lineno")?.extract().unwrap_or(0)));
+        entry = entry.getattr("tb_next")?;
+    }
+    views(frames.into_iter())
+}

@@ -1,0 +1,88 @@
+//! What keeps the tracer out of the job's way.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use pyo3::exceptions::PyException;
+use pyo3::prelude::*;
+
+static ACTIVE: AtomicBool = AtomicBool::new(false);
+static SANDBOXED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static UNSEEN: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Whether any attempt in this process is traced.
+#[inline]
+pub(crate) fn is_active() -> bool {
+    ACTIVE.load(Ordering::Relaxed)
+}
+
+pub(crate) fn set_active(active: bool) {
+    extern "C" fn in_child() {
+        ACTIVE.store(false, Ordering::Relaxed);
+    }
+    // A process that a task forks has no agent, so nothing could ever resume it.
+    static ON_FORK: Once = Once::new();
+    ON_FORK.call_once(|| {
+        // SAFETY: the handler only stores to an atomic.
+        unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
+    });
+    ACTIVE.store(active, Ordering::Relaxed);
+}
+
+/// Whether this process is the forked copy in which an expression runs. There, the task API must raise
+/// before it takes any lock or sends anything, and a dropped ref must do nothing.
+#[inline]
+pub fn in_sandbox() -> bool {
+    SANDBOXED.load(Ordering::Relaxed)
+}
+
+pub(crate) fn become_sandbox() {
+    SANDBOXED.store(true, Ordering::Relaxed);
+    ACTIVE.store(false, Ordering::Relaxed);
+}
+
+/// While this lives, no step or breakpoint stops the thread in Python code. Hold one in each API call that runs
+/// Python code of its own, as in pickling. The hooks still work.
+pub struct Unseen {
+    counted: bool,
+}
+
+#[inline]
+pub fn unseen() -> Unseen {
+    let counted = is_active();
+    if counted {
+        UNSEEN.set(UNSEEN.get() + 1);
+    }
+    Unseen { counted }
+}
+
+impl Drop for Unseen {
+    #[inline]
+    fn drop(&mut self) {
+        if self.counted {
+            UNSEEN.set(UNSEEN.get().saturating_sub(1));
+        }
+    }
+}
+
+pub(crate) fn is_unseen() -> bool {
+    UNSEEN.get() > 0
+}
+
+/// Runs the tracer's own work, so that its failure never reaches the job.
+/// Interrupts do: they are the errors that are not an `Exception`.
+pub(crate) fn contained<T: Default>(py: Python<'_>, work: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+    match catch_unwind(AssertUnwindSafe(work)) {
+        Ok(Err(error)) if error.is_instance_of::<PyException>(py) => {
+            eprintln!("hopstep: the tracer failed, and the task runs on: {error}");
+            Ok(T::default())
+        }
+        Ok(result) => result,
+        Err(_already_printed) => Ok(T::default()),
+    }
+}

@@ -1,0 +1,280 @@
+//! What the threads that run tasks tell the tracer. Each hook is a check, inlined, and the work behind it.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, SessionRoute, StepError, StepId};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+
+use crate::frames::{Code, Live, Shared, share, stack_from, stack_of_error};
+use crate::guard::{contained, is_active};
+use crate::host::send;
+use crate::inspect::{self, display};
+use crate::mode::Mode;
+use crate::search::{self, Reached};
+use crate::state::{self, State};
+use crate::stop::{self, Scene, Standing};
+use crate::{ThreadHandle, backend, control};
+
+/// A session's `Configure` is sent before its first offer, but is read by another thread.
+const CONFIGURE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// For `OfferDebug::Marked`: on the task's thread, with its arguments loaded, just before `function` is called.
+pub fn enter(
+    ticket: Ticket,
+    session: PeerId,
+    stop: Option<(Option<StepId>, Reason)>,
+    function: &Bound<'_, PyAny>,
+) {
+    let code = stop.as_ref().and_then(|_| Code::of_function(function)).map(|code| share(&code.0));
+    begin(function.py(), ticket, session, stop, code);
+}
+
+/// Makes the calling thread's code marked work, as `Ticket::CLIENT`: sends `Enlist` and waits for the answer.
+/// With `stop_at_entry`, the first line of user code pauses. `leave` undoes it.
+pub fn enlist(py: Python<'_>, route: SessionRoute, stop_at_entry: bool) {
+    send(FromTracer::Enlist(route));
+    begin(py, Ticket::CLIENT, route.session, stop_at_entry.then_some((None, Reason::Entry)), None);
+}
+
+fn begin(
+    py: Python<'_>,
+    ticket: Ticket,
+    session: PeerId,
+    stop: Option<(Option<StepId>, Reason)>,
+    code: Option<Shared>,
+) {
+    let is_known = |state: &mut State| state.sessions.contains_key(&session);
+    if !state::with(is_known) && !py.detach(|| state::await_session(session, CONFIGURE_PATIENCE)) {
+        return;
+    }
+    let me = ThreadHandle::current(py);
+    state::with(|state| {
+        if !is_known(state) {
+            return;
+        }
+        state.trace(ticket, Some(session), &[me]);
+        if let Some((step, reason)) = stop {
+            state.abandon_step(me, step, StepError::Invalid, "another step stopped the task first");
+            state.set_mode(me, Mode::Entry { code, step, reason });
+        }
+    });
+    let _ = contained(py, || backend::sync(py));
+}
+
+/// For every attempt, marked or not: on its thread, after its function and before `Finished` is sent.
+/// `error` is the task's own exception, with its traceback. An interrupt does not count as one.
+#[inline]
+pub fn leave(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<()> {
+    if is_active() { end(py, ticket, error) } else { Ok(()) }
+}
+
+fn end(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    let paused = contained(py, || {
+        stop::park(py)?;
+        error.map_or(Ok(()), |error| stop_at_failure(py, error))
+    });
+    state::with(|state| {
+        let step = match state.threads.get(&me).map(|thread| &thread.mode) {
+            Some(
+                Mode::Leaving(step) | Mode::Stepping { step, .. } | Mode::Halt { step, reason: Reason::Step },
+            ) => Some(*step).filter(|_| ticket != Ticket::CLIENT),
+            _ => None,
+        };
+        if let Some(step) = step {
+            send(FromTracer::Follow { ticket, step, object: None });
+        }
+        let why = if ticket == Ticket::CLIENT { "the script has ended" } else { "the task has finished" };
+        for thread in state.threads_of(ticket) {
+            state.abandon_step(thread, step, StepError::TaskFinished, why);
+        }
+        state.remove_attempt(ticket);
+    });
+    contained(py, || backend::sync(py))?;
+    paused
+}
+
+/// The traceback keeps the failed frames whole, so `on_raise` costs nothing until a task fails.
+fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    let wanted = state::with(|state| {
+        let stops = state.session_of(me)?.points.on_raise && !state.is_muted(me);
+        stops.then_some(state.threads.get(&me)?.mode.step())
+    });
+    let Some(step) = wanted else { return Ok(()) };
+    // A child's error has had its stop where it was raised.
+    if error.matches(py, py.import("hopstep.exceptions")?.getattr("TaskError")?)? {
+        return Ok(());
+    }
+    let Some(scene) = Scene::new(py, stack_of_error(py, error)?, Standing::Failed)? else { return Ok(()) };
+    stop::pause_here(py, scene, Reason::Raised(display::exception(py, error)), step)
+}
+
+/// On a thread that an attempt has started, before any of its user code.
+pub fn thread_started(py: Python<'_>, ticket: Ticket) {
+    if is_active() {
+        let me = ThreadHandle::current(py);
+        state::with(|state| {
+            if state.attempts.contains_key(&ticket) {
+                state.trace(ticket, None, &[me]);
+            }
+        });
+        let _ = contained(py, || backend::sync(py));
+    }
+}
+
+/// On such a thread, before it ends.
+pub fn thread_ended(py: Python<'_>) {
+    if is_active() {
+        let me = ThreadHandle::current(py);
+        state::with(|state| {
+            state.abandon_step(
+                me,
+                None,
+                StepError::TaskFinished,
+                "the thread has ended, and its task runs on",
+            );
+            state.remove_thread(me);
+        });
+        let _ = contained(py, || backend::sync(py));
+    }
+}
+
+/// One `.remote()` or `submit`.
+pub struct Launching<'a, 'py> {
+    pub task: TaskId,
+    /// The function's bare name.
+    pub function: &'a str,
+    pub args: &'a Bound<'py, PyTuple>,
+    pub kwargs: Option<&'a Bound<'py, PyDict>>,
+    /// Set on a client's thread inside `marking()`.
+    pub marking: Option<SessionRoute>,
+}
+
+/// Wraps the sending of a launch, whose arguments are already pickled. `send` gets `Launch::debug`.
+#[inline]
+pub fn launch<T>(
+    launching: Launching<'_, '_>,
+    send: impl FnOnce(Option<Box<LaunchDebug>>) -> T,
+) -> PyResult<T> {
+    if !is_active() && launching.marking.is_none() {
+        return Ok(send(None));
+    }
+    let py = launching.args.py();
+    let sent = send(before_launch(&launching)?);
+    contained(py, || after_launch(py))?;
+    Ok(sent)
+}
+
+fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDebug>>> {
+    let Launching { task, function, args, kwargs, marking } = *launching;
+    let py = args.py();
+    let me = ThreadHandle::current(py);
+    if marking.is_none() && !state::with(|state| state.threads.contains_key(&me)) {
+        return Ok(None);
+    }
+    let frames = contained(py, || inspect::snapshot(py, &stack_from(Live::current(py))?))?;
+    let held = contained(py, || {
+        stop::park(py)?;
+        if state::with(|state| state.search_mut(me).is_none()) {
+            return Ok(false);
+        }
+        let keywords = kwargs.into_iter().flatten().map(|(name, value)| (name.extract().ok(), value));
+        let args = display::arguments(args.iter().map(|value| (None, value)).chain(keywords));
+        Ok(state::with(|state| {
+            state.search_mut(me).is_some_and(|search| search.launching(me, task, function, args))
+        }))
+    })?;
+    Ok(Some(Box::new(LaunchDebug { marking, frames, held })))
+}
+
+fn after_launch(py: Python<'_>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    if state::with(|state| state.search_mut(me).is_some_and(|search| search.launched())) {
+        search::settle(py, Reached::Middle)?;
+    }
+    Ok(())
+}
+
+/// Before a `Get` or `Wait` is sent, unless its timeout is zero.
+#[inline]
+pub fn before_wait(py: Python<'_>, objects: &[ObjectId]) -> PyResult<()> {
+    if is_active() { contained(py, || about_to_wait(py, objects)) } else { Ok(()) }
+}
+
+fn about_to_wait(py: Python<'_>, objects: &[ObjectId]) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    stop::park(py)?;
+    if state::with(|state| state.search_mut(me).is_some()) {
+        search::settle(py, Reached::Middle)?;
+    }
+    let stepping = state::with(|state| {
+        let thread = state.threads.get(&me)?;
+        let step = thread.mode.step().or(state.attempts.get(&thread.ticket)?.following.last().copied())?;
+        Some((thread.ticket, step))
+    });
+    let Some(((ticket, step), first)) = stepping.zip(objects.first()) else { return Ok(()) };
+    if let Some(view) = stack_from(Live::current(py))?.first() {
+        let others =
+            if objects.len() > 1 { format!(" and {} more", objects.len() - 1) } else { String::new() };
+        let (function, line) = (&view.shown.function, view.shown.line);
+        state::waiting(
+            ticket,
+            step,
+            format!("{function} waits on line {line} for the result of task {first}{others}"),
+        );
+    }
+    Ok(())
+}
+
+/// After any `Get` or `Wait`, with the slot retaken, just before user code gets the value or exception.
+/// `landed` is the step of a `Reply::Landed`.
+#[inline]
+pub fn after_wait(py: Python<'_>, ticket: Ticket, landed: Option<StepId>) -> PyResult<()> {
+    if is_active() || landed.is_some() { contained(py, || waited(py, ticket, landed)) } else { Ok(()) }
+}
+
+fn waited(py: Python<'_>, ticket: Ticket, landed: Option<StepId>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    stop::park(py)?;
+    let (step, reason) = if let Some(step) = landed {
+        control::trace(py, ticket, None);
+        state::with(|state| {
+            state.trace(ticket, None, &[me]);
+            state.disarm(step);
+        });
+        (step, Reason::Follow)
+    } else {
+        let halt = state::with(|state| match &state.threads.get(&me)?.mode {
+            Mode::Halt { step, reason } => Some((*step, reason.clone())),
+            _ => None,
+        });
+        let Some(halt) = halt else { return Ok(()) };
+        halt
+    };
+    match Scene::of_thread(py, me)? {
+        Some(scene) => stop::pause_here(py, scene, reason, Some(step)),
+        // No frame here is the user's, as when an executor's thread calls `get` itself.
+        None => {
+            state::with(|state| state.set_mode(me, Mode::Halt { step, reason }));
+            backend::sync(py)
+        }
+    }
+}
+
+/// What `sys.breakpointhook` does: pauses marked work, and nothing else.
+pub fn breakpoint(py: Python<'_>) -> PyResult<()> {
+    if !is_active() {
+        return Ok(());
+    }
+    contained(py, || {
+        let me = ThreadHandle::current(py);
+        stop::park(py)?;
+        let step =
+            state::with(|state| Some(state.threads.get(&me)?.mode.step()).filter(|_| !state.is_muted(me)));
+        let Some(step) = step else { return Ok(()) };
+        Scene::of_thread(py, me)?.map_or(Ok(()), |scene| stop::pause_here(py, scene, Reason::Hardcoded, step))
+    })
+}

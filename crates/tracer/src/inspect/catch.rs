@@ -1,0 +1,81 @@
+//! Tests a production task's arguments against `catch` conditions, in place.
+
+use std::sync::Arc;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::Catch;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+
+use super::expression::Expression;
+use crate::frames::{Code, Scope, unwrapped};
+use crate::guard::contained;
+
+const MAX_REMEMBERED_CONDITIONS: usize = 64;
+
+/// Every task of a caught function brings the same few conditions.
+static PARSED: Mutex<Vec<(String, Arc<Expression>)>> = Mutex::new(Vec::new());
+
+/// For `OfferDebug::Test`: the session and id of the first catch that this call matches. No user code runs:
+/// a condition that needs more than plain data does not match, and nor does one that raises.
+pub fn test_catches(
+    catches: &[(PeerId, Catch)],
+    function: &Bound<'_, PyAny>,
+    args: &Bound<'_, PyTuple>,
+    kwargs: Option<&Bound<'_, PyDict>>,
+) -> Option<(PeerId, u32)> {
+    let py = function.py();
+    let test = || {
+        let scope =
+            Scope { locals: bind(function, args, kwargs)?.unbind(), globals: PyDict::new(py).unbind() };
+        let holds = |text: &String| parsed(py, text).is_true_in_place(py, &scope).unwrap_or(false);
+        let matched = catches.iter().find(|(_, catch)| catch.condition.as_ref().is_none_or(holds));
+        Ok(matched.map(|(session, catch)| (*session, catch.id)))
+    };
+    contained(py, test).unwrap_or(None)
+}
+
+fn parsed(py: Python<'_>, text: &str) -> Arc<Expression> {
+    if let Some((_, known)) = PARSED.lock().iter().find(|(known, _)| known == text) {
+        return known.clone();
+    }
+    let expression = Arc::new(Expression::parse(py, text));
+    let mut parsed = PARSED.lock();
+    if parsed.len() == MAX_REMEMBERED_CONDITIONS {
+        parsed.remove(0);
+    }
+    parsed.push((text.to_owned(), expression.clone()));
+    expression
+}
+
+/// Gives each of the function's parameters its value, as the call would.
+fn bind<'py>(
+    function: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyDict>> {
+    let py = function.py();
+    let kwargs = kwargs.map_or_else(|| PyDict::new(py), Bound::clone);
+    let (Some(function), Some(code)) = (unwrapped(function), Code::of_function(function)) else {
+        return Ok(kwargs);
+    };
+    let names = code.parameters()?;
+    let bound = PyDict::new(py);
+    let defaults: Option<Vec<Bound<'_, PyAny>>> = function.getattr("__defaults__")?.extract()?;
+    let defaults = names.positional.iter().rev().zip(defaults.unwrap_or_default().into_iter().rev());
+    for (name, value) in defaults.chain(names.positional.iter().zip(args)) {
+        bound.set_item(name, value)?;
+    }
+    if let Ok(defaults) = function.getattr("__kwdefaults__")?.cast::<PyDict>() {
+        bound.update(defaults.as_mapping())?;
+    }
+    bound.update(kwargs.as_mapping())?;
+    if let Some(name) = names.star {
+        bound.set_item(name, args.get_slice(names.positional.len(), args.len()))?;
+    }
+    if let Some(name) = names.double_star {
+        bound.set_item(name, kwargs)?;
+    }
+    Ok(bound)
+}

@@ -1,0 +1,71 @@
+//! A value's items or attributes, for expanding it. Listing them runs no user code, so properties are left out.
+
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyFrozenSet, PyList, PySet, PyString, PyTuple, PyType};
+
+use super::display::brief;
+use super::plain::{Shape, class_dicts, is_slot, shape};
+use crate::frames::instance_dict;
+
+pub(crate) type Member<'py> = (String, Bound<'py, PyAny>);
+
+/// The built-in container that `value` is, or derives from.
+fn container_base<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyType>> {
+    let py = value.py();
+    let bases = [
+        py.get_type::<PyDict>(),
+        py.get_type::<PyList>(),
+        py.get_type::<PyTuple>(),
+        py.get_type::<PySet>(),
+        py.get_type::<PyFrozenSet>(),
+    ];
+    bases.into_iter().find(|base| value.get_type().is_subclass(base).unwrap_or(false))
+}
+
+pub(crate) fn count(value: &Bound<'_, PyAny>) -> u32 {
+    let count = match container_base(value) {
+        Some(base) => base.call_method1("__len__", (value,)).and_then(|length| length.extract()),
+        None => attributes(value).map(|attributes| attributes.len()),
+    };
+    count.unwrap_or(0).try_into().unwrap_or(u32::MAX)
+}
+
+pub(crate) fn page<'py>(value: &Bound<'py, PyAny>, start: usize, count: usize) -> PyResult<Vec<Member<'py>>> {
+    let Some(base) = container_base(value) else {
+        return Ok(attributes(value)?.into_iter().skip(start).take(count).collect());
+    };
+    let is_dict = value.is_instance_of::<PyDict>();
+    let items = base.call_method1(if is_dict { "items" } else { "__iter__" }, (value,))?;
+    let member = |(index, item): (usize, PyResult<Bound<'py, PyAny>>)| {
+        let item = item?;
+        Ok(if is_dict { (brief(&item.get_item(0)?), item.get_item(1)?) } else { (index.to_string(), item) })
+    };
+    items.try_iter()?.enumerate().skip(start).take(count).map(member).collect()
+}
+
+fn attributes<'py>(value: &Bound<'py, PyAny>) -> PyResult<Vec<Member<'py>>> {
+    if shape(value) != Shape::Foreign {
+        return Ok(Vec::new());
+    }
+    let mut attributes = instance_dict(value).map_or_else(Vec::new, |dict| named(&dict));
+    for namespace in class_dicts(value)? {
+        for entry in namespace.call_method0("items")?.try_iter()? {
+            let (name, attribute): (Bound<'_, PyAny>, Bound<'_, PyAny>) = entry?.extract()?;
+            if is_slot(&attribute) {
+                attributes.extend(shown_name(&name).zip(attribute.call_method1("__get__", (value,)).ok()));
+            }
+        }
+    }
+    Ok(attributes)
+}
+
+/// The entries of a namespace, without Python's own.
+pub(crate) fn named<'py>(namespace: &Bound<'py, PyDict>) -> Vec<Member<'py>> {
+    namespace.iter().filter_map(|(name, value)| Some((shown_name(&name)?, value))).collect()
+}
+
+fn shown_name(name: &Bound<'_, PyAny>) -> Option<String> {
+    let name = name.cast::<PyString>().ok()?.to_string_lossy();
+    let is_internal = name.starts_with(['.', '@']) || (name.starts_with("__") && name.ends_with("__"));
+    (!is_internal).then(|| name.into_owned())
+}

@@ -1,0 +1,116 @@
+//! What a running thread is on its way to.
+
+use hopstep_protocol::debug::{Reason, StepId};
+use pyo3::prelude::*;
+
+use crate::frames::{Shared, View, address};
+use crate::search::Search;
+
+/// The frame that a step is measured from.
+#[derive(Clone)]
+pub(crate) struct Anchor {
+    frame: Shared,
+    code: usize,
+    line: u32,
+}
+
+impl Anchor {
+    pub fn new(py: Python<'_>, view: &View) -> Self {
+        Self { frame: view.frame.clone(), code: address(&view.live(py).code().0), line: view.shown.line }
+    }
+
+    pub fn is(&self, frame: usize) -> bool {
+        self.frame.as_ptr() as usize == frame
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stride {
+    /// To the next line anywhere.
+    Step,
+    /// To the frame's next line.
+    Next,
+    /// To the frame's return.
+    Finish,
+}
+
+#[derive(Default)]
+pub(crate) enum Mode {
+    #[default]
+    Run,
+    /// To the first line of this code, or of any.
+    Entry {
+        code: Option<Shared>,
+        step: Option<StepId>,
+        reason: Reason,
+    },
+    /// To the next line anywhere, or as a wait returns.
+    Halt {
+        step: StepId,
+        reason: Reason,
+    },
+    Stepping {
+        step: StepId,
+        stride: Stride,
+        anchor: Anchor,
+    },
+    /// The step has left the thread's outermost frame.
+    Leaving(StepId),
+    Searching(Box<Search>),
+}
+
+/// A line that is about to run.
+pub(crate) struct Position {
+    pub frame: usize,
+    pub code: usize,
+    pub line: u32,
+    pub in_comprehension: bool,
+}
+
+impl Mode {
+    pub fn step(&self) -> Option<StepId> {
+        match self {
+            Self::Run => None,
+            Self::Entry { step, .. } => *step,
+            Self::Halt { step, .. } | Self::Stepping { step, .. } | Self::Leaving(step) => Some(*step),
+            Self::Searching(search) => Some(search.step),
+        }
+    }
+
+    /// Whether it needs events at all.
+    pub fn is_watching(&self) -> bool {
+        !matches!(self, Self::Run | Self::Leaving(_))
+    }
+
+    /// Whether it needs the lines and returns of this code.
+    pub fn watches(&self, code: usize) -> bool {
+        match self {
+            Self::Run | Self::Leaving(_) => false,
+            Self::Entry { code: wanted, .. } => {
+                wanted.as_ref().is_none_or(|wanted| wanted.as_ptr() as usize == code)
+            }
+            Self::Halt { .. } | Self::Stepping { stride: Stride::Step, .. } => true,
+            Self::Stepping { anchor, .. } => anchor.code == code,
+            Self::Searching(search) => search.anchor.code == code,
+        }
+    }
+
+    pub fn mutes_breakpoints(&self) -> bool {
+        matches!(self, Self::Entry { .. } | Self::Searching(_))
+    }
+
+    /// Why the thread stops here, if this is where it was going.
+    pub fn lands_at(&self, here: &Position) -> Option<Reason> {
+        match self {
+            Self::Entry { reason, .. } | Self::Halt { reason, .. } => {
+                self.watches(here.code).then(|| reason.clone())
+            }
+            Self::Stepping { stride: Stride::Finish, .. } => None,
+            Self::Stepping { anchor, .. } if anchor.is(here.frame) => {
+                (here.line != anchor.line).then_some(Reason::Step)
+            }
+            Self::Stepping { stride: Stride::Step, .. } => (!here.in_comprehension).then_some(Reason::Step),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! What each way of moving on from a stop does.
+
+use hopstep_protocol::debug::{Answer, FromTracer, Motion, Reason, StepError, StepId, StopId, Target};
+use hopstep_protocol::{ObjectId, TaskId, Ticket};
+use pyo3::prelude::*;
+
+use crate::ThreadHandle;
+use crate::frames::View;
+use crate::host::{object_id, send};
+use crate::inspect::expression::Expression;
+use crate::inspect::question::Question;
+use crate::mode::{Anchor, Mode, Stride};
+use crate::search::{Held, Search};
+use crate::source::Statements;
+use crate::state::{self, State, fail};
+use crate::stop::{self, Arming, Standing};
+
+/// One `Move`, with a copy of what it needs from its stop.
+struct Departure {
+    thread: ThreadHandle,
+    ticket: Ticket,
+    step: StepId,
+    view: View,
+    standing: Standing,
+    held: Held,
+    is_hardcoded: bool,
+}
+
+pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -> PyResult<()> {
+    let ticket = id.ticket;
+    let departure = state::with(|state| {
+        let (thread, stop) = state.find_stop(|stop| stop.paused.stop == id)?;
+        stop.arming = None;
+        let (view, standing, held) = (stop.stack[0].clone(), stop.standing, stop.held.clone());
+        let is_hardcoded = stop.paused.reason == Reason::Hardcoded;
+        Some(Departure { thread, ticket, step, view, standing, held, is_hardcoded })
+    });
+    let Some(departure) = departure else {
+        fail(ticket, step, StepError::Invalid, "the task has already moved on from this stop");
+        return Ok(());
+    };
+    match motion {
+        Motion::Continue => departure.resume(Mode::Run, None),
+        Motion::Step => departure.stride(py, Stride::Step),
+        Motion::Next => departure.stride(py, Stride::Next),
+        Motion::Finish => departure.stride(py, Stride::Finish),
+        Motion::Into(target) => departure.step_into(py, target)?,
+        Motion::Follow(None) if ticket == Ticket::CLIENT => {
+            departure.refuse("a script has no result of its own: name a ref to follow");
+        }
+        Motion::Follow(None) => departure.arm(true, FromTracer::Follow { ticket, step, object: None }),
+        Motion::Follow(Some(expression)) => departure.follow(py, expression)?,
+    }
+    Ok(())
+}
+
+impl Departure {
+    fn resume(&self, mode: Mode, chosen: Option<TaskId>) {
+        state::with(|state| state.resume(self.thread, mode, chosen.map(|task| (task, self.step))));
+    }
+
+    fn refuse(&self, why: impl Into<String>) {
+        fail(self.ticket, self.step, StepError::Invalid, why);
+    }
+
+    fn stride(&self, py: Python<'_>, stride: Stride) {
+        let mode = match self.standing {
+            Standing::Failed => Mode::Leaving(self.step),
+            _ => Mode::Stepping { step: self.step, stride, anchor: Anchor::new(py, &self.view) },
+        };
+        self.resume(mode, None);
+    }
+
+    /// The thread stays paused until the agent answers `request`.
+    fn arm(&self, follows: bool, request: FromTracer) {
+        self.await_armed(follows);
+        send(request);
+    }
+
+    fn await_armed(&self, follows: bool) {
+        let arming = Some(Arming { step: self.step, follows });
+        state::with(|state| state.stop_mut(self.thread).map(|stop| stop.arming = arming));
+    }
+
+    fn step_into(&self, py: Python<'_>, target: Target) -> PyResult<()> {
+        if let Some(child) = self.earlier_child(py, &target)? {
+            match child.0 {
+                task if self.held.has(task) => self.resume(Mode::Run, Some(task)),
+                _ => self.arm(false, FromTracer::StopChild { ticket: self.ticket, step: self.step, child }),
+            }
+            return Ok(());
+        }
+        // An index counts in the line that was ambiguous, even once that line is over.
+        let is_settled = !self.held.is_empty()
+            && self.standing == Standing::AfterLine
+            && matches!(target, Target::Index(_));
+        match self.held.matching(&target).as_slice() {
+            [only] => self.resume(Mode::Run, Some(only.task)),
+            [] if self.standing == Standing::Failed => {
+                self.refuse("the task has failed, and launches no more")
+            }
+            [] if !is_settled => self.search(py, target)?,
+            matching => state::with(|state| state.pause_again(self.thread, matching.to_vec(), self.step)),
+        }
+        Ok(())
+    }
+
+    /// The child that a target names by a variable or by its id.
+    fn earlier_child(&self, py: Python<'_>, target: &Target) -> PyResult<Option<ObjectId>> {
+        let Target::Name(name) = target else { return Ok(None) };
+        let value = Expression::parse(py, name).in_place(py, &self.view.scope(py)?).ok();
+        Ok(value.as_ref().and_then(object_id).or_else(|| Some(name.parse::<TaskId>().ok()?.result(0))))
+    }
+
+    fn search(&self, py: Python<'_>, target: Target) -> PyResult<()> {
+        let statements = Statements::of(&self.view.shown.file, &self.view.live(py).globals()?)?;
+        let mut statement = statements.around(self.view.shown.line);
+        // `breakpoint()` is written above the line that it is meant for.
+        if self.is_hardcoded
+            && let Some(next) = statements.from(statement.last + 1)
+        {
+            statement.last = next.last;
+        }
+        let earlier = Some(&self.held).filter(|_| self.standing == Standing::InLine);
+        let anchor = Anchor::new(py, &self.view);
+        self.resume(Search::begin(self.thread, self.step, anchor, statement.lines(), target, earlier), None);
+        Ok(())
+    }
+
+    fn follow(self, py: Python<'_>, text: String) -> PyResult<()> {
+        self.await_armed(true);
+        let scope = self.view.scope(py)?;
+        let question = Question::Value(Expression::parse(py, &text));
+        match question.in_place(py, &scope) {
+            Some(answer) => self.follow_answer(&text, answer),
+            None => stop::run_on(self.thread, move |py| {
+                self.follow_answer(&text, question.in_sandbox(py, &scope));
+                Ok(())
+            }),
+        }
+        Ok(())
+    }
+
+    fn follow_answer(&self, text: &str, answer: Answer) {
+        let (ticket, step) = (self.ticket, self.step);
+        state::with(|state| match answer {
+            _ if state.arming(step).is_none() => {}
+            Answer::Value(value) if value.object.is_some() => {
+                send(FromTracer::Follow { ticket, step, object: value.object });
+            }
+            Answer::Value(value) => self.refuse(format!("{text} is of type {}, not a ref", value.type_name)),
+            Answer::Error(error) => self.refuse(format!("cannot follow {text}: {error}")),
+            _ => self.refuse(format!("{text} is not a ref")),
+        });
+    }
+}
+
+impl State {
+    /// The thread that stays paused until this step is armed, and its stop's note of that.
+    fn arming(&mut self, step: StepId) -> Option<(ThreadHandle, &mut Option<Arming>)> {
+        let (thread, stop) = self.find_stop(|stop| stop.arming.is_some_and(|arming| arming.step == step))?;
+        Some((thread, &mut stop.arming))
+    }
+
+    pub fn armed(&mut self, step: StepId, success: bool) {
+        let Some((thread, arming)) = self.arming(step) else { return };
+        let follows = arming.take().is_some_and(|arming| arming.follows);
+        if !success {
+            return;
+        }
+        if follows
+            && let Some(attempt) =
+                self.threads.get(&thread).and_then(|own| self.attempts.get_mut(&own.ticket))
+        {
+            attempt.following.push(step);
+        }
+        self.resume(thread, Mode::Run, None);
+    }
+
+    pub fn disarm(&mut self, step: StepId) {
+        self.armed(step, false);
+        for attempt in self.attempts.values_mut() {
+            attempt.following.retain(|following| *following != step);
+        }
+        let stepping = self.threads.iter().find(|(_, thread)| thread.mode.step() == Some(step));
+        if let Some((&thread, _)) = stepping {
+            self.set_mode(thread, Mode::Run);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! `into`: runs a line with its launches held, until it is known which one is meant.
+
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use hopstep_protocol::debug::{Candidate, FromTracer, Reason, StepId, Target};
+use hopstep_protocol::{TaskId, Ticket};
+use pyo3::prelude::*;
+
+use crate::frames::{Live, View, stack_from};
+use crate::host::send;
+use crate::mode::{Anchor, Mode};
+use crate::state::{self, State};
+use crate::stop::{self, Scene, Standing};
+use crate::{ThreadHandle, alarm, backend};
+
+/// The longest that a line runs with launches held.
+const ROUND: Duration = Duration::from_secs(1);
+
+/// Launches that their owner keeps from starting.
+#[derive(Clone, Default)]
+pub(crate) struct Held {
+    launches: Vec<Candidate>,
+    /// How many launches the line has made, held or not.
+    made: u32,
+}
+
+impl Held {
+    pub fn is_empty(&self) -> bool {
+        self.launches.is_empty()
+    }
+
+    pub fn matching(&self, target: &Target) -> Vec<Candidate> {
+        self.launches.iter().filter(|launch| matches(target, launch)).cloned().collect()
+    }
+
+    pub fn has(&self, task: TaskId) -> bool {
+        self.launches.iter().any(|launch| launch.task == task)
+    }
+
+    pub fn free(&mut self, ticket: Ticket, chosen: Option<(TaskId, StepId)>) {
+        if !std::mem::take(&mut self.launches).is_empty() {
+            send(FromTracer::Free { ticket, chosen });
+        }
+    }
+}
+
+fn matches(target: &Target, launch: &Candidate) -> bool {
+    match target {
+        Target::Only => true,
+        Target::Index(index) => *index == launch.index,
+        Target::Name(name) => name.rsplit('.').next() == Some(&launch.function),
+    }
+}
+
+pub(crate) struct Search {
+    pub step: StepId,
+    pub anchor: Anchor,
+    lines: RangeInclusive<u32>,
+    target: Target,
+    held: Held,
+    /// When what is held must be decided. After a round with no match, the next match begins another.
+    deadline: Option<Instant>,
+    /// A launch is on its way out, which a `Free` must not overtake.
+    is_launching: bool,
+}
+
+impl Search {
+    /// `earlier` is what a search of the same line has held, if this one goes on from it.
+    pub fn begin(
+        thread: ThreadHandle,
+        step: StepId,
+        anchor: Anchor,
+        lines: RangeInclusive<u32>,
+        target: Target,
+        earlier: Option<&Held>,
+    ) -> Mode {
+        let held = Held { launches: Vec::new(), made: earlier.map_or(0, |held| held.made) };
+        let deadline = Some(begin_round(thread));
+        Mode::Searching(Box::new(Self { step, anchor, lines, target, held, deadline, is_launching: false }))
+    }
+
+    pub fn free(&mut self, ticket: Ticket, chosen: Option<TaskId>) {
+        self.held.free(ticket, chosen.map(|task| (task, self.step)));
+    }
+
+    pub fn ends_at(&self, frame: usize, line: u32) -> bool {
+        self.anchor.is(frame) && !self.lines.contains(&line)
+    }
+
+    /// Counts a launch that is about to be sent, and says whether to hold it. `launched` must follow.
+    pub fn launching(&mut self, thread: ThreadHandle, task: TaskId, function: &str, args: String) -> bool {
+        let launch = Candidate { index: self.held.made, task, function: function.to_owned(), args };
+        self.held.made += 1;
+        self.is_launching = true;
+        if self.deadline.is_none() && matches(&self.target, &launch) {
+            self.deadline = Some(begin_round(thread));
+        }
+        if self.deadline.is_some() {
+            self.held.launches.push(launch);
+        }
+        self.deadline.is_some()
+    }
+
+    /// True if there is no more to wait for: the round is over, or the index that was asked for has come.
+    pub fn launched(&mut self) -> bool {
+        self.is_launching = false;
+        self.is_due() || matches!(self.target, Target::Index(index) if index < self.held.made)
+    }
+
+    fn is_due(&self) -> bool {
+        !self.is_launching && self.deadline.is_some_and(|deadline| deadline <= Instant::now())
+    }
+}
+
+fn begin_round(thread: ThreadHandle) -> Instant {
+    let deadline = Instant::now() + ROUND;
+    alarm::after(ROUND, move || time_out(thread));
+    deadline
+}
+
+/// Ends a round that the line has outlasted. Only a pause needs Python's lock, which the line may be holding.
+fn time_out(thread: ThreadHandle) {
+    let must_pause = |state: &mut State| {
+        let ticket = state.threads.get(&thread)?.ticket;
+        let search = state.search_mut(thread).filter(|search| search.is_due())?;
+        if search.held.matching(&search.target).is_empty() {
+            state::waiting(
+                ticket,
+                search.step,
+                "the line is still running, and has launched no match".to_owned(),
+            );
+        }
+        Some(state.decide(thread, false))
+    };
+    let Some(must_pause_now) = state::with(must_pause) else { return };
+    alarm::attached(|py| {
+        if must_pause_now && let Some(scene) = Scene::of_thread(py, thread)? {
+            state::with(|state| match must_pause(state) {
+                Some(true) => state.pause_ambiguous(thread, scene),
+                _ => state.discard(scene),
+            });
+        }
+        stop::catch_up(py)
+    });
+}
+
+impl State {
+    pub fn search_mut(&mut self, thread: ThreadHandle) -> Option<&mut Search> {
+        match &mut self.threads.get_mut(&thread)?.mode {
+            Mode::Searching(search) => Some(search),
+            _ => None,
+        }
+    }
+
+    /// Acts on what is held, if the thread is searching. True if it must pause, with none or several matching.
+    fn decide(&mut self, thread: ThreadHandle, line_is_over: bool) -> bool {
+        let Some(ticket) = self.threads.get(&thread).map(|thread| thread.ticket) else { return false };
+        let Some(search) = self.search_mut(thread) else { return false };
+        match search.held.matching(&search.target).as_slice() {
+            [only] => {
+                search.free(ticket, Some(only.task));
+                self.set_mode(thread, Mode::Run);
+            }
+            [] if !line_is_over => {
+                search.free(ticket, None);
+                search.deadline = None;
+            }
+            _ => return true,
+        }
+        false
+    }
+
+    fn pause_ambiguous(&mut self, thread: ThreadHandle, scene: Scene) {
+        let Some(search) = self.search_mut(thread) else { return self.discard(scene) };
+        let (step, candidates) = (search.step, search.held.matching(&search.target));
+        // With no match, nothing stays held: the search frees its launches as it ends.
+        let held = if candidates.is_empty() { Held::default() } else { std::mem::take(&mut search.held) };
+        self.pause(thread, scene, Reason::Ambiguous(candidates), Some(step), held);
+    }
+}
+
+/// How far the searched line has got.
+pub(crate) enum Reached<'a, 'py> {
+    /// It waits on a ref, or a round is over.
+    Middle,
+    NextLine,
+    Return(&'a Live<'py>),
+}
+
+/// Decides the calling thread's search, if it has one. True if the thread paused, and has now been resumed.
+pub(crate) fn settle(py: Python<'_>, reached: Reached<'_, '_>) -> PyResult<bool> {
+    let me = ThreadHandle::current(py);
+    let line_is_over = !matches!(reached, Reached::Middle);
+    if !state::with(|state| state.decide(me, line_is_over)) {
+        backend::sync(py)?;
+        return Ok(false);
+    }
+    // After a helper's last line comes its caller. After a task's, there is only the frame itself to show.
+    let mut stack: Vec<View> = match reached {
+        Reached::Return(frame) => stack_from(frame.caller())?,
+        _ => Vec::new(),
+    };
+    if stack.is_empty() {
+        stack = stack_from(Live::current(py))?;
+    }
+    let standing = if line_is_over { Standing::AfterLine } else { Standing::InLine };
+    if let Some(scene) = Scene::new(py, stack, standing)? {
+        state::with(|state| state.pause_ambiguous(me, scene));
+    }
+    stop::park(py)?;
+    Ok(true)
+}

@@ -1,0 +1,133 @@
+//! Source text, and where its statements begin and end.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyList};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::guard::unseen;
+
+const PYCF_ONLY_AST: u32 = 0x400;
+
+/// A process runs one version of the code, so a file is parsed once.
+static PARSED: Mutex<FxHashMap<String, Arc<Statements>>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
+
+/// The text that `file` was loaded from. It is empty if there is none.
+pub(crate) fn text(py: Python<'_>, file: &str, globals: Option<&Bound<'_, PyDict>>) -> PyResult<String> {
+    let _unseen = unseen();
+    let lines: Vec<String> = py.import("linecache")?.call_method1("getlines", (file, globals))?.extract()?;
+    Ok(lines.concat().trim_start_matches('\u{feff}').to_owned())
+}
+
+/// The syntax tree of `text`. `mode` is as for Python's `compile`.
+pub(crate) fn parse<'py>(py: Python<'py>, text: &str, mode: &str) -> PyResult<Bound<'py, PyAny>> {
+    py.import("builtins")?.call_method1("compile", (text, "<expression>", mode, PYCF_ONLY_AST, true))
+}
+
+/// What the engineer calls "the line": simple statements that share lines, or a compound statement's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Statement {
+    pub first: u32,
+    pub last: u32,
+    /// Its lines run again as the block ends.
+    pub is_with: bool,
+}
+
+impl Statement {
+    pub fn lines(self) -> RangeInclusive<u32> {
+        self.first..=self.last
+    }
+}
+
+/// A file's statements, in order.
+pub(crate) struct Statements(Vec<Statement>);
+
+impl Statements {
+    /// Empty if the source is missing or no longer parses.
+    pub fn of(file: &str, globals: &Bound<'_, PyDict>) -> PyResult<Arc<Self>> {
+        if let Some(known) = PARSED.lock().get(file) {
+            return Ok(known.clone());
+        }
+        let py = globals.py();
+        let mut found = Vec::new();
+        if let Ok(tree) = parse(py, &text(py, file, Some(globals))?, "exec") {
+            collect_blocks(&tree, &mut found)?;
+        }
+        let statements = Arc::new(Self::merged(found));
+        PARSED.lock().insert(file.to_owned(), statements.clone());
+        Ok(statements)
+    }
+
+    fn merged(mut statements: Vec<Statement>) -> Self {
+        statements.sort_by_key(|statement| statement.first);
+        statements.dedup_by(|later, earlier| {
+            let overlaps = later.first <= earlier.last;
+            if overlaps {
+                earlier.last = earlier.last.max(later.last);
+            }
+            overlaps
+        });
+        Self(statements)
+    }
+
+    /// The statement that holds `line`, or else the next one.
+    pub fn from(&self, line: u32) -> Option<Statement> {
+        self.0.get(self.0.partition_point(|statement| statement.last < line)).copied()
+    }
+
+    /// The statement that holds `line`, or else that line alone.
+    pub fn around(&self, line: u32) -> Statement {
+        let alone = Statement { first: line, last: line, is_with: false };
+        self.from(line).filter(|statement| statement.first <= line).unwrap_or(alone)
+    }
+}
+
+const BLOCKS: [&str; 5] = ["body", "handlers", "orelse", "finalbody", "cases"];
+
+/// Adds the statements in the blocks of `node`. Returns whether it has any blocks.
+fn collect_blocks(node: &Bound<'_, PyAny>, found: &mut Vec<Statement>) -> PyResult<bool> {
+    let mut is_compound = false;
+    for block in BLOCKS {
+        let Some(block) = node.getattr_opt(block)? else { continue };
+        is_compound = true;
+        for inner in block.cast_into::<PyList>()? {
+            let mut lines = extent(&inner)?;
+            if collect_blocks(&inner, found)? {
+                lines =
+                    header(&inner)?.into_iter().chain(lines.map(|(first, _)| (first, first))).reduce(cover);
+            }
+            let is_with = inner.get_type().name()?.to_str()?.ends_with("With");
+            found.extend(lines.map(|(first, last)| Statement { first, last, is_with }));
+        }
+    }
+    Ok(is_compound)
+}
+
+/// The lines of the parts of `node` that are not blocks.
+fn header(node: &Bound<'_, PyAny>) -> PyResult<Option<(u32, u32)>> {
+    let mut extents = Vec::new();
+    let Some(fields) = node.getattr_opt("_fields")? else { return Ok(None) };
+    for field in fields.extract::<Vec<String>>()?.iter().filter(|field| !BLOCKS.contains(&field.as_str())) {
+        let value = node.getattr(field.as_str())?;
+        let parts = value.cast::<PyList>().map_or_else(|_| vec![value.clone()], |list| list.iter().collect());
+        for part in parts {
+            extents.extend(match extent(&part)? {
+                None => header(&part)?,
+                lines => lines,
+            });
+        }
+    }
+    Ok(extents.into_iter().reduce(cover))
+}
+
+fn extent(node: &Bound<'_, PyAny>) -> PyResult<Option<(u32, u32)>> {
+    let Some(first) = node.getattr_opt("lineno")? else { return Ok(None) };
+    Ok(Some((first.extract()?, node.getattr("end_lineno")?.extract()?)))
+}
+
+fn cover(one: (u32, u32), other: (u32, u32)) -> (u32, u32) {
+    (one.0.min(other.0), one.1.max(other.1))
+}

@@ -1,0 +1,216 @@
+//! The tracer's one piece of shared state.
+//!
+//! No Python code runs under its lock, so the lock is safe to take with or without Python's.
+//! Messages are sent under it, so they leave in the order in which things happened.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{FromTracer, Pace, Progress, StepError, StepId};
+use hopstep_protocol::{PeerId, Ticket};
+use parking_lot::{Condvar, Mutex};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::breakpoints::Points;
+use crate::host::send;
+use crate::mode::Mode;
+use crate::pace::Meter;
+use crate::sites::Sites;
+use crate::stop::{Errand, Stop};
+use crate::{ThreadHandle, guard};
+
+/// An offer can arrive just after its session's end, but not much later.
+const REMEMBERED_ENDS: usize = 64;
+
+static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
+static SESSIONS_CHANGED: Condvar = Condvar::new();
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub sessions: FxHashMap<PeerId, Session>,
+    ended: VecDeque<PeerId>,
+    pub attempts: FxHashMap<Ticket, Attempt>,
+    pub threads: FxHashMap<ThreadHandle, Thread>,
+    pub last_serial: u32,
+    /// Events that were switched off as unwanted may now be wanted.
+    pub wants_more: bool,
+    /// Dropping a frame can run user code, so that waits until the lock is free.
+    discarded: Vec<Box<dyn Send>>,
+}
+
+pub(crate) struct Session {
+    pub points: Arc<Points>,
+    /// By the address of the code.
+    pub sites: FxHashMap<usize, Arc<Sites>>,
+    /// The breakpoints whose `Bound` has been sent.
+    pub reported: FxHashSet<u32>,
+}
+
+pub(crate) struct Attempt {
+    /// A landing can overtake the `Trace` that names the session.
+    pub session: Option<PeerId>,
+    pub main: ThreadHandle,
+    /// The `follow` steps during which its breakpoints do not fire.
+    pub following: Vec<StepId>,
+    pub pace: Pace,
+}
+
+pub(crate) struct Thread {
+    pub ticket: Ticket,
+    pub mode: Mode,
+    /// A thread that was blocked when this was set parks at its next event.
+    pub stop: Option<Stop>,
+    /// Set while the thread is parked. Dropping it wakes the thread.
+    pub errands: Option<Sender<Errand>>,
+    /// The code whose first line comes next, if it has a function breakpoint.
+    pub entering: Option<usize>,
+    pub meter: Meter,
+}
+
+impl Thread {
+    pub fn watches(&self, code: usize) -> bool {
+        self.is_unparked() || self.mode.watches(code)
+    }
+
+    /// Whether it has been reported as paused, but is still running or blocked.
+    pub fn is_unparked(&self) -> bool {
+        self.stop.is_some() && self.errands.is_none()
+    }
+}
+
+pub(crate) fn with<T>(work: impl FnOnce(&mut State) -> T) -> T {
+    let mut state = STATE.lock();
+    let result = work(&mut state);
+    let discarded = std::mem::take(&mut state.discarded);
+    drop(state);
+    drop(discarded);
+    result
+}
+
+/// Waits for a session's first `Configure`. False if the session has ended, or it does not come.
+pub(crate) fn await_session(session: PeerId, limit: Duration) -> bool {
+    let mut state = STATE.lock();
+    let is_unknown =
+        |state: &mut State| !state.sessions.contains_key(&session) && !state.ended.contains(&session);
+    SESSIONS_CHANGED.wait_while_for(&mut state, is_unknown, limit);
+    state.sessions.contains_key(&session)
+}
+
+pub(crate) fn fail(ticket: Ticket, step: StepId, error: StepError, why: impl Into<String>) {
+    send(FromTracer::Progress { ticket, step, progress: Progress::Failed(error, why.into()) });
+}
+
+pub(crate) fn waiting(ticket: Ticket, step: StepId, what: String) {
+    send(FromTracer::Progress { ticket, step, progress: Progress::Waiting { on: Vec::new(), what } });
+}
+
+impl State {
+    pub fn discard(&mut self, objects: impl Send + 'static) {
+        self.discarded.push(Box::new(objects));
+    }
+
+    pub fn configure(&mut self, session: PeerId, points: Arc<Points>) {
+        let fresh = Session { points, sites: FxHashMap::default(), reported: FxHashSet::default() };
+        let old = self.sessions.insert(session, fresh);
+        self.discard(old);
+        self.ended.retain(|ended| *ended != session);
+        self.wants_more = true;
+        SESSIONS_CHANGED.notify_all();
+    }
+
+    pub fn end_session(&mut self, session: PeerId) {
+        let theirs =
+            self.attempts.iter().filter(|(_, attempt)| attempt.session.is_none_or(|own| own == session));
+        for ticket in theirs.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
+            self.remove_attempt(ticket);
+        }
+        let old = self.sessions.remove(&session);
+        self.discard(old);
+        self.ended.push_front(session);
+        self.ended.truncate(REMEMBERED_ENDS);
+        SESSIONS_CHANGED.notify_all();
+    }
+
+    pub fn session_of(&self, thread: ThreadHandle) -> Option<&Session> {
+        self.sessions.get(&self.attempts.get(&self.threads.get(&thread)?.ticket)?.session?)
+    }
+
+    pub fn threads_of(&self, ticket: Ticket) -> Vec<ThreadHandle> {
+        self.threads.iter().filter(|(_, thread)| thread.ticket == ticket).map(|(handle, _)| *handle).collect()
+    }
+
+    /// Whether breakpoints pass this thread by.
+    pub fn is_muted(&self, thread: ThreadHandle) -> bool {
+        self.threads.get(&thread).is_none_or(|thread| {
+            thread.mode.mutes_breakpoints()
+                || self.attempts.get(&thread.ticket).is_none_or(|attempt| !attempt.following.is_empty())
+        })
+    }
+
+    /// Traces these threads as part of an attempt. If it is new, the first is its own.
+    pub fn trace(&mut self, ticket: Ticket, session: Option<PeerId>, threads: &[ThreadHandle]) {
+        if let Some(&main) = threads.first() {
+            let fresh = Attempt { session, main, following: Vec::new(), pace: Pace::Normal };
+            self.attempts.entry(ticket).or_insert(fresh);
+            guard::set_active(true);
+        }
+        if let Some(attempt) = self.attempts.get_mut(&ticket) {
+            attempt.session = attempt.session.or(session);
+        }
+        for handle in threads {
+            if self.threads.get(handle).is_none_or(|thread| thread.ticket != ticket) {
+                self.remove_thread(*handle);
+                let meter = Meter::default();
+                let fresh =
+                    Thread { ticket, mode: Mode::Run, stop: None, errands: None, entering: None, meter };
+                self.threads.insert(*handle, fresh);
+            }
+        }
+    }
+
+    /// Any launches that the old mode still holds go free.
+    pub fn set_mode(&mut self, handle: ThreadHandle, mode: Mode) {
+        let Some(thread) = self.threads.get_mut(&handle) else { return self.discard(mode) };
+        self.wants_more |= mode.is_watching();
+        let mut old = std::mem::replace(&mut thread.mode, mode);
+        if let Mode::Searching(search) = &mut old {
+            search.free(thread.ticket, None);
+        }
+        self.discard(old);
+    }
+
+    /// Ends the thread's step with an error, unless that step is `except`.
+    pub fn abandon_step(
+        &mut self,
+        handle: ThreadHandle,
+        except: Option<StepId>,
+        error: StepError,
+        why: &str,
+    ) {
+        if let Some(thread) = self.threads.get(&handle)
+            && let Some(step) = thread.mode.step().filter(|step| Some(*step) != except)
+        {
+            fail(thread.ticket, step, error, why);
+        }
+        self.set_mode(handle, Mode::Run);
+    }
+
+    pub fn remove_thread(&mut self, handle: ThreadHandle) {
+        if self.threads.contains_key(&handle) {
+            self.resume(handle, Mode::Run, None);
+            self.set_pace(handle, Pace::Normal);
+            let thread = self.threads.remove(&handle);
+            self.discard(thread);
+        }
+    }
+
+    pub fn remove_attempt(&mut self, ticket: Ticket) {
+        for handle in self.threads_of(ticket) {
+            self.remove_thread(handle);
+        }
+        self.attempts.remove(&ticket);
+        guard::set_active(!self.attempts.is_empty());
+    }
+}

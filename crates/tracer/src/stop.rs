@@ -1,0 +1,182 @@
+//! Pausing and resuming a thread.
+//!
+//! A stop is a record that any thread may make or end. The paused thread itself only parks while it has one.
+//! So a thread that is asleep or blocked can be shown as paused at once, and parks before its next line.
+
+use std::sync::mpsc;
+
+use hopstep_protocol::debug::{Candidate, FromTracer, Paused, Reason, StepError, StepId, StopId};
+use hopstep_protocol::{TaskId, Ticket};
+use pyo3::prelude::*;
+
+use crate::frames::{Live, View, stack_from};
+use crate::host::{host, send};
+use crate::mode::Mode;
+use crate::search::Held;
+use crate::state::{self, State};
+use crate::{ThreadHandle, alarm, backend, guard, inspect};
+
+/// Work for a parked thread. An error ends its pause, and is raised in it.
+pub(crate) type Errand = Box<dyn FnOnce(Python<'_>) -> PyResult<()> + Send>;
+
+pub(crate) struct Stop {
+    pub paused: Paused,
+    pub stack: Vec<View>,
+    pub standing: Standing,
+    /// Launches that an ambiguous `into` left.
+    pub held: Held,
+    /// The step that waits for `Armed`.
+    pub arming: Option<Arming>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// In the line shown, or before it.
+    InLine,
+    /// Past the line that launched what is held.
+    AfterLine,
+    /// The frames are those of an exception that has ended the task.
+    Failed,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Arming {
+    pub step: StepId,
+    pub follows: bool,
+}
+
+/// Where a thread is, read with Python's lock so that a stop can be made under the tracer's.
+pub(crate) struct Scene {
+    stack: Vec<View>,
+    args: String,
+    standing: Standing,
+}
+
+impl Scene {
+    /// `None` if no frame is the user's.
+    pub fn new(py: Python<'_>, stack: Vec<View>, standing: Standing) -> PyResult<Option<Self>> {
+        let Some(outermost) = stack.last() else { return Ok(None) };
+        Ok(Some(Self { args: inspect::parameters(py, outermost)?, stack, standing }))
+    }
+
+    pub fn of_thread(py: Python<'_>, thread: ThreadHandle) -> PyResult<Option<Self>> {
+        Self::new(py, stack_from(Live::of_thread(py, thread))?, Standing::InLine)
+    }
+
+    pub fn show_line(&mut self, line: u32) {
+        self.stack[0].shown.line = line;
+    }
+}
+
+impl State {
+    fn next_stop_id(&mut self, ticket: Ticket) -> StopId {
+        self.last_serial += 1;
+        StopId { ticket, serial: self.last_serial }
+    }
+
+    /// Makes and reports a stop, unless the thread has one or is no longer traced.
+    pub fn pause(
+        &mut self,
+        handle: ThreadHandle,
+        scene: Scene,
+        reason: Reason,
+        step: Option<StepId>,
+        held: Held,
+    ) {
+        let Some(ticket) =
+            self.threads.get(&handle).filter(|thread| thread.stop.is_none()).map(|thread| thread.ticket)
+        else {
+            return self.discard(scene);
+        };
+        self.abandon_step(handle, step, StepError::Invalid, "another step stopped the task first");
+        let Scene { stack, args, standing } = scene;
+        let frames = stack.iter().map(|view| view.shown.clone()).collect();
+        let paused = Paused { stop: self.next_stop_id(ticket), reason, step, frames, args };
+        send(FromTracer::Paused(paused.clone()));
+        if let Some(thread) = self.threads.get_mut(&handle) {
+            thread.stop = Some(Stop { paused, stack, standing, held, arming: None });
+        }
+    }
+
+    /// Reports a stop as a new one at the same place, for an `into` that is still ambiguous.
+    pub fn pause_again(&mut self, handle: ThreadHandle, candidates: Vec<Candidate>, step: StepId) {
+        let Some(old) = self.stop_mut(handle).map(|stop| stop.paused.stop) else { return };
+        let id = self.next_stop_id(old.ticket);
+        let Some(Stop { paused, .. }) = self.stop_mut(handle) else { return };
+        (paused.stop, paused.reason, paused.step) = (id, Reason::Ambiguous(candidates), Some(step));
+        send(FromTracer::Resumed(old));
+        send(FromTracer::Paused(paused.clone()));
+    }
+
+    /// Ends the thread's stop, if it has one, and frees what that holds.
+    pub fn resume(&mut self, handle: ThreadHandle, mode: Mode, chosen: Option<(TaskId, StepId)>) {
+        if let Some(thread) = self.threads.get_mut(&handle)
+            && let Some(mut stop) = thread.stop.take()
+        {
+            send(FromTracer::Resumed(stop.paused.stop));
+            stop.held.free(thread.ticket, chosen);
+            thread.errands = None;
+            self.discard(stop);
+        }
+        self.set_mode(handle, mode);
+    }
+
+    pub fn stop_mut(&mut self, handle: ThreadHandle) -> Option<&mut Stop> {
+        self.threads.get_mut(&handle)?.stop.as_mut()
+    }
+
+    pub fn find_stop(&mut self, wanted: impl Fn(&Stop) -> bool) -> Option<(ThreadHandle, &mut Stop)> {
+        let stops =
+            self.threads.iter_mut().filter_map(|(handle, thread)| Some((*handle, thread.stop.as_mut()?)));
+        stops.into_iter().find(|(_, stop)| wanted(stop))
+    }
+}
+
+/// Pauses the calling thread, and returns when it is resumed.
+pub(crate) fn pause_here(py: Python<'_>, scene: Scene, reason: Reason, step: Option<StepId>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    state::with(|state| state.pause(me, scene, reason, step, Held::default()));
+    park(py)
+}
+
+/// Makes a thread that another has just paused park at its next event.
+pub(crate) fn catch_up(py: Python<'_>) -> PyResult<()> {
+    state::with(|state| state.wants_more = true);
+    backend::sync(py)
+}
+
+/// Waits for as long as the calling thread has a stop, and runs its errands.
+pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    let begin = |state: &mut State| {
+        let thread = state.threads.get_mut(&me).filter(|thread| thread.stop.is_some())?;
+        let (sender, errands) = mpsc::channel();
+        thread.errands = Some(sender);
+        Some((thread.ticket, errands, host()?))
+    };
+    while let Some((ticket, mut errands, host)) = state::with(begin) {
+        let _unseen = guard::unseen();
+        host.free_slot(py, ticket);
+        let mut outcome = Ok(());
+        loop {
+            let errands = &mut errands;
+            let Ok(errand) = py.detach(move || errands.recv()) else { break };
+            outcome = outcome.and(guard::contained(py, || errand(py)));
+        }
+        host.retake_slot(py, ticket);
+        outcome?;
+    }
+    Ok(())
+}
+
+/// Runs slow work on the thread if it is parked, where expressions see its thread-locals and context variables.
+pub(crate) fn run_on(handle: ThreadHandle, work: impl FnOnce(Python<'_>) -> PyResult<()> + Send + 'static) {
+    let errand: Errand = Box::new(work);
+    let unsent = match state::with(|state| state.threads.get(&handle)?.errands.clone()) {
+        Some(errands) => errands.send(errand).err().map(|returned| returned.0),
+        None => Some(errand),
+    };
+    if let Some(errand) = unsent {
+        alarm::after(std::time::Duration::ZERO, || alarm::attached(errand));
+    }
+}
