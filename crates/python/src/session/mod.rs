@@ -1,0 +1,184 @@
+//! The Python face of a debug session. `hopstep.debug` gives it types and documentation.
+
+mod calls;
+mod records;
+mod stop;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+use hopstep_session::{CatchSpec, Hits, Options, PeerId, PointSpec, Session, SessionRoute};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use self::calls::{Caller, parse, seconds};
+use self::records::{CatchRecord, EventRecord, PointRecord, SessionRecord, TaskRecord};
+use self::stop::StopHandle;
+
+pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_class::<SessionHandle>()?;
+    module.py().import("atexit")?.call_method1("register", (wrap_pyfunction!(detach_all, module)?,)).map(drop)
+}
+
+static OPEN: Mutex<Vec<Weak<Caller>>> = Mutex::new(Vec::new());
+
+/// Python need not free a session as it exits, and then its tasks would stay paused for the grace time.
+#[pyfunction]
+fn detach_all(py: Python<'_>) {
+    let open = std::mem::take(&mut *OPEN.lock());
+    py.detach(|| open.iter().filter_map(Weak::upgrade).for_each(|caller| caller.session.detach()));
+}
+
+#[pyclass(frozen, module = "hopstep._core")]
+struct SessionHandle(Arc<Caller>);
+
+/// The marking that `mark` replaced.
+#[pyclass(frozen, module = "hopstep._core")]
+struct OuterMarking(Option<SessionRoute>);
+
+#[pymethods]
+impl OuterMarking {
+    fn restore(&self, py: Python<'_>) -> PyResult<()> {
+        crate::debug::set_marking(py, self.0).map(drop)
+    }
+}
+
+/// A breakpoint as Python gives it.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct PointOptions {
+    location: String,
+    condition: Option<String>,
+    hits: Option<String>,
+    log: Option<String>,
+    temporary: bool,
+    enabled: bool,
+}
+
+#[pymethods]
+impl SessionHandle {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        address: Option<PathBuf>,
+        node: Option<String>,
+        sources: Vec<PathBuf>,
+    ) -> PyResult<Self> {
+        let cluster = address.map_or_else(|| crate::cluster_file(py), Ok)?;
+        let options = Options { cluster, node, tool: false, sources };
+        let session = py.detach(|| Session::connect(options)).map_err(|error| calls::raise(py, error))?;
+        let caller = Arc::new(Caller::new(session));
+        let mut open = OPEN.lock();
+        open.retain(|caller| caller.strong_count() > 0);
+        open.push(Arc::downgrade(&caller));
+        Ok(Self(caller))
+    }
+
+    #[getter]
+    fn id(&self) -> String {
+        self.0.session.route().session.to_string()
+    }
+
+    fn detach(&self, py: Python<'_>) {
+        py.detach(|| self.0.session.detach());
+    }
+
+    fn mark(&self, py: Python<'_>) -> PyResult<OuterMarking> {
+        crate::debug::set_marking(py, Some(self.0.session.route())).map(OuterMarking)
+    }
+
+    fn set_point(&self, py: Python<'_>, id: Option<u32>, options: PointOptions) -> PyResult<u32> {
+        let PointOptions { location, condition, hits, log, temporary, enabled } = options;
+        let hits = hits.map_or(Ok(Hits::All), |hits| parse(&hits))?;
+        let spec = PointSpec { condition, hits, log, temporary, enabled, ..parse(&location)? };
+        let point = self.0.call(py, |session| match id {
+            Some(id) => session.change_point(id, spec),
+            None => session.add_point(spec),
+        })?;
+        Ok(point.id)
+    }
+
+    fn remove_point(&self, py: Python<'_>, id: u32) -> PyResult<()> {
+        self.0.call(py, |session| session.remove_point(id))
+    }
+
+    fn points(&self) -> Vec<PointRecord> {
+        self.0.session.points().into_iter().map(Into::into).collect()
+    }
+
+    fn stop_on_raise(&self, py: Python<'_>, on: bool) -> PyResult<()> {
+        self.0.call(py, |session| session.stop_on_raise(on))
+    }
+
+    fn catch(
+        &self,
+        py: Python<'_>,
+        function: String,
+        condition: Option<String>,
+        count: u32,
+        lasts: f64,
+    ) -> PyResult<u32> {
+        let spec = CatchSpec { function, condition, count, lasts: seconds(lasts)? };
+        Ok(self.0.call(py, |session| session.catch(spec))?.id)
+    }
+
+    fn catches(&self) -> Vec<CatchRecord> {
+        self.0.session.catches().into_iter().map(Into::into).collect()
+    }
+
+    fn attach(&self, py: Python<'_>, job: &str) -> PyResult<()> {
+        let job = parse(job)?;
+        self.0.call(py, |session| session.attach(job))
+    }
+
+    fn wait(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<StopHandle> {
+        let timeout = timeout.map(seconds).transpose()?;
+        self.0.stop(py, |session| session.wait(timeout))
+    }
+
+    fn pause(&self, py: Python<'_>, task: &str, timeout: Option<f64>) -> PyResult<StopHandle> {
+        let (task, timeout) = (parse(task)?, timeout.map(seconds).transpose()?);
+        self.0.stop(py, |session| session.pause(task, timeout))
+    }
+
+    fn cancel_step(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.call(py, |session| session.cancel_step(None))
+    }
+
+    fn resume_all(&self, py: Python<'_>) -> PyResult<usize> {
+        self.0.call(py, Session::resume_all)
+    }
+
+    fn stops(&self) -> Vec<StopHandle> {
+        self.0.session.stops().into_iter().map(|stop| self.0.handle(stop)).collect()
+    }
+
+    fn stop_groups(&self) -> Vec<Vec<StopHandle>> {
+        let groups = self.0.session.stop_groups().into_iter();
+        groups.map(|group| group.stops.into_iter().map(|stop| self.0.handle(stop)).collect()).collect()
+    }
+
+    fn events(&self) -> Vec<EventRecord> {
+        self.0.session.events().into_iter().map(Into::into).collect()
+    }
+
+    fn jobs(&self, py: Python<'_>) -> PyResult<Vec<TaskRecord>> {
+        Ok(self.0.call(py, Session::jobs)?.into_iter().map(Into::into).collect())
+    }
+
+    fn tasks(&self, py: Python<'_>, job: &str) -> PyResult<Vec<TaskRecord>> {
+        let job = parse(job)?;
+        Ok(self.0.call(py, |session| session.tasks(job))?.into_iter().map(Into::into).collect())
+    }
+
+    fn sessions(&self, py: Python<'_>) -> PyResult<Vec<SessionRecord>> {
+        Ok(self.0.call(py, Session::sessions)?.into_iter().map(Into::into).collect())
+    }
+
+    fn release(&self, py: Python<'_>, id: &str) -> PyResult<()> {
+        let bad_id = |_| PyValueError::new_err("a session's id is 16 hexadecimal digits");
+        let id = PeerId(u64::from_str_radix(id, 16).map_err(bad_id)?);
+        self.0.call(py, |session| session.release(id))
+    }
+}

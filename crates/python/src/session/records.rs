@@ -1,0 +1,174 @@
+//! A session's reports as dicts, whose keys are the fields of the classes in `hopstep.debug`.
+
+use hopstep_session::{CatchPoint, Event, Frame, Hits, Point, RefInfo, SessionInfo, TaskInfo, Variable};
+use pyo3::prelude::*;
+
+fn text(id: impl ToString) -> String {
+    id.to_string()
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct FrameRecord {
+    function: String,
+    file: String,
+    line: u32,
+    node: String,
+    task_id: String,
+}
+
+impl From<Frame> for FrameRecord {
+    fn from(Frame { function, file, line, node, task, .. }: Frame) -> Self {
+        Self { function, file, line, node, task_id: text(task) }
+    }
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct EventRecord {
+    kind: &'static str,
+    task_id: Option<String>,
+    node: Option<String>,
+    detail: String,
+}
+
+impl From<Event> for EventRecord {
+    fn from(Event { kind, task, node, detail }: Event) -> Self {
+        Self { kind: kind.name(), task_id: task.map(text), node, detail }
+    }
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct VariableRecord {
+    name: String,
+    display: String,
+    type_name: String,
+    children: u32,
+}
+
+impl From<Variable> for VariableRecord {
+    fn from(Variable { name, display, type_name, children, .. }: Variable) -> Self {
+        Self { name, display, type_name, children }
+    }
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct PointRecord {
+    id: u32,
+    location: String,
+    condition: Option<String>,
+    hits: Option<String>,
+    log: Option<String>,
+    temporary: bool,
+    enabled: bool,
+    file: Option<String>,
+    line: Option<u32>,
+    unmatched: bool,
+    hit_count: u64,
+    passed: u64,
+}
+
+impl From<Point> for PointRecord {
+    fn from(point: Point) -> Self {
+        let location = point.location();
+        let Point { id, spec, bound, unmatched, hit_count, passed } = point;
+        let (file, line) = bound.unzip();
+        Self {
+            id,
+            location,
+            condition: spec.condition,
+            hits: (spec.hits != Hits::All).then(|| text(spec.hits)),
+            log: spec.log,
+            temporary: spec.temporary,
+            enabled: spec.enabled,
+            file,
+            line,
+            unmatched,
+            hit_count,
+            passed,
+        }
+    }
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct CatchRecord {
+    id: u32,
+    function: String,
+    condition: Option<String>,
+    count: u32,
+    taken: u32,
+}
+
+impl From<CatchPoint> for CatchRecord {
+    fn from(CatchPoint { id, spec, taken }: CatchPoint) -> Self {
+        Self { id, function: spec.function, condition: spec.condition, count: spec.count, taken }
+    }
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct TaskRecord {
+    task_id: String,
+    job_id: String,
+    parent_id: Option<String>,
+    depth: u32,
+    function: String,
+    args: String,
+    attempt: u32,
+    node: Option<String>,
+    state: &'static str,
+    age: f64,
+    waits_for: Vec<String>,
+    session: Option<String>,
+}
+
+impl From<TaskInfo> for TaskRecord {
+    fn from(task: TaskInfo) -> Self {
+        Self {
+            state: task.state_name(),
+            task_id: text(task.task),
+            job_id: text(task.job),
+            parent_id: task.parent.map(text),
+            depth: task.depth,
+            function: task.function,
+            args: task.args,
+            attempt: task.attempt,
+            node: task.node,
+            age: task.age.as_secs_f64(),
+            waits_for: task.waits_for.into_iter().map(text).collect(),
+            session: task.session.map(text),
+        }
+    }
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct RefRecord {
+    id: String,
+    state: &'static str,
+    function: Option<String>,
+    node: Option<String>,
+    value: Option<String>,
+}
+
+impl From<RefInfo> for RefRecord {
+    fn from(info: RefInfo) -> Self {
+        let state = info.state_name();
+        let function = info.pending.map(|task| task.function);
+        Self { id: text(info.object), state, function, node: info.node, value: info.value }
+    }
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct SessionRecord {
+    id: String,
+    user: String,
+    node: String,
+    answered: bool,
+    job_ids: Vec<String>,
+    paused_task_ids: Vec<String>,
+}
+
+impl From<SessionInfo> for SessionRecord {
+    fn from(SessionInfo { id, user, gateway, answered, jobs, paused, .. }: SessionInfo) -> Self {
+        let job_ids = jobs.into_iter().map(text).collect();
+        let paused_task_ids = paused.into_iter().map(|(task, ..)| text(task)).collect();
+        Self { id: text(id), user, node: gateway, answered, job_ids, paused_task_ids }
+    }
+}

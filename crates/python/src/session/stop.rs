@@ -1,0 +1,154 @@
+//! A stop, from Python.
+
+use std::sync::Arc;
+
+use hopstep_session::{Motion, Reason, Stop, Target};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use super::calls::{Caller, seconds};
+use super::records::{FrameRecord, RefRecord, VariableRecord};
+
+#[pyclass(frozen, module = "hopstep._core")]
+pub(super) struct StopHandle {
+    pub caller: Arc<Caller>,
+    pub first: Arc<Stop>,
+}
+
+#[derive(FromPyObject)]
+enum IntoTarget {
+    #[pyo3(annotation = "int")]
+    Index(i64),
+    #[pyo3(annotation = "str")]
+    Name(String),
+}
+
+#[derive(IntoPyObject)]
+struct StopRecord {
+    task_id: String,
+    job_id: String,
+    parent_id: Option<String>,
+    node: String,
+    attempt: u32,
+    function: String,
+    file: String,
+    line: u32,
+    args: String,
+    reason: &'static str,
+    exception: Option<String>,
+}
+
+impl StopHandle {
+    fn stop(&self) -> Arc<Stop> {
+        self.caller.current(&self.first)
+    }
+
+    fn go(&self, py: Python<'_>, motion: Motion, timeout: Option<f64>) -> PyResult<Self> {
+        let timeout = timeout.map(seconds).transpose()?;
+        self.caller.stop(py, |session| session.step(self.stop().key, motion, timeout))
+    }
+}
+
+#[pymethods]
+impl StopHandle {
+    fn fields(&self) -> StopRecord {
+        let stop = self.stop();
+        StopRecord {
+            task_id: stop.task.to_string(),
+            job_id: stop.job.to_string(),
+            parent_id: stop.parent.map(|parent| parent.to_string()),
+            node: stop.node.clone(),
+            attempt: stop.attempt,
+            function: stop.function.clone(),
+            file: stop.file.clone(),
+            line: stop.line,
+            args: stop.args.clone(),
+            reason: stop.reason_name(),
+            exception: if let Reason::Raised(exception) = &stop.reason {
+                Some(exception.clone())
+            } else {
+                None
+            },
+        }
+    }
+
+    fn next(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Self> {
+        self.go(py, Motion::Next, timeout)
+    }
+
+    fn step(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Self> {
+        self.go(py, Motion::Step, timeout)
+    }
+
+    fn finish(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Self> {
+        self.go(py, Motion::Finish, timeout)
+    }
+
+    #[pyo3(name = "into")]
+    fn enter(&self, py: Python<'_>, target: Option<IntoTarget>, timeout: Option<f64>) -> PyResult<Self> {
+        let target = match target {
+            None => Target::Only,
+            Some(IntoTarget::Name(name)) => Target::Name(name),
+            Some(IntoTarget::Index(index)) => Target::Index(
+                index.try_into().map_err(|_| PyValueError::new_err("a launch's index counts from 0"))?,
+            ),
+        };
+        self.go(py, Motion::Into(target), timeout)
+    }
+
+    fn follow(&self, py: Python<'_>, expression: Option<String>, timeout: Option<f64>) -> PyResult<Self> {
+        self.go(py, Motion::Follow(expression), timeout)
+    }
+
+    fn resume(&self, py: Python<'_>) -> PyResult<()> {
+        self.caller.call(py, |session| session.resume(self.stop().key))
+    }
+
+    fn backtrace(&self, py: Python<'_>) -> PyResult<Vec<FrameRecord>> {
+        let stop = self.stop();
+        self.caller.call(py, |session| session.check(stop.key))?;
+        Ok(stop.backtrace().into_iter().map(Into::into).collect())
+    }
+
+    /// Also gives whether they are live.
+    fn locals(&self, py: Python<'_>, frame: usize) -> PyResult<(Vec<(String, String)>, bool)> {
+        let scope = self.caller.call(py, |session| session.locals(self.stop().key, frame))?;
+        Ok((
+            scope.variables.into_iter().map(|variable| (variable.name, variable.display)).collect(),
+            scope.live,
+        ))
+    }
+
+    fn eval(&self, py: Python<'_>, expression: &str, frame: usize) -> PyResult<String> {
+        let scope = self.caller.call(py, |session| session.eval(self.stop().key, frame, expression))?;
+        Ok(scope.variables.into_iter().map(|variable| variable.display).collect())
+    }
+
+    fn children(
+        &self,
+        py: Python<'_>,
+        expression: &str,
+        frame: usize,
+        start: u32,
+        count: u32,
+    ) -> PyResult<Vec<VariableRecord>> {
+        let range = start..start.saturating_add(count);
+        let scope = self
+            .caller
+            .call(py, |session| session.children(self.stop().key, frame, expression, &[], range))?;
+        Ok(scope.variables.into_iter().map(Into::into).collect())
+    }
+
+    fn describe(&self, py: Python<'_>, expression: &str, frame: usize) -> PyResult<RefRecord> {
+        let key = self.stop().key;
+        let scope = self.caller.call(py, |session| session.eval(key, frame, expression))?;
+        let object = scope.variables.iter().find_map(|variable| variable.object);
+        let object = object.ok_or_else(|| PyValueError::new_err(format!("{expression} is not a ref")))?;
+        self.caller.call(py, |session| session.describe(key, frame, object)).map(Into::into)
+    }
+
+    fn source(&self, py: Python<'_>, file: Option<&str>) -> PyResult<String> {
+        let stop = self.stop();
+        self.caller.call(py, |session| session.source(stop.key, file.unwrap_or(&stop.file)))
+    }
+}

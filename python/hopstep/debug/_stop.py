@@ -1,0 +1,106 @@
+"""A paused task."""
+
+from typing import Any, Generic, TypeVar, cast
+
+from ._records import Frame, Locals, RefInfo, Variable
+
+T = TypeVar("T")
+
+
+class _Field(Generic[T]):
+    """Read on each use, as an ambiguous `into` moves the stop."""
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, stop: "Stop | None", owner: type | None = None) -> T:
+        return cast(T, self if stop is None else stop._handle.fields()[self._name])
+
+
+class Stop:
+    """One pause of one task. It is spent once the task runs on.
+
+    Every step returns its own landing. After `timeout` seconds (`None` for never) it raises
+    `StillWaiting` and stays armed. `frame` is an index into `backtrace()`.
+    """
+
+    task_id = _Field[str]()
+    job_id = _Field[str]()
+    parent_id = _Field[str | None]()
+    node = _Field[str]()
+    attempt = _Field[int]()
+    function = _Field[str]()
+    file = _Field[str]()
+    line = _Field[int]()
+    args = _Field[str]()
+    """The task's arguments, in short."""
+    reason = _Field[str]()
+    """`breakpoint`, `step`, `into`, `follow`, `pause`, `catch`, `exception` or `ambiguous`."""
+    exception = _Field[str | None]()
+    """The exception in short, if that is the reason."""
+
+    def __init__(self, handle: Any) -> None:
+        self._handle = handle
+
+    def __repr__(self) -> str:
+        return (
+            f"<Stop in {self.function} at {self.file}:{self.line}, "
+            f"task {self.task_id} on {self.node} ({self.reason})>"
+        )
+
+    def next(self, timeout: float | None = 5) -> "Stop":
+        """Runs to the next line. Off the end of the task, it follows the result."""
+        return Stop(self._handle.next(timeout))
+
+    def step(self, timeout: float | None = 5) -> "Stop":
+        """Like `next`, but enters a function that the line calls."""
+        return Stop(self._handle.step(timeout))
+
+    def finish(self, timeout: float | None = 5) -> "Stop":
+        """Runs until this function returns. From the task's own, it follows the result."""
+        return Stop(self._handle.finish(timeout))
+
+    def into(self, target: str | int | None = None, timeout: float | None = 5) -> "Stop":
+        """Lands before the first statement of a child, while this task runs on.
+
+        `target` is a variable that holds an earlier child's ref, a task id, a function's name,
+        or an index among this line's launches.
+        """
+        return Stop(self._handle.into(target, timeout))
+
+    def follow(self, expr: str | None = None, timeout: float | None = 5) -> "Stop":
+        """Lands in the first task that reads the ref `expr`, or else this task's own result."""
+        return Stop(self._handle.follow(expr, timeout))
+
+    def resume(self) -> None:
+        """Lets the task run on."""
+        self._handle.resume()
+
+    def eval(self, expr: str, frame: int = 0) -> str:
+        """The repr of an expression. It runs in a copy of the task, which it cannot change."""
+        return str(self._handle.eval(expr, frame))
+
+    def locals(self, frame: int = 0) -> Locals:
+        """The frame's variables, as `{name: repr}`."""
+        pairs, live = self._handle.locals(frame)
+        variables = Locals(pairs)
+        variables.live = live
+        return variables
+
+    def children(
+        self, expr: str, frame: int = 0, *, start: int = 0, count: int = 100
+    ) -> list[Variable]:
+        """A page of the items or attributes of what an expression gives."""
+        return [Variable(**row) for row in self._handle.children(expr, frame, start, count)]
+
+    def describe(self, expr: str, frame: int = 0) -> RefInfo:
+        """The task, machine, state and value of the ref that `expr` gives. This is not a read."""
+        return RefInfo(**self._handle.describe(expr, frame))
+
+    def backtrace(self) -> list[Frame]:
+        """This task's frames, then those of each task that launched it, innermost first."""
+        return [Frame(**row) for row in self._handle.backtrace()]
+
+    def source(self, file: str | None = None) -> str:
+        """The text of this stop's file, or of another, as the task's code was loaded from it."""
+        return str(self._handle.source(file))
