@@ -63,6 +63,12 @@ impl Embedded {
     pub fn cluster_file(&self) -> PathBuf {
         self.folder.path().join("cluster.json")
     }
+
+    /// For a forked child: lets go of the node without ending it, so that it still ends with the parent.
+    pub fn disown(mut self) {
+        drop(self.node.stdin.take());
+        std::mem::forget(self);
+    }
 }
 
 impl Drop for Embedded {

@@ -1,1 +1,204 @@
+//! Two peers on a seeded network that loses, repeats and reorders, with resets and long outages.
 
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::{PeerId, wire};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::Peers;
+use crate::channel::CHUNK_BYTES;
+use crate::event::Event;
+use crate::frame::{self, Frame, Packet};
+
+/// The life of the channel, as its sender's driver counts them, the number within it, and some padding.
+type Note = (u32, u32, Bytes);
+
+struct Side {
+    peers: Peers,
+    life: u32,
+    sent: u32,
+    /// The sender's life and the next number, since our last `Lost`.
+    reading: Option<(u32, u32)>,
+    /// The sender's lives below this are over.
+    first_unread_life: u32,
+    in_flight: Vec<(Packet, Bytes)>,
+}
+
+struct Pair {
+    sides: [Side; 2],
+    rng: StdRng,
+}
+
+const IDS: [PeerId; 2] = [PeerId(1), PeerId(2)];
+
+impl Side {
+    fn take_events(&mut self) {
+        while let Some(event) = self.peers.next_event() {
+            match event {
+                Event::Lost(_) => (self.life, self.sent, self.reading) = (self.life + 1, 0, None),
+                Event::Batch { bytes, .. } => wire::decode(&bytes).for_each(|note| self.read(note.unwrap())),
+                _ => {}
+            }
+        }
+    }
+
+    fn read(&mut self, (life, number, _): Note) {
+        match self.reading {
+            Some(next) => assert_eq!((life, number), next, "out of order, or a new life without Lost"),
+            None => assert!(number == 0 && life >= self.first_unread_life, "a life was read twice"),
+        }
+        (self.reading, self.first_unread_life) = (Some((life, number + 1)), life + 1);
+    }
+}
+
+impl Pair {
+    fn new(seed: u64) -> Self {
+        let side = |id| Side {
+            peers: Peers::new(id),
+            life: 0,
+            sent: 0,
+            reading: None,
+            first_unread_life: 0,
+            in_flight: Vec::new(),
+        };
+        Self { sides: IDS.map(side), rng: StdRng::seed_from_u64(seed) }
+    }
+
+    fn send(&mut self, from: usize, padding: usize) {
+        let side = &mut self.sides[from];
+        if let Some(batch) = side.peers.open_batch(IDS[1 - from]) {
+            wire::encode(&(side.life, side.sent, Bytes::from(vec![0; padding])), batch);
+        }
+        side.sent += 1;
+    }
+
+    fn transmit(&mut self, from: usize) {
+        let Side { peers, in_flight, .. } = &mut self.sides[from];
+        peers.transmit(|packet, body| in_flight.push((packet, Bytes::copy_from_slice(body))));
+    }
+
+    fn tick(&mut self, side: usize, millis: u64) {
+        self.sides[side].peers.now += Duration::from_millis(millis);
+        self.sides[side].peers.on_tick(true);
+    }
+
+    fn disturb(&mut self, may_end: bool) {
+        let from = self.rng.random_range(0..2);
+        let in_flight = self.sides[from].in_flight.len();
+        match self.rng.random_range(0..200) {
+            0 if may_end => self.sides[from].peers.reset(IDS[1 - from]),
+            1 if may_end => self.tick(from, 16_000),
+            2..5 => self.send(from, 3 * CHUNK_BYTES),
+            5..40 => self.send(from, 3),
+            40..45 => self.tick(from, 125),
+            45..60 => self.sides[from].take_events(),
+            60..100 => self.transmit(from),
+            fate if in_flight > 0 => {
+                let index = if fate < 130 { self.rng.random_range(0..in_flight) } else { 0 };
+                let (packet, body) = self.sides[from].in_flight[index].clone();
+                if fate % 10 != 0 {
+                    self.sides[from].in_flight.remove(index);
+                }
+                if fate % 7 != 0 {
+                    self.sides[1 - from].peers.on_packet(packet, body);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn calm(&mut self) {
+        for from in (0..2).cycle().take(80) {
+            self.tick(from, 125);
+            self.transmit(from);
+            for (packet, body) in std::mem::take(&mut self.sides[from].in_flight) {
+                self.sides[1 - from].peers.on_packet(packet, body);
+            }
+            self.sides[from].take_events();
+        }
+    }
+
+    /// All that each side has sent since its last `Lost` has been read since the other's last `Lost`.
+    fn assert_complete(&self, seed: u64) {
+        for (sender, reader) in [(&self.sides[0], &self.sides[1]), (&self.sides[1], &self.sides[0])] {
+            assert_eq!(
+                reader.reading,
+                (sender.sent > 0).then_some((sender.life, sender.sent)),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_bad_network_loses_nothing() {
+    for seed in 0..300 {
+        let mut pair = Pair::new(seed);
+        (0..1500).for_each(|_| pair.disturb(false));
+        pair.calm();
+        pair.assert_complete(seed);
+        assert_eq!([pair.sides[0].life, pair.sides[1].life], [0, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn lives_never_mix_and_both_sides_learn_of_an_end() {
+    for seed in 0..3000 {
+        let mut pair = Pair::new(seed);
+        (0..seed % 700).for_each(|_| pair.disturb(true));
+        pair.calm();
+        pair.assert_complete(seed);
+    }
+}
+
+#[test]
+fn a_stalled_peer_is_sent_pings_and_no_second_copy() {
+    let mut pair = Pair::new(0);
+    pair.send(0, 100 << 20);
+    for _ in 0..80 {
+        pair.transmit(0);
+        pair.tick(0, 125);
+    }
+    let sent: usize = pair.sides[0].in_flight.iter().map(|(_, body)| body.len()).sum();
+    assert_eq!(sent, 2 << 20);
+}
+
+#[test]
+fn idle_nodes_fall_silent_unless_nobody_can_evict() {
+    let mut pair = Pair::new(0);
+    pair.send(0, 3);
+    (0..14).for_each(|_| pair.calm());
+    for (has_majority, pings) in [(true, 0), (false, 1)] {
+        pair.sides[0].peers.has_majority = has_majority;
+        pair.tick(0, 60_000);
+        pair.transmit(0);
+        assert_eq!(pair.sides[0].in_flight.len(), pings);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_damage_to_a_frame_causes_a_panic(seed: u64, damage: Vec<(prop::sample::Index, u8)>) {
+        let mut pair = Pair::new(seed);
+        (0..60).for_each(|_| pair.disturb(false));
+        for (index, (packet, body)) in std::mem::take(&mut pair.sides[0].in_flight).into_iter().enumerate() {
+            let mut bytes = vec![0; 4];
+            wire::encode(&Frame::Packet(packet), &mut bytes);
+            for (at, byte) in damage.iter().skip(2 * index).take(2) {
+                *at.get_mut(&mut bytes) = *byte;
+            }
+            bytes.extend_from_slice(&body);
+            if let Ok((_, Some((Frame::Packet(packet), body)))) = frame::parse(bytes.into()) {
+                pair.sides[1].peers.on_packet(packet, body);
+                pair.tick(1, 125);
+                pair.transmit(1);
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Guests, their gateways and the routes to them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_net::{Cluster, Error, Event, Net};
+use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::{GuestKind, Identity, Member, Role};
+
+use crate::proxy::{Flow, Proxy};
+use crate::world::{PATIENCE, World, exchange};
+
+#[tokio::test]
+async fn a_gateway_relays_and_vouches() {
+    let (world, [gateway, mut far]) = World::start(&[]).await;
+    let (mut ada, mut bob) = (world.guest("ada", "n0").await, world.guest("bob", "n1").await);
+    assert_eq!(ada.ask(|net| (net.gateway(), net.counters().links)).await, (gateway.id, 1));
+    exchange(&mut ada, &mut far, 0..500).await;
+    let (id, via) = (ada.id, gateway.id);
+    bob.tell(move |net| net.route_hint(id, via));
+    exchange(&mut bob, &mut ada, 0..500).await;
+    for peer in [gateway, far, bob] {
+        assert_eq!(
+            peer.ask(move |net| net.identity(id)).await,
+            Some(Identity { user: "ada".into(), role: Role::Engineer })
+        );
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_lost_when_the_gateway_dies_freezes_or_is_cut_off() {
+    for fault in ["dies", "freezes", "is cut off"] {
+        let (world, [mut gateway, mut far]) = World::start(&[(0, 1)]).await;
+        let mut guest = world.guest("ada", "n0").await;
+        exchange(&mut guest, &mut far, 0..10).await;
+        guest.send(far.id, 10..3000);
+        far.send(guest.id, 10..3000);
+        match fault {
+            "dies" => gateway.kill().await,
+            "freezes" => gateway.freeze(60.0),
+            _ => world.set_flow(Flow::Silent),
+        }
+        far.receive(guest.id, 10..3000).await;
+        guest.receive(far.id, 10..3000).await;
+        assert_eq!(guest.ask(|net| net.gateway()).await, far.id, "the gateway {fault}");
+    }
+}
+
+#[tokio::test]
+async fn one_listed_node_is_enough_to_find_the_others() {
+    let (world, [_first, second]) = World::start(&[]).await;
+    let cluster = Cluster { nodes: world.cluster.nodes[..1].to_vec(), ..world.cluster.clone() };
+    let credential = world.credential("ada", Role::Engineer);
+    let net = Net::guest(&cluster, &credential, GuestKind::Tool, Some("n1")).await.unwrap();
+    assert_eq!((net.gateway(), net.members().count()), (second.id, 2));
+    let unknown = Net::guest(&cluster, &credential, GuestKind::Tool, Some("n7")).await;
+    assert!(matches!(unknown, Err(Error::UnknownNode(name)) if name == "n7"));
+}
+
+#[tokio::test]
+async fn a_new_life_of_a_name_ends_the_old_one() {
+    let (world, [gateway, mut far]) = World::start(&[]).await;
+    let mut guest = world.guest("ada", "n0").await;
+    exchange(&mut guest, &mut far, 0..1).await;
+    let old = world.members[1].clone();
+    let new = Member { peer: hopstep_protocol::PeerId::node(7), incarnation: 2, ..old.clone() };
+    let told = new.clone();
+    gateway.tell(move |net| net.set_member(&told));
+    for event in [Event::Member(Member { up: false, ..old }), Event::Lost(far.id), Event::Member(new)] {
+        assert_eq!(guest.next(PATIENCE, |_| true).await, Some(event));
+    }
+}
+
+#[tokio::test]
+async fn the_directory_finds_a_guest_and_gives_up_on_a_stranger() {
+    let (world, [mut gateway, mut far]) = World::start(&[]).await;
+    let mut guest = world.guest("ada", "n0").await;
+    gateway.expect(PATIENCE, Event::GuestsChanged).await;
+    let directory = gateway.ask(|net| net.guests()).await;
+    let stranger = hopstep_protocol::PeerId::guest(7);
+    far.send(guest.id, 0..5);
+    far.send(stranger, 0..5);
+    while far.next(PATIENCE, |_| true).await.is_some_and(|event| event != Event::Lost(stranger)) {
+        let directory = directory.clone();
+        far.tell(|net| net.set_directory(directory));
+    }
+    assert_eq!(far.ask(|net| net.counters().channels).await, 1);
+    guest.receive(far.id, 0..5).await;
+
+    guest.tell(Net::ask_guests);
+    gateway.expect(PATIENCE, Event::NeedDirectory).await;
+    gateway.tell(|net| net.set_directory(Vec::new()));
+    guest.expect(PATIENCE, Event::Guests(directory)).await;
+}
+
+#[tokio::test]
+async fn a_request_outlives_its_gateway() {
+    let (world, [mut first, mut second]) = World::start(&[]).await;
+    let mut guest = world.guest("ada", "n0").await;
+    let request = guest.ask(|net| net.request(Bytes::from("revoke"))).await;
+    first.kill().await;
+    let asked = second.next(PATIENCE, |it| matches!(it, Event::Request { .. })).await;
+    let Some(Event::Request { asker, identity, body }) = asked else { panic!("nothing was asked") };
+    assert_eq!((identity.user.as_str(), &body[..]), ("ada", &b"revoke"[..]));
+    second.tell(move |net| net.reply(asker, Bytes::from("done")));
+    guest.expect(PATIENCE, Event::Reply { request, body: Bytes::from("done") }).await;
+}
+
+#[tokio::test]
+async fn a_goodbye_comes_after_the_data_and_reaches_latecomers() {
+    let (world, [gateway, mut far, mut late]) = World::start(&[]).await;
+    let guest = world.guest("ada", "n0").await;
+    guest.send(far.id, 0..1000);
+    guest.close();
+    far.receive(guest.id, 0..1000).await;
+    far.expect(PATIENCE, Event::Lost(guest.id)).await;
+    let (id, via) = (guest.id, gateway.id);
+    late.tell(move |net| net.route_hint(id, via));
+    late.send(id, 0..1);
+    late.expect(PATIENCE, Event::Lost(id)).await;
+}
+
+#[tokio::test]
+async fn an_idle_guest_stays_and_a_killed_one_is_lost() {
+    let (world, [_gateway, mut far]) = World::start(&[]).await;
+    let (mut idle, mut killed) = (world.guest("ada", "n0").await, world.guest("bob", "n0").await);
+    exchange(&mut idle, &mut far, 0..1).await;
+    exchange(&mut killed, &mut far, 0..1).await;
+    killed.kill().await;
+    let is_loss = |event: &Event| matches!(event, Event::Lost(_));
+    assert_eq!(far.next(GRACE + PATIENCE, is_loss).await, Some(Event::Lost(killed.id)));
+    assert_eq!(far.next(Duration::from_secs(2), is_loss).await, None);
+    exchange(&mut idle, &mut far, 1..2).await;
+}
+
+#[tokio::test]
+async fn a_guest_that_reaches_no_node_says_so_and_comes_back() {
+    let (mut world, [mut node]) = World::start(&[]).await;
+    let proxy = Proxy::to(world.members[0].address.clone()).await;
+    world.cluster.nodes[0].address = proxy.address.clone();
+    let moved = Member { address: proxy.address.clone(), ..world.members[0].clone() };
+    node.ask(move |net| net.set_member(&moved)).await;
+    let mut guest = world.guest("ada", "n0").await;
+    proxy.set(Flow::Silent);
+    guest.send(node.id, 0..100);
+    assert!(guest.next(PATIENCE, |it| matches!(it, Event::Unreachable(_))).await.is_some());
+    proxy.set(Flow::Open);
+    guest.expect(PATIENCE, Event::Gateway(node.id)).await;
+    node.receive(guest.id, 0..100).await;
+}

@@ -1,0 +1,8 @@
+//! The whole crate on loopback sockets.
+
+mod access;
+mod guests;
+mod nodes;
+mod proxy;
+mod watching;
+mod world;
