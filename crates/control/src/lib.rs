@@ -1,51 +1,167 @@
 //! Membership, leases and saved jobs, on Raft.
-#![allow(unused_variables)]
+//!
+//! Every node is a `member`: it joins, sends heartbeats and asks the leader for things. Up to five also run
+//! a `replica` on a `store`. All of it runs on one thread of its own, and disk work on others, so neither
+//! a busy node nor a slow sync delays a heartbeat.
 
 mod api;
+mod command;
+mod life;
+mod links;
+mod member;
+mod replica;
+mod roster;
+mod serve;
+mod store;
+mod wire;
 
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+pub use api::*;
 use hopstep_net::Incoming;
 use hopstep_protocol::Guest;
 use hopstep_protocol::saved::JobRequest;
-use tokio::sync::mpsc;
+use life::Life;
+use store::Store;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use wire::Order;
 
-pub use api::*;
+/// The store's folder, in `control/`.
+const STORE: &str = "store";
+/// The most addresses of the join list that are tried.
+const MAX_JOIN_ADDRESSES: usize = 16;
+const LEAVE_WITHIN: Duration = Duration::from_millis(300);
+const REVOKE_WITHIN: Duration = Duration::from_secs(10);
+
+pub type Events = mpsc::UnboundedReceiver<Event>;
 
 /// One life of a node in the control group. Dropping it stops its thread without a goodbye.
-pub struct Control;
+pub struct Control {
+    life: Arc<Life>,
+    runtime: Handle,
+    requests: mpsc::UnboundedSender<JobRequest>,
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
 
 impl Control {
     /// Starts a thread that founds or joins the cluster, and keeps trying until it has. Needs no runtime.
     pub fn start(config: Config, incoming: Incoming) -> Result<(Self, Events), Error> {
-        todo!()
+        let (teller, events) = mpsc::unbounded_channel();
+        let life = Arc::new(Life::new(config, teller));
+        let path = life.path(STORE);
+        let store = Store::open(&path).map_err(|why| Error::Store { path, why })?;
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().thread_name("control-disk").build().map_err(Error::Thread)?;
+        let handle = runtime.handle().clone();
+        let (requests, asked) = mpsc::unbounded_channel();
+        let (stop, stopped) = oneshot::channel();
+
+        let shared = life.clone();
+        let thread = std::thread::Builder::new().name("control".into()).spawn(move || {
+            let _ = runtime.block_on(async {
+                begin(&shared, store, incoming, asked);
+                stopped.await
+            });
+            drop(runtime);
+            shared.post.vacate();
+        });
+        let thread = Some((stop, thread.map_err(Error::Thread)?));
+        Ok((Self { life, runtime: handle, requests, thread }, events))
     }
 
     /// `Event::JobStatus` follows, once. The request waits for as long as there is no leader.
-    pub fn ask(&self, request: JobRequest) {}
+    pub fn ask(&self, request: JobRequest) {
+        // It fails only once this life is over, which an event has said.
+        let _ = self.requests.send(request);
+    }
 
     /// Whether this life cannot have been evicted, by the clock as it reads now. Takes no lock.
     pub fn has_lease(&self) -> bool {
-        todo!()
+        self.life.lease.is_held()
     }
 
     /// Replaces the list of guests that are connected to this node.
-    pub fn set_guests(&self, guests: Vec<Guest>) {}
+    pub fn set_guests(&self, guests: Vec<Guest>) {
+        self.life.guests.send_if_modified(|known| std::mem::replace(known, guests) != *known);
+    }
 
     /// The guests of the whole cluster, or only this node's if no voter answers.
     pub fn guests(&self) -> impl Future<Output = Vec<Guest>> + Send + use<> {
-        async { todo!() }
+        let life = self.life.clone();
+        let asking = self.runtime.spawn(async move { member::list_guests(&life).await });
+        async { asking.await.unwrap_or_default() }
     }
 
     /// Adds a user name or a credential's fingerprint to the revoked set. Ends once a majority has synced it.
     pub fn revoke(&self, name: String) -> impl Future<Output = Result<(), Error>> + Send + use<> {
-        async { todo!() }
+        self.order(REVOKE_WITHIN, move || Order::Revoke(name.clone()))
     }
 
     pub fn group(&self) -> Group {
-        todo!()
+        let leader = self.life.leader_seat().filter(|seat| self.life.lease.hears(*seat));
+        let roster = self.life.roster.borrow();
+        let name = |seat| roster.seating.get_node(&seat).map(|seat| seat.name.clone());
+        let mut voters: Vec<_> = roster.seating.voter_ids().filter_map(name).collect();
+        voters.sort();
+        Group { leader: leader.and_then(name), voters, complete: roster.is_complete() }
     }
 
     /// Ends this life, so that others need not wait to find out. It takes half a second at most.
-    pub async fn leave(self) {}
+    pub async fn leave(self) {
+        let peer = self.life.config.me.peer;
+        if self.life.lease.end() && self.life.has_joined() {
+            // With no leader to tell, the voters find out as they would after a crash.
+            let _ = self.order(LEAVE_WITHIN, move || Order::Leave(peer)).await;
+        }
+    }
+
+    fn order<F>(&self, limit: Duration, order: F) -> impl Future<Output = Result<(), Error>> + Send + use<F>
+    where
+        F: Fn() -> Order + Send + 'static,
+    {
+        let life = self.life.clone();
+        let ordering = self.runtime.spawn(async move { timeout(limit, member::order(&life, order)).await });
+        async { ordering.await.ok().and_then(Result::ok).ok_or(Error::NoLeader) }
+    }
 }
 
-pub type Events = mpsc::UnboundedReceiver<Event>;
+impl Drop for Control {
+    /// Waits for the thread, so that the next life finds the store closed.
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.thread.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn begin(
+    life: &Arc<Life>,
+    store: Option<Store>,
+    incoming: Incoming,
+    asked: mpsc::UnboundedReceiver<JobRequest>,
+) {
+    let known = member::known_addresses(life);
+    let is_blank = store.as_ref().is_none_or(|store| store.log.vote().is_none());
+    let founds = life.config.found && known.is_none() && is_blank;
+
+    let own = (founds || store.is_some()).then(|| life.config.me.address.clone());
+    let named = life.config.join.iter().take(MAX_JOIN_ADDRESSES).cloned();
+    let mut contacts = Vec::new();
+    for address in own.into_iter().chain(named).chain(known.into_iter().flatten()) {
+        if !contacts.contains(&address) {
+            contacts.push(address);
+        }
+    }
+    if let Some(store) = &store {
+        life.cluster.get_or_init(|| store.cluster);
+        tokio::spawn(replica::recover(life.clone(), contacts.clone()));
+    }
+    tokio::spawn(replica::hold_post(life.clone(), store, founds));
+    tokio::spawn(serve::accept(life.clone(), incoming));
+    tokio::spawn(member::run(life.clone(), contacts, asked));
+}

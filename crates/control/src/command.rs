@@ -1,0 +1,139 @@
+//! What the Raft log holds. These types are part of the stored format.
+
+use std::fmt;
+
+use hopstep_protocol::saved::{JobRequest, SavedJob, SavedResult};
+use hopstep_protocol::{Blob, BlobId, JobId, Member, PeerId};
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+openraft::declare_raft_types!(pub Types: D = Command, R = Vec<Effect>, Node = Seat);
+
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Seating = alias::StoredMembershipOf<Types>;
+
+/// A node's Raft id. It follows from the name, so it outlasts restarts and disks.
+pub type SeatId = u64;
+
+pub fn seat_of(name: &str) -> SeatId {
+    (u128::from_be_bytes(BlobId::of(name.as_bytes()).0) >> 64) as u64
+}
+
+/// A voter or a learner, and the address that it had when it was seated.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub name: String,
+    pub address: String,
+}
+
+impl Seat {
+    pub fn of(member: &Member) -> Self {
+        Self { name: member.name.clone(), address: member.address.clone() }
+    }
+}
+
+/// Whether `has` holds for a majority of the voters, and during a change, of both the old and the new.
+pub fn is_majority(seating: &Seating, has: impl Fn(SeatId) -> bool) -> bool {
+    let sets = seating.get_joint_config();
+    !sets.is_empty() && sets.iter().all(|set| set.iter().filter(|seat| has(**seat)).count() * 2 > set.len())
+}
+
+/// Times are milliseconds since 1970 by the leader's clock, so that every replica applies the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Join(Member),
+    Evict(Vec<PeerId>),
+    /// Its jobs wait for the next `Sweep`, as the other nodes may be stopping too.
+    Leave(PeerId),
+    /// The voters' lives that have caught up.
+    Ready(Vec<PeerId>),
+    Revoke(String),
+    /// Drops old results and unused code, and finds owners for jobs that have none.
+    Sweep {
+        now_ms: u64,
+        retention_ms: u64,
+    },
+    Work {
+        now_ms: u64,
+        work: Work,
+    },
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Work { work, .. } => write!(f, "{} requests from {}", work.requests.len(), work.asker),
+            other => fmt::Debug::fmt(other, f),
+        }
+    }
+}
+
+/// One node's batch of requests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Work {
+    pub asker: PeerId,
+    /// The code that the asker does not expect the store to have.
+    pub blobs: Vec<Blob>,
+    pub requests: Vec<Request>,
+}
+
+/// A `JobRequest` without code.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Save(Box<Packed>),
+    Find(JobId),
+    Finish(JobId, SavedResult),
+    Mark(JobId, Option<bytes::Bytes>),
+}
+
+impl Request {
+    pub fn of(request: &JobRequest) -> Self {
+        match request.clone() {
+            JobRequest::Save(mut job) => {
+                let blobs = job.blobs.drain(..).map(|blob| blob.id).collect();
+                Self::Save(Box::new(Packed { job: *job, blobs }))
+            }
+            JobRequest::Find(job) => Self::Find(job),
+            JobRequest::Finish(job, result) => Self::Finish(job, result),
+            JobRequest::Mark(job, marker) => Self::Mark(job, marker),
+        }
+    }
+
+    pub fn job(&self) -> JobId {
+        match self {
+            Self::Save(packed) => packed.id(),
+            Self::Find(job) | Self::Finish(job, _) | Self::Mark(job, _) => *job,
+        }
+    }
+}
+
+/// A job that names its code instead of holding it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packed {
+    pub job: SavedJob,
+    pub blobs: Vec<BlobId>,
+}
+
+impl Packed {
+    pub fn id(&self) -> JobId {
+        JobId(self.job.call.task)
+    }
+}
+
+/// What applying one `Request` did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    Nothing,
+    /// This very job or result is now the stored one.
+    Stored,
+    /// The job names code that the store lacks.
+    NeedsCode,
+}
+
+/// The length of a value's encoding. Payloads are not read.
+pub fn size_of<T: Serialize>(value: &T) -> u64 {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every message has an encoding") as u64
+}

@@ -1,0 +1,141 @@
+//! What the tasks of one life of a node share.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use hopstep_protocol::Guest;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::command::{Seat, SeatId, Vote, seat_of};
+use crate::member::Lease;
+use crate::replica::Post;
+use crate::roster::Roster;
+use crate::store::ClusterId;
+use crate::wire::{Connection, Hello, Purpose, Service};
+use crate::{Config, Event, serve};
+
+/// How long the address that a recovering replica gave outranks the roster's.
+const SIGHTING_LASTS: Duration = Duration::from_secs(10);
+
+pub struct Life {
+    pub config: Config,
+    pub seat: SeatId,
+    pub cluster: OnceLock<ClusterId>,
+    /// Empty until this life has joined.
+    pub roster: watch::Sender<Roster>,
+    /// The vote of the newest leader heard of.
+    pub leader: watch::Sender<Option<Vote>>,
+    pub lease: Lease,
+    pub guests: watch::Sender<Vec<Guest>>,
+    pub post: Post,
+    sightings: Mutex<HashMap<SeatId, (String, Instant)>>,
+    events: mpsc::UnboundedSender<Event>,
+}
+
+impl Life {
+    pub fn new(config: Config, events: mpsc::UnboundedSender<Event>) -> Self {
+        Self {
+            seat: seat_of(&config.me.name),
+            config,
+            cluster: OnceLock::new(),
+            roster: watch::Sender::default(),
+            leader: watch::Sender::default(),
+            lease: Lease::default(),
+            guests: watch::Sender::default(),
+            post: Post::default(),
+            sightings: Mutex::default(),
+            events,
+        }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        [&self.config.me.data_dir, "control", name].iter().collect()
+    }
+
+    pub fn tell(&self, event: Event) {
+        // The driver drops its end only when it is stopping.
+        let _ = self.events.send(event);
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.roster.borrow().version > 0
+    }
+
+    /// Takes in committed changes, from whichever node has them.
+    pub fn learn(&self, news: Roster) {
+        self.roster.send_if_modified(|roster| {
+            if news.version <= roster.version {
+                return false;
+            }
+            if news.revoked != roster.revoked {
+                self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
+            }
+            let changes = roster.merge(news);
+            let me = &self.config.me;
+            if roster.living(&me.name).is_none_or(|record| record.member.peer != me.peer) && self.lease.end()
+            {
+                self.tell(Event::Evicted);
+            }
+            if !self.lease.has_ended() {
+                changes.into_iter().for_each(|member| self.tell(Event::Member(member)));
+            }
+            true
+        });
+    }
+
+    pub fn note_leader(&self, vote: Vote) {
+        self.leader.send_if_modified(|known| Some(vote) > *known && known.replace(vote) != Some(vote));
+    }
+
+    pub fn leader_seat(&self) -> Option<SeatId> {
+        self.leader.borrow().map(|vote| vote.leader_id.node_id)
+    }
+
+    /// A replica can restart at a new address while there is no leader to record it.
+    pub fn note_sighting(&self, seat: Seat) {
+        self.sightings.lock().insert(seat_of(&seat.name), (seat.address, Instant::now()));
+    }
+
+    pub fn address_in(&self, roster: &Roster, seat: &Seat) -> String {
+        match self.sightings.lock().get(&seat_of(&seat.name)) {
+            Some((address, when)) if when.elapsed() < SIGHTING_LASTS => address.clone(),
+            _ => {
+                roster.records.get(&seat.name).map_or(&seat.address, |record| &record.member.address).clone()
+            }
+        }
+    }
+
+    pub fn address_of(&self, seat: SeatId) -> Option<String> {
+        let roster = self.roster.borrow();
+        Some(self.address_in(&roster, roster.seating.get_node(&seat)?))
+    }
+
+    /// A refusal of the credential or the version has the kind `PermissionDenied`.
+    pub async fn dial(self: &Arc<Self>, address: &str, purpose: Purpose) -> io::Result<Connection> {
+        let mut connection = if address == self.config.me.address {
+            let (near, far) = Connection::pair();
+            serve::spawn(self, far);
+            near
+        } else {
+            let stream =
+                hopstep_net::dial(address, &self.config.credential).await.map_err(|why| match why {
+                    hopstep_net::Error::Refused { .. } => {
+                        io::Error::new(io::ErrorKind::PermissionDenied, why)
+                    }
+                    _ => io::Error::other(why),
+                })?;
+            Connection::Remote(stream.into())
+        };
+        connection.send(Hello { cluster: self.cluster.get().copied(), purpose }).await?;
+        Ok(connection)
+    }
+
+    pub async fn dial_replica(self: &Arc<Self>, seat: SeatId, service: Service) -> io::Result<Connection> {
+        let address = self.address_of(seat).ok_or(io::ErrorKind::NotFound)?;
+        self.dial(&address, Purpose::Replica(seat, service)).await
+    }
+}

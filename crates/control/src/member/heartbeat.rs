@@ -1,0 +1,73 @@
+//! Heartbeats to every replica, so that a new leader starts with warm links and all that the old one knew.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use super::lease::{LEASE, boot_time};
+use crate::command::SeatId;
+use crate::life::Life;
+use crate::links::Links;
+use crate::wire::{Backoff, Beat, Pulse, Service, within};
+
+const BEAT_EVERY: Duration = Duration::from_millis(500);
+
+pub async fn keep_links(life: Arc<Life>) {
+    let (mut links, mut changes) = (Links::default(), life.roster.subscribe());
+    loop {
+        let seats: Vec<_> = changes.borrow_and_update().seating.nodes().map(|(seat, _)| *seat).collect();
+        links.keep(seats.into_iter(), |seat| keep_link(life.clone(), seat));
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn keep_link(life: Arc<Life>, seat: SeatId) {
+    let mut backoff = Backoff::default();
+    while !life.lease.has_ended() {
+        if let Err(why) = beat(&life, seat, &mut backoff).await {
+            tracing::trace!("the heartbeat link to {seat:x} ended: {why}");
+        }
+        life.lease.record(&life.roster.borrow().seating, seat, None);
+        backoff.pause().await;
+    }
+}
+
+/// A beat goes out only once the last is answered, so a cut in either direction is silence.
+async fn beat(life: &Arc<Life>, seat: SeatId, backoff: &mut Backoff) -> io::Result<()> {
+    let me = &life.config.me;
+    let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
+    let mut connection = within(LEASE, life.dial_replica(seat, service)).await?;
+    let mut guests = life.guests.subscribe();
+    let mut guests_changed = true;
+    let (mut unanswered, mut due) = (None, Instant::now());
+    loop {
+        tokio::select! {
+            // After a stall of this node's own, what has arrived counts before the timer does.
+            biased;
+            pulse = connection.recv() => match pulse? {
+                Pulse::News(news) => life.learn(*news),
+                Pulse::Leader(vote) => life.note_leader(vote),
+                Pulse::Ack { vouches: true } => {
+                    life.lease.record(&life.roster.borrow().seating, seat, unanswered.take());
+                    *backoff = Backoff::default();
+                    due = Instant::now() + BEAT_EVERY;
+                }
+                Pulse::Ack { vouches: false } => (unanswered, due) = (None, Instant::now() + backoff.next_pause()),
+            },
+            _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),
+            () = sleep_until(due) => {
+                if unanswered.replace(boot_time()).is_some() {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                let guests = std::mem::take(&mut guests_changed).then(|| guests.borrow_and_update().clone());
+                let seen = life.roster.borrow().version;
+                within(LEASE, connection.send(Beat { seen, guests })).await?;
+                due = Instant::now() + LEASE;
+            }
+        }
+    }
+}

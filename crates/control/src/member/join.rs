@@ -1,0 +1,147 @@
+//! Finding the cluster: at the start, after a restart, and after a long silence.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::Error;
+use crate::life::Life;
+use crate::store::blocking;
+use crate::wire::{Backoff, Purpose, Welcome, within};
+
+/// The voters' addresses, one a line. It also shows that this folder has been in a cluster.
+const VOTERS_FILE: &str = "voters";
+/// Each contact is first tried this long after the one before, which has mostly answered by then.
+const STAGGER: Duration = Duration::from_millis(100);
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// A refusal is final once it has lasted this long. A killed rival has fallen silent by then.
+const REFUSED_FOR: Duration = Duration::from_secs(2);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const SEEK_EVERY: Duration = Duration::from_secs(2);
+
+/// `None` if this node has never joined.
+pub fn known_addresses(life: &Life) -> Option<Vec<String>> {
+    let text = std::fs::read(life.path(VOTERS_FILE)).ok()?;
+    Some(String::from_utf8_lossy(&text).lines().map(str::to_owned).collect())
+}
+
+/// Tries every contact until one leads to the leader, or all that the operator named have refused.
+pub async fn join(life: &Arc<Life>, contacts: Vec<String>) -> Result<(), Error> {
+    let is_named =
+        |address: &String| life.config.join.contains(address) && *address != life.config.me.address;
+    let mut named = contacts.iter().filter(|address| is_named(address)).count();
+    let mut tries = JoinSet::new();
+    for (place, address) in (0..).zip(contacts.clone()) {
+        let life = life.clone();
+        tries.spawn(async move {
+            sleep(STAGGER * place).await;
+            (keep_asking(&life, &address).await, address)
+        });
+    }
+    loop {
+        tokio::select! {
+            Some(Ok((result, address))) = tries.join_next() => match result {
+                Err(why @ Error::Refused(_)) if is_named(&address) && named == 1 => return Err(why),
+                Err(why @ Error::Refused(_)) => {
+                    named -= usize::from(is_named(&address));
+                    tracing::warn!("{why}");
+                }
+                ending => return ending,
+            },
+            () = sleep(COMPLAIN_EVERY) => {
+                tracing::warn!("still waiting for a majority of the voters, through {}", contacts.join(", "));
+            }
+        }
+    }
+}
+
+async fn keep_asking(life: &Arc<Life>, address: &str) -> Result<(), Error> {
+    let (mut backoff, mut refused_since) = (Backoff::default(), None);
+    loop {
+        let refusal = match within(ANSWER_WITHIN, ask(life, address)).await {
+            Ok(Welcome::Joined { floor, roster }) if life.post.set_floor(life, floor) => {
+                life.note_leader(floor.vote);
+                life.learn(*roster);
+                return Ok(());
+            }
+            Ok(Welcome::Taken { address, is_heard: true }) => {
+                Some(Error::NameTaken { name: life.config.me.name.clone(), address })
+            }
+            Ok(Welcome::OtherCluster) => Some(Error::Refused(format!(
+                "{address} is in another cluster than the one whose store is in {}",
+                life.path("").display()
+            ))),
+            Err(why) if why.kind() == io::ErrorKind::PermissionDenied => {
+                Some(Error::Refused(why.to_string()))
+            }
+            _ => None,
+        };
+        match refusal {
+            Some(why) if refused_since.get_or_insert_with(Instant::now).elapsed() > REFUSED_FOR => {
+                return Err(why);
+            }
+            Some(_) => {}
+            None => refused_since = None,
+        }
+        backoff.pause().await;
+    }
+}
+
+async fn ask(life: &Arc<Life>, address: &str) -> io::Result<Welcome> {
+    let purpose = || Purpose::Join(life.config.me.clone());
+    let welcome = life.dial(address, purpose()).await?.recv().await?;
+    match welcome {
+        Welcome::AskAt(leader) => life.dial(&leader, purpose()).await?.recv().await,
+        welcome => Ok(welcome),
+    }
+}
+
+/// Lets this node come back even when all the nodes on its join list have gone.
+pub async fn remember_voters(life: Arc<Life>) {
+    let (mut changes, mut written) = (life.roster.subscribe(), String::new());
+    loop {
+        let text: String = {
+            let roster = changes.borrow_and_update();
+            roster.seating.nodes().map(|(_, seat)| life.address_in(&roster, seat) + "\n").collect()
+        };
+        if text != written {
+            written = text.clone();
+            let (folder, path) = (life.path(""), life.path(VOTERS_FILE));
+            let writing = blocking(move || {
+                std::fs::create_dir_all(&folder)?;
+                let mut file = tempfile::NamedTempFile::new_in(folder)?;
+                file.write_all(text.as_bytes())?;
+                Ok(file.persist(path)?)
+            });
+            if let Err(why) = writing.await {
+                tracing::warn!("cannot record the voters' addresses: {why}");
+            }
+        }
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Without a lease, asks any node for news: every voter that this one knows may have been replaced.
+pub async fn seek_news(life: Arc<Life>) {
+    loop {
+        sleep(SEEK_EVERY).await;
+        if life.lease.is_held() {
+            continue;
+        }
+        let (seen, address) = {
+            let roster = life.roster.borrow();
+            let addresses = roster.live().map(|record| &record.member.address).chain(&life.config.join);
+            (roster.version, addresses.choose(&mut rand::rng()).cloned().unwrap_or_default())
+        };
+        let asking = async { life.dial(&address, Purpose::News(seen)).await?.recv().await };
+        if let Ok(news) = within(SEEK_EVERY, asking).await {
+            life.learn(news);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! A node's proof that it has not been evicted.
+//!
+//! A voter condemns only a node that it has not heard for `SUSPECT_AFTER`, and eviction takes a majority.
+//! So a node that a majority has answered is safe for a shorter time, counted from when it asked.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use hopstep_protocol::limits::SUSPECT_AFTER;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::Notify;
+
+use crate::command::{SeatId, Seating, is_majority};
+
+/// The margin covers the grain of a voter's clock, and drift.
+pub const LEASE: Duration = SUSPECT_AFTER.saturating_sub(Duration::from_millis(500));
+
+/// Unlike `Instant`, it counts the time that the machine was suspended.
+pub fn boot_time() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or(Duration::MAX)
+}
+
+#[derive(Default)]
+pub struct Lease {
+    until_ms: AtomicU64,
+    has_ended: AtomicBool,
+    /// When the last beat that each voter vouched for was sent.
+    vouched: Mutex<HashMap<SeatId, Duration>>,
+    renewed: Notify,
+}
+
+impl Lease {
+    pub fn is_held(&self) -> bool {
+        !self.has_ended() && boot_time() < Duration::from_millis(self.until_ms.load(Ordering::Acquire))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Ordering::Acquire)
+    }
+
+    /// Ends it for good. True the first time.
+    pub fn end(&self) -> bool {
+        !self.has_ended.swap(true, Ordering::AcqRel)
+    }
+
+    /// Whether this voter has answered lately.
+    pub fn hears(&self, seat: SeatId) -> bool {
+        self.vouched.lock().get(&seat).is_some_and(|sent| boot_time() < *sent + LEASE)
+    }
+
+    /// `None` withdraws a voter's word: it takes a closed connection as a sign of death.
+    pub fn record(&self, seating: &Seating, seat: SeatId, sent: Option<Duration>) {
+        let mut vouched = self.vouched.lock();
+        match sent {
+            Some(sent) => vouched.insert(seat, sent),
+            None => vouched.remove(&seat),
+        };
+        let holds = |since: &&Duration| is_majority(seating, |seat| vouched.get(&seat) >= Some(since));
+        let until = vouched.values().filter(holds).max().map_or(Duration::ZERO, |since| *since + LEASE);
+        self.until_ms.store(until.as_millis() as u64, Ordering::Release);
+        self.renewed.notify_one();
+    }
+
+    pub async fn granted(&self) {
+        while !self.is_held() {
+            self.renewed.notified().await;
+        }
+    }
+}

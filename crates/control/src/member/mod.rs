@@ -1,0 +1,29 @@
+//! What every node does: it joins, keeps a lease, follows the roster and sends its orders to the leader.
+
+mod heartbeat;
+mod join;
+mod lease;
+mod orders;
+
+use std::sync::Arc;
+
+use hopstep_protocol::saved::JobRequest;
+pub use join::known_addresses;
+pub use lease::Lease;
+pub use orders::{list_guests, order};
+use tokio::sync::mpsc;
+
+use crate::Event;
+use crate::life::Life;
+
+pub async fn run(life: Arc<Life>, contacts: Vec<String>, requests: mpsc::UnboundedReceiver<JobRequest>) {
+    if let Err(why) = join::join(&life, contacts).await {
+        return life.tell(Event::Failed(why));
+    }
+    tokio::spawn(heartbeat::keep_links(life.clone()));
+    tokio::spawn(join::remember_voters(life.clone()));
+    tokio::spawn(join::seek_news(life.clone()));
+    life.lease.granted().await;
+    life.tell(Event::Joined);
+    orders::forward(life, requests).await;
+}

@@ -1,0 +1,215 @@
+//! Carries this node's requests to the leader, one batch at a time, until each is answered.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
+use hopstep_protocol::{BlobId, Guest, JobId};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use crate::Event;
+use crate::command::{Request, SeatId, Work, size_of};
+use crate::life::Life;
+use crate::store::Pending;
+use crate::wire::{Answer, Backoff, Connection, Order, Receipt, Service, within};
+
+/// A batch holds about this much, or a single larger request.
+const BATCH_BYTES: u64 = 1 << 20;
+const CHECK_ROUTE_EVERY: Duration = Duration::from_millis(100);
+/// A node whose own disk has failed refuses new jobs once no leader has answered for this long.
+const REFUSE_AFTER: Duration = Duration::from_secs(3);
+const GUESTS_WITHIN: Duration = Duration::from_secs(1);
+
+/// The leader, or another voter that can relay if only the link to the leader is cut.
+fn route(life: &Life) -> Option<SeatId> {
+    let voters = life.roster.borrow().seating.voter_ids().collect::<Vec<_>>();
+    life.leader_seat().into_iter().chain(voters).find(|seat| life.lease.hears(*seat))
+}
+
+/// A connection for orders, which is kept for as long as its route is the best.
+#[derive(Default)]
+struct Line(Option<(SeatId, Connection)>);
+
+impl Line {
+    async fn send(&mut self, life: &Arc<Life>, order: Order) -> io::Result<Receipt> {
+        let (seat, leader) = (route(life).ok_or(io::ErrorKind::NotConnected)?, *life.leader.borrow());
+        let open = self.0.take().filter(|(to, _)| *to == seat);
+        let sending = async {
+            let mut connection = match open {
+                Some((_, connection)) => connection,
+                None => life.dial_replica(seat, Service::Orders { relayed: false }).await?,
+            };
+            let receipt = connection.call(order).await?;
+            self.0 = Some((seat, connection));
+            Ok(receipt)
+        };
+        // A large order may take any time, so only a change of route gives it up.
+        let rerouted = async {
+            while route(life) == Some(seat) && *life.leader.borrow() == leader {
+                sleep(CHECK_ROUTE_EVERY).await;
+            }
+        };
+        tokio::select! {
+            receipt = sending => receipt,
+            () = rerouted => Err(io::ErrorKind::ConnectionAborted.into()),
+        }
+    }
+}
+
+/// Ends once a leader has committed the order.
+pub async fn order(life: &Arc<Life>, order: impl Fn() -> Order) {
+    let mut backoff = Backoff::default();
+    while Line::default().send(life, order()).await.is_err() {
+        backoff.pause().await;
+    }
+}
+
+pub async fn list_guests(life: &Arc<Life>) -> Vec<Guest> {
+    let asking = async {
+        life.dial_replica(route(life).ok_or(io::ErrorKind::NotConnected)?, Service::Guests)
+            .await?
+            .recv()
+            .await
+    };
+    let mut guests: Vec<Guest> = within(GUESTS_WITHIN, asking).await.unwrap_or_default();
+    guests.retain(|guest| guest.gateway != life.config.me.peer);
+    guests.extend_from_slice(&life.guests.borrow());
+    guests
+}
+
+pub async fn forward(life: Arc<Life>, mut requests: mpsc::UnboundedReceiver<JobRequest>) {
+    let mut outbox = Outbox::default();
+    let (mut line, mut backoff, mut changes) = (Line::default(), Backoff::default(), life.roster.subscribe());
+    let mut answered_at = Instant::now();
+    while !life.lease.has_ended() {
+        outbox.queue.extend(std::iter::from_fn(|| requests.try_recv().ok()));
+        let inherited_at = changes.borrow_and_update().living(&life.config.me.name).map(|me| me.inherited_at);
+        let inherited_at = inherited_at.filter(|at| *at > outbox.inherited_at);
+        if outbox.queue.is_empty() && inherited_at.is_none() {
+            tokio::select! {
+                Some(request) = requests.recv() => outbox.queue.push_back(request),
+                _ = changes.changed() => {}
+            }
+            answered_at = Instant::now();
+            continue;
+        }
+        let work = outbox.next_batch(&life);
+        let count = work.requests.len();
+        let inherited_after = inherited_at.map(|_| outbox.inherited_serial);
+        match line.send(&life, Order::Work { work, inherited_after }).await {
+            Ok(receipt) if receipt.answers.len() == count => {
+                answered_at = Instant::now();
+                if outbox.settle(&life, receipt, inherited_at) {
+                    backoff = Backoff::default();
+                    continue;
+                }
+            }
+            _ => {
+                outbox.stored_code.clear();
+                if let Some(why) = life.post.failure().filter(|_| answered_at.elapsed() > REFUSE_AFTER) {
+                    outbox.refuse_saves(&life, &why);
+                }
+            }
+        }
+        backoff.pause().await;
+    }
+}
+
+#[derive(Default)]
+struct Outbox {
+    queue: VecDeque<JobRequest>,
+    /// Code that the store probably has.
+    stored_code: HashSet<BlobId>,
+    /// The unfinished jobs that the driver has been given.
+    running: HashSet<JobId>,
+    /// The roster's `inherited_at`, as of the last whole search for inherited jobs.
+    inherited_at: u64,
+    inherited_serial: u64,
+}
+
+impl Outbox {
+    /// Code ids that one node remembers. Forgetting one only sends its code again.
+    const MAX_STORED_CODE: usize = 4096;
+
+    /// The front of the queue, which stays there until it is answered.
+    fn next_batch(&mut self, life: &Life) -> Work {
+        if self.stored_code.len() > Self::MAX_STORED_CODE {
+            self.stored_code.clear();
+        }
+        let mut work = Work { asker: life.config.me.peer, blobs: Vec::new(), requests: Vec::new() };
+        let mut bytes = 0;
+        for request in &self.queue {
+            if let JobRequest::Save(job) = request {
+                work.blobs.extend(job.blobs.iter().filter(|blob| self.stored_code.insert(blob.id)).cloned());
+            }
+            let request = Request::of(request);
+            bytes += size_of(&request);
+            work.requests.push(request);
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        work
+    }
+
+    /// Hands out the answers. False if the receipt brought no progress.
+    fn settle(&mut self, life: &Life, receipt: Receipt, inherited_at: Option<u64>) -> bool {
+        let code: HashMap<_, _> = receipt.blobs.into_iter().map(|blob| (blob.id, blob)).collect();
+        for Pending { packed, takeovers } in receipt.owned {
+            let blobs = packed.blobs.iter().filter_map(|id| code.get(id).cloned()).collect();
+            self.assign(life, Assigned { job: SavedJob { blobs, ..packed.job }, takeovers });
+        }
+        if let Some(((serial, has_more), at)) = receipt.inherited_to.zip(inherited_at) {
+            self.inherited_serial = serial;
+            self.inherited_at = if has_more { self.inherited_at } else { at };
+        }
+        let (count, mut again) = (receipt.answers.len(), Vec::new());
+        let requests: Vec<_> = self.queue.drain(..count).collect();
+        for (request, answer) in requests.into_iter().zip(receipt.answers) {
+            let id = request.job();
+            let status = match (request, answer) {
+                (JobRequest::Save(job), Answer::Stored) => {
+                    self.assign(life, Assigned { job: *job, takeovers: 0 });
+                    JobStatus::Running { owner: life.config.me.peer }
+                }
+                (JobRequest::Finish(_, result), Answer::Stored) => JobStatus::Done(result),
+                (_, Answer::Status(status)) => status,
+                (request, answer) => {
+                    if matches!(answer, Answer::NeedsCode) {
+                        self.stored_code.clear();
+                    }
+                    again.push(request);
+                    continue;
+                }
+            };
+            if matches!(status, JobStatus::Done(_)) {
+                self.running.remove(&id);
+            }
+            life.tell(Event::JobStatus(id, status));
+        }
+        let progressed = again.len() < count || receipt.inherited_to.is_some();
+        // At the back, so that a result that waits for disk space holds up nothing else.
+        self.queue.extend(again);
+        progressed
+    }
+
+    fn assign(&mut self, life: &Life, assigned: Assigned) {
+        if self.running.insert(JobId(assigned.job.call.task)) {
+            life.tell(Event::JobAssigned(assigned));
+        }
+    }
+
+    fn refuse_saves(&mut self, life: &Life, why: &str) {
+        self.queue.retain(|request| {
+            let is_save = matches!(request, JobRequest::Save(_));
+            if is_save {
+                let refusal = format!("the store on {} cannot be written: {why}", life.config.me.name);
+                life.tell(Event::JobStatus(request.job(), JobStatus::Refused(refusal)));
+            }
+            !is_save
+        });
+    }
+}

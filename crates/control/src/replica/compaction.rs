@@ -1,0 +1,72 @@
+//! Keeps the log and the state bounded.
+
+use std::collections::VecDeque;
+use std::time::{Duration, SystemTime};
+
+use openraft::LogIdOptionExt;
+use tokio::time::sleep;
+
+use super::Replica;
+use crate::command::Command;
+use crate::store::blocking;
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// The state is synced after this much log, or after a sixteenth of the free disk if that is less.
+const CHECKPOINT_BYTES: u64 = 32 << 20;
+const CHECKPOINT_ENTRIES: u64 = 20_000;
+/// The leader keeps the log of this many checkpoints for a replica that is catching up.
+const MOST_CHECKPOINTS_KEPT: usize = 32;
+
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+impl Replica {
+    /// Drops the log up to the checkpoint before the last, so a follower that lags a little needs no snapshot.
+    pub(super) async fn compact(&self) {
+        let (mut checkpoints, mut bytes_at_last) = (VecDeque::new(), 0);
+        loop {
+            sleep(CHECK_EVERY).await;
+            let (snapshot, applied) = self.metrics(|metrics| (metrics.snapshot, metrics.last_applied));
+            let bytes = self.store.log.appended_bytes();
+            let is_due = bytes - bytes_at_last > CHECKPOINT_BYTES.min(self.store.free_bytes() / 16)
+                || applied.next_index() > snapshot.next_index() + CHECKPOINT_ENTRIES;
+            // An error from Raft means that it has stopped, which ends this task too.
+            if is_due && applied > snapshot && self.raft.trigger().snapshot().await.is_ok() {
+                bytes_at_last = bytes;
+            }
+            checkpoints.extend(snapshot.index().filter(|index| checkpoints.back() < Some(index)));
+            while checkpoints.len() > 1
+                && (checkpoints.len() > MOST_CHECKPOINTS_KEPT || !self.is_still_needed(checkpoints[0]))
+                && let Some(index) = checkpoints.pop_front()
+            {
+                let _ = self.raft.trigger().purge_log(index).await;
+            }
+        }
+    }
+
+    fn is_still_needed(&self, index: u64) -> bool {
+        let matched = self.metrics(|metrics| metrics.replication.clone()).unwrap_or_default();
+        self.free_bytes.lock().keys().any(|seat| matched.get(seat).is_some_and(|id| id.index() < Some(index)))
+    }
+
+    /// The leader's clock decides what has expired, and the log carries that to the others.
+    pub(super) async fn sweep(&self) {
+        let retention_ms = self.life.config.retention.as_millis().try_into().unwrap_or(u64::MAX);
+        loop {
+            sleep(SWEEP_EVERY).await;
+            let (now_ms, mut is_due) = (unix_ms(), self.store.machine.has_ownerless_jobs());
+            loop {
+                let machine = self.store.machine.clone();
+                let has_expired = blocking(move || machine.lookup()?.needs_sweep(now_ms, retention_ms)).await;
+                is_due |= has_expired.unwrap_or(false);
+                if !std::mem::take(&mut is_due)
+                    || self.commit(Command::Sweep { now_ms, retention_ms }).await.is_err()
+                {
+                    break;
+                }
+            }
+        }
+    }
+}

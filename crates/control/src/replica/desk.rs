@@ -1,0 +1,220 @@
+//! The leader's answers to joins and orders. Raft syncs all the batches that are waiting at once.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::{JobId, Member, PeerId};
+use openraft::ReadPolicy;
+
+use super::Replica;
+use super::compaction::unix_ms;
+use crate::command::{Command, Effect, Request, SeatId, Vote, Work, is_majority, size_of};
+use crate::roster::Roster;
+use crate::store::{Fallible, Lookup, Pending, blocking};
+use crate::wire::{Answer, Connection, Floor, Order, Receipt, Service, Welcome};
+
+/// A receipt holds about this much, or a single larger result.
+const RECEIPT_BYTES: u64 = 8 << 20;
+/// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
+const DISK_PER_BYTE: u64 = 4;
+/// The free disk that a new job must leave, for the results of the jobs before it.
+const JOB_RESERVE_BYTES: u64 = 16 << 20;
+/// The free disk that a result must leave, for membership.
+const RESULT_RESERVE_BYTES: u64 = 2 << 20;
+
+/// What a request's answer is made from.
+enum Plan {
+    Find,
+    Save,
+    /// Only if the job does not exist already.
+    Refuse(String),
+    Answer(Answer),
+}
+
+/// Counts a batch against the store's room until it is applied, or given up.
+struct Admitted<'a>(&'a AtomicU64, u64);
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Ordering::Relaxed);
+    }
+}
+
+impl Replica {
+    pub async fn admit(&self, member: Member) -> io::Result<Welcome> {
+        let taken = |roster: &Roster| {
+            let rival = roster.rival(&member)?;
+            let is_heard = self.life.post.witness.has_just_heard(rival.peer);
+            Some(Welcome::Taken { address: rival.address.clone(), is_heard })
+        };
+        if let Some(taken) = taken(&self.store.machine.roster()) {
+            return Ok(taken);
+        }
+        let log = self.commit(Command::Join(member.clone())).await?.log_id;
+        let vote = Vote { leader_id: log.leader_id, committed: true };
+        let floor = Floor { cluster: self.store.cluster, vote, log: Some(log) };
+        let roster = self.store.machine.roster();
+        Ok(taken(&roster).unwrap_or_else(|| Welcome::Joined { floor, roster: roster.since(0).into() }))
+    }
+
+    pub(super) async fn take_orders(&self, relayed: bool, mut connection: Connection) -> io::Result<()> {
+        if !relayed && let Some((leader, _)) = self.leader_elsewhere() {
+            return self.relay(leader, connection).await;
+        }
+        loop {
+            let receipt = match connection.recv().await? {
+                Order::Work { work, inherited_after } => self.work(work, inherited_after).await?,
+                Order::Revoke(name) => {
+                    self.commit(Command::Revoke(name)).await.map(|_| Receipt::default())?
+                }
+                Order::Leave(peer) => self.commit(Command::Leave(peer)).await.map(|_| Receipt::default())?,
+            };
+            connection.send(receipt).await?;
+        }
+    }
+
+    async fn relay(&self, leader: SeatId, mut connection: Connection) -> io::Result<()> {
+        let mut leaders = self.leader.subscribe();
+        let relaying = async {
+            let mut onward = self.dial(leader, Service::Orders { relayed: true }).await?;
+            loop {
+                let receipt: Receipt = onward.call(connection.recv::<Order>().await?).await?;
+                connection.send(receipt).await?;
+            }
+        };
+        tokio::select! {
+            ending = relaying => ending,
+            _ = leaders.changed() => Ok(()),
+        }
+    }
+
+    async fn work(&self, mut work: Work, inherited_after: Option<u64>) -> io::Result<Receipt> {
+        let asker = work.asker;
+        let (mut plans, admitted) = self.screen(&mut work);
+        if work.requests.iter().all(|request| matches!(request, Request::Find(_))) {
+            self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
+        } else {
+            let effects = self.commit(Command::Work { now_ms: unix_ms(), work }).await?.data;
+            for ((_, plan), effect) in plans.iter_mut().zip(effects) {
+                match effect {
+                    Effect::Nothing => {}
+                    Effect::Stored => *plan = Plan::Answer(Answer::Stored),
+                    Effect::NeedsCode => *plan = Plan::Answer(Answer::NeedsCode),
+                }
+            }
+        }
+        drop(admitted);
+        let machine = self.store.machine.clone();
+        blocking(move || {
+            let mut clerk = Clerk { jobs: machine.lookup()?, asker, receipt: Receipt::default(), bytes: 0 };
+            for (job, plan) in plans {
+                let answer = clerk.answer(job, plan)?;
+                clerk.receipt.answers.push(answer);
+            }
+            inherited_after.map(|after| clerk.list_inherited(after)).transpose()?;
+            Ok(clerk.receipt)
+        })
+        .await
+    }
+
+    /// Turns what there is no room for into a `Find`, so that it never reaches the log.
+    fn screen(&self, work: &mut Work) -> (Vec<(JobId, Plan)>, Admitted<'_>) {
+        let waiting = self.admitted_bytes.load(Ordering::Relaxed);
+        let (used, limit) = (self.store.machine.used_bytes(), self.life.config.store_limit_bytes);
+        let free = self.free_disk_bytes();
+        let (mut taken, mut code_bytes, mut plans) = (0, size_of(&work.blobs), Vec::new());
+        for request in &mut work.requests {
+            let is_save = matches!(request, Request::Save(_));
+            let size = size_of(request) + if is_save { code_bytes } else { 0 };
+            let total = waiting + taken + size;
+            let left = free.saturating_sub(total * DISK_PER_BYTE);
+            let plan = match request {
+                Request::Save(_) if used + total > limit => Plan::Refuse(format!(
+                    "the store of saved jobs is full: it holds {used} of {limit} bytes, and the job needs {size}"
+                )),
+                Request::Save(_) if left < JOB_RESERVE_BYTES => {
+                    Plan::Refuse(format!("the disk of saved jobs is full: {free} bytes are free"))
+                }
+                Request::Save(_) => Plan::Save,
+                Request::Finish(..) | Request::Mark(..) if left < RESULT_RESERVE_BYTES => {
+                    Plan::Answer(Answer::Later)
+                }
+                _ => Plan::Find,
+            };
+            match plan {
+                Plan::Refuse(_) | Plan::Answer(_) => *request = Request::Find(request.job()),
+                Plan::Save => (taken, code_bytes) = (taken + size, 0),
+                Plan::Find => taken += size,
+            }
+            plans.push((request.job(), plan));
+        }
+        if code_bytes > 0 {
+            work.blobs.clear();
+        }
+        self.admitted_bytes.fetch_add(taken, Ordering::Relaxed);
+        (plans, Admitted(&self.admitted_bytes, taken))
+    }
+
+    /// The most space that the leader and a majority all have. A replica that has not said may have any.
+    fn free_disk_bytes(&self) -> u64 {
+        let (own, seating, free) = (self.store.free_bytes(), self.seating(), self.free_bytes.lock());
+        let most_have =
+            |bytes: &u64| is_majority(&seating, |seat| free.get(&seat).is_none_or(|it| it >= bytes));
+        free.values().copied().chain([own]).filter(most_have).max().unwrap_or(0).min(own)
+    }
+}
+
+/// Fills one receipt.
+struct Clerk {
+    jobs: Lookup,
+    asker: PeerId,
+    receipt: Receipt,
+    bytes: u64,
+}
+
+impl Clerk {
+    fn answer(&mut self, job: JobId, plan: Plan) -> Fallible<Answer> {
+        let status = match plan {
+            Plan::Answer(answer) => return Ok(answer),
+            _ if self.bytes > RECEIPT_BYTES => return Ok(Answer::Later),
+            _ => self.jobs.status(job)?,
+        };
+        self.bytes += size_of(&status);
+        match (plan, &status) {
+            (Plan::Refuse(why), JobStatus::Unknown) => return Ok(Answer::Status(JobStatus::Refused(why))),
+            // The answer to an earlier try may have been lost, so the asker may not be running it yet.
+            (Plan::Save | Plan::Refuse(_), JobStatus::Running { owner }) if *owner == self.asker => {
+                self.jobs.pending(job)?.map(|pending| self.enclose(pending)).transpose()?;
+            }
+            _ => {}
+        }
+        Ok(Answer::Status(status))
+    }
+
+    fn list_inherited(&mut self, mut serial: u64) -> Fallible<()> {
+        while self.bytes <= RECEIPT_BYTES
+            && let Some((next, pending)) = self.jobs.next_pending(self.asker, serial)?
+        {
+            serial = next;
+            if pending.takeovers > 0 {
+                self.enclose(pending)?;
+            }
+        }
+        self.receipt.inherited_to = Some((serial, self.bytes > RECEIPT_BYTES));
+        Ok(())
+    }
+
+    fn enclose(&mut self, pending: Pending) -> Fallible<()> {
+        for id in &pending.packed.blobs {
+            if !self.receipt.blobs.iter().any(|blob| blob.id == *id) {
+                let blob = self.jobs.code(*id)?;
+                self.bytes += size_of(&blob);
+                self.receipt.blobs.push(blob);
+            }
+        }
+        self.bytes += size_of(&pending);
+        self.receipt.owned.push(pending);
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! Eviction takes two rounds. The leader accuses the nodes that a majority suspects; each voter that still
+//! suspects one then condemns it, and never vouches for it again. Once a majority has, it can hold no lease.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::limits::GRACE;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::Replica;
+use crate::command::{Command, SeatId, Seating, is_majority};
+use crate::links::Links;
+use crate::wire::{Backoff, Connection, Report, Service, within};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+
+type Reports = BTreeMap<SeatId, Report>;
+
+/// The peers on a majority's lists.
+fn agreed(seating: &Seating, reports: &Reports, list: fn(&Report) -> &Vec<PeerId>) -> Vec<PeerId> {
+    let named: BTreeSet<_> = reports.values().flat_map(list).copied().collect();
+    let lists = |seat, peer: &PeerId| reports.get(&seat).is_some_and(|report| list(report).contains(peer));
+    named.into_iter().filter(|peer| is_majority(seating, |seat| lists(seat, peer))).collect()
+}
+
+impl Replica {
+    pub(super) async fn evict_the_silent(self: &Arc<Self>) {
+        let (reports, accused) = (watch::Sender::<Reports>::default(), watch::Sender::default());
+        let (mut links, mut changes) = (Links::default(), reports.subscribe());
+        loop {
+            let seating = self.seating();
+            links.keep(seating.nodes().map(|(seat, _)| *seat), |seat| {
+                self.clone().keep_asking(seat, accused.subscribe(), reports.clone())
+            });
+            let suspects = agreed(&seating, &reports.borrow(), |report| &report.suspects);
+            accused.send_if_modified(|accused| std::mem::replace(accused, suspects) != *accused);
+
+            let condemned = agreed(&seating, &reports.borrow(), |report| &report.condemned);
+            let roster = self.store.machine.roster();
+            let live = roster.live().map(|record| &record.member);
+            let (names, peers): (Vec<_>, Vec<_>) =
+                live.filter(|it| condemned.contains(&it.peer)).map(|it| (it.name.as_str(), it.peer)).unzip();
+            if !peers.is_empty() && self.commit(Command::Evict(peers)).await.is_ok() {
+                tracing::warn!("evicted {}: a majority of the voters lost touch", names.join(", "));
+            }
+            let _ = timeout(ASK_EVERY, changes.changed()).await;
+        }
+    }
+
+    /// Each replica has a task of its own, so that a silent one delays nothing.
+    async fn keep_asking(
+        self: Arc<Self>,
+        seat: SeatId,
+        mut accused: watch::Receiver<Vec<PeerId>>,
+        reports: watch::Sender<Reports>,
+    ) {
+        let mut backoff = Backoff::default();
+        loop {
+            if let Ok(mut connection) = within(ANSWER_WITHIN, self.dial(seat, Service::Reports)).await {
+                loop {
+                    let peers = accused.borrow_and_update().clone();
+                    let Ok(report) = within::<Report>(ANSWER_WITHIN, connection.call(peers)).await else {
+                        break;
+                    };
+                    self.free_bytes.lock().insert(seat, report.free_bytes);
+                    reports.send_if_modified(|reports| {
+                        let is_news = !report.suspects.is_empty();
+                        reports.insert(seat, report);
+                        is_news
+                    });
+                    let _ = timeout(ASK_EVERY, accused.changed()).await;
+                }
+            }
+            self.free_bytes.lock().remove(&seat);
+            reports.send_modify(|reports| drop(reports.remove(&seat)));
+            backoff.pause().await;
+        }
+    }
+
+    pub(super) async fn give_reports(&self, mut connection: Connection) -> io::Result<()> {
+        loop {
+            let accused: Vec<PeerId> = within(GRACE, connection.recv()).await?;
+            let roster = self.store.machine.roster();
+            let (report, to_knock) = self.life.post.witness.report(&roster, &accused);
+            for member in to_knock {
+                let (life, peer, address) = (self.life.clone(), member.peer, member.address.clone());
+                tokio::spawn(async move {
+                    let knock = within(ANSWER_WITHIN, TcpStream::connect(address)).await;
+                    if knock.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused) {
+                        life.post.witness.note_gone(peer);
+                    }
+                });
+            }
+            connection.send(Report { free_bytes: self.store.free_bytes(), ..report }).await?;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What up to five nodes also do: they hold the Raft log, watch the others, and take turns to lead.
+
+mod compaction;
+mod desk;
+mod eviction;
+mod feed;
+mod post;
+mod recovery;
+mod repair;
+mod rpc;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::ClientWriteResponse;
+use openraft::{Raft, RaftMetrics};
+use parking_lot::Mutex;
+pub use post::{Post, hold_post};
+pub use recovery::{answer_recovery, recover};
+use tokio::sync::watch;
+
+use crate::command::{Command, Seat, SeatId, Seating, Types, Vote};
+use crate::life::Life;
+use crate::store::{Machine, Store};
+use crate::wire::{Connection, Purpose, Service};
+
+pub struct Replica {
+    life: Arc<Life>,
+    pub store: Store,
+    pub raft: Raft<Types, Machine>,
+    /// The vote of the leader that this replica follows, or is.
+    leader: watch::Sender<Option<Vote>>,
+    /// While this one leads: the free disk space of each replica that answers.
+    free_bytes: Mutex<BTreeMap<SeatId, u64>>,
+    /// Jobs that have been let in but are not yet applied.
+    admitted_bytes: AtomicU64,
+    stopped: watch::Sender<bool>,
+}
+
+impl Replica {
+    pub async fn serve(&self, service: Service, mut connection: Connection) -> io::Result<()> {
+        // Boxed, so that each of a thousand heartbeat tasks is no larger than it needs to be.
+        let serving = async move {
+            match service {
+                Service::Heartbeat { name, peer } => Box::pin(self.feed(&name, peer, connection)).await,
+                Service::Orders { relayed } => Box::pin(self.take_orders(relayed, connection)).await,
+                Service::Guests => {
+                    connection.send(self.life.post.witness.guests(&self.store.machine.roster())).await
+                }
+                Service::Reports => Box::pin(self.give_reports(connection)).await,
+                Service::Raft => Box::pin(self.answer_raft(connection)).await,
+            }
+        };
+        let mut stopped = self.stopped.subscribe();
+        tokio::select! {
+            result = serving => result,
+            _ = stopped.wait_for(|stopped| *stopped) => Ok(()),
+        }
+    }
+
+    fn metrics<T>(&self, read: impl FnOnce(&RaftMetrics<Types>) -> T) -> T {
+        read(&self.raft.metrics().borrow_watched())
+    }
+
+    /// As the end of this replica's log has it, committed or not.
+    fn seating(&self) -> Arc<Seating> {
+        self.metrics(|metrics| metrics.membership_config.clone())
+    }
+
+    /// Whether it holds all that was committed before this life began.
+    fn has_caught_up(&self) -> bool {
+        self.life.post.floor().is_some_and(|floor| self.store.machine.applied() >= floor.log)
+    }
+
+    fn address_of(&self, seat: &Seat) -> String {
+        self.life.address_in(&self.store.machine.roster(), seat)
+    }
+
+    pub fn leader_elsewhere(&self) -> Option<(SeatId, String)> {
+        let leader = self.metrics(|metrics| metrics.current_leader).filter(|seat| *seat != self.life.seat)?;
+        Some((leader, self.address_of(self.seating().get_node(&leader)?)))
+    }
+
+    async fn dial(&self, seat: SeatId, service: Service) -> io::Result<Connection> {
+        let address = self.address_of(self.seating().get_node(&seat).ok_or(io::ErrorKind::NotFound)?);
+        self.life.dial(&address, Purpose::Replica(seat, service)).await
+    }
+
+    /// Ends once a majority has synced the command and this replica has applied it.
+    async fn commit(&self, command: Command) -> io::Result<ClientWriteResponse<Types>> {
+        self.raft.client_write(command).await.map_err(io::Error::other)
+    }
+
+    /// Does the leader's duties whenever this replica leads.
+    async fn lead(self: &Arc<Self>) {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            let leads =
+                leaders.borrow_and_update().is_some_and(|vote| vote.leader_id.node_id == self.life.seat);
+            let duties = async { tokio::join!(self.evict_the_silent(), self.repair(), self.sweep()) };
+            tokio::select! {
+                _ = duties, if leads => {}
+                _ = leaders.changed() => self.free_bytes.lock().clear(),
+            }
+        }
+    }
+
+    /// Keeps `leader` current until Raft stops, and says why it did.
+    async fn follow_leader(&self) -> io::Error {
+        let mut metrics = self.raft.metrics();
+        loop {
+            let (leader, state) = {
+                let metrics = metrics.borrow_watched();
+                (metrics.current_leader.map(|_| metrics.vote), metrics.running_state.clone())
+            };
+            if let Err(why) = state {
+                return io::Error::other(why);
+            }
+            self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader);
+            if let Err(why) = metrics.changed().await {
+                return io::Error::other(why);
+            }
+        }
+    }
+}

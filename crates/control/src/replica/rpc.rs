@@ -1,0 +1,213 @@
+//! Raft's own messages.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::{RaftNetworkFactory, RaftNetworkV2, Snapshot};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::command::{LogId, Seat, SeatId, Types, Vote, size_of};
+use crate::life::Life;
+use crate::store::{Chunk, Image, Machine, Spool, blocking};
+use crate::wire::{Connection, Purpose, Service, within};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+/// A follower that takes data more slowly than this is taken to be unreachable.
+const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+
+fn time_for(bytes: u64) -> Duration {
+    ANSWER_WITHIN + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
+}
+
+#[derive(Serialize, Deserialize)]
+enum Call {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    /// Chunks follow, and then an empty one.
+    Snapshot(Vote, SnapshotMetaOf<Types>),
+}
+
+/// openraft's `AppendResult`, which has no encoding of its own.
+#[derive(Serialize, Deserialize)]
+enum Appended {
+    UpTo(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+/// Whether a candidate's log holds all that this node may have acknowledged and then forgotten.
+fn is_eligible(life: &Life, candidate: &VoteRequest<Types>) -> bool {
+    life.post.floor().is_some_and(|floor| candidate.last_log_id >= floor.log)
+}
+
+impl Replica {
+    pub(super) async fn answer_raft(&self, mut connection: Connection) -> io::Result<()> {
+        loop {
+            match connection.recv().await? {
+                Call::Append(request) => {
+                    let answer = match self.raft.append_entries(request).await.map_err(io::Error::other)? {
+                        Ok(last) => Appended::UpTo(last),
+                        Err(AppendError::Conflict { log_id, hint }) => {
+                            Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
+                        }
+                        Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
+                    };
+                    connection.send(answer).await?;
+                }
+                Call::PreVote(request) | Call::Vote(request) if !is_eligible(&self.life, &request) => {
+                    return Ok(());
+                }
+                Call::PreVote(request) => {
+                    connection.send(self.raft.pre_vote(request).await.map_err(io::Error::other)?).await?;
+                }
+                Call::Vote(request) => {
+                    connection.send(self.raft.vote(request).await.map_err(io::Error::other)?).await?;
+                }
+                Call::Snapshot(vote, meta) => {
+                    let snapshot = Snapshot { meta, snapshot: self.receive_image(&mut connection).await? };
+                    let installed = self.raft.install_full_snapshot(vote, snapshot).await;
+                    connection.send(installed.map_err(io::Error::other)?).await?;
+                }
+            }
+        }
+    }
+
+    async fn receive_image(&self, connection: &mut Connection) -> io::Result<Image> {
+        let folder = self.store.folder.clone();
+        let mut spool = blocking(move || Spool::new(&folder)).await?;
+        loop {
+            let chunk: Chunk = within(time_for(MAX_MESSAGE_BYTES as u64), connection.recv()).await?;
+            if chunk.is_empty() {
+                return blocking(move || spool.finish()).await;
+            }
+            spool = blocking(move || spool.push(&chunk).map(|()| spool)).await?;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Dialer {
+    pub life: Arc<Life>,
+    pub machine: Machine,
+}
+
+impl RaftNetworkFactory<Types> for Dialer {
+    type Network = Caller;
+
+    async fn new_client(&mut self, target: SeatId, seat: &Seat) -> Caller {
+        Caller { dialer: self.clone(), target, seat: seat.clone(), connection: None }
+    }
+}
+
+/// Raft keeps one for entries and another for heartbeats, so a large entry causes no election.
+pub struct Caller {
+    dialer: Dialer,
+    target: SeatId,
+    seat: Seat,
+    connection: Option<Connection>,
+}
+
+impl Caller {
+    /// It is put back only after a whole exchange, so a call that is cut short closes it.
+    async fn take_connection(&mut self) -> io::Result<Connection> {
+        if let Some(connection) = self.connection.take() {
+            return Ok(connection);
+        }
+        let Dialer { life, machine } = &self.dialer;
+        let address = life.address_in(&machine.roster(), &self.seat);
+        within(ANSWER_WITHIN, life.dial(&address, Purpose::Replica(self.target, Service::Raft))).await
+    }
+
+    async fn call<R: DeserializeOwned + Send + 'static>(&mut self, call: Call) -> Result<R, RPCError<Types>> {
+        let calling = async {
+            if let Call::PreVote(request) | Call::Vote(request) = &call
+                && !is_eligible(&self.dialer.life, request)
+            {
+                return Err(io::Error::other("this replica has not caught up"));
+            }
+            let mut connection = self.take_connection().await?;
+            let answer = within(time_for(size_of(&call)), connection.call(call)).await?;
+            self.connection = Some(connection);
+            Ok(answer)
+        };
+        Ok(calling.await.map_err(|why| Unreachable::new(&why))?)
+    }
+
+    async fn send_image(&mut self, call: Call, mut image: Image) -> io::Result<SnapshotResponse<Types>> {
+        let mut connection = self.take_connection().await?;
+        within(ANSWER_WITHIN, connection.send(call)).await?;
+        let mut bytes = 0;
+        loop {
+            let chunk;
+            (chunk, image) = blocking(move || Ok((image.next_chunk()?, image))).await?;
+            // The socket may still be full of earlier chunks, and installing copies them all.
+            bytes += size_of(&chunk);
+            if chunk.is_empty() {
+                drop(image);
+                return within(time_for(bytes), connection.call(chunk)).await;
+            }
+            within(time_for(bytes.min(MAX_MESSAGE_BYTES as u64)), connection.send(chunk)).await?;
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Caller {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(match self.call(Call::Append(request)).await? {
+            Appended::UpTo(last) => Ok(last),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call(Call::PreVote(request)).await
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call(Call::Vote(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Image>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _option: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            sent = self.send_image(Call::Snapshot(vote, snapshot.meta), snapshot.snapshot) => {
+                Ok(sent.map_err(|why| Unreachable::new(&why))?)
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! What one voter has heard from each node, and whom it therefore suspects.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::{Guest, Member, PeerId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::roster::Roster;
+use crate::wire::Report;
+
+const TICK: Duration = Duration::from_millis(100);
+/// The most that one tick counts for. A voter that was frozen or starved did not hear silence.
+const LONGEST_TICK: Duration = Duration::from_millis(250);
+/// A voter that no leader has asked for this long was itself cut off, and starts counting afresh.
+const ISOLATED_AFTER: Duration = Duration::from_millis(2500);
+/// Extra time for a new node's first beat, as hundreds may be shaking hands at once.
+const FIRST_BEAT_GRACE: Duration = Duration::from_secs(5);
+const KNOCK_EVERY: Duration = Duration::from_secs(1);
+const RECENTLY: Duration = Duration::from_secs(1);
+
+/// Times are on the witness's own clock.
+#[derive(Default)]
+struct File {
+    /// Silence counts from here.
+    excused_until: Duration,
+    heard_at: Option<Duration>,
+    connections: u32,
+    knock_at: Duration,
+    /// It has no connection here, and nothing listens at its address.
+    is_gone: bool,
+    is_condemned: bool,
+    guests: Vec<Guest>,
+}
+
+#[derive(Default)]
+struct Notes {
+    /// The time for which this voter has been listening.
+    now: Duration,
+    asked_at: Option<Duration>,
+    files: HashMap<PeerId, File>,
+}
+
+#[derive(Default)]
+pub struct Witness(Mutex<Notes>);
+
+/// An open heartbeat connection.
+pub struct Listening<'w>(&'w Witness, PeerId);
+
+impl Witness {
+    pub async fn keep_time(&self) {
+        loop {
+            let before = Instant::now();
+            sleep(TICK).await;
+            self.tick(before.elapsed());
+        }
+    }
+
+    fn tick(&self, elapsed: Duration) {
+        self.0.lock().now += elapsed.min(LONGEST_TICK);
+    }
+
+    pub fn listen(&self, peer: PeerId) -> Listening<'_> {
+        self.with_file(peer, |file, now| {
+            file.connections += 1;
+            file.excused_until = file.excused_until.max(now);
+        });
+        Listening(self, peer)
+    }
+
+    pub fn has_just_heard(&self, peer: PeerId) -> bool {
+        let notes = self.0.lock();
+        notes.files.get(&peer).and_then(|file| file.heard_at).is_some_and(|at| notes.now < at + RECENTLY)
+    }
+
+    pub fn note_gone(&self, peer: PeerId) {
+        self.with_file(peer, |file, _| file.is_gone = file.connections == 0);
+    }
+
+    pub fn guests(&self, roster: &Roster) -> Vec<Guest> {
+        let notes = self.0.lock();
+        let files = roster.live().filter_map(|record| notes.files.get(&record.member.peer));
+        files.flat_map(|file| file.guests.clone()).collect()
+    }
+
+    /// Condemns those of `accused` that it still suspects. Also returns the nodes whose ports to try.
+    pub fn report<'r>(&self, roster: &'r Roster, accused: &[PeerId]) -> (Report, Vec<&'r Member>) {
+        let Notes { now, asked_at, files } = &mut *self.0.lock();
+        let (now, last_asked) = (*now, asked_at.replace(*now));
+        let was_isolated = last_asked.is_none_or(|at| now > at + ISOLATED_AFTER);
+        let first_due = if was_isolated { now } else { now + FIRST_BEAT_GRACE };
+        let (mut report, mut to_knock) = (Report::default(), Vec::new());
+        for member in roster.live().map(|record| &record.member) {
+            let file = files
+                .entry(member.peer)
+                .or_insert_with(|| File { excused_until: first_due, ..File::default() });
+            if was_isolated {
+                file.excused_until = file.excused_until.max(now);
+            }
+            if file.is_condemned || file.is_gone || now >= file.excused_until + SUSPECT_AFTER {
+                file.is_condemned |= accused.contains(&member.peer);
+                report.suspects.push(member.peer);
+                report.condemned.extend(file.is_condemned.then_some(member.peer));
+            } else if file.connections == 0 && now >= file.knock_at && now >= file.excused_until {
+                file.knock_at = now + KNOCK_EVERY;
+                to_knock.push(member);
+            }
+        }
+        if files.len() > 2 * roster.records.len() {
+            let live: HashSet<_> = roster.live().map(|record| record.member.peer).collect();
+            files.retain(|peer, file| file.connections > 0 || live.contains(peer));
+        }
+        (report, to_knock)
+    }
+
+    fn with_file<T>(&self, peer: PeerId, change: impl FnOnce(&mut File, Duration) -> T) -> T {
+        let Notes { now, files, .. } = &mut *self.0.lock();
+        change(files.entry(peer).or_default(), *now)
+    }
+}
+
+impl Listening<'_> {
+    /// Records a beat. False if it comes too late.
+    pub fn hear(&self, guests: Option<Vec<Guest>>) -> bool {
+        self.0.with_file(self.1, |file, now| {
+            (file.heard_at, file.excused_until, file.is_gone) = (Some(now), now, false);
+            if let Some(guests) = guests {
+                file.guests = guests;
+            }
+            !file.is_condemned
+        })
+    }
+}
+
+impl Drop for Listening<'_> {
+    fn drop(&mut self) {
+        self.0.with_file(self.1, |file, _| file.connections -= 1);
+    }
+}

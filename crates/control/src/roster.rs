@@ -1,0 +1,120 @@
+//! Who is in the cluster: the part of the replicated state that every node keeps a copy of.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopstep_protocol::{Member, PeerId};
+use serde::{Deserialize, Serialize};
+
+use crate::command::Seating;
+
+pub const MOST_VOTERS: usize = 5;
+
+/// How many voters a cluster of this many live nodes calls for.
+pub fn voters_for(nodes: usize) -> usize {
+    match nodes {
+        0..=2 => 1,
+        3..=4 => 3,
+        _ => MOST_VOTERS,
+    }
+}
+
+/// The latest life of one name. Its numbers are log indexes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub member: Member,
+    pub joined_at: u64,
+    pub changed_at: u64,
+    /// When it was last given another's jobs, or 0.
+    pub inherited_at: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    /// The log index of the last change.
+    pub version: u64,
+    pub records: BTreeMap<String, Record>,
+    pub seating: Seating,
+    /// The voters' lives that have caught up.
+    pub ready: Vec<PeerId>,
+    pub revoked: BTreeSet<String>,
+}
+
+impl Roster {
+    pub fn live(&self) -> impl Iterator<Item = &Record> {
+        self.records.values().filter(|record| record.member.up)
+    }
+
+    /// The life of this name, if it is up.
+    pub fn living(&self, name: &str) -> Option<&Record> {
+        self.records.get(name).filter(|record| record.member.up)
+    }
+
+    /// A life that keeps `member` from joining. One at the same address cannot, as it has lost its port.
+    pub fn rival(&self, member: &Member) -> Option<&Member> {
+        let other = &self.living(&member.name)?.member;
+        (other.address != member.address).then_some(other)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        let ready = self.live().filter(|record| self.ready.contains(&record.member.peer));
+        ready.count() >= voters_for(self.live().count())
+    }
+
+    /// Starts a life, and returns the one that its name had before.
+    pub fn join(&mut self, mut member: Member, index: u64) -> Option<PeerId> {
+        let before = self.records.get(&member.name).map(|record| &record.member);
+        if before.is_some_and(|before| before.peer == member.peer) || self.rival(&member).is_some() {
+            return None;
+        }
+        member.incarnation = before.map_or(1, |before| before.incarnation + 1);
+        member.up = true;
+        self.version = index;
+        let record = Record { member, joined_at: index, changed_at: index, inherited_at: 0 };
+        self.records.insert(record.member.name.clone(), record).map(|before| before.member.peer)
+    }
+
+    /// Changes the records of those of `peers` that are up.
+    pub fn change(&mut self, peers: &[PeerId], index: u64, change: impl Fn(&mut Record)) {
+        for record in self.records.values_mut() {
+            if record.member.up && peers.contains(&record.member.peer) {
+                change(record);
+                record.changed_at = index;
+                self.version = index;
+            }
+        }
+    }
+
+    /// What a copy at `version` lacks: all but the records that it already has.
+    pub fn since(&self, version: u64) -> Self {
+        let changed = self.records.iter().filter(|(_, record)| record.changed_at > version);
+        Self {
+            version: self.version,
+            records: changed.map(|(name, record)| (name.clone(), record.clone())).collect(),
+            seating: self.seating.clone(),
+            ready: self.ready.clone(),
+            revoked: self.revoked.clone(),
+        }
+    }
+
+    /// Takes in a newer `since`, and returns the lives that began or ended, in order.
+    pub fn merge(&mut self, mut news: Self) -> Vec<Member> {
+        let mut records: Vec<_> = std::mem::take(&mut news.records).into_values().collect();
+        records.sort_by_key(|record| record.changed_at);
+        news.records = std::mem::take(&mut self.records);
+        *self = news;
+
+        let mut changes = Vec::new();
+        for record in records {
+            let member = record.member.clone();
+            match self.records.insert(member.name.clone(), record).map(|record| record.member) {
+                Some(before) if before == member => continue,
+                Some(before) if before.up && before.peer != member.peer => {
+                    changes.push(Member { up: false, ..before });
+                }
+                _ => {}
+            }
+            changes.push(member);
+        }
+        changes
+    }
+}

@@ -1,0 +1,73 @@
+//! Answers the connections that other nodes open.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_net::Incoming;
+use hopstep_protocol::Member;
+
+use crate::life::Life;
+use crate::replica;
+use crate::wire::{Backoff, Connection, Hello, Purpose, Welcome, within};
+
+const HELLO_WITHIN: Duration = Duration::from_secs(10);
+/// How long a caller may wait here for a leader to be known, or for this node's replica to start.
+const HOLD_FOR: Duration = Duration::from_secs(1);
+
+pub async fn accept(life: Arc<Life>, mut incoming: Incoming) {
+    while let Some(stream) = incoming.accept().await {
+        spawn(&life, Connection::Remote(stream.into()));
+    }
+}
+
+/// Closing the connection is the answer to whatever cannot be served: every caller tries again.
+pub fn spawn(life: &Arc<Life>, connection: Connection) {
+    let life = life.clone();
+    tokio::spawn(async move {
+        if let Err(why) = serve(&life, connection).await {
+            tracing::trace!("a control connection ended: {why}");
+        }
+    });
+}
+
+async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
+    let Hello { cluster, purpose } = within(HELLO_WITHIN, connection.recv()).await?;
+    let is_foreign = cluster.zip(life.cluster.get()).is_some_and(|(theirs, ours)| theirs != *ours);
+    match purpose {
+        Purpose::Join(_) if is_foreign => connection.send(Welcome::OtherCluster).await,
+        _ if is_foreign => Ok(()),
+        Purpose::Join(member) => connection.send(Box::pin(welcome(life, member)).await?).await,
+        Purpose::Recover(seat) => Box::pin(replica::answer_recovery(life, seat, connection)).await,
+        Purpose::News(seen) => {
+            let news = life.roster.borrow().since(seen);
+            connection.send(news).await
+        }
+        Purpose::Replica(seat, service) if seat == life.seat => {
+            let replica = within(HOLD_FOR, life.post.replica_for(&service)).await?;
+            if cluster != Some(replica.store.cluster) {
+                return Ok(());
+            }
+            replica.serve(service, connection).await
+        }
+        Purpose::Replica(..) => Ok(()),
+    }
+}
+
+async fn welcome(life: &Life, member: Member) -> io::Result<Welcome> {
+    let (mut backoff, mut waited) = (Backoff::default(), Duration::ZERO);
+    while waited < HOLD_FOR {
+        let elsewhere = match life.post.replica() {
+            Some(replica) if replica.raft.is_leader() => return replica.admit(member).await,
+            Some(replica) => replica.leader_elsewhere().map(|(_, address)| address),
+            None => life.leader_seat().and_then(|seat| life.address_of(seat)),
+        };
+        if let Some(address) = elsewhere {
+            return Ok(Welcome::AskAt(address));
+        }
+        let pause = backoff.next_pause();
+        tokio::time::sleep(pause).await;
+        waited += pause;
+    }
+    Err(io::Error::other("no leader is known"))
+}

@@ -1,0 +1,237 @@
+//! Saved jobs in the replicated state.
+//!
+//! Job ids are random, so only a small index is keyed by them. Bodies are keyed by serial number, which
+//! keeps writes on few pages and results in the order of their expiry.
+
+use bytes::Bytes;
+use hopstep_protocol::saved::{JobStatus, SavedResult};
+use hopstep_protocol::{Blob, BlobId, JobId, PeerId};
+use serde::{Deserialize, Serialize};
+
+use super::Fallible;
+use super::shelf::{Reading, Rows, Shelf, Writing};
+use crate::command::{Effect, Packed, Request, Work};
+
+const INDEX: Shelf<Place> = Shelf::tagged(b'i');
+/// By owner, then serial.
+const PENDING: Shelf<Pending> = Shelf::tagged(b'p');
+const RESULTS: Shelf<SavedResult> = Shelf::tagged(b'r');
+/// Under the same serial as the result: its job, and when it was saved.
+const FINISHED: Shelf<(JobId, u64)> = Shelf::tagged(b'f');
+const CODE: Shelf<Blob> = Shelf::tagged(b'c');
+const USES: Shelf<Uses> = Shelf::tagged(b'u');
+
+/// Code outlasts its last job by this long, so that the next need not bring it again.
+const IDLE_CODE_MS: u64 = 60_000;
+/// What a job's keys and index rows are taken to cost.
+const ROW_BYTES: u64 = 96;
+const RESULTS_PER_SWEEP: usize = 10_000;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Place {
+    Pending { owner: PeerId, serial: u64 },
+    Done { serial: u64 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Pending {
+    pub packed: Packed,
+    pub takeovers: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Uses {
+    jobs: u64,
+    last_ms: u64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Tally {
+    last_serial: u64,
+    pub used_bytes: u64,
+}
+
+fn job_key(job: JobId) -> u128 {
+    u128::from_be_bytes(job.0.to_bytes())
+}
+
+fn code_key(blob: BlobId) -> u128 {
+    u128::from_be_bytes(blob.0)
+}
+
+fn pending_key(owner: PeerId, serial: u64) -> u128 {
+    u128::from(owner.0) << 64 | u128::from(serial)
+}
+
+/// The owner's first job past this serial.
+fn next_pending(rows: &impl Rows, owner: PeerId, after: u64) -> Fallible<Option<(u64, Pending)>> {
+    let first = PENDING.first_from(rows, pending_key(owner, after.saturating_add(1)))?;
+    Ok(first.filter(|(key, _)| (key >> 64) as u64 == owner.0).map(|(key, pending)| (key as u64, pending)))
+}
+
+fn first_expired(rows: &impl Rows, now_ms: u64, retention_ms: u64) -> Fallible<Option<(u128, JobId)>> {
+    let first = FINISHED.first_from(rows, 0)?;
+    let expired = first.filter(|(_, (_, saved_ms))| saved_ms.saturating_add(retention_ms) < now_ms);
+    Ok(expired.map(|(key, (job, _))| (key, job)))
+}
+
+fn idle_code(rows: &impl Rows, now_ms: u64) -> Fallible<Vec<u128>> {
+    let (mut idle, mut next) = (Vec::new(), Some(0));
+    while let Some(from) = next
+        && let Some((key, uses)) = USES.first_from(rows, from)?
+    {
+        if uses.jobs == 0 && uses.last_ms + IDLE_CODE_MS < now_ms {
+            idle.push(key);
+        }
+        next = key.checked_add(1);
+    }
+    Ok(idle)
+}
+
+/// The jobs, inside a write transaction.
+pub struct Jobs<'a, 't> {
+    pub rows: &'a mut Writing<'t>,
+    pub tally: &'a mut Tally,
+}
+
+impl Jobs<'_, '_> {
+    pub fn apply(&mut self, work: Work, now_ms: u64) -> Fallible<Vec<Effect>> {
+        for blob in &work.blobs {
+            if USES.get(self.rows, code_key(blob.id))?.is_none() {
+                self.tally.used_bytes += CODE.put(self.rows, code_key(blob.id), blob)?;
+                USES.put(self.rows, code_key(blob.id), &Uses { jobs: 0, last_ms: now_ms })?;
+            }
+        }
+        let effects = work.requests.into_iter().map(|request| match request {
+            Request::Save(packed) => self.save(work.asker, *packed, now_ms),
+            Request::Find(_) => Ok(Effect::Nothing),
+            Request::Finish(job, result) => self.finish(job, &result, now_ms),
+            Request::Mark(job, marker) => self.mark(job, marker),
+        });
+        effects.collect()
+    }
+
+    fn save(&mut self, owner: PeerId, packed: Packed, now_ms: u64) -> Fallible<Effect> {
+        if INDEX.get(self.rows, job_key(packed.id()))?.is_some() {
+            return Ok(Effect::Nothing);
+        }
+        for blob in &packed.blobs {
+            if USES.get(self.rows, code_key(*blob))?.is_none() {
+                return Ok(Effect::NeedsCode);
+            }
+        }
+        self.count_uses(&packed.blobs, 1, now_ms)?;
+        self.tally.used_bytes += ROW_BYTES;
+        self.put_pending(owner, &Pending { packed, takeovers: 0 })?;
+        Ok(Effect::Stored)
+    }
+
+    fn finish(&mut self, job: JobId, result: &SavedResult, now_ms: u64) -> Fallible<Effect> {
+        let Some((key, pending)) = find_pending(self.rows, job)? else { return Ok(Effect::Nothing) };
+        self.tally.used_bytes -= PENDING.remove(self.rows, key)?;
+        self.count_uses(&pending.packed.blobs, -1, now_ms)?;
+        let serial = self.next_serial();
+        self.tally.used_bytes += RESULTS.put(self.rows, serial.into(), result)?;
+        FINISHED.put(self.rows, serial.into(), &(job, now_ms))?;
+        INDEX.put(self.rows, job_key(job), &Place::Done { serial })?;
+        Ok(Effect::Stored)
+    }
+
+    fn mark(&mut self, job: JobId, marker: Option<Bytes>) -> Fallible<Effect> {
+        if let Some((key, mut pending)) = find_pending(self.rows, job)? {
+            pending.packed.job.marker = marker;
+            self.tally.used_bytes -= PENDING.remove(self.rows, key)?;
+            self.tally.used_bytes += PENDING.put(self.rows, key, &pending)?;
+        }
+        Ok(Effect::Nothing)
+    }
+
+    /// Deals all of `owner`'s jobs out to `heirs`, and returns those who got any.
+    pub fn bequeath<'h>(&mut self, owner: PeerId, heirs: &'h [PeerId]) -> Fallible<&'h [PeerId]> {
+        let mut dealt = 0;
+        for heir in heirs.iter().cycle() {
+            let Some((serial, mut pending)) = next_pending(self.rows, owner, 0)? else { break };
+            self.tally.used_bytes -= PENDING.remove(self.rows, pending_key(owner, serial))?;
+            pending.takeovers = pending.takeovers.saturating_add(1);
+            self.put_pending(*heir, &pending)?;
+            dealt += 1;
+        }
+        Ok(&heirs[..dealt.min(heirs.len())])
+    }
+
+    pub fn owns_any(&self, owner: PeerId) -> Fallible<bool> {
+        Ok(next_pending(self.rows, owner, 0)?.is_some())
+    }
+
+    pub fn sweep(&mut self, now_ms: u64, retention_ms: u64) -> Fallible<()> {
+        for _ in 0..RESULTS_PER_SWEEP {
+            let Some((key, job)) = first_expired(self.rows, now_ms, retention_ms)? else { break };
+            FINISHED.remove(self.rows, key)?;
+            INDEX.remove(self.rows, job_key(job))?;
+            self.tally.used_bytes -= RESULTS.remove(self.rows, key)? + ROW_BYTES;
+        }
+        for key in idle_code(self.rows, now_ms)? {
+            USES.remove(self.rows, key)?;
+            self.tally.used_bytes -= CODE.remove(self.rows, key)?;
+        }
+        Ok(())
+    }
+
+    fn put_pending(&mut self, owner: PeerId, pending: &Pending) -> Fallible<()> {
+        let serial = self.next_serial();
+        self.tally.used_bytes += PENDING.put(self.rows, pending_key(owner, serial), pending)?;
+        INDEX.put(self.rows, job_key(pending.packed.id()), &Place::Pending { owner, serial })?;
+        Ok(())
+    }
+
+    fn count_uses(&mut self, blobs: &[BlobId], change: i64, now_ms: u64) -> Fallible<()> {
+        for key in blobs.iter().copied().map(code_key) {
+            let jobs = USES.get(self.rows, key)?.ok_or("a job's code is missing")?.jobs;
+            USES.put(self.rows, key, &Uses { jobs: jobs.saturating_add_signed(change), last_ms: now_ms })?;
+        }
+        Ok(())
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.tally.last_serial += 1;
+        self.tally.last_serial
+    }
+}
+
+fn find_pending(rows: &impl Rows, job: JobId) -> Fallible<Option<(u128, Pending)>> {
+    let Some(Place::Pending { owner, serial }) = INDEX.get(rows, job_key(job))? else { return Ok(None) };
+    let key = pending_key(owner, serial);
+    Ok(PENDING.get(rows, key)?.map(|pending| (key, pending)))
+}
+
+/// The jobs as they stood at one moment.
+pub struct Lookup(pub(super) Reading);
+
+impl Lookup {
+    pub fn status(&self, job: JobId) -> Fallible<JobStatus> {
+        Ok(match INDEX.get(&self.0, job_key(job))? {
+            None => JobStatus::Unknown,
+            Some(Place::Pending { owner, .. }) => JobStatus::Running { owner },
+            Some(Place::Done { serial }) => {
+                JobStatus::Done(RESULTS.get(&self.0, serial.into())?.ok_or("a result is missing")?)
+            }
+        })
+    }
+
+    pub fn pending(&self, job: JobId) -> Fallible<Option<Pending>> {
+        Ok(find_pending(&self.0, job)?.map(|(_, pending)| pending))
+    }
+
+    /// The owner's first job past this serial, with its own serial.
+    pub fn next_pending(&self, owner: PeerId, after: u64) -> Fallible<Option<(u64, Pending)>> {
+        next_pending(&self.0, owner, after)
+    }
+
+    pub fn code(&self, blob: BlobId) -> Fallible<Blob> {
+        Ok(CODE.get(&self.0, code_key(blob))?.ok_or("a job's code is missing")?)
+    }
+
+    pub fn needs_sweep(&self, now_ms: u64, retention_ms: u64) -> Fallible<bool> {
+        Ok(first_expired(&self.0, now_ms, retention_ms)?.is_some() || !idle_code(&self.0, now_ms)?.is_empty())
+    }
+}

@@ -1,0 +1,266 @@
+//! The Raft log and vote. One task writes them in order, with one sync for all that has queued.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+
+use super::{ClusterId, FORMAT, Fallible, FileId, blocking, decode, encode};
+use crate::command::{Entry, LogId, Types, Vote, size_of};
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+pub(super) const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
+
+/// One message to a follower holds about this much, or a single larger entry.
+const REPLICATION_BYTES: u64 = 4 << 20;
+
+enum Change {
+    Append(Vec<Entry>),
+    Truncate { from: u64 },
+    Purge(LogId),
+    Vote(Vote),
+    Seal(FileId),
+}
+
+#[derive(Default)]
+struct Memory {
+    vote: Option<Vote>,
+    sealed: Option<FileId>,
+    /// Entries that are readable but not yet on disk.
+    unsynced: BTreeMap<u64, Entry>,
+    queue: Vec<(Change, IOFlushed<Types>)>,
+    is_writing: bool,
+    appended_bytes: u64,
+}
+
+#[derive(Clone)]
+pub struct Log {
+    file: Arc<Database>,
+    memory: Arc<Mutex<Memory>>,
+}
+
+impl Log {
+    pub(super) fn create(file: Database, cluster: ClusterId) -> Fallible<Self> {
+        let writing = file.begin_write()?;
+        writing.open_table(ENTRIES)?;
+        for (name, fact) in [("format", encode(&FORMAT)?), ("cluster", encode(&cluster)?)] {
+            writing.open_table(FACTS)?.insert(name, &fact[..])?;
+        }
+        writing.commit()?;
+        Ok(Self::open(file)?.0)
+    }
+
+    pub(super) fn open(file: Database) -> Fallible<(Self, ClusterId)> {
+        let format: u32 = fact(&file, "format")?.ok_or("it is not a hopstep store")?;
+        if format != FORMAT {
+            return Err(
+                format!("it has format {format}, and this release knows {FORMAT}: upgrade hopstep").into()
+            );
+        }
+        let cluster = fact(&file, "cluster")?.ok_or("it names no cluster")?;
+        let memory = Memory { vote: fact(&file, "vote")?, sealed: fact(&file, "seal")?, ..Memory::default() };
+        Ok((Self { file: file.into(), memory: Arc::new(memory.into()) }, cluster))
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.memory.lock().vote
+    }
+
+    /// Counts from when the log was opened.
+    pub fn appended_bytes(&self) -> u64 {
+        self.memory.lock().appended_bytes
+    }
+
+    pub(super) fn sealed(&self) -> Option<FileId> {
+        self.memory.lock().sealed
+    }
+
+    pub(super) async fn seal(&self, file: FileId) -> io::Result<()> {
+        self.write(Change::Seal(file)).await?;
+        self.memory.lock().sealed = Some(file);
+        Ok(())
+    }
+
+    async fn write(&self, change: Change) -> io::Result<()> {
+        let (done, synced) = Types::oneshot();
+        self.enqueue(change, IOFlushed::signal(done));
+        synced.await.map_err(io::Error::other)?
+    }
+
+    fn enqueue(&self, change: Change, done: IOFlushed<Types>) {
+        let mut memory = self.memory.lock();
+        memory.queue.push((change, done));
+        if !std::mem::replace(&mut memory.is_writing, true) {
+            tokio::spawn(self.clone().drain());
+        }
+    }
+
+    async fn drain(self) {
+        loop {
+            let (changes, waiting): (Vec<_>, Vec<_>) = {
+                let mut memory = self.memory.lock();
+                memory.is_writing = !memory.queue.is_empty();
+                memory.queue.drain(..).unzip()
+            };
+            if changes.is_empty() {
+                return;
+            }
+            let log = self.clone();
+            let result = blocking(move || log.sync(&changes)).await.map_err(|why| why.to_string());
+            for done in waiting {
+                done.io_completed(result.clone().map_err(io::Error::other));
+            }
+        }
+    }
+
+    fn sync(&self, changes: &[Change]) -> Fallible<()> {
+        let writing = self.file.begin_write()?;
+        let (mut entries, mut facts) = (writing.open_table(ENTRIES)?, writing.open_table(FACTS)?);
+        let mut appended = Vec::new();
+        for change in changes {
+            match change {
+                Change::Append(new) => {
+                    for entry in new {
+                        entries.insert(entry.log_id.index, &encode(entry)?[..])?;
+                        appended.push(entry.log_id.index);
+                    }
+                }
+                Change::Truncate { from } => entries.retain_in(*from.., |_, _| false)?,
+                Change::Purge(last) => {
+                    entries.retain_in(..=last.index, |_, _| false)?;
+                    facts.insert("purged", &encode(last)?[..])?;
+                }
+                Change::Vote(vote) => drop(facts.insert("vote", &encode(vote)?[..])?),
+                Change::Seal(file) => drop(facts.insert("seal", &encode(file)?[..])?),
+            }
+        }
+        drop((entries, facts));
+        writing.commit()?;
+        let mut memory = self.memory.lock();
+        for index in appended {
+            memory.unsynced.remove(&index);
+        }
+        Ok(())
+    }
+
+    /// The entries from `start` up to `end`, until they pass `budget` bytes.
+    async fn read(&self, start: u64, end: u64, mut budget: u64) -> io::Result<Vec<Entry>> {
+        if start >= end {
+            return Ok(Vec::new());
+        }
+        // Memory comes first: an entry leaves it only once it is on disk.
+        let tail: Vec<_> = self.memory.lock().unsynced.range(start..end).map(|(_, e)| e.clone()).collect();
+        let tail_start = tail.first().map_or(end, |entry| entry.log_id.index);
+        let mut entries = Vec::new();
+        if start < tail_start {
+            let file = self.file.clone();
+            (entries, budget) = blocking(move || {
+                let table = file.begin_read()?.open_table(ENTRIES)?;
+                let mut rows = table.range(start..tail_start)?;
+                while budget > 0
+                    && let Some((_, bytes)) = rows.next().transpose()?
+                {
+                    budget = budget.saturating_sub(bytes.value().len() as u64);
+                    entries.push(decode(bytes.value())?);
+                }
+                Ok((entries, budget))
+            })
+            .await?;
+        }
+        for entry in tail {
+            if budget > 0 {
+                budget = budget.saturating_sub(size_of(&entry));
+                entries.push(entry);
+            }
+        }
+        Ok(entries)
+    }
+}
+
+fn fact<T: DeserializeOwned>(file: &Database, name: &str) -> Fallible<Option<T>> {
+    file.begin_read()?.open_table(FACTS)?.get(name)?.map(|bytes| decode(bytes.value())).transpose()
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(start) => *start,
+            Bound::Excluded(start) => start.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(end) => end.saturating_add(1),
+            Bound::Excluded(end) => *end,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read(start, end, u64::MAX).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read(start, end, REPLICATION_BYTES).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.vote())
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let unsynced = self.memory.lock().unsynced.last_key_value().map(|(_, entry)| entry.log_id);
+        let file = self.file.clone();
+        blocking(move || {
+            let last_purged_log_id = fact(&file, "purged")?;
+            let entries = file.begin_read()?.open_table(ENTRIES)?;
+            let last = entries.last()?.map(|(_, bytes)| decode::<Entry>(bytes.value())).transpose()?;
+            let last_log_id = unsynced.or(last.map(|entry| entry.log_id)).or(last_purged_log_id);
+            Ok(LogState { last_purged_log_id, last_log_id })
+        })
+        .await
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(Change::Vote(*vote)).await?;
+        self.memory.lock().vote = Some(*vote);
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries: Vec<_> = entries.into_iter().collect();
+        {
+            let mut memory = self.memory.lock();
+            memory.appended_bytes += size_of(&entries);
+            memory.unsynced.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+        }
+        self.enqueue(Change::Append(entries), done);
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(Change::Truncate { from: last.next_index() }).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.write(Change::Purge(last)).await
+    }
+}

@@ -1,0 +1,294 @@
+//! The replicated state. Applying does not sync, as the log can replay it; a checkpoint does.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::{Stream, TryStreamExt};
+use hopstep_protocol::PeerId;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
+use parking_lot::Mutex;
+use redb::{Database, Durability, ReadableDatabase, WriteTransaction};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::jobs::{Jobs, Lookup, Tally};
+use super::shelf::{Reading, Rows, STATE, Shelf};
+use super::{Fallible, Image, blocking};
+use crate::command::{Command, Effect, Entry, LogId, Seating, Types, size_of};
+use crate::roster::Roster;
+
+const HEAD: Shelf<Head> = Shelf::tagged(b'H');
+const ROSTER: Shelf<Roster> = Shelf::tagged(b'R');
+
+/// A lost node's jobs go to at most this many others. Every node is told of each heir.
+const MAX_HEIRS: usize = 32;
+/// One transaction applies about this much of the log.
+const APPLY_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Head {
+    applied: Option<LogId>,
+    tally: Tally,
+    /// Lives that are over and still own jobs.
+    departed: Vec<PeerId>,
+}
+
+#[derive(Clone)]
+pub struct Machine {
+    file: Arc<Database>,
+    head: Arc<Mutex<Head>>,
+    roster: watch::Sender<Arc<Roster>>,
+}
+
+impl Machine {
+    pub(super) fn open(file: Database) -> Fallible<Self> {
+        let machine = Self { file: file.into(), head: Arc::default(), roster: watch::Sender::default() };
+        let mut writing = machine.file.begin_write()?;
+        writing.set_durability(Durability::None)?;
+        writing.open_table(STATE)?;
+        writing.commit()?;
+        machine.reload()?;
+        Ok(machine)
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.borrow().clone()
+    }
+
+    pub fn watch_roster(&self) -> watch::Receiver<Arc<Roster>> {
+        self.roster.subscribe()
+    }
+
+    pub fn applied(&self) -> Option<LogId> {
+        self.head.lock().applied
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.head.lock().tally.used_bytes
+    }
+
+    pub fn has_ownerless_jobs(&self) -> bool {
+        !self.head.lock().departed.is_empty()
+    }
+
+    pub fn lookup(&self) -> Fallible<Lookup> {
+        Ok(Lookup(self.rows()?))
+    }
+
+    fn rows(&self) -> Fallible<Reading> {
+        Ok(self.file.begin_read()?.open_table(STATE)?)
+    }
+
+    fn reload(&self) -> Fallible<()> {
+        let (head, roster) = summary(&self.rows()?)?;
+        *self.head.lock() = head;
+        self.roster.send_replace(roster.into());
+        Ok(())
+    }
+
+    fn apply_all(&self, entries: Vec<Entry>) -> Fallible<Vec<Vec<Effect>>> {
+        let mut writing = self.file.begin_write()?;
+        writing.set_durability(Durability::None)?;
+        let mut rows = writing.open_table(STATE)?;
+        let (mut head, mut roster) = (self.head.lock().clone(), self.roster());
+        let mut effects = Vec::with_capacity(entries.len());
+        for entry in entries {
+            head.applied = Some(entry.log_id);
+            let jobs = Jobs { rows: &mut rows, tally: &mut head.tally };
+            let step = Step { jobs, roster: &mut roster, departed: &mut head.departed, id: entry.log_id };
+            effects.push(step.apply(entry)?);
+        }
+        HEAD.put(&mut rows, 0, &head)?;
+        let roster_changed = !Arc::ptr_eq(&roster, &self.roster());
+        if roster_changed {
+            ROSTER.put(&mut rows, 0, &roster)?;
+        }
+        drop(rows);
+        writing.commit()?;
+        *self.head.lock() = head;
+        if roster_changed {
+            self.roster.send_replace(roster);
+        }
+        Ok(effects)
+    }
+
+    /// A snapshot is only a read transaction, so it costs nothing until it is sent.
+    fn snapshot(&self) -> Fallible<SnapshotOf<Types, Image>> {
+        let rows = self.rows()?;
+        let (head, roster) = summary(&rows)?;
+        let meta = SnapshotMeta { last_log_id: head.applied, last_membership: roster.seating };
+        Ok(Snapshot { meta, snapshot: Image::of(rows) })
+    }
+
+    /// Its commit is synced, and spares the next start a walk of the whole file.
+    fn begin_checkpoint(&self) -> Fallible<WriteTransaction> {
+        let mut writing = self.file.begin_write()?;
+        writing.set_quick_repair(true);
+        Ok(writing)
+    }
+}
+
+fn summary(rows: &impl Rows) -> Fallible<(Head, Roster)> {
+    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), ROSTER.get(rows, 0)?.unwrap_or_default()))
+}
+
+/// The applying of one entry.
+struct Step<'a, 't> {
+    jobs: Jobs<'a, 't>,
+    roster: &'a mut Arc<Roster>,
+    departed: &'a mut Vec<PeerId>,
+    id: LogId,
+}
+
+impl Step<'_, '_> {
+    fn apply(mut self, entry: Entry) -> Fallible<Vec<Effect>> {
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(seats) => self.edit().seating = Seating::new(Some(entry.log_id), seats),
+            EntryPayload::Normal(command) => return self.obey(command),
+        }
+        Ok(Vec::new())
+    }
+
+    fn obey(mut self, command: Command) -> Fallible<Vec<Effect>> {
+        match command {
+            Command::Join(member) => {
+                let peer = member.peer;
+                if let Some(before) = Arc::make_mut(self.roster).join(member, self.id.index) {
+                    self.bequeath(before, &[peer])?;
+                }
+            }
+            Command::Evict(peers) => {
+                self.end(&peers)?;
+                self.find_owners()?;
+            }
+            Command::Leave(peer) => self.end(&[peer])?,
+            Command::Ready(peers) => self.edit().ready = peers,
+            Command::Revoke(name) => drop(self.edit().revoked.insert(name)),
+            Command::Sweep { now_ms, retention_ms } => {
+                self.jobs.sweep(now_ms, retention_ms)?;
+                self.find_owners()?;
+            }
+            Command::Work { now_ms, work } => {
+                let asker = work.asker;
+                let effects = self.jobs.apply(work, now_ms)?;
+                if !self.roster.live().any(|record| record.member.peer == asker) {
+                    self.note_departed(asker)?;
+                }
+                return Ok(effects);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    fn edit(&mut self) -> &mut Roster {
+        let roster = Arc::make_mut(self.roster);
+        roster.version = self.id.index;
+        roster
+    }
+
+    fn end(&mut self, peers: &[PeerId]) -> Fallible<()> {
+        Arc::make_mut(self.roster).change(peers, self.id.index, |record| record.member.up = false);
+        peers.iter().try_for_each(|peer| self.note_departed(*peer))
+    }
+
+    fn note_departed(&mut self, peer: PeerId) -> Fallible<()> {
+        if !self.departed.contains(&peer) && self.jobs.owns_any(peer)? {
+            self.departed.push(peer);
+        }
+        Ok(())
+    }
+
+    fn find_owners(&mut self) -> Fallible<()> {
+        let mut live: Vec<_> = self.roster.live().map(|record| record.member.peer).collect();
+        while !live.is_empty()
+            && let Some(owner) = self.departed.pop()
+        {
+            // Peer ids are random, so this picks other heirs for each owner, the same on every replica.
+            live.sort_by_key(|heir| heir.0 ^ owner.0);
+            self.bequeath(owner, &live[..live.len().min(MAX_HEIRS)])?;
+        }
+        Ok(())
+    }
+
+    fn bequeath(&mut self, owner: PeerId, heirs: &[PeerId]) -> Fallible<()> {
+        let index = self.id.index;
+        let heirs = self.jobs.bequeath(owner, heirs)?;
+        Arc::make_mut(self.roster).change(heirs, index, |record| record.inherited_at = index);
+        self.departed.retain(|departed| *departed != owner);
+        Ok(())
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Image;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Image>> {
+        let machine = self.clone();
+        blocking(move || {
+            // In this order, all that the snapshot covers is on disk before the log may drop it.
+            let snapshot = machine.snapshot()?;
+            machine.begin_checkpoint()?.commit()?;
+            Ok(snapshot)
+        })
+        .await
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Image;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Seating)> {
+        Ok((self.applied(), self.roster().seating.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut stream: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut has_more = true;
+        while has_more {
+            let (mut entries, mut responders, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while bytes < APPLY_BYTES
+                && let Some((entry, responder)) = stream.try_next().await?
+            {
+                bytes += size_of(&entry);
+                entries.push(entry);
+                responders.push(responder);
+            }
+            has_more = bytes >= APPLY_BYTES;
+            let machine = self.clone();
+            let effects = blocking(move || machine.apply_all(entries)).await?;
+            for (responder, effects) in responders.into_iter().zip(effects) {
+                if let Some(responder) = responder {
+                    responder.send(effects);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _meta: &SnapshotMetaOf<Types>, image: Image) -> io::Result<()> {
+        let machine = self.clone();
+        blocking(move || {
+            let writing = machine.begin_checkpoint()?;
+            writing.delete_table(STATE)?;
+            image.copy_to(&mut writing.open_table(STATE)?)?;
+            writing.commit()?;
+            machine.reload()
+        })
+        .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Image>>> {
+        let machine = self.clone();
+        blocking(move || machine.applied().map(|_| machine.snapshot()).transpose()).await
+    }
+}

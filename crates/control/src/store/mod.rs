@@ -1,0 +1,126 @@
+//! A replica's two redb files: the Raft log, synced with every write, and the state, synced at checkpoints.
+
+mod image;
+mod jobs;
+mod log;
+mod machine;
+mod shelf;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+pub use image::{Chunk, Image, Spool};
+pub use jobs::{Lookup, Pending};
+pub use log::Log;
+pub use machine::Machine;
+use redb::Database;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The version of the stored format. A release opens every earlier one.
+pub const FORMAT: u32 = 1;
+
+const LOG_FILE: &str = "log.redb";
+const STATE_FILE: &str = "state.redb";
+const LOG_CACHE_BYTES: usize = 8 << 20;
+const STATE_CACHE_BYTES: usize = 64 << 20;
+
+/// Any failure of redb, of a file or of decoding.
+pub type Fallible<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// Tells clusters apart, so that the logs of two are never mixed.
+pub type ClusterId = u64;
+
+#[derive(Clone)]
+pub struct Store {
+    pub cluster: ClusterId,
+    pub log: Log,
+    pub machine: Machine,
+    pub folder: PathBuf,
+}
+
+impl Store {
+    /// `None` if this node holds no store.
+    pub fn open(folder: &Path) -> io::Result<Option<Self>> {
+        let open = || -> Fallible<Self> {
+            let file = |name, cache| Database::builder().set_cache_size(cache).open(folder.join(name));
+            let (log, cluster) = Log::open(file(LOG_FILE, LOG_CACHE_BYTES)?)?;
+            let machine = Machine::open(file(STATE_FILE, STATE_CACHE_BYTES)?)?;
+            Ok(Self { cluster, log, machine, folder: folder.to_owned() })
+        };
+        folder.try_exists()?.then(open).transpose().map_err(io::Error::other)
+    }
+
+    /// The folder gets its name last, so a crash never leaves half a store.
+    pub fn create(folder: &Path, cluster: ClusterId) -> Fallible<Self> {
+        Self::remove(folder)?;
+        let draft = draft_of(folder);
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft)?;
+        let file = |name, cache| Database::builder().set_cache_size(cache).create(draft.join(name));
+        let log = Log::create(file(LOG_FILE, LOG_CACHE_BYTES)?, cluster)?;
+        let machine = Machine::open(file(STATE_FILE, STATE_CACHE_BYTES)?)?;
+        fs::rename(&draft, folder)?;
+        // The store, `control/`, the data folder and its parent: each may hold a new name.
+        for holder in std::path::absolute(folder)?.ancestors().take(4) {
+            File::open(holder)?.sync_all()?;
+        }
+        Ok(Self { cluster, log, machine, folder: folder.to_owned() })
+    }
+
+    pub fn remove(folder: &Path) -> io::Result<()> {
+        let draft = draft_of(folder);
+        if draft.try_exists()? {
+            fs::remove_dir_all(&draft)?;
+        }
+        if folder.try_exists()? {
+            fs::rename(folder, &draft)?;
+            fs::remove_dir_all(&draft)?;
+        }
+        Ok(())
+    }
+
+    /// Records that this very file has caught up with the group. A copy of it is not sealed.
+    pub async fn seal(&self) -> io::Result<()> {
+        self.log.seal(self.file_id()?).await
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.file_id().is_ok_and(|file| self.log.sealed() == Some(file))
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    fn file_id(&self) -> io::Result<FileId> {
+        let metadata = fs::metadata(self.folder.join(LOG_FILE))?;
+        Ok((metadata.ino(), metadata.created().ok()))
+    }
+}
+
+/// An inode, and its birth time where the file system keeps one.
+type FileId = (u64, Option<SystemTime>);
+
+fn draft_of(folder: &Path) -> PathBuf {
+    folder.with_extension("draft")
+}
+
+/// Runs disk work off the control thread.
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Fallible<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?.map_err(io::Error::other)
+}
+
+fn encode<T: Serialize>(value: &T) -> Fallible<Vec<u8>> {
+    Ok(postcard::to_stdvec(value)?)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Fallible<T> {
+    Ok(postcard::from_bytes(bytes)?)
+}

@@ -1,0 +1,223 @@
+//! What nodes say to each other about the control group, and the connections that carry it.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_net::Stream;
+use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::{Blob, Guest, Member, PeerId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::command::{LogId, Seat, SeatId, Seating, Vote, Work, size_of};
+use crate::roster::Roster;
+use crate::store::{ClusterId, Pending, blocking};
+
+/// Larger messages are encoded and decoded off the control thread, which must keep answering heartbeats.
+const INLINE_BYTES: u64 = 1 << 20;
+
+/// The first message of a connection.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    /// `None` from a node with an empty disk that has not yet joined.
+    pub cluster: Option<ClusterId>,
+    pub purpose: Purpose,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Purpose {
+    /// Answered by a `Welcome`.
+    Join(Member),
+    /// From a restarted replica. Answered by a `Standing`; a `Floor` may follow.
+    Recover(Seat),
+    /// Answered by what any node's `Roster` holds past this version.
+    News(u64),
+    /// For the replica with this id, and no other node.
+    Replica(SeatId, Service),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Service {
+    /// `Beat`s one way and `Pulse`s the other.
+    Heartbeat {
+        name: String,
+        peer: PeerId,
+    },
+    /// Each `Order` is answered by a `Receipt`. A follower passes them on, unless they were relayed.
+    Orders {
+        relayed: bool,
+    },
+    /// Answered by every `Guest`.
+    Guests,
+    /// From the leader: each list of peers to condemn is answered by a `Report`.
+    Reports,
+    Raft,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Welcome {
+    Joined {
+        floor: Floor,
+        roster: Box<Roster>,
+    },
+    AskAt(String),
+    /// Another life has the name, and was or was not heard from just now.
+    Taken {
+        address: String,
+        is_heard: bool,
+    },
+    OtherCluster,
+}
+
+/// How far the group is known to have got. A node takes no part in Raft until it has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    pub cluster: ClusterId,
+    /// The node follows no leader older than this, whatever it has forgotten.
+    pub vote: Vote,
+    /// It votes for no candidate whose log is older than this, itself included.
+    pub log: Option<LogId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Standing {
+    pub name: String,
+    pub disk: Option<Disk>,
+}
+
+/// What a replica's store holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Disk {
+    pub vote: Option<Vote>,
+    pub log: Option<LogId>,
+    pub seating: Seating,
+    /// It has caught up before, and is not a copy.
+    pub is_sealed: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Beat {
+    /// The version of the sender's roster.
+    pub seen: u64,
+    /// Only when they have changed.
+    pub guests: Option<Vec<Guest>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Pulse {
+    /// Answers a beat. If it vouches, this voter will not condemn the sender before its lease ends.
+    Ack {
+        vouches: bool,
+    },
+    News(Box<Roster>),
+    Leader(Vote),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Report {
+    pub suspects: Vec<PeerId>,
+    /// Those for whom this voter will never vouch again.
+    pub condemned: Vec<PeerId>,
+    pub free_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// With `inherited_after`, it also asks for the jobs past that serial that the asker has taken over.
+    Work {
+        work: Work,
+        inherited_after: Option<u64>,
+    },
+    Revoke(String),
+    Leave(PeerId),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Receipt {
+    /// One for each request.
+    pub answers: Vec<Answer>,
+    /// Stored jobs that the asker owns, and their code.
+    pub owned: Vec<Pending>,
+    pub blobs: Vec<Blob>,
+    /// The last serial that the search for inherited jobs covered, and whether more are left.
+    pub inherited_to: Option<(u64, bool)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    /// The request's own job or result is the stored one.
+    Stored,
+    Status(JobStatus),
+    NeedsCode,
+    /// Ask again: this receipt is full, or there is no disk space for a result yet.
+    Later,
+}
+
+pub enum Connection {
+    Remote(Box<Stream>),
+    /// To this same node.
+    Local(mpsc::Sender<Bytes>, mpsc::Receiver<Bytes>),
+}
+
+impl Connection {
+    pub fn pair() -> (Self, Self) {
+        let ((to_far, from_near), (to_near, from_far)) = (mpsc::channel(4), mpsc::channel(4));
+        (Self::Local(to_far, from_far), Self::Local(to_near, from_near))
+    }
+
+    /// Drop the connection if this is cut short.
+    pub async fn send<T: Serialize + Send + Sync + 'static>(&mut self, message: T) -> io::Result<()> {
+        let size = size_of(&message);
+        let encode = move || Ok(postcard::to_extend(&message, Vec::with_capacity(size as usize))?);
+        let frame =
+            if size > INLINE_BYTES { blocking(encode).await? } else { encode().map_err(io::Error::other)? };
+        match self {
+            Self::Remote(stream) => stream.writer.send(&frame).await,
+            Self::Local(out, _) => out.send(frame.into()).await.map_err(|_| io::ErrorKind::BrokenPipe.into()),
+        }
+    }
+
+    /// Cancel-safe for messages of up to `INLINE_BYTES`.
+    pub async fn recv<T: DeserializeOwned + Send + 'static>(&mut self) -> io::Result<T> {
+        let frame = match self {
+            Self::Remote(stream) => stream.reader.recv().await?,
+            Self::Local(_, frames) => frames.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?,
+        };
+        let is_large = frame.len() as u64 > INLINE_BYTES;
+        let decode = move || Ok(postcard::from_bytes(&frame)?);
+        if is_large { blocking(decode).await } else { decode().map_err(io::Error::other) }
+    }
+
+    pub async fn call<T, R>(&mut self, message: T) -> io::Result<R>
+    where
+        T: Serialize + Send + Sync + 'static,
+        R: DeserializeOwned + Send + 'static,
+    {
+        self.send(message).await?;
+        self.recv().await
+    }
+}
+
+pub async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(limit, work).await?
+}
+
+/// Pauses between tries, which start short so that a cluster forms quickly.
+#[derive(Default)]
+pub struct Backoff(Duration);
+
+impl Backoff {
+    const FIRST: Duration = Duration::from_millis(2);
+    const LONGEST: Duration = Duration::from_millis(250);
+
+    pub fn next_pause(&mut self) -> Duration {
+        self.0 = (self.0 * 2).clamp(Self::FIRST, Self::LONGEST);
+        self.0
+    }
+
+    pub async fn pause(&mut self) {
+        tokio::time::sleep(self.next_pause()).await;
+    }
+}
