@@ -237,7 +237,7 @@ impl Adapter {
             Happening::Update(Update::Resumed(stop)) => self.threads.lock().resumed(stop.key),
             Happening::Update(Update::StepWaiting(step)) => self.threads.lock().waiting(&step),
             Happening::Update(Update::StepFailed { .. }) => {}
-            Happening::StepEnded { from, error } => self.step_ended(from, error),
+            Happening::StepEnded { from, outcome } => self.step_ended(from, outcome.err()),
             Happening::Update(Update::Point(point)) => self.breakpoint_changed(&point),
             Happening::Update(Update::Event(event)) => self.notice(&event),
             Happening::Printed { stream, text } => self.editor.output(stream, &text.replace("\r\n", "\n")),

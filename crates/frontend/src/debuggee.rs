@@ -20,10 +20,10 @@ const WATCH_EVERY: Duration = Duration::from_millis(500);
 pub enum Happening {
     /// Steps land here, as `Update::Stopped`.
     Update(Update),
-    /// A step is over, with an `error` if it did not land. `from` is `None` for a pause.
+    /// A step is over. `from` is `None` for a pause, which has no `Update` if the task was paused already.
     StepEnded {
         from: Option<StopKey>,
-        error: Option<Error>,
+        outcome: Result<Arc<Stop>, Error>,
     },
     Printed {
         stream: &'static str,
@@ -109,10 +109,12 @@ impl Debuggee {
 
     fn report_end(&self, from: Option<StopKey>, landing: Pending<Arc<Stop>>) {
         let tell = self.tell.clone();
-        thread::spawn(move || {
-            let error =
-                landing.wait().err().filter(|it| !matches!(it, Error::Ambiguous { .. } | Error::Closed(_)));
-            tell(Happening::StepEnded { from, error });
+        thread::spawn(move || match landing.wait() {
+            Err(Error::Closed(_)) => {}
+            Ok(stop) | Err(Error::Ambiguous { stop, .. }) => {
+                tell(Happening::StepEnded { from, outcome: Ok(stop) })
+            }
+            outcome => tell(Happening::StepEnded { from, outcome }),
         });
     }
 

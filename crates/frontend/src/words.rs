@@ -1,9 +1,10 @@
 //! Text that both front ends read or show.
 
 use std::fmt::Write;
+use std::path::Path;
 
 use anyhow::{Result, bail};
-use hopstep_session::{CatchSpec, Location, PointSpec, RefInfo, Target};
+use hopstep_session::{CatchSpec, Location, Point, PointSpec, RefInfo, Target};
 
 /// Spells out, as Python would, each character that could drive a terminal or reorder text.
 pub fn printable(text: &str) -> String {
@@ -46,6 +47,16 @@ pub fn ref_summary(info: &RefInfo) -> String {
         let _ = write!(text, ": {value}");
     }
     text
+}
+
+/// Whether the breakpoint was set or bound at this line. Either path may be the other's last components.
+pub fn is_at(point: &Point, file: &str, line: u32) -> bool {
+    let same = |its_file: &str, its_line: u32| {
+        let (one, other) = (Path::new(its_file), Path::new(file));
+        its_line == line && (one.ends_with(other) || other.ends_with(one))
+    };
+    point.bound.as_ref().is_some_and(|(file, line)| same(file, *line))
+        || matches!(&point.spec.location, Location::Line { file, line } if same(file, *line))
 }
 
 /// What follows `into`.

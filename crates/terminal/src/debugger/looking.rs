@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use hopstep_frontend::{in_script, python, ref_summary};
+use hopstep_frontend::{in_script, is_at, python, ref_summary};
 use hopstep_session::{Frame, Scope, Variable};
 
-use super::{Debugger, answer, points};
+use super::{Debugger, answer};
 use crate::command::Listing;
 use crate::screen::{FAINT, MACHINE, PLAIN, STRONG, Text};
 use crate::source::{Source, position};
@@ -108,7 +108,7 @@ impl Debugger {
         let (frame, source, points) = (self.frame()?, self.source()?, self.session.points());
         ensure!(*lines.start() <= source.last_line(), "the file ends at line {}", source.last_line());
         for number in *lines.start()..=source.last_line().min(*lines.end()) {
-            let marked = points.iter().any(|point| points::is_at(point, &frame.file, number));
+            let marked = points.iter().any(|point| is_at(point, &frame.file, number));
             source
                 .line(number, number == frame.line, marked)
                 .into_iter()

@@ -121,9 +121,7 @@ impl Debugger {
 
     fn nothing_runs(&self) -> bool {
         self.leaving
-            || self.script != ScriptState::Running
-                && self.debuggee.jobs().is_empty()
-                && self.session.catches().is_empty()
+            || self.script != ScriptState::Running && self.debuggee.jobs().is_empty() && !self.catching
     }
 
     fn leave_if_over(&mut self) {
@@ -162,13 +160,20 @@ impl Debugger {
             _ if self.leaving => {}
             Happening::Update(Update::Stopped(stop)) => self.stopped(stop),
             Happening::Update(Update::Resumed(stop)) => self.resumed(&stop),
-            Happening::Update(Update::Event(event)) => self.show_event(&event),
+            Happening::Update(Update::Event(event)) => {
+                self.catching &= event.kind != EventKind::CatchEnded || !self.session.catches().is_empty();
+                self.show_event(&event);
+            }
             Happening::Update(Update::Closed(why)) => {
                 self.screen.error(why);
                 (self.leaving, self.stepping) = (true, false);
             }
-            Happening::StepEnded { error: None | Some(Error::Cancelled), .. } => {}
-            Happening::StepEnded { error: Some(error), .. } => {
+            Happening::StepEnded { from: None, outcome: Ok(stop) } if self.stepping => {
+                self.stepping = false;
+                self.go_to(stop);
+            }
+            Happening::StepEnded { outcome: Ok(_) | Err(Error::Cancelled), .. } => {}
+            Happening::StepEnded { outcome: Err(error), .. } => {
                 self.stepping = false;
                 self.screen.error(error);
             }

@@ -1,6 +1,7 @@
 //! Breakpoints, logpoints and catches.
 
 use anyhow::{Context, Result, ensure};
+use hopstep_frontend::is_at;
 use hopstep_session::{CatchPoint, CatchSpec, Hits, Location, Point, PointSpec};
 
 use super::{Debugger, answer};
@@ -61,7 +62,8 @@ impl Debugger {
         )
     }
 
-    pub(super) fn uncatch(&self) -> Result<()> {
+    pub(super) fn uncatch(&mut self) -> Result<()> {
+        self.catching = false;
         self.remove("catch", &self.session.catches().iter().map(|catch| catch.id).collect::<Vec<_>>())
     }
 
@@ -83,20 +85,11 @@ impl Debugger {
         Ok(())
     }
 
-    pub(super) fn catch(&self, spec: CatchSpec) -> Result<()> {
+    pub(super) fn catch(&mut self, spec: CatchSpec) -> Result<()> {
         self.screen.show(describe_catch(&answer(self.session.catch(spec))?));
+        self.catching = true;
         Ok(())
     }
-}
-
-/// Either path may be the other's last components.
-pub(super) fn is_at(point: &Point, file: &str, line: u32) -> bool {
-    let same = |its_file: &str, its_line: u32| {
-        let (one, other) = (std::path::Path::new(its_file), std::path::Path::new(file));
-        its_line == line && (one.ends_with(other) || other.ends_with(one))
-    };
-    point.bound.as_ref().is_some_and(|(file, line)| same(file, *line))
-        || matches!(&point.spec.location, Location::Line { file, line } if same(file, *line))
 }
 
 fn describe(point: &Point) -> String {

@@ -51,10 +51,11 @@ impl Debugger {
         if self.script == ScriptState::None && !in_script(&stop.node) {
             self.debuggee.watch(stop.job);
         }
+        self.catching &= stop.reason != Reason::Caught || !self.session.catches().is_empty();
         if landing && self.stepping || self.focus.is_none() && !self.stepping {
             self.stepping = false;
             self.go_to(stop);
-        } else {
+        } else if self.focus.as_ref().is_none_or(|focus| focus.stop.key != stop.key) {
             self.others.first_untold.get_or_insert_with(Instant::now);
             self.others.untold.push(stop.clone());
             self.others.unvisited.push_back(stop);

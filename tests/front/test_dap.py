@@ -1,0 +1,222 @@
+"""`hopstep dap`, driven over its standard streams."""
+
+import contextlib
+import re
+import shutil
+
+import pytest
+from front_support import LEGS, PATIENCE, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job
+
+from support import eventually, is_running, line_of
+
+
+@pytest.fixture
+def editor(shared_cluster):
+    with contextlib.closing(Editor(shared_cluster)) as editor:
+        yield editor
+
+
+def test_step_in_crosses_machines_and_step_out_follows_the_result(editor):
+    editor.launch(ROUTES, (ROUTES, "launch"), args=["3"])
+    parent = editor.stopped("breakpoint", ROUTES, "launch")
+    assert parent["hitBreakpointIds"] == [1]
+
+    editor.ask("stepIn", threadId=parent["threadId"])
+    child = editor.stopped("step", LEGS, "leg")
+    assert editor.event("continued")["threadId"] == parent["threadId"] != child["threadId"]
+    assert not child["preserveFocusHint"]
+    assert editor.thread_names()[child["threadId"]].startswith("price_leg on n2")
+    assert child["frames"][0]["source"]["path"] == str(LEGS)
+    rows = [(row["name"].split(" by ")[0], row.get("presentationHint")) for row in child["frames"]]
+    assert rows == [
+        ("price_leg", None),
+        ("launched on n1", "label"),
+        ("price_route", None),
+        ("launched on client", "label"),
+        ("<module>", None),
+    ]
+    assert editor.locals(child["frames"][2])["kms"]["value"] == "[10, 20, 30, 40]"
+
+    editor.ask("stepOut", threadId=child["threadId"])
+    reader = editor.stopped("step", ROUTES, "read")
+    assert reader["threadId"] == parent["threadId"]
+    assert not editor.response("scopes", frameId=child["frameId"])["success"]
+    assert editor.evaluate(reader, "first").endswith("ready: 20")
+
+    editor.ask("next", threadId=reader["threadId"])
+    editor.stopped("step", ROUTES, "local")
+    editor.ask("stepIn", threadId=reader["threadId"])
+    editor.stopped("step", ROUTES, "helper")
+    editor.ask("continue", threadId=reader["threadId"])
+    editor.ends_with("total 201\n", code=3)
+
+
+def test_step_in_targets_choose_among_held_launches(editor):
+    editor.launch(ROUTES, (ROUTES, "fan"))
+    thread = editor.stopped("breakpoint", ROUTES, "fan")["threadId"]
+    editor.break_at(ROUTES)
+    editor.ask("stepIn", threadId=thread)
+    held = editor.stopped("step", ROUTES)
+    targets = editor.ask("stepInTargets", frameId=held["frameId"])["targets"]
+    assert [re.findall(r"\d\d", target["label"]) for target in targets] == [["20"], ["30"], ["40"]]
+    assert not editor.response("stepIn", threadId=thread, targetId=9)["success"]
+    editor.ask("stepIn", threadId=thread, targetId=targets[2]["id"])
+    assert editor.evaluate(editor.stopped("step", LEGS, "leg"), "km") == "40"
+
+
+def test_conditions_hit_counts_logpoints_and_moved_lines(editor):
+    editor.start("launch", program=str(ROUTES))
+    editor.break_at(ROUTES, {"line": line_of(ROUTES, "local"), "logMessage": "costs {price}"})
+    wanted = {"line": line_of(LEGS, "comment"), "condition": "km > 10", "hitCondition": "3"}
+    good, bad = editor.break_at(LEGS, wanted, {"line": 1, "hitCondition": "often"})
+    assert (good["verified"], bad["verified"]) == (True, False)
+    editor.ask("configurationDone")
+    stop = editor.stopped("breakpoint", LEGS, "priced")
+    assert editor.evaluate(stop, "km > 10") == "True"
+    assert editor.break_at(LEGS, wanted) == [{**good, "line": line_of(LEGS, "priced")}]
+    editor.ask("continue", threadId=stop["threadId"])
+    editor.ends_with("costs 20\n")
+
+
+def test_breakpoints_may_come_before_launch_and_threads_resume_singly(editor):
+    editor.ask("initialize", adapterID="hopstep")
+    breakpoints = [{"name": "price_leg", "condition": "km > 10"}]
+    editor.ask("setFunctionBreakpoints", breakpoints=breakpoints)
+    editor.ask("configurationDone")
+    editor.ask("launch", program="routes.py", cwd=str(PROGRAMS))
+    first, second, third = (editor.stopped("breakpoint", LEGS, "leg") for _ in range(3))
+    assert [stop["preserveFocusHint"] for stop in (first, second, third)] == [False, True, True]
+    body = editor.ask("continue", threadId=first["threadId"], singleThread=True)
+    assert body == {"allThreadsContinued": False}
+    assert editor.evaluate(second, "km > 10") == "True"
+    assert editor.ask("continue", threadId=second["threadId"]) == {"allThreadsContinued": True}
+    editor.ends_with("total 201")
+
+
+def test_a_breakpoint_on_the_first_statement_stops(editor):
+    editor.launch(ROUTES, (ROUTES, "entry"))
+    editor.stopped("breakpoint", ROUTES, "entry")
+
+
+def test_variables_expand_lazily_in_pages(editor):
+    editor.launch(TROUBLE, (TROUBLE, "hostile"), args=["hostile"])
+    stop = editor.stopped("breakpoint", TROUBLE, "hostile")
+    variables = editor.locals(stop["frames"][0])
+    assert variables["loud"]["value"] == r"\x1b[2J\x9b\x07loud"
+    [numbers] = editor.variables(variables["table"]["variablesReference"]).values()
+    assert numbers["indexedVariables"] == 5000
+    page = editor.variables(numbers["variablesReference"], filter="indexed", start=4000, count=2)
+    assert [row["value"] for row in page.values()] == ["4000", "4001"]
+    assert editor.variables(numbers["variablesReference"])["..."]["value"] == "4000 more"
+    failed = editor.response("evaluate", expression="1 / 0", frameId=stop["frameId"])
+    assert "ZeroDivisionError" in failed["message"]
+
+
+def test_the_exception_filter_stops_in_the_failed_frame(editor):
+    editor.start("launch", program=str(TROUBLE), args=["failing"])
+    editor.ask("setExceptionBreakpoints", filters=["raised"])
+    editor.ask("configurationDone")
+    thread = editor.stopped("exception", TROUBLE, "divide")["threadId"]
+    assert editor.ask("exceptionInfo", threadId=thread)["exceptionId"] == "ZeroDivisionError"
+    editor.ask("continue", threadId=thread)
+    editor.ends_with("raised ")
+
+
+def test_requests_are_answered_while_a_step_waits(editor, tmp_path):
+    editor.launch(TROUBLE, (TROUBLE, "gated"), args=["gated"], cwd=str(tmp_path))
+    stop = editor.stopped("breakpoint", TROUBLE, "gated")
+    editor.ask("stepOut", threadId=stop["threadId"])
+    assert stop["threadId"] in editor.thread_names()
+    assert editor.break_at(TROUBLE) == []
+    assert not editor.response("stackTrace", threadId=stop["threadId"])["success"]
+    (tmp_path / "open").touch()
+    assert editor.stopped("step", TROUBLE)["frames"][0]["name"] == "<module>"
+
+
+def test_a_step_that_fails_puts_the_editor_back(editor):
+    editor.launch(ROUTES, (ROUTES, "launch"))
+    stop = editor.stopped("breakpoint", ROUTES, "launch")
+    editor.evaluate(stop, ":follow kms")
+    again = editor.stopped("step", ROUTES, "launch")
+    assert again["description"] in editor.output
+    editor.evaluate(again, ":into price_leg")
+    editor.stopped("step", LEGS, "leg")
+
+
+def test_attach_pause_and_source_from_the_cluster(editor, shared_cluster, tmp_path):
+    program = shutil.copytree(PROGRAMS, tmp_path / "copy") / "trouble.py"
+    with gated_job(shared_cluster, tmp_path, program) as job:
+        program.write_text("# edited since\n")
+        editor.start("attach", job=job)
+        editor.ask("configurationDone")
+        [(thread, name)] = eventually(editor.thread_names).items()
+        assert name == f"gated on n1 ({job})"
+        editor.ask("pause", threadId=thread)
+        source = editor.stopped("pause", TROUBLE)["frames"][0]["source"]
+        assert editor.ask("source", source=source)["content"] == TROUBLE.read_text()
+        turn = [{"line": line_of(TROUBLE, "turn")}]
+        editor.ask("setBreakpoints", source=source, breakpoints=turn)
+        editor.ask("continue", threadId=thread)
+        editor.stopped("breakpoint", TROUBLE, "turn")
+        editor.ask("setBreakpoints", source=source, breakpoints=[])
+        editor.ask("continue", threadId=thread)
+    editor.event("terminated")
+
+
+def test_attach_from_another_checkout(editor, shared_cluster, tmp_path):
+    mine = shutil.copytree(PROGRAMS, tmp_path / "laptop") / "trouble.py"
+    with gated_job(shared_cluster, tmp_path) as job:
+        editor.start("attach", [(mine, "turn")], job=job, cwd=str(mine.parent))
+        stop = editor.stopped("breakpoint", mine, "turn")
+        assert stop["frames"][0]["source"]["path"] == str(mine)
+        editor.ask("disconnect")
+
+
+def test_launch_with_an_embedded_cluster_an_environment_and_a_stop_on_entry(write_script):
+    script = write_script("import os, sys\nprint(os.environ['LANE'], file=sys.stderr)\n")
+    with contextlib.closing(Editor()) as editor:
+        editor.launch(script, env={"LANE": "north"}, stopOnEntry=True)
+        editor.ask("continue", threadId=editor.stopped("entry", script)["threadId"])
+        editor.ends_with("north\n")
+
+
+@pytest.mark.parametrize("how", ["terminate", "disconnect", "hang up", "keep"])
+def test_no_way_of_leaving_leaves_a_process(editor, tmp_path, how):
+    editor.launch(TROUBLE, (TROUBLE, "gated"), args=["gated"], cwd=str(tmp_path))
+    editor.stopped("breakpoint", TROUBLE, "gated")
+    eventually(lambda: editor.ask("threads") and "pid" in editor.output)
+    pid = int(re.search(r"pid (\d+)", editor.output)[1])
+    if how == "terminate":
+        editor.ask("terminate")
+        editor.ends_with("pid", code=143)
+    if how == "hang up":
+        editor.process.stdin.close()
+    else:
+        editor.ask("disconnect", terminateDebuggee=how != "keep")
+        assert is_running(pid) == (how == "keep")
+    (tmp_path / "open").touch()
+    assert editor.process.wait(PATIENCE) == 0
+    assert not is_running(pid)
+
+
+def test_bad_requests_get_errors_and_the_adapter_goes_on(editor):
+    for body in (b"{nope", b"[]", b'{"type": "request"}', b"\xff"):
+        editor.write_frame(body)
+        assert not editor.take(lambda message: message["type"] == "response")["success"]
+    for command, arguments, message in [
+        ("rewind", {}, "does not support"),
+        ("stackTrace", {"threadId": 1}, "launch or attach first"),
+        ("launch", {}, "missing field `program`"),
+        ("launch", {"program": "absent.py"}, "cannot open absent.py"),
+        ("attach", {"job": "17"}, "is not an id"),
+        ("next", {"threadId": "one"}, "bad arguments for next"),
+    ]:
+        assert message in editor.response(command, **arguments)["message"]
+    editor.launch(ROUTES)
+    editor.ends_with("total 201")
+
+
+def test_an_oversized_message_ends_the_adapter_with_a_reason(editor):
+    editor.write(b"Content-Length: 99999999999\r\n\r\n")
+    assert "over the limit" in editor.event("output")["output"]
+    assert editor.process.wait(PATIENCE) == 1

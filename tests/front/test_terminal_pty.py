@@ -1,0 +1,163 @@
+"""`hopstep debug` as a person meets it: on a terminal."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pexpect
+import pytest
+from front_support import PATIENCE, ROUTES, TROUBLE, at, listed
+
+from support import HOPSTEP, environment, eventually, is_running, run_hopstep, run_script
+
+UP = "\x1b[A"
+
+
+class Terminal(pexpect.spawn):
+    def prompt(self) -> str:
+        """Waits for a new prompt, which turns on bracketed paste, and gives what came before."""
+        self.expect_exact("\x1b[?2004h")
+        shown = self.before
+        self.expect_exact("(hopstep) ")
+        return shown
+
+    def run(self, command: str) -> str:
+        self.sendline(command)
+        return self.prompt()
+
+    def exits_with(self, code: int) -> str:
+        self.expect(pexpect.EOF)
+        assert self.wait() == code, self.before
+        return self.before
+
+
+@pytest.fixture
+def terminal(shared_cluster, tmp_path):
+    opened = []
+
+    def start(*args, cluster=shared_cluster, **env) -> Terminal:
+        env = {"TERM": "xterm", "NO_COLOR": "1", "XDG_STATE_HOME": str(tmp_path), **env}
+        python, *words = *HOPSTEP, "debug", *map(str, args)
+        options = {
+            "cwd": tmp_path,
+            "timeout": PATIENCE,
+            "dimensions": (40, 200),
+            "encoding": "utf-8",
+        }
+        opened.append(Terminal(python, words, env=environment(cluster, **env), **options))
+        opened[-1].greeting = opened[-1].prompt()
+        return opened[-1]
+
+    yield start
+    (tmp_path / "open").touch()
+    for child in opened:
+        child.close(force=True)
+
+
+def test_completion_history_and_an_empty_line(terminal):
+    first = terminal(ROUTES)
+    assert "Breakpoint 1 at price_route" in first.run("tbr\t price_ro\t")
+    assert "on n1" in first.run("c")
+    assert at(ROUTES, "launch") in first.run("next")
+    assert at(ROUTES, "read") in first.run("")
+    assert "'lane': 'X'" in first.run("p ord\t")
+    first.sendeof()
+    assert "total 201" in first.exits_with(0)
+
+    second = terminal(ROUTES)
+    assert "name 'order' is not defined" in second.run(UP)
+
+
+def test_source_is_coloured_unless_the_user_says_no(terminal):
+    assert "\x1b[35mimport\x1b[0m" in terminal(ROUTES, NO_COLOR="").greeting
+    assert not re.search(r"\x1b\[[0-9;]*m", terminal(ROUTES).greeting)
+
+
+def test_a_slow_step_says_why_and_ctrl_c_harms_nothing(terminal, tmp_path):
+    debugger = terminal(TROUBLE, "gated")
+    debugger.run("tbreak gated")
+    debugger.run("continue")
+    debugger.sendline("follow")
+    debugger.expect("Waiting for .*Ctrl-C")
+    debugger.sendintr()
+    assert "still under way" in debugger.prompt()
+    debugger.sendintr()
+    debugger.prompt()
+    assert "step is under way" in debugger.run("locals")
+    (tmp_path / "open").touch()
+    debugger.expect("Followed the result to <module>")
+    debugger.sendline("continue")
+    assert "result opened" in debugger.exits_with(0)
+
+
+def test_many_hits_are_one_row(terminal):
+    debugger = terminal(TROUBLE, "crowd")
+    debugger.run("break tiny")
+    debugger.run("continue")
+    table = eventually(lambda: re.search(r"40 tasks +n\d.*tiny", debugger.run("paused")))
+    assert table.string.count("tiny(") == 1
+    number = re.search(r"(\d+) .* tiny\((number=)?17\)", debugger.run("paused all"))[1]
+    debugger.run(f"switch {number}")
+    assert "\n17\r" in debugger.run("number")
+    assert "Resumed tiny" in debugger.run("resume")
+    assert "Resumed 39 tasks" in debugger.run("resume all")
+    debugger.expect("result 780")
+
+
+def test_a_lost_machine_is_reported_at_the_prompt(terminal, make_cluster):
+    cluster = make_cluster(3, connect=False)
+    debugger = terminal(TROUBLE, "hostile", cluster=cluster)
+    debugger.run("break hostile")
+    assert "on n1" in debugger.run("continue")
+    cluster.kill("n1")
+    debugger.expect(r"\[machine lost\].*n1", timeout=5)
+    debugger.expect(r"Breakpoint 1 in hostile .* on n[02] .*attempt 2")
+    debugger.sendline("continue")
+    assert "result 1" in debugger.exits_with(0)
+
+
+@pytest.mark.parametrize("how", ["kill", "quit"])
+def test_a_script_that_would_never_end_can_be_ended(terminal, how):
+    debugger = terminal(TROUBLE, "gated")
+    debugger.run("break gated")
+    pid = int(re.search(r"pid (\d+)", debugger.run("continue"))[1])
+    debugger.sendline(how)
+    if how == "quit":
+        debugger.expect("Waiting for the script to finish")
+        debugger.sendintr()
+    debugger.exits_with(143)
+    assert not is_running(pid)
+
+
+def test_the_script_can_read_the_terminal(terminal, write_script):
+    debugger = terminal(write_script("print('hello', input('name? '))\n"))
+    debugger.sendline("continue")
+    debugger.expect(r"name\? $")
+    debugger.sendline("kestrel")
+    assert "hello kestrel" in debugger.exits_with(0)
+
+
+def test_catch_takes_one_task_out_of_live_traffic(terminal, shared_cluster):
+    debugger = terminal()
+    assert "Catch 1 for tiny" in debugger.run("catch tiny if number == 23")
+    with ThreadPoolExecutor() as pool:
+        traffic = pool.submit(run_script, TROUBLE, "crowd", cluster=shared_cluster)
+        debugger.expect("Caught tiny")
+        assert "\n23\r" in debugger.run("number")
+        debugger.run("resume")
+        assert "result 780" in traffic.result().stdout
+
+
+def test_an_operator_sees_a_session_and_releases_it(terminal, shared_cluster):
+    debugger = terminal(ROUTES)
+    debugger.run("break price_route")
+    debugger.run("continue")
+    [session] = [
+        session
+        for session in listed(shared_cluster, "sessions")
+        if [task["function"] for task in session["paused"]] == ["price_route"]
+    ]
+    assert "price_route on n1" in run_hopstep("sessions", cluster=shared_cluster).stdout
+    run_hopstep("sessions", "--release", session["id"], cluster=shared_cluster)
+    debugger.expect("The script exited with code 0")
+    debugger.sendline("")
+    debugger.exits_with(0)
