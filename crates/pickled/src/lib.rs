@@ -1,16 +1,34 @@
 //! Reads pickles without running them.
+//!
+//! It knows protocols 2 to 5. Any other input, or one past a limit, is treated as plain bytes.
+
+mod digest;
+mod read;
+mod show;
+mod value;
+
+/// The most opcodes that are read, and the most values that a digest visits.
+pub const MAX_STEPS: usize = 1 << 20;
+/// The deepest nesting that a digest follows.
+pub const MAX_DEPTH: usize = 256;
 
 /// A hash that is equal for pickles of equal values. `rename` gives a stand-in for each ref's 16-byte id.
-pub fn digest(pickle: &[u8], _rename: &dyn Fn(&[u8; 16]) -> Option<[u8; 16]>) -> [u8; 32] {
-    *blake3::hash(pickle).as_bytes()
+///
+/// Values of different types, such as `1` and `1.0`, count as different. Objects are equal if they are rebuilt
+/// from equal parts. Past a limit, only identical pickles are equal.
+pub fn digest(pickle: &[u8], rename: &dyn Fn(&[u8; 16]) -> Option<[u8; 16]>) -> [u8; 32] {
+    let of_value = read::read(pickle).and_then(|graph| digest::digest(&graph, rename));
+    of_value.unwrap_or_else(|| blake3::derive_key("hopstep: a pickle that was not read", pickle))
 }
 
 /// The value much as `repr` would show it, in at most `width` characters.
-pub fn summary(pickle: &[u8], _width: usize) -> String {
-    format!("<{} bytes>", pickle.len())
+pub fn summary(pickle: &[u8], width: usize) -> String {
+    show::text(pickle, width, |text, root| text.value(root))
 }
 
 /// A call's arguments as they would stand between its brackets, in at most `width` characters.
+///
+/// The pickle holds `(args, kwargs, deps)`, where `deps` lists the positions and keywords that were refs.
 pub fn arguments(pickle: &[u8], width: usize) -> String {
-    summary(pickle, width)
+    show::text(pickle, width, |text, root| text.call(root))
 }

@@ -1,0 +1,199 @@
+//! Short text for a value. It holds no control codes, and the work done is bounded by its width.
+
+use crate::read::read;
+use crate::value::{Graph, Id, Kind, Object, Value};
+
+const MAX_SHOWN_DEPTH: usize = 12;
+const ELLIPSIS: &str = "...";
+
+/// Every method gives `None` once the width is used up, which ends the whole walk.
+pub struct Text<'a> {
+    graph: &'a Graph<'a>,
+    shown: String,
+    room: usize,
+    /// The values that are being shown, outermost first.
+    open: Vec<Id>,
+}
+
+pub fn text(pickle: &[u8], width: usize, show: impl FnOnce(&mut Text, Id) -> Option<()>) -> String {
+    let (graph, empty) = (read(pickle), Graph::default());
+    let mut text =
+        Text { graph: graph.as_ref().unwrap_or(&empty), shown: String::new(), room: width, open: Vec::new() };
+    let whole = match &graph {
+        Some(graph) => show(&mut text, graph.root),
+        None => text.put(&format!("<{} bytes>", pickle.len())),
+    };
+    match whole {
+        Some(()) => text.shown,
+        None => text
+            .shown
+            .chars()
+            .take(width.saturating_sub(ELLIPSIS.len()))
+            .chain(ELLIPSIS.chars())
+            .take(width)
+            .collect(),
+    }
+}
+
+impl<'a> Text<'a> {
+    pub fn call(&mut self, id: Id) -> Option<()> {
+        let graph = self.graph;
+        let parts = || {
+            let [args, kwargs, deps] = *graph.items(id, Kind::Tuple)? else { return None };
+            Some((
+                graph.items(args, Kind::Tuple)?,
+                graph.items(kwargs, Kind::Dict)?,
+                graph.items(deps, Kind::Tuple)?,
+            ))
+        };
+        match parts() {
+            Some((args, kwargs, deps)) => self.arguments(args, kwargs, deps),
+            None => self.value(id),
+        }
+    }
+
+    fn arguments(&mut self, args: &[Id], kwargs: &[Id], deps: &[Id]) -> Option<()> {
+        let graph = self.graph;
+        self.separated(args.iter().enumerate(), |text, (position, arg)| {
+            let is_ref =
+                deps.iter().any(|dep| matches!(graph[*dep], Value::Int(at) if at == position as i128));
+            if is_ref { text.put("<ref>") } else { text.value(*arg) }
+        })?;
+        self.put(if args.is_empty() || kwargs.is_empty() { "" } else { ", " })?;
+        self.separated(kwargs.as_chunks().0, |text, &[key, value]| {
+            let name = graph.str(key).unwrap_or(b"?");
+            text.escaped(name, None)?;
+            text.put("=")?;
+            if deps.iter().any(|dep| graph.str(*dep) == Some(name)) {
+                text.put("<ref>")
+            } else {
+                text.value(value)
+            }
+        })
+    }
+
+    pub fn value(&mut self, id: Id) -> Option<()> {
+        if self.open.contains(&id) || self.open.len() >= MAX_SHOWN_DEPTH {
+            return self.put(ELLIPSIS);
+        }
+        self.open.push(id);
+        match &self.graph[id] {
+            Value::None => self.put("None"),
+            Value::Bool(value) => self.put(if *value { "True" } else { "False" }),
+            Value::Int(value) => self.put(&value.to_string()),
+            Value::BigInt(bytes) => self.put(&format!("<int of {} bytes>", bytes.len())),
+            Value::Float(value) => self.put(&format!("{value:?}").to_lowercase()),
+            Value::Str(text) => self.between("'", "'", |it| it.escaped(text, Some('\''))),
+            Value::Bytes(bytes) => self.between("b'", "'", |it| it.ascii(bytes)),
+            Value::ByteArray(bytes) => self.between("bytearray(b'", "')", |it| it.ascii(bytes)),
+            Value::Items(kind, items) => self.items(*kind, items),
+            Value::Global { .. } => self.between("<", ">", |it| it.escaped(it.name(id), None)),
+            Value::Persistent(_) => self.put("<ref>"),
+            Value::Object(object) => self.object(object),
+        }?;
+        self.open.pop().map(drop)
+    }
+
+    fn items(&mut self, kind: Kind, items: &[Id]) -> Option<()> {
+        let (before, after) = match (kind, items.len()) {
+            (Kind::Tuple, 1) => ("(", ",)"),
+            (Kind::Tuple, _) => ("(", ")"),
+            (Kind::List, _) => ("[", "]"),
+            (Kind::Set, 0) => ("set(", ")"),
+            (Kind::FrozenSet, 0) => ("frozenset(", ")"),
+            (Kind::FrozenSet, _) => ("frozenset({", "})"),
+            (Kind::Set | Kind::Dict, _) => ("{", "}"),
+        };
+        self.between(before, after, |text| match kind {
+            Kind::Dict => text.separated(items.as_chunks().0, |text, &[key, value]| {
+                text.value(key)?;
+                text.between(": ", "", |text| text.value(value))
+            }),
+            _ => text.separated(items, |text, item| text.value(*item)),
+        })
+    }
+
+    fn object(&mut self, object: &Object) -> Option<()> {
+        let graph = self.graph;
+        let args = graph.items(object.args, Kind::Tuple).unwrap_or_default();
+        let fields = object.state.and_then(|state| match graph.items(state, Kind::Tuple) {
+            Some(&[_, slots]) => graph.items(slots, Kind::Dict),
+            _ => graph.items(state, Kind::Dict),
+        });
+        match (graph.global(object.maker), args) {
+            (Some((module, _)), [id, ..])
+                if module.starts_with(b"hopstep")
+                    && matches!(graph[*id], Value::Bytes(id) if id.len() == 16) =>
+            {
+                return self.put("<ref>");
+            }
+            (Some((module, b"_frombuffer")), [_, _, shape, ..]) if module.starts_with(b"numpy") => {
+                return self.between("<array of shape ", ">", |text| text.value(*shape));
+            }
+            _ => {}
+        }
+        self.escaped(self.name(object.maker), None)?;
+        self.between("(", ")", |text| match (&object.appended[..], &object.assigned[..]) {
+            ([], []) => text.arguments(args, fields.unwrap_or_default(), &[]),
+            (items, []) => text.items(Kind::List, items),
+            (_, entries) => text.items(Kind::Dict, entries),
+        })
+    }
+
+    /// Of a class or a function. cloudpickle ships a script's own classes as calls that hold the name.
+    fn name(&self, id: Id) -> &'a [u8] {
+        let graph = self.graph;
+        let shipped = || {
+            let Value::Object(class) = &graph[id] else { return None };
+            graph.str(*graph.items(class.args, Kind::Tuple)?.get(1)?)
+        };
+        graph.global(id).map(|(_, name)| name).or_else(shipped).unwrap_or(b"object")
+    }
+
+    fn escaped(&mut self, text: &[u8], quote: Option<char>) -> Option<()> {
+        let enough = &text[..text.len().min(self.room.saturating_add(1).saturating_mul(4))];
+        String::from_utf8_lossy(enough).chars().try_for_each(|c| match c {
+            '\'' | '"' if Some(c) != quote => self.put_chars([c]),
+            '\t' | '\n' | '\r' => self.put_chars(c.escape_debug()),
+            _ if c.is_control() => self.put(&format!("\\x{:02x}", u32::from(c))),
+            _ => self.put_chars(c.escape_debug()),
+        })
+    }
+
+    fn ascii(&mut self, bytes: &[u8]) -> Option<()> {
+        self.put_chars(bytes.escape_ascii().map(char::from))
+    }
+
+    fn separated<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        show: impl Fn(&mut Self, T) -> Option<()>,
+    ) -> Option<()> {
+        items.into_iter().enumerate().try_for_each(|(index, item)| {
+            self.between(if index == 0 { "" } else { ", " }, "", |text| show(text, item))
+        })
+    }
+
+    fn between(
+        &mut self,
+        before: &str,
+        after: &str,
+        show: impl FnOnce(&mut Self) -> Option<()>,
+    ) -> Option<()> {
+        self.put(before)?;
+        show(self)?;
+        self.put(after)
+    }
+
+    fn put(&mut self, text: &str) -> Option<()> {
+        self.put_chars(text.chars())
+    }
+
+    fn put_chars(&mut self, chars: impl IntoIterator<Item = char>) -> Option<()> {
+        for c in chars {
+            self.room = self.room.checked_sub(1)?;
+            self.shown.push(c);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Pickles that Python really writes, and bytes that it never would.
+
+use std::process::Command;
+
+use hopstep_pickled::{MAX_DEPTH, MAX_STEPS, arguments, digest, summary};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+const PRELUDE: &str = r#"
+import collections as c, dataclasses, decimal, pickle, sys
+@dataclasses.dataclass
+class Leg:
+    km: object
+    lane: object = None
+class Set:
+    def __init__(self, state): self.state = state
+    def __reduce__(self): return Set, (None,), self.state, None, None, print
+def ring(*items):
+    made = list(items); made.append(made); return made
+def knot(**fields):
+    made = ([], fields); made[0].append(made); return made
+def doubled(times):
+    made = []
+    for _ in range(times): made = [made, made]
+    return made
+word, same = "lane-x", "".join(["lane", "-x"])
+for source in sys.argv[2:]:
+    print(pickle.dumps(eval(source), int(sys.argv[1])).hex())
+"#;
+
+fn pickles(protocol: u8, sources: &[&str]) -> Vec<Vec<u8>> {
+    let output =
+        Command::new("python3").args(["-c", PRELUDE, &protocol.to_string()]).args(sources).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let byte = |pair: &[u8]| u8::from_str_radix(str::from_utf8(pair).unwrap(), 16).unwrap();
+    str::from_utf8(&output.stdout)
+        .unwrap()
+        .lines()
+        .map(|line| line.as_bytes().chunks(2).map(byte).collect())
+        .collect()
+}
+
+fn plain(pickle: &[u8]) -> [u8; 32] {
+    digest(pickle, &|_| None)
+}
+
+#[test]
+fn equal_values_have_equal_digests_though_their_pickles_differ() {
+    let pairs = [
+        ["[word, word]", "[word, same]"],
+        ["{0, 8, 16}", "set([16, 8, 0][:])"],
+        ["frozenset([0, 8])", "frozenset([8, 0])"],
+        ["{'a': 1, 'b': [2]}", "{'b': [2], 'a': 1}"],
+        ["dict.fromkeys(range(40000))", "dict.fromkeys(reversed(range(40000)))"],
+        ["c.defaultdict(list, a=1, b=2)", "c.defaultdict(list, b=2, a=1)"],
+        ["Leg(word, word)", "Leg(word, same)"],
+        ["ring(word, word)", "ring(word, same)"],
+        ["knot(a=1, b=2)", "knot(b=2, a=1)"],
+        ["[doubled(100), word, word]", "[doubled(100), word, same]"],
+    ];
+    for protocol in 2..=5 {
+        for (pair, pickles) in pairs.iter().zip(pickles(protocol, pairs.as_flattened()).chunks(2)) {
+            assert_ne!(pickles[0], pickles[1], "{pair:?} proves nothing");
+            assert_eq!(plain(&pickles[0]), plain(&pickles[1]), "{pair:?}, protocol {protocol}");
+        }
+    }
+}
+
+#[test]
+fn unequal_values_have_unequal_digests() {
+    let sources = "None; 0; 1; -1; 255; 2**64; 2**200; -2**200; 1.5; ''; '1'; b'1'; (); []; {}; set(); [[]]; [1, 2]; [2, 1]; \
+        [[1], 2]; [1, [2]]; (1, 2); {1, 2}; {1: 2}; {2: 1}; {1: 2, 3: 4}; {1: 4, 3: 2}; ['ab', 'c']; ['a', 'bc']; \
+        Leg(1); Leg(2); Leg(None, 1); Leg; Set(1); Set(2); ring(1); ring(2); ring(1, [1]); decimal.Decimal('0.1'); \
+        c.OrderedDict(a=1, b=2); c.OrderedDict(b=2, a=1); c.deque([1]); c.deque([2])";
+    let sources: Vec<_> = sources.split("; ").collect();
+    for protocol in 2..=5 {
+        let digests: std::collections::HashSet<_> =
+            pickles(protocol, &sources).iter().map(|it| plain(it)).collect();
+        assert_eq!(digests.len(), sources.len());
+    }
+}
+
+#[test]
+fn refs_count_by_their_stand_ins() {
+    let all = pickles(5, &["{'r': b'a' * 16}", "{'r': b'b' * 16}", "{'r': b'z' * 16}"]);
+    let renamed = |pickle| digest(pickle, &|id| (id[0] != b'z').then_some([b'z'; 16]));
+    assert_eq!(renamed(&all[0]), renamed(&all[1]));
+    assert_ne!(renamed(&all[0]), renamed(&all[2]));
+    assert_ne!(plain(&all[0]), plain(&all[1]));
+}
+
+#[test]
+fn values_are_shown_as_python_shows_them() {
+    let reprs = [
+        "[None, True, -3, 70000, 18446744073709551616, 2.0, 0.1]",
+        r"{'é\n\x1b': (b'\x00a',), 2: set(), 3: frozenset({1})}",
+        "Leg(km=12.5, lane=Leg(km=(), lane={4}))",
+    ];
+    for (repr, pickle) in reprs.iter().zip(pickles(5, &reprs)) {
+        assert_eq!(summary(&pickle, 80), *repr);
+    }
+    let all = pickles(
+        5,
+        &["ring(1)", "'x' * 10**6", "doubled(100)", "((1, None), {'lane': None, 'km': None}, (1, 'lane'))"],
+    );
+    assert_eq!(summary(&all[0], 80), "[1, ...]");
+    assert_eq!(summary(&all[1], 8), "'xxxx...");
+    assert_eq!(summary(&all[2], 500).len(), 500);
+    assert_eq!(arguments(&all[3], 80), "1, <ref>, lane=<ref>, km=None");
+}
+
+#[test]
+fn past_a_limit_the_bytes_decide() {
+    let nested = |leaf: u8, depth| [&[0x80, 5, b'K', leaf][..], &vec![0x85; depth], b"."].concat();
+    for depth in [MAX_DEPTH - 1, 100 * MAX_DEPTH, MAX_STEPS] {
+        assert_ne!(plain(&nested(1, depth)), plain(&nested(2, depth)));
+    }
+    assert_eq!(summary(&nested(1, MAX_STEPS), 80), format!("<{} bytes>", MAX_STEPS + 5));
+}
+
+fn assert_harmless(pickle: &[u8], width: usize) {
+    assert_eq!(plain(pickle), plain(pickle));
+    for text in [summary(pickle, width), arguments(pickle, width)] {
+        assert!(text.chars().count() <= width && !text.chars().any(char::is_control), "{text:?}");
+    }
+}
+
+#[test]
+fn damaged_pickles_are_harmless() {
+    let source = "((Leg(ring('abc'), {1, 2}), Set(2), knot(a=b'x')), {'k': c.OrderedDict(a=2**70)}, (0,))";
+    let whole = [pickles(2, &[source]), pickles(5, &[source])].concat();
+    let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 20_000, ..ProptestConfig::default() };
+    proptest!(config, |(which in 0..2_usize, damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 0..4), width in 0..200_usize)| {
+        let mut pickle = whole[which].clone();
+        for (at, byte) in damage {
+            *at.get_mut(&mut pickle) = byte;
+        }
+        assert_harmless(&pickle, width);
+    });
+}
+
+#[test]
+fn any_run_of_opcodes_is_harmless() {
+    let opcodes =
+        prop::sample::select(b"(01NQR)]}abestuhq\0\x01\x81\x85\x86\x87\x8f\x90\x91\x92\x93\x94".to_vec());
+    let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 20_000, ..ProptestConfig::default() };
+    proptest!(config, |(body in prop::collection::vec(opcodes, 0..12), width in 0..40_usize)| {
+        assert_harmless(&[b"\x80\x05]\x94", &body[..], b"."].concat(), width);
+    });
+}
