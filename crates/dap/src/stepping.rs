@@ -93,7 +93,7 @@ impl Adapter {
     }
 
     fn begin_step(&self, from: &Arc<Stop>, motion: Motion) -> Result<()> {
-        self.debuggee()?.step(from.key, motion);
+        self.debuggee()?.step(from, motion);
         self.threads.lock().stepping(from);
         Ok(())
     }

@@ -11,8 +11,8 @@ use hopstep_client::Embedded;
 use hopstep_session::{Error, JobId, Motion, Options, Pending, Session, Stop, StopKey, TaskId, Update};
 use parking_lot::Mutex;
 
-use crate::Script;
 use crate::script::Process;
+use crate::{Script, in_script};
 
 /// How often a watched job's owner is asked whether it has ended.
 const WATCH_EVERY: Duration = Duration::from_millis(500);
@@ -25,6 +25,8 @@ pub enum Happening {
         from: Option<StopKey>,
         outcome: Result<Arc<Stop>, Error>,
     },
+    /// A plain step has run off the end of the script, which is no failure.
+    RanOut,
     Printed {
         stream: &'static str,
         text: String,
@@ -98,19 +100,22 @@ impl Debuggee {
     }
 
     /// Returns at once. The landing or the failure is a [`Happening`].
-    pub fn step(&self, from: StopKey, motion: Motion) {
-        self.report_end(Some(from), self.session.step(from, motion, None));
+    pub fn step(&self, from: &Stop, motion: Motion) {
+        let may_run_out =
+            in_script(&from.node) && matches!(motion, Motion::Next | Motion::Step | Motion::Finish);
+        self.report_end(Some(from.key), may_run_out, self.session.step(from.key, motion, None));
     }
 
     /// Like a step.
     pub fn pause(&self, task: TaskId) {
-        self.report_end(None, self.session.pause(task, None));
+        self.report_end(None, false, self.session.pause(task, None));
     }
 
-    fn report_end(&self, from: Option<StopKey>, landing: Pending<Arc<Stop>>) {
+    fn report_end(&self, from: Option<StopKey>, may_run_out: bool, landing: Pending<Arc<Stop>>) {
         let tell = self.tell.clone();
         thread::spawn(move || match landing.wait() {
             Err(Error::Closed(_)) => {}
+            Err(Error::TaskFinished(_) | Error::MachineLost(_)) if may_run_out => tell(Happening::RanOut),
             Ok(stop) | Err(Error::Ambiguous { stop, .. }) => {
                 tell(Happening::StepEnded { from, outcome: Ok(stop) })
             }

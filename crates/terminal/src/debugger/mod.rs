@@ -80,6 +80,8 @@ struct Debugger {
     focus: Option<Focus>,
     /// Whether a step that was begun here has yet to land or fail.
     stepping: bool,
+    /// The last step ran off the end of the script, so the wait goes on until it exits.
+    ran_out: bool,
     /// Whether a catch may still bring a stop. The session's list empties before that stop comes.
     catching: bool,
     others: stops::Others,
@@ -116,6 +118,7 @@ pub fn run(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8>
         script: ScriptState::None,
         focus: None,
         stepping: false,
+        ran_out: false,
         catching: false,
         others: stops::Others::default(),
         last_job: None,

@@ -42,9 +42,9 @@ impl Debugger {
     }
 
     pub(super) fn step(&mut self, motion: Motion) -> Result<()> {
-        let from = self.focus()?.stop.key;
+        let from = self.focus()?.stop.clone();
         self.begin_step()?;
-        self.debuggee.step(from, motion);
+        self.debuggee.step(&from, motion);
         self.wait()
     }
 
@@ -74,6 +74,8 @@ impl Debugger {
             let why = |this: &Self| this.session.armed_steps().pop().map(|step| step.waiting_for);
             if !self.wait_until(|this| !this.stepping, why) {
                 self.screen.notice("The step is still under way: `wait` for it or `cancel` it.");
+            } else if std::mem::take(&mut self.ran_out) {
+                return self.wait();
             }
         } else {
             let why = |this: &Self| (this.script == ScriptState::None).then(|| "a task to stop".to_owned());
@@ -177,6 +179,7 @@ impl Debugger {
                 self.stepping = false;
                 self.screen.error(error);
             }
+            Happening::RanOut => (self.stepping, self.ran_out) = (false, true),
             Happening::JobEnded(job) => self.screen.show(format!("Job {job} has ended.")),
             Happening::Update(Update::StepWaiting(_) | Update::StepFailed { .. } | Update::Point(_))
             | Happening::Printed { .. } => {}
