@@ -1,0 +1,180 @@
+"""Attaching to running jobs, catching live traffic, and listing what runs."""
+
+import time
+
+import pytest
+from debuggees import await_file, double, gated, parent, relay, triple
+from debugging import PATIENCE, assert_no_stop, at, event, launch, line, result, running_task
+
+import hopstep
+from hopstep.debug import JobTaken, Session, TaskFinished
+from support import eventually
+
+
+@hopstep.remote
+def reads_twice(gate, log):
+    ref = double.remote(1)
+    first = hopstep.get(ref)
+    log.touch()
+    await_file(gate)
+    return first + hopstep.get(ref)  # @reads_twice
+
+
+@hopstep.remote
+def launches_late(gate):
+    await_file(gate)
+    return hopstep.get(parent.remote(1))
+
+
+@hopstep.remote
+def price(order):
+    return hopstep.get(double.remote(order["km"]))
+
+
+def test_attach_reaches_running_tasks_and_holds_their_callers(s, gate):
+    top = relay.options(node="n0", timeout=4, max_retries=0)
+    ref = top.remote(["n1", "n2"], gated, gate, 7, timeout=4, max_retries=0)
+    task = running_task(s, "gated")
+    s.attach(task.job_id)
+    s.break_at(at("gated_return"))
+    gate.touch()
+    stop = s.wait()
+    assert (stop.task_id, stop.line) == (task.task_id, line("gated_return"))
+    hops = [(frame.function, frame.node) for frame in stop.backtrace()]
+    assert hops[:3] == [("gated", "n2"), ("relay", "n1"), ("relay", "n0")]
+    time.sleep(4.5)
+    reader = stop.follow()
+    assert (reader.node, reader.line) == ("n1", line("relay_get"))
+    reader.resume()
+    assert result(ref) == 7
+
+
+def test_attach_covers_what_the_job_launches_later_and_no_other_job(s, gate):
+    ref = launches_late.remote(gate)
+    job_id = running_task(s, "launches_late").job_id
+    s.break_at("double")
+    s.attach(job_id)
+    s.attach(job_id)
+    assert result(parent.remote(5)) == 11
+    gate.touch()
+    stop = s.wait()
+    assert stop.job_id == job_id
+    stop.resume()
+    assert result(ref) == 3
+
+
+def test_a_result_that_was_read_before_the_attach_cannot_be_followed(s, gate, log):
+    ref = reads_twice.remote(gate, log)
+    eventually(log.exists)
+    s.attach(running_task(s, "reads_twice").job_id)
+    s.break_at(at("reads_twice", __file__))
+    gate.touch()
+    stop = s.wait()
+    with pytest.raises(TaskFinished):
+        stop.follow("ref")
+    stop.resume()
+    assert result(ref) == 4
+
+
+def test_a_second_session_is_told_who_has_the_job_until_the_first_detaches(s, gate):
+    ref = launch(s, gated, gate, 1)
+    job_id = running_task(s, "gated").job_id
+    with Session() as second:
+        with pytest.raises(JobTaken, match=s.id):
+            second.attach(job_id)
+        s.detach()
+        second.attach(job_id)
+        second.break_at(at("gated_return"))
+        gate.touch()
+        assert second.wait().job_id == job_id
+    assert result(ref) == 1
+
+
+def test_attaching_to_a_job_that_has_ended(s, gate):
+    ref = gated.remote(gate, 1)
+    job_id = running_task(s, "gated").job_id
+    gate.touch()
+    result(ref)
+    with pytest.raises(TaskFinished):
+        s.attach(job_id)
+
+
+def test_attaching_to_what_is_no_job(s):
+    with pytest.raises(ValueError, match="not an id"):
+        s.attach("order-17")
+    for unknown in ["8000000000000001-1", "4000000000000001-1", "0000000000000001-1"]:
+        with pytest.raises(TaskFinished):
+            s.attach(unknown)
+
+
+def test_attaches_to_a_saved_job(s, gate):
+    job = hopstep.submit(launches_late, gate)
+    s.break_at("double")
+    s.attach(job.id)
+    gate.touch()
+    stop = s.wait(PATIENCE)
+    assert stop.job_id == job.id
+    stop.resume()
+    assert job.result(PATIENCE) == 3
+    with pytest.raises(TaskFinished):
+        s.attach(job.id)
+
+
+def test_a_saved_job_can_be_marked(s):
+    s.break_at("double")
+    with s.marking():
+        job = hopstep.submit(parent, 1)
+    assert s.wait(PATIENCE).follow().task_id == job.id
+    s.detach()
+    assert job.result(PATIENCE) == 3
+
+
+def test_catch_takes_exactly_as_many_as_asked_with_what_they_launch(s):
+    s.catch("price", "order['lane'] == 'X'", count=2)
+    refs = [price.remote({"lane": "XY"[km % 2], "km": km}) for km in range(40)]
+    stops = [s.wait(PATIENCE), s.wait(PATIENCE)]
+    assert {(stop.reason, stop.eval("order['lane']")) for stop in stops} == {("catch", "'X'")}
+    eventually(lambda: len(hopstep.wait(refs, num_returns=40, timeout=0)[0]) == 38)
+    assert s.catches() == []
+    assert_no_stop(s)
+
+    assert stops[0].into().function == "double"
+    s.resume_all()
+    assert result(refs) == [2 * km for km in range(40)]
+
+
+def test_the_callers_of_a_caught_task_wait_and_are_not_debugged(s):
+    s.catch("double")
+    s.break_at(at("parent_return"))
+    ref = parent.options(timeout=2, max_retries=0).remote(1)
+    stop = s.wait(PATIENCE)
+    assert [frame.function for frame in stop.backtrace()[:2]] == ["double", "parent"]
+    time.sleep(3)
+    stop.resume()
+    assert result(ref) == 3
+
+
+def test_a_catch_expires_or_is_removed(s):
+    s.catch("double", expires=0.1)
+    s.catch("triple").remove()
+    event(s, "catch_ended")
+    assert result([double.remote(1), triple.remote(1)]) == [2, 3]
+
+
+def test_a_catch_that_would_run_code_is_refused(s):
+    with pytest.raises(ValueError, match="plain data"):
+        s.catch("double", "__import__('os').getpid() > 0")
+
+
+def test_lists_a_jobs_tree(s, gate):
+    ref = relay.options(node="n0").remote(["n1", "n2"], gated, gate, 7)
+    leaf = running_task(s, "gated")
+    eventually(lambda: [task.state for task in s.tasks(leaf.job_id)].count("blocked") == 2)
+    top, middle, _ = tasks = s.tasks(leaf.job_id)
+    assert [(task.depth, task.node) for task in tasks] == [(0, "n0"), (1, "n1"), (2, "n2")]
+    assert (top.waits_for, middle.parent_id) == ([middle.task_id], top.task_id)
+    assert "7" in leaf.args
+    assert [(job.job_id, job.state) for job in s.jobs()] == [(top.task_id, "blocked")]
+    gate.touch()
+    result(ref)
+    assert s.tasks(leaf.job_id) == []

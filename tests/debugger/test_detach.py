@@ -1,0 +1,113 @@
+"""However a session ends, its work runs on to the undebugged result."""
+
+import signal
+import subprocess
+import sys
+
+import pytest
+from debuggees import double, fan, gated, parent, relay
+from debugging import PATIENCE, at, launch, result, running_task, stop_in, within
+
+import hopstep
+from hopstep.debug import AmbiguousTarget, Session, SessionClosed, StillWaiting
+from support import environment, eventually
+
+
+def test_with_stops_that_were_never_collected(s):
+    s.break_at("double")
+    ref = launch(s, fan, 20)
+    eventually(s.stops)
+    with within(5):
+        s.detach()
+    assert result(ref) == 380
+
+
+def test_with_candidates_held(s):
+    ref, stop = stop_in(s, at("fan"), fan, 5)
+    with pytest.raises(AmbiguousTarget):
+        stop.into()
+    s.detach()
+    assert result(ref) == 20
+    with pytest.raises(SessionClosed):
+        stop.into(1)
+
+
+@pytest.mark.parametrize("step", ["next", "into", "follow", "finish"])
+def test_with_a_step_armed(s, gate, step):
+    ref, stop = stop_in(s, "gated", relay, ["n2"], gated, gate, 7)
+    with pytest.raises(StillWaiting):
+        getattr(stop, step)(timeout=0.1)
+    s.detach()
+    gate.touch()
+    assert result(ref) == 7
+
+
+def test_before_any_node_has_met_the_marker(cluster):
+    for x in range(10):
+        with Session() as s:
+            s.break_at("double")
+            ref = launch(s, parent, x)
+        with within(5):
+            assert result(ref) == 2 * x + 1
+
+
+def test_work_that_is_marked_after_the_end_runs_at_once(s):
+    s.break_at("double")
+    with s.marking():
+        s.detach()
+        with within(5):
+            assert result(parent.remote(1)) == 3
+
+
+def test_with_a_catch_set(s):
+    s.catch("double")
+    s.detach()
+    assert result(double.remote(1)) == 2
+
+
+DEBUGGER = """
+    import sys
+    from hopstep.debug import Session
+
+    session = Session(sys.argv[1])
+    session.attach(sys.argv[2])
+    stop = session.pause(sys.argv[2], timeout=30)
+    print("paused", flush=True)
+    input()
+"""
+
+
+@pytest.mark.parametrize("ending", ["exit", "kill", "freeze"])
+def test_a_debugger_that_ends_without_detaching(s, cluster, gate, write_script, ending):
+    ref = gated.remote(gate, 7)
+    command = [
+        sys.executable,
+        write_script(DEBUGGER),
+        cluster.file,
+        running_task(s, "gated").job_id,
+    ]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, env=environment(), **pipes) as debugger:
+        try:
+            assert debugger.stdout.readline() == "paused\n"
+            gate.touch()
+            assert hopstep.wait([ref], timeout=0) == ([], [ref])
+            if ending == "exit":
+                debugger.communicate("\n", PATIENCE)
+            else:
+                debugger.send_signal(signal.SIGKILL if ending == "kill" else signal.SIGSTOP)
+            with within(5 if ending == "exit" else 25):
+                assert result(ref) == 7
+        finally:
+            debugger.kill()
+
+
+def test_an_operator_sees_and_releases_a_session(s):
+    ref, stop = stop_in(s, "double", double, 1)
+    with Session() as operator:
+        (held,) = eventually(lambda: [each for each in operator.sessions() if each.id == s.id])
+        assert (held.job_ids, held.paused_task_ids) == ([stop.job_id], [stop.task_id])
+        operator.release(s.id)
+    assert result(ref) == 2
+    with pytest.raises(SessionClosed, match="released"):
+        stop.locals()

@@ -1,0 +1,259 @@
+"""Each rule of `follow`."""
+
+import time
+
+import pytest
+from debuggees import await_file, descend, double, fail, gated, parent, triple
+from debugging import PATIENCE, assert_no_stop, at, event, line, result, stop_in
+
+import hopstep
+from hopstep.debug import StillWaiting, TaskFinished
+from support import eventually
+
+
+@hopstep.remote
+def read(boxed, gate=None):
+    if gate:
+        await_file(gate)
+    value = hopstep.get(boxed[0])  # @read
+    return value  # @read_return
+
+
+@hopstep.remote
+def only_waits(boxed):
+    hopstep.wait(boxed)
+    return boxed
+
+
+@hopstep.remote
+def as_argument():
+    return hopstep.get(triple.options(node="n3").remote(double.options(node="n2").remote(1)))
+
+
+@hopstep.remote
+def passes_around():
+    boxed = hopstep.get(only_waits.remote([double.remote(1)]))
+    return hopstep.get(read.options(node="n3").remote(boxed))
+
+
+@hopstep.remote
+def many_readers():
+    ref = double.remote(1)
+    readers = [read.options(node=f"n{i}").remote([ref]) for i in range(4)]
+    return hopstep.get(readers + [triple.remote(ref) for _ in range(4)])
+
+
+@hopstep.remote
+def holds_ref(read_first):
+    ref = double.remote(1)
+    hopstep.wait([ref])
+    if read_first:
+        hopstep.get(read.options(node="n3").remote([ref]))
+    number = 5  # @holds_ref
+    return hopstep.get(triple.remote(ref))
+
+
+@hopstep.remote
+def drops(gate):
+    ref = double.remote(1)
+    await_file(gate)
+    del ref
+    time.sleep(0.1)
+    return "dropped"
+
+
+@hopstep.remote
+def rescues():
+    try:
+        return hopstep.get(fail.remote(1))  # @rescues
+    except KeyError:
+        return "rescued"
+
+
+@hopstep.remote
+def forwards():
+    return double.options(node="n2").remote(1)
+
+
+@hopstep.remote
+def unwraps():
+    inner = hopstep.get(forwards.options(node="n1").remote())
+    return hopstep.get(inner)  # @unwraps
+
+
+@hopstep.remote
+def late_reader(gate):
+    return hopstep.get(read.options(node="n3").remote([double.remote(1)], gate))
+
+
+def mark(name):
+    return line(name, __file__)
+
+
+def test_lands_on_the_readers_get_as_it_returns(s):
+    ref, stop = stop_in(s, "double", parent.options(node="n1"), 21, "n2")
+    reader = stop.follow()
+    assert (reader.function, reader.line, reader.node) == ("parent", line("parent_get"), "n1")
+    assert (reader.reason, reader.task_id) == ("follow", stop.parent_id)
+    reader = reader.next()
+    assert (reader.line, reader.eval("value")) == (line("parent_return"), "42")
+    reader.resume()
+    assert result(ref) == 43
+
+
+def test_lands_before_the_first_statement_of_a_task_that_takes_it_as_an_argument(s):
+    ref, stop = stop_in(s, "double", as_argument)
+    reader = stop.follow()
+    assert (reader.function, reader.line, reader.node) == ("triple", line("triple"), "n3")
+    assert reader.locals() == {"x": "2"}
+    reader.resume()
+    assert result(ref) == 6
+
+
+def test_waiting_and_passing_a_ref_on_are_not_reads(s):
+    ref, stop = stop_in(s, "double", passes_around)
+    reader = stop.follow()
+    assert (reader.function, reader.line, reader.node) == ("read", mark("read"), "n3")
+    reader.resume()
+    assert result(ref) == 2
+
+
+def test_exactly_one_of_many_readers_stops(s):
+    ref, stop = stop_in(s, "double", many_readers)
+    reader = stop.follow()
+    eventually(lambda: len(s.tasks(stop.job_id)) == 2, what="the other readers to end")
+    assert [each.task_id for each in s.stops()] == [reader.task_id]
+    reader.resume()
+    assert result(ref) == [2] * 4 + [6] * 4
+
+
+def test_follows_a_named_ref_that_the_debugger_has_looked_at(s):
+    ref, stop = stop_in(s, at("holds_ref", __file__), holds_ref, False)
+    described = stop.describe("ref")
+    assert (described.state, described.value) == ("ready", "2")
+    reader = stop.follow("ref")
+    assert reader.function == "triple"
+    reader.resume()
+    assert result(ref) == 6
+
+
+def test_a_result_that_was_read_elsewhere_leaves_the_stop_usable(s):
+    ref, stop = stop_in(s, at("holds_ref", __file__), holds_ref, True)
+    with pytest.raises(TaskFinished, match="read"):
+        stop.follow("ref")
+    assert stop.next().eval("number") == "5"
+    s.resume_all()
+    assert result(ref) == 6
+
+
+@pytest.mark.parametrize("expression", ["read_first", "no_such_name"])
+def test_following_what_is_not_a_ref_leaves_the_stop_usable(s, expression):
+    _, stop = stop_in(s, at("holds_ref", __file__), holds_ref, False)
+    with pytest.raises(ValueError):
+        stop.follow(expression)
+    assert stop.eval("read_first") == "False"
+
+
+def test_the_last_ref_is_dropped_unread(s, gate):
+    ref, stop = stop_in(s, "double", drops, gate)
+    with pytest.raises(StillWaiting):
+        stop.follow(timeout=0.2)
+    gate.touch()
+    with pytest.raises(TaskFinished, match="dropped"):
+        s.wait()
+    assert result(ref) == "dropped"
+
+
+def test_the_first_reader_is_a_plain_client(s):
+    ref, stop = stop_in(s, "double", double, 1)
+    with pytest.raises(StillWaiting):
+        stop.follow(timeout=0.2)
+    assert result(ref) == 2
+    with pytest.raises(TaskFinished, match="client"):
+        s.wait()
+
+
+def test_the_task_runs_past_its_own_breakpoints(s):
+    _, stop = stop_in(s, "double", parent, 1)
+    s.break_at(at("double_return"))
+    assert stop.follow().function == "parent"
+    assert_no_stop(s)
+
+
+def test_an_exception_is_read_too(s):
+    ref, stop = stop_in(s, "fail", rescues)
+    reader = stop.follow()
+    assert (reader.function, reader.line) == ("rescues", mark("rescues"))
+    reader.resume()
+    assert result(ref) == "rescued"
+
+
+def test_follows_a_ref_that_its_launcher_returned(s):
+    ref, stop = stop_in(s, "double", unwraps)
+    reader = stop.follow()
+    assert (reader.function, reader.line) == ("unwraps", mark("unwraps"))
+    reader.resume()
+    assert result(ref) == 2
+
+
+@pytest.mark.parametrize("by", ["get", "argument"])
+def test_a_reader_in_an_unmarked_job_stops_and_its_job_becomes_attached(s, by):
+    ref, stop = stop_in(s, "double", double, 1)
+    unmarked = read.remote([ref]) if by == "get" else parent.remote(ref)
+    reader = stop.follow()
+    assert reader.function == ("read" if by == "get" else "parent")
+    assert reader.job_id != stop.job_id
+    assert event(s, "attached").task_id == reader.job_id
+
+    s.break_at(at("read_return", __file__) if by == "get" else "double")
+    reader.resume()
+    assert s.wait().job_id == reader.job_id
+    s.detach()
+    assert result(unmarked) == (2 if by == "get" else 5)
+
+
+def test_says_what_it_waits_for_and_stays_armed(s, gate):
+    _, stop = stop_in(s, "double", late_reader, gate)
+    with pytest.raises(StillWaiting, match="read"):
+        stop.follow(timeout=0.5)
+    gate.touch()
+    assert s.wait(PATIENCE).function == "read"
+
+
+def test_cancelling_after_the_landing_resumes_it(s, gate):
+    ref, stop = stop_in(s, "double", late_reader, gate)
+    with pytest.raises(StillWaiting):
+        stop.follow(timeout=0.1)
+    gate.touch()
+    eventually(s.stops)
+    s.cancel_step()
+    assert result(ref) == 2
+
+
+def test_breakpoints_fire_again_once_the_step_is_cancelled(s, gate):
+    _, stop = stop_in(s, "gated", gated, gate, 1)
+    s.break_at(at("gated_return"))
+    with pytest.raises(StillWaiting):
+        stop.follow(timeout=0.1)
+    s.cancel_step()
+    gate.touch()
+    assert s.wait().line == line("gated_return")
+
+
+def test_ten_hops_down_a_recursion_and_back_up(s, cluster):
+    ref, stop = stop_in(s, "descend", descend, 10, cluster.names)
+    path = [stop]
+    for depth in range(10, 0, -1):
+        stop = stop.next().next().into()
+        assert (stop.eval("depth"), stop.node) == (str(depth - 1), cluster.names[depth % 4])
+        path.append(stop)
+
+    launchers = [frame for frame in stop.backtrace() if frame.function == "descend"]
+    assert [(f.task_id, f.node) for f in launchers] == [(p.task_id, p.node) for p in path[::-1]]
+    assert {frame.line for frame in launchers[1:]} == {line("descend_launch")}
+
+    for expected in reversed(path[:-1]):
+        stop = stop.follow()
+        assert (stop.task_id, stop.line) == (expected.task_id, line("descend_get"))
+    stop.resume()
+    assert result(ref) == 10

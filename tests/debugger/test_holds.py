@@ -1,0 +1,130 @@
+"""A pause is harmless: timers that depend on it stop, and no others do."""
+
+import threading
+import time
+
+import pytest
+from debuggees import double, gated, nap, noted, notes, relay, triple
+from debugging import PATIENCE, at, event, launch, result, stop_in
+
+import hopstep
+from hopstep.exceptions import GetTimeoutError, TaskCancelledError, TaskTimeoutError
+
+LIMIT = 2.0
+PAUSE = 3.0
+
+
+@hopstep.remote
+def impatient(boxed, how):
+    if how == "get":
+        return hopstep.get(boxed[0], timeout=LIMIT)
+    ready, _ = hopstep.wait(boxed, timeout=LIMIT)
+    return hopstep.get(ready[0]) if ready else "gave up"
+
+
+@hopstep.remote
+def race():
+    quick, slow = nap.remote(0.05, "quick"), nap.options(name="slow").remote(2.0, "slow")
+    (first,), _ = hopstep.wait([quick, slow], num_returns=1)
+    return hopstep.get(first)
+
+
+@hopstep.remote(timeout=LIMIT, max_retries=0)
+def overruns():
+    time.sleep(0.1)  # @overruns
+    time.sleep(60)
+
+
+def resume_later(stop):
+    threading.Timer(PAUSE, stop.resume).start()
+
+
+def test_task_timeouts_stop_for_the_task_and_its_ancestors(s, log):
+    top = relay.options(node="n0", timeout=LIMIT)
+    ref, stop = stop_in(s, at("noted"), top, ["n1", "n2", "n3"], noted, log, 4, timeout=LIMIT)
+    resume_later(stop)
+    assert hopstep.get(ref, timeout=LIMIT) == 8
+    assert notes(log) == ["began", "ended"]
+    assert s.events() == []
+
+
+def test_the_clients_wait_timeout_stops(s):
+    ref, stop = stop_in(s, "double", double, 1)
+    resume_later(stop)
+    assert hopstep.wait([ref], timeout=LIMIT) == ([ref], [])
+
+
+@pytest.mark.parametrize("how", ["get", "wait"])
+def test_timeouts_stop_in_an_unmarked_task_that_waits_through_others(s, how):
+    ref, stop = stop_in(s, "double", double, 1)
+    resume_later(stop)
+    waiter = impatient.options(timeout=LIMIT, max_retries=0).remote([triple.remote(ref)], how)
+    assert hopstep.get(waiter, timeout=LIMIT) == 6
+
+
+def test_other_timeouts_fire_as_usual(s, gate):
+    ref, _ = stop_in(s, "double", double, 1)
+    with pytest.raises(GetTimeoutError):
+        hopstep.get(launch(s, gated, gate, 1), timeout=0.3)
+    with pytest.raises(TaskTimeoutError):
+        result(launch(s, gated.options(timeout=0.3, max_retries=0), gate, 1))
+    with pytest.raises(GetTimeoutError):
+        hopstep.get(ref, timeout=0)
+    assert hopstep.wait([ref], timeout=0) == ([], [ref])
+
+
+def test_a_timer_goes_on_after_the_resume(s):
+    ref, stop = stop_in(s, at("overruns", __file__), overruns)
+    time.sleep(PAUSE)
+    assert stop.eval("1") == "1"
+    stop.resume()
+    resumed = time.monotonic()
+    with pytest.raises(TaskTimeoutError):
+        result(ref)
+    assert time.monotonic() - resumed > LIMIT / 2
+
+
+def test_a_neighbours_timeout_does_not_take_a_paused_task_down(s, log):
+    ref, stop = stop_in(s, at("noted"), noted.options(node="n1"), log, 4)
+    with pytest.raises(TaskTimeoutError):
+        result(launch(s, nap.options(node="n1", timeout=0.2, max_retries=0), 60, 1))
+    time.sleep(PAUSE)
+    assert stop.eval("x") == "4"
+    stop.resume()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+
+
+def test_a_paused_task_frees_its_slot(s):
+    s.break_at("double")
+    refs = [launch(s, double.options(node="n1"), x) for x in range(4)]
+    stops = [s.wait(PATIENCE) for _ in refs]
+    assert result(triple.options(node="n1").remote(1)) == 3
+    assert {stop.node for stop in stops} == {"n1"}
+
+
+def test_cancelling_waits_for_the_resume(s, gate):
+    ref, stop = stop_in(s, "gated", gated, gate, 1)
+    hopstep.cancel(ref)
+    assert event(s, "cancel_waits").task_id == stop.task_id
+    assert stop.eval("x") == "1"
+    stop.resume()
+    with pytest.raises(TaskCancelledError):
+        result(ref)
+
+
+def test_a_pause_does_not_decide_a_race(s):
+    s.break_at(at("nap"), "x == 'quick'")
+    ref = launch(s, race)
+    stop = s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    stop.resume()
+    assert result(ref) == "quick"
+
+
+def test_a_step_goes_ahead_of_a_race_that_it_would_be_stuck_behind(s):
+    s.break_at(at("nap"))
+    ref = launch(s, race)
+    stops = {stop.eval("x"): stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
+    assert stops["'slow'"].follow(timeout=PATIENCE).function == "race"
+    s.detach()
+    result(ref)

@@ -1,0 +1,209 @@
+"""Crashes are reported within 5 seconds, and a paused task outlives its callers' machines."""
+
+import os
+import signal
+import threading
+import time
+
+import pytest
+from debuggees import double, gated, gated_noted, noted, notes, parent, relay
+from debugging import PATIENCE, assert_no_stop, at, event, kinds, launch, result, stop_in, within
+
+import hopstep
+from hopstep.debug import MachineLost, Session, StillWaiting
+from support import eventually
+
+both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=5, node="n0")
+
+
+@hopstep.remote
+def changes_its_mind(log):
+    return hopstep.get(noted.options(node="n2").remote(log, hopstep.current().attempt))
+
+
+@hopstep.remote
+def tells_its_pid():
+    pid = os.getpid()
+    return "done"  # @tells_its_pid
+
+
+@both_ways
+def test_a_paused_tasks_machine_is_lost(s, cluster, harm):
+    s.break_at("double")
+    ref = launch(s, parent.options(node="n1"), 21, "n2")
+    stop = s.wait(PATIENCE)
+    with within(5):
+        getattr(cluster, harm)("n2")
+        lost = event(s, "machine_lost")
+    assert (lost.task_id, lost.node) == (stop.task_id, "n2")
+    for use in (stop.locals, stop.backtrace, stop.next, stop.into, stop.follow, stop.resume):
+        with pytest.raises(MachineLost):
+            use()
+
+    retry = s.wait(PATIENCE)
+    assert (retry.task_id, retry.attempt) == (stop.task_id, 2)
+    assert kinds(s) == ["machine_lost", "retrying", "breakpoints_kept"]
+    retry.resume()
+    assert result(ref) == 43
+
+
+@pytest.mark.parametrize("use", ["locals", "backtrace", "resume", "next"])
+def test_using_a_stop_whose_machine_has_just_gone_silent(s, cluster, use):
+    _, stop = stop_in(s, "double", double.options(node="n2"), 1)
+    cluster.freeze("n2")
+    with within(5), pytest.raises(MachineLost):
+        getattr(stop, use)()
+
+
+def test_a_paused_tasks_worker_dies(s):
+    ref, stop = stop_in(s, at("tells_its_pid", __file__), tells_its_pid)
+    os.kill(int(stop.eval("pid")), signal.SIGKILL)
+    with within(5):
+        event(s, "machine_lost")
+    with pytest.raises(MachineLost):
+        stop.next()
+    assert result(ref) == "done"
+
+
+def test_an_evicted_machine_never_runs_its_old_attempt(s, cluster, log):
+    ref, stop = stop_in(s, at("noted"), noted.options(node="n2"), log, 4)
+    cluster.freeze("n2")
+    with pytest.raises(MachineLost):
+        stop.resume()
+    assert result(ref) == 8
+    cluster.thaw("n2")
+    time.sleep(1)
+    s.detach()
+    time.sleep(2)
+    assert notes(log) == ["began", "began", "ended"]
+
+
+def test_a_short_stall_is_not_a_death(s, cluster):
+    ref, stop = stop_in(s, "double", double.options(node="n2"), 1)
+    cluster.freeze("n2")
+    time.sleep(0.5)
+    cluster.thaw("n2")
+    stop.resume()
+    assert (result(ref), s.events()) == (2, [])
+
+
+@both_ways
+@pytest.mark.parametrize("timeout", [0.5, 5])
+def test_the_childs_machine_is_lost_during_into(s, cluster, harm, timeout):
+    ref, stop = stop_in(s, at("parent_launch"), parent.options(node="n1"), 21, "n2")
+    cluster.freeze("n2")
+    with within(5):
+        if harm == "kill":
+            threading.Timer(0.2, cluster.kill, ["n2"]).start()
+        with pytest.raises(MachineLost, match="n2"):
+            stop.into(timeout=timeout)
+    assert result(ref) == 43
+    assert_no_stop(s)
+
+
+@both_ways
+def test_the_readers_machine_is_lost_during_follow(s, cluster, harm):
+    _, stop = stop_in(s, "double", parent.options(node="n1"), 21, "n2")
+    with within(5), pytest.raises(MachineLost, match="n1"):
+        getattr(cluster, harm)("n1")
+        stop.follow()
+
+
+@both_ways
+def test_an_armed_step_fails_when_its_machine_is_lost(s, cluster, gate, harm):
+    _, stop = stop_in(s, "gated", relay.options(node="n1"), ["n2"], gated, gate, 1)
+    with pytest.raises(StillWaiting):
+        stop.follow(timeout=0.1)
+    with within(5), pytest.raises(MachineLost, match="n2"):
+        getattr(cluster, harm)("n2")
+        s.wait(timeout=1)
+
+
+def test_errors_need_no_control_group(s, cluster):
+    _, stop = stop_in(s, at("parent_launch"), parent.options(node="n1"), 21, "n2")
+    cluster.freeze("n2", "n3", "n4")
+    with within(5), pytest.raises(MachineLost):
+        stop.into()
+
+
+def test_stepping_goes_on_without_a_control_group(s, cluster):
+    ref, stop = stop_in(s, at("parent_launch"), parent.options(node="n1"), 21, "n0")
+    cluster.kill("n2", "n3", "n4")
+    time.sleep(4)
+    stop.into().follow().resume()
+    assert result(ref) == 43
+
+
+@both_ways
+@pytest.mark.parametrize("victims", [["n2"], ["n1"], ["n0"], ["n1", "n2"]], ids="+".join)
+def test_a_paused_task_outlives_its_parent_grandparent_and_gateway(s, cluster, log, harm, victims):
+    top = relay.options(node="n1", timeout=6)
+    s.break_at(at("noted"))
+    ref = launch(s, top, ["n2", "n3"], noted, log, 4, timeout=6)
+    stop = s.wait(PATIENCE)
+    getattr(cluster, harm)(*victims)
+    if victims == ["n0"]:
+        cluster.wait_for_state("n0", "lost")
+    else:
+        assert event(s, "adopted").task_id == stop.task_id
+    assert_no_stop(s, 7)
+
+    assert stop.eval("x") == "4"
+    reader = stop.follow()
+    assert reader.function == "relay"
+    reader.resume()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+    assert "machine_lost" not in kinds(s)
+
+
+def test_a_task_that_resumes_before_its_parents_retry_still_runs_once(s, cluster, log):
+    ref, stop = stop_in(s, at("noted"), relay.options(node="n1"), ["n2"], noted, log, 4)
+    cluster.freeze("n1")
+    stop.resume()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+
+
+def test_a_task_whose_retried_parent_launches_something_else_is_an_orphan(s, cluster, log):
+    ref, stop = stop_in(s, at("noted"), changes_its_mind.options(node="n1"), log)
+    cluster.kill("n1")
+    assert event(s, "orphaned").task_id == stop.task_id
+    assert result(ref) == 4
+    assert stop.next().eval("doubled") == "2"
+
+
+def test_work_that_a_retry_replaces_is_never_shown(s, cluster, gate, log):
+    s.break_at(at("gated_noted"))
+    ref = launch(s, relay.options(node="n1"), ["n2"], gated_noted, gate, log, 4)
+    eventually(lambda: notes(log))
+    cluster.kill("n1")
+    event(s, "retrying")
+    gate.touch()
+    stop = s.wait(PATIENCE)
+    assert_no_stop(s, 1)
+    stop.resume()
+    assert (result(ref), notes(log).count("ended")) == (8, 1)
+
+
+def test_a_saved_job_keeps_its_session_when_its_owner_dies(cluster, log):
+    with Session(node="n3") as s:
+        s.break_at(at("noted"))
+        with s.marking():
+            job = hopstep.submit(relay.options(node="n0"), ["n2"], noted, log, 4)
+        stop = s.wait(PATIENCE)
+        cluster.kill("n0")
+        event(s, "adopted")
+        stop.follow().resume()
+        assert (job.result(PATIENCE), notes(log)) == (8, ["began", "ended"])
+
+
+def test_detach_does_not_wait_for_a_silent_machine(s, cluster):
+    ref, _ = stop_in(s, "double", double.options(node="n2"), 1)
+    cluster.freeze("n2")
+    with within(5):
+        s.detach()
+    assert result(ref) == 2
