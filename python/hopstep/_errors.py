@@ -127,7 +127,8 @@ def _unpack(name: str, message: str, function: str, text: str, pickles: list[byt
     if cause is not None and not isinstance(cause, _NEVER_RERAISED):
         # Some classes cannot be subclassed, or only made by their own constructor.
         with contextlib.suppress(Exception):
-            both: Any = _assemble(_also_task_error(type(cause)), *_parts(cause))
+            kind: Any = type(cause)
+            both: Any = _assemble(_also_task_error(kind), *_parts(cause))
             vars(both)["_remote_message"] = f"{message}\n\n{text}"
             error = both
     vars(error).update(cause=cause, function_name=function, traceback_str=text)

@@ -1,6 +1,5 @@
 """The fork server, which a node starts. All that is imported here is shared by its workers."""
 
-import functools
 import gc
 import sys
 import threading
@@ -14,7 +13,6 @@ _start = threading.Thread.start
 _submit = ThreadPoolExecutor.submit
 
 
-@functools.wraps(_start)
 def _start_for_task(self: threading.Thread) -> None:
     """A thread belongs to the task that starts it."""
     owned_run = _core.owned(self.run)
@@ -28,7 +26,6 @@ def _start_for_task(self: threading.Thread) -> None:
     _start(self)
 
 
-@functools.wraps(_submit)
 def _submit_for_task(
     self: ThreadPoolExecutor, function: Callable[..., Any], /, *args: Any, **kwargs: Any
 ) -> "Future[Any]":
@@ -44,7 +41,7 @@ def main() -> None:
     _importer.install()
     sys.breakpointhook = _core.breakpoint
     threading.Thread.start = _start_for_task  # type: ignore[method-assign]
-    ThreadPoolExecutor.submit = _submit_for_task  # type: ignore[method-assign]
+    ThreadPoolExecutor.submit = _submit_for_task  # type: ignore[method-assign, assignment]
     # A collection would write to every shared object, and so copy its page.
     gc.freeze()
     _core.serve(_prepare_worker)

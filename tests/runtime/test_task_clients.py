@@ -1,0 +1,126 @@
+"""A client's life: connecting, shutting down, Ctrl-C, forking, and the embedded cluster."""
+
+import signal
+import subprocess
+import sys
+import threading
+
+import psutil
+import pytest
+from runtime_tasks import echo, gated, spin
+
+import hopstep
+from support import environment, eventually, is_running, run_script
+
+
+def test_init_twice_shutdown_and_init_again(cluster):
+    old = echo.remote(1)
+    with pytest.raises(RuntimeError, match="already initialised"):
+        hopstep.init(cluster.file)
+    hopstep.init(cluster.file, ignore_reinit_error=True)
+    assert hopstep.get(old) == 1
+    hopstep.shutdown()
+    hopstep.shutdown()
+    assert not hopstep.is_initialized()
+    with hopstep.init(address=cluster.file, node="n2", log_to_driver=True):
+        assert hopstep.get(echo.remote(2)) == 2
+        for use in (hopstep.get, echo.remote, lambda ref: echo.remote([ref])):
+            with pytest.raises((RuntimeError, TypeError), match="has shut down"):
+                use(old)
+    assert not hopstep.is_initialized()
+
+
+def test_a_bad_address_is_a_clear_error(tmp_path):
+    with pytest.raises(ConnectionError, match=r"nowhere\.json"):
+        hopstep.init(tmp_path / "nowhere.json")
+    assert not hopstep.is_initialized()
+
+
+def test_the_first_call_connects_to_the_cluster_in_the_environment(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep as ray
+        print(ray.get(ray.remote(lambda: len(ray.nodes())).remote()), ray.is_initialized())
+    """)
+    assert run_script(script, cluster=shared_cluster).stdout == "4 True\n"
+
+
+def test_shutdown_wakes_a_waiting_thread_and_ends_the_clients_work(cluster, tmp_path):
+    ref, errors = spin.remote(tmp_path / "pid"), []
+
+    def wait():
+        with pytest.raises((ConnectionError, RuntimeError), match="shut down") as caught:
+            hopstep.get(ref)
+        errors.append(caught.value)
+
+    thread = threading.Thread(target=wait)
+    thread.start()
+    eventually((tmp_path / "pid").exists)
+    pid = int((tmp_path / "pid").read_text())
+    hopstep.shutdown()
+    thread.join()
+    assert errors
+
+    def is_idle():
+        try:
+            return psutil.Process(pid).cpu_percent(0.2) == 0
+        except psutil.NoSuchProcess:
+            return True
+
+    eventually(is_idle)
+
+
+@pytest.mark.parametrize("ending", ["exit", "kill"])
+def test_an_embedded_cluster_ends_with_its_script(write_script, ending):
+    script = write_script("""
+        import hopstep
+        hopstep.init(num_cpus=2)
+        print(hopstep.get(hopstep.remote(lambda: 6 * 7).remote()), flush=True)
+        input()
+    """)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, script], env=environment(), **pipes) as process:
+        assert process.stdout.readline() == "42\n"
+        family = [child.pid for child in psutil.Process(process.pid).children(recursive=True)]
+        assert len(family) >= 3
+        if ending == "kill":
+            process.kill()
+        else:
+            process.communicate("\n")
+            assert process.returncode == 0
+    eventually(lambda: not any(map(is_running, family)))
+
+
+@pytest.mark.parametrize("call", [hopstep.get, lambda ref: hopstep.wait([ref])])
+def test_ctrl_c_interrupts_a_wait_and_leaves_the_ref_usable(cluster, tmp_path, call):
+    ref = gated.remote(tmp_path / "go", "late")
+    main = threading.main_thread().ident
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.2, signal.pthread_kill, (main, signal.SIGINT)).start()
+        call(ref)
+    signal.signal(signal.SIGINT, before)
+    (tmp_path / "go").touch()
+    assert hopstep.get(ref) == "late"
+
+
+def test_a_forked_child_is_a_new_client_and_harms_nothing(shared_cluster, write_script):
+    script = write_script("""
+        import os, sys, hopstep
+        double = hopstep.remote(lambda n: 2 * n)
+        ref = double.remote(1)
+        if (pid := os.fork()) == 0:
+            try:
+                hopstep.get(ref)
+            except RuntimeError as error:
+                print("forked from" in str(error))
+            del ref
+            print(hopstep.get(double.remote(2)))
+            sys.exit()
+        os.waitpid(pid, 0)
+        print(hopstep.get([ref, double.remote(3)]))
+    """)
+    assert run_script(script, cluster=shared_cluster).stdout == "True\n4\n[2, 6]\n"
+
+
+def test_a_flood_of_launches_all_finish(cluster):
+    assert sum(hopstep.get([echo.remote(n) for n in range(50_000)])) == sum(range(50_000))

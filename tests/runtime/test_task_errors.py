@@ -1,0 +1,127 @@
+"""How a task's exception, or a value that cannot travel, reaches the reader."""
+
+import json
+import pickle
+import sys
+import threading
+
+import pytest
+from runtime_tasks import add, echo, fail
+
+import hopstep
+from hopstep.exceptions import RayTaskError, TaskError
+
+pytestmark = pytest.mark.usefixtures("cluster")
+
+
+class Overweight(Exception):
+    def __init__(self, *, kg, limit):
+        super().__init__(f"{kg} kg is over {limit}")
+        self.kg = kg
+
+
+def raised_by(function) -> TaskError:
+    with pytest.raises(TaskError) as caught:
+        hopstep.get(hopstep.remote(function).remote())
+    return caught.value
+
+
+def test_an_exception_is_its_own_type_with_the_remote_traceback():
+    def divide():
+        return 1 / 0  # the remote line
+
+    error = raised_by(divide)
+    assert isinstance(error, ZeroDivisionError) and isinstance(error, RayTaskError)
+    assert type(error.cause) is ZeroDivisionError
+    assert error.args == ("division by zero",)
+    assert "# the remote line" in str(error) and __file__ in str(error)
+
+
+def test_the_traceback_crosses_nested_tasks():
+    @hopstep.remote
+    def descend(depth):
+        if depth == 0:
+            raise KeyError("lane")
+        return hopstep.get(descend.remote(depth - 1))
+
+    with pytest.raises(KeyError) as caught:
+        hopstep.get(descend.remote(30))
+    assert caught.value.args == ("lane",)
+    assert str(caught.value).count("in descend") == 31
+
+
+def test_a_failed_argument_fails_the_task_that_takes_it():
+    with pytest.raises(ValueError, match="upstream"):
+        hopstep.get(add.remote(add.remote(fail.remote(ValueError("upstream")))))
+
+
+def test_attributes_survive_whatever_the_constructor():
+    def weigh():
+        raise Overweight(kg=9, limit=5)
+
+    error = raised_by(weigh)
+    assert isinstance(error, Overweight) and error.kg == 9 and "9 kg is over 5" in str(error)
+    again = pickle.loads(pickle.dumps(error))
+    assert isinstance(again, Overweight) and str(again) == str(error)
+
+    missing = raised_by(lambda: open("/no/such/file"))  # noqa: SIM115
+    assert isinstance(missing, FileNotFoundError)
+    assert (missing.errno, missing.filename) == (2, "/no/such/file")
+    garbled = raised_by(lambda: json.loads("{"))
+    assert isinstance(garbled, json.JSONDecodeError) and garbled.pos == 1
+    assert raised_by(lambda: b"\xff".decode()).start == 0
+
+
+def test_exception_groups_keep_their_members():
+    def both():
+        raise ExceptionGroup("two", [ValueError(1), KeyError(2)])
+
+    assert [type(member) for member in raised_by(both).exceptions] == [ValueError, KeyError]
+
+
+def test_an_unpicklable_exception_keeps_its_type_and_text():
+    def locked():
+        error = LookupError("held", threading.Lock())
+        error.lock, error.lane = threading.Lock(), "X"
+        raise error
+
+    error = raised_by(locked)
+    assert isinstance(error, LookupError) and error.lane == "X" and "held" in str(error)
+
+
+def test_an_exception_whose_class_the_reader_lacks_is_its_builtin_base():
+    def exotic():
+        module = sys.modules["only_there"] = type(sys)("only_there")
+        module.Odd = type("Odd", (ValueError,), {"__module__": "only_there"})
+        raise module.Odd("rare")
+
+    error = raised_by(exotic)
+    assert isinstance(error, ValueError) and "only_there.Odd: rare" in str(error)
+
+
+@pytest.mark.parametrize("error", [SystemExit(3), KeyboardInterrupt("typed")])
+def test_an_exit_in_a_task_does_not_end_its_reader(error):
+    with pytest.raises(TaskError, match=type(error).__name__) as caught:
+        hopstep.get(fail.remote(error))
+    assert not isinstance(caught.value, type(error))
+
+
+def test_a_missing_module_is_named():
+    error = raised_by(lambda: __import__("no_such_module"))
+    assert isinstance(error, ModuleNotFoundError) and error.name == "no_such_module"
+
+
+def test_what_cannot_be_pickled_says_which_and_harms_nothing():
+    lock = threading.Lock()
+    with pytest.raises(TypeError, match="the arguments of echo"):
+        echo.remote(lock)
+    with pytest.raises(TypeError, match="the function <lambda>"):
+        hopstep.remote(lambda: lock).remote()
+    assert "the result of <lambda>" in str(raised_by(lambda: threading.Lock()))
+    assert hopstep.get(echo.remote(1)) == 1
+
+
+def test_oversized_values_are_refused():
+    with pytest.raises(ValueError, match="the limit is 256 MiB"):
+        hopstep.put(bytes(257 << 20))
+    assert "the limit is 256 MiB" in str(raised_by(lambda: bytes(257 << 20)))

@@ -1,0 +1,98 @@
+"""`submit` and `job`."""
+
+import uuid
+
+import pytest
+from runtime_tasks import add, announce, block_until, echo, fail, gated, whoami
+
+import hopstep
+from hopstep.exceptions import GetTimeoutError, ObjectLostError
+from support import eventually, run_script
+
+
+def test_a_job_takes_arguments_refs_and_options(cluster):
+    assert hopstep.submit(add, hopstep.put(1), b=echo.remote(2)).result() == 3
+    assert hopstep.submit(lambda boxed: hopstep.get(boxed), [hopstep.put(4)]).result() == [4]
+    job = hopstep.submit(whoami.options(node="n3"))
+    assert (job.result().node, job.result().job_id) == ("n3", job.id)
+    assert hopstep.get(hopstep.submit(lambda: add.remote(5)).result()) == 5
+    with pytest.raises(KeyError, match="saved"):
+        hopstep.submit(fail, KeyError("saved")).result()
+
+
+def test_the_same_key_gives_the_same_job(cluster):
+    key = str(uuid.uuid4())
+    first, second = (hopstep.submit(echo, value, key=key) for value in ("first", "second"))
+    assert first.id == second.id and second.result() == "first"
+    assert hopstep.submit(echo, "third", key=key).result() == "first"
+    assert hopstep.submit(echo, 1).id != hopstep.submit(echo, 1).id
+
+
+def test_result_times_out_and_the_job_runs_on(cluster, tmp_path):
+    job = hopstep.submit(gated, tmp_path / "go", "late")
+    with pytest.raises(GetTimeoutError):
+        job.result(timeout=0.05)
+    (tmp_path / "go").touch()
+    assert job.result() == "late"
+
+
+def test_unknown_jobs_and_bad_ids(cluster):
+    with pytest.raises(ObjectLostError):
+        hopstep.job("4000000000000001-1").result()
+    with pytest.raises(ValueError, match="not an id"):
+        hopstep.job("order-17")
+    with pytest.raises(ValueError, match="not a saved job"):
+        hopstep.job(hopstep.get(whoami.remote()).job_id)
+
+
+def test_a_job_outlives_its_client_and_any_client_reads_it(cluster, write_script, tmp_path):
+    write_script("RATE = 7", "tariff.py")
+    script = write_script("""
+        import os, sys, time, hopstep, tariff
+
+        @hopstep.remote
+        def rate():
+            return tariff.RATE
+
+        @hopstep.remote
+        def price(gate):
+            while not os.path.exists(gate):
+                time.sleep(0.01)
+            return 6 * hopstep.get(rate.remote())
+
+        print(hopstep.submit(price, sys.argv[1]).id, flush=True)
+        os._exit(0)
+    """)
+    job_id = run_script(script, tmp_path / "go", cluster=cluster).stdout.strip()
+    (tmp_path / "go").touch()
+    for name in cluster.names:
+        hopstep.shutdown()
+        hopstep.init(cluster.file, node=name)
+        assert hopstep.job(job_id).result() == 42
+
+
+def test_a_job_outlives_the_node_that_took_and_ran_it(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, node="n1")
+
+    @hopstep.remote(node="n1")
+    def slow():
+        announce(tmp_path / "started", "")
+        block_until(tmp_path / "go")
+        return hopstep.current().node
+
+    job = hopstep.submit(slow)
+    eventually((tmp_path / "started").exists)
+    cluster.wipe("n1")
+    (tmp_path / "go").touch()
+    assert job.result() in ("n0", "n2")
+
+
+def test_a_result_survives_a_crash_of_every_node(make_cluster):
+    cluster = make_cluster(nodes=3)
+    job = hopstep.submit(uuid.uuid4)
+    value = job.result()
+    cluster.kill(*cluster.names)
+    hopstep.shutdown()
+    cluster.restart()
+    hopstep.init(cluster.file)
+    assert job.result() == value
