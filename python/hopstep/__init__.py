@@ -6,10 +6,12 @@ import os
 
 from hopstep import _core, exceptions
 from hopstep._core import (
+    Connection,
     Job,
     ObjectRef,
     RemoteFunction,
     TaskContext,
+    WithOptions,
     __version__,
     cancel,
     current,
@@ -24,14 +26,14 @@ from hopstep._core import (
     submit,
     wait,
 )
-from hopstep._core import Connection as Connection
-from hopstep._core import WithOptions as WithOptions
 
 __all__ = [
+    "Connection",
     "Job",
     "ObjectRef",
     "RemoteFunction",
     "TaskContext",
+    "WithOptions",
     "__version__",
     "cancel",
     "current",

@@ -44,6 +44,15 @@ pub(crate) fn cluster_file(py: Python<'_>) -> PyResult<PathBuf> {
     }
 }
 
+/// The node that this process's client was told to connect through.
+#[cfg(feature = "debugger")]
+pub(crate) fn preferred_node() -> Option<String> {
+    match &link::Link::current()?.port {
+        link::Port::Client(client) => client.preferred_node.clone(),
+        link::Port::Worker(_) => None,
+    }
+}
+
 /// Runs the `hopstep` command, and gives its exit code.
 #[pyfunction]
 fn main(py: Python<'_>, args: Vec<OsString>, python: PathBuf) -> i32 {

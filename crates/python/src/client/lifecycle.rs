@@ -156,8 +156,15 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
         py.detach(connecting).map_err(|error| PyConnectionError::new_err(error.to_string()))?;
     replies.client.get_or_init(|| Arc::downgrade(&client));
     let mint = client.mint();
-    let port =
-        ClientPort { client, replies, cluster_file, embedded: Mutex::new(embedded), code: Mutex::default() };
+    let port = ClientPort {
+        client,
+        replies,
+        cluster_file,
+        #[cfg(feature = "debugger")]
+        preferred_node: wanted.node.clone(),
+        embedded: Mutex::new(embedded),
+        code: Mutex::default(),
+    };
     Ok(Link::install(Port::Client(port), mint))
 }
 
@@ -204,7 +211,7 @@ pub fn disown() {
     if let Port::Client(port) = &link.port
         && let Some(embedded) = port.embedded.try_lock().and_then(|mut embedded| embedded.take())
     {
-        std::mem::forget(embedded);
+        embedded.disown();
     }
     std::mem::forget(link);
 }

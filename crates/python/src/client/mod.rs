@@ -26,6 +26,9 @@ pub struct ClientPort {
     client: Arc<Client>,
     replies: Arc<Replies>,
     pub cluster_file: PathBuf,
+    /// The node that `init` was told to connect through. A session goes the same way.
+    #[cfg(feature = "debugger")]
+    pub preferred_node: Option<String>,
     embedded: Mutex<Option<Embedded>>,
     code: Mutex<Option<Arc<Defined>>>,
 }
