@@ -2,7 +2,7 @@
 
 import queue
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple, Protocol
 
@@ -27,6 +27,13 @@ class Job(NamedTuple):
 Ended = Iterator[tuple[Job, Price | Exception]]
 
 
+def _outcome(read: Callable[[Any], Price], handle: object) -> Price | Exception:
+    try:
+        return read(handle)
+    except Exception as error:
+        return error
+
+
 class Entry(Protocol):
     def launch(self, order: Order, job: Job) -> None: ...
 
@@ -41,7 +48,7 @@ class Remote:
     """Jobs enter by `.remote()`, and one thread waits for them all."""
 
     def __init__(self) -> None:
-        self._jobs: dict[Any, Job] = {}
+        self._jobs: dict[hopstep.ObjectRef[Price], Job] = {}
 
     def __len__(self) -> int:
         return len(self._jobs)
@@ -57,12 +64,7 @@ class Remote:
         if ready and rest:
             ready += hopstep.wait(rest, num_returns=len(rest), timeout=0)[0]
         for ref in ready:
-            outcome: Price | Exception
-            try:
-                outcome = hopstep.get(ref)
-            except Exception as error:
-                outcome = error
-            yield self._jobs.pop(ref), outcome
+            yield self._jobs.pop(ref), _outcome(hopstep.get, ref)
 
 
 class Saved:
@@ -91,12 +93,7 @@ class Saved:
             future = self._ended.get(timeout=timeout)
         except queue.Empty:
             return
-        outcome: Price | Exception
-        try:
-            outcome = future.result()
-        except Exception as error:
-            outcome = error
-        yield self._jobs.pop(future), outcome
+        yield self._jobs.pop(future), _outcome(Future.result, future)
 
 
 ENTRIES: dict[str, type[Remote | Saved]] = {"remote": Remote, "saved": Saved}

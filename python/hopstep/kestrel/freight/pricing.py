@@ -6,9 +6,9 @@ price_route ── price_leg (1 to 8) ─┬─ look_up_tolls      read by `get`
 """
 
 from operator import itemgetter
-from typing import Any
 
 import hopstep
+from hopstep import ObjectRef, RemoteFunction
 
 from . import tariffs
 from .ledger import forward, settle
@@ -56,14 +56,13 @@ def pick_carrier(leg: Leg, *quotes: Price, docket: Docket) -> Price:
     return settle("pick_carrier", cheapest["cents"], leg["pick_work"], docket, quotes)
 
 
-def request_quotes(leg: Leg, docket: Docket) -> list[Any]:
+def request_quotes(leg: Leg, docket: Docket) -> list[ObjectRef[Price]]:
     # Carriers are not told who else is bidding.
     tender: Leg = {**leg, "carriers": []}
     return [launch(quote, docket, tender, carrier) for carrier in leg["carriers"]]
 
 
-def launch(function: Any, docket: Docket, *args: Any) -> Any:
+def launch(function: RemoteFunction[Price], docket: Docket, *args: object) -> ObjectRef[Price]:
     """Launches a pricing task, with any options that the docket has for it."""
-    if docket["options"]:
-        function = function.options(**docket["options"].get(function.__name__, {}))
-    return function.remote(*args, docket=docket)
+    options = docket["options"].get(function.__name__)
+    return (function.options(**options) if options else function).remote(*args, docket=docket)
