@@ -4,17 +4,18 @@ pub mod script;
 
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute};
+use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, ToTracer};
 use hopstep_protocol::worker::{FromWorker, Offer};
 use hopstep_protocol::{ObjectId, PeerId, Ticket};
 use hopstep_tracer::{self as tracer, ThreadHandle};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use smallvec::SmallVec;
 
 use crate::link::{Link, Port};
 use crate::refs::ObjectRef;
-use crate::worker::{Attempt, Loaded};
+use crate::worker::{Attempt, Loaded, Worker};
 
 /// A `ContextVar`, made when a session first marks anything.
 static MARKING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
@@ -69,8 +70,34 @@ impl tracer::Host for Host {
 
     fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {
         let Port::Worker(worker) = &self.0.port else { return Vec::new() };
-        worker.attempt(ticket).map(|attempt| attempt.threads.lock().to_vec()).unwrap_or_default()
+        worker.attempt(ticket).map(|attempt| attempt.threads.lock().running.to_vec()).unwrap_or_default()
     }
+}
+
+/// An attempt's threads, as the tracer sees them.
+#[derive(Default)]
+pub struct Threads {
+    running: SmallVec<[ThreadHandle; 1]>,
+    has_begun: bool,
+    /// What came for it after its seat was won, and before its thread had Python's lock.
+    early: Vec<ToTracer>,
+}
+
+pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
+    if let ToTracer::Trace { ticket, .. } | ToTracer::Pause { ticket, .. } = message
+        && let Some(attempt) = worker.attempt(ticket)
+        && let threads @ Threads { has_begun: false, .. } = &mut *attempt.threads.lock()
+    {
+        return threads.early.push(message);
+    }
+    tracer::handle(py, message);
+}
+
+pub fn begin(py: Python<'_>, attempt: &Attempt) {
+    let running = SmallVec::from_buf([ThreadHandle::current(py)]);
+    let begun = Threads { running, has_begun: true, early: Vec::new() };
+    let before = std::mem::replace(&mut *attempt.threads.lock(), begun);
+    before.early.into_iter().for_each(|message| tracer::handle(py, message));
 }
 
 /// What to send in place of running the task, if a catch takes it.
@@ -93,7 +120,7 @@ pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
 }
 
 pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
-    attempt.threads.lock().clear();
+    attempt.threads.lock().running.clear();
     let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
     tracer::leave(py, attempt.ticket, error).and(value)
 }
@@ -105,10 +132,10 @@ impl<'a, 'py> SideThread<'a, 'py> {
     pub fn start(py: Python<'py>, attempt: &'a Attempt) -> Option<Self> {
         let mut threads = attempt.threads.lock();
         let thread = ThreadHandle::current(py);
-        if threads.is_empty() || threads.contains(&thread) {
+        if threads.running.is_empty() || threads.running.contains(&thread) {
             return None;
         }
-        threads.push(thread);
+        threads.running.push(thread);
         drop(threads);
         tracer::thread_started(py, attempt.ticket);
         Some(Self(py, attempt))
@@ -117,7 +144,7 @@ impl<'a, 'py> SideThread<'a, 'py> {
 
 impl Drop for SideThread<'_, '_> {
     fn drop(&mut self) {
-        self.1.threads.lock().retain(|thread| *thread != ThreadHandle::current(self.0));
+        self.1.threads.lock().running.retain(|thread| *thread != ThreadHandle::current(self.0));
         tracer::thread_ended(self.0);
     }
 }

@@ -251,7 +251,7 @@ impl Worker {
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
                 ToWorker::Interrupt(ticket) => Python::attach(|py| self.interrupt(py, ticket)),
                 #[cfg(feature = "debugger")]
-                ToWorker::Debug(message) => Python::attach(|py| hopstep_tracer::handle(py, *message)),
+                ToWorker::Debug(message) => Python::attach(|py| crate::debug::handle(py, self, *message)),
                 ToWorker::Setup { .. } | ToWorker::Print(_) => {}
             }
         }

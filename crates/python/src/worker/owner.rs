@@ -29,7 +29,7 @@ pub struct Attempt {
     ended: AtomicBool,
     pub unsent: Mutex<Unsent>,
     #[cfg(feature = "debugger")]
-    pub threads: Mutex<smallvec::SmallVec<[hopstep_tracer::ThreadHandle; 1]>>,
+    pub threads: Mutex<crate::debug::Threads>,
 }
 
 #[derive(Clone)]

@@ -70,7 +70,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket 
     let attempt = started.attempt.clone();
     let _working = Working::on(&attempt, false);
     #[cfg(feature = "debugger")]
-    attempt.threads.lock().push(hopstep_tracer::ThreadHandle::current(py));
+    crate::debug::begin(py, &attempt);
     let mut task = Task { py, worker, started, inputs: SmallVec::new() };
     let loaded = task.load();
     #[cfg(feature = "debugger")]
