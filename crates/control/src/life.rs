@@ -100,6 +100,10 @@ impl Life {
         self.sightings.lock().insert(seat_of(&seat.name), (seat.address, Instant::now()));
     }
 
+    pub fn sighted_addresses(&self) -> Vec<String> {
+        self.sightings.lock().values().map(|(address, _)| address.clone()).collect()
+    }
+
     pub fn address_in(&self, roster: &Roster, seat: &Seat) -> String {
         match self.sightings.lock().get(&seat_of(&seat.name)) {
             Some((address, when)) if when.elapsed() < SIGHTING_LASTS => address.clone(),

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use super::Replica;
 use super::rpc::Dialer;
 use super::witness::Witness;
-use crate::command::{Seat, Vote};
+use crate::command::{LogId, Seat, Vote};
 use crate::life::Life;
 use crate::store::{Store, blocking};
 use crate::wire::{Disk, Floor, Service};
@@ -23,8 +23,10 @@ use crate::{Error, Event, STORE};
 const REOPEN_AFTER: Duration = Duration::from_secs(2);
 
 /// A follower stands for election after 0.9 to 1.2 s of silence: the longer timeout, and then a random one.
-fn raft_config() -> openraft::Config {
+fn raft_config(may_stand: bool) -> openraft::Config {
     openraft::Config {
+        enable_elect: may_stand,
+        enable_leader_restore: Some(may_stand),
         heartbeat_interval: 100,
         election_timeout_min: 300,
         election_timeout_max: 600,
@@ -111,6 +113,11 @@ impl Post {
         *self.floor.borrow()
     }
 
+    /// Whether a candidate's log holds all that this node may have acknowledged and then forgotten.
+    pub(super) fn is_eligible(&self, log: Option<LogId>) -> bool {
+        self.floor().is_some_and(|floor| log >= floor.log)
+    }
+
     /// The floor that came with joining is the last. False for another cluster's.
     pub fn set_floor(&self, life: &Life, floor: Floor) -> bool {
         let is_ours = *life.cluster.get_or_init(|| floor.cluster) == floor.cluster;
@@ -171,11 +178,12 @@ async fn serve_term(life: &Arc<Life>, store: Option<Store>, founds: bool) -> io:
     let replica = start(life, store, floor, founds).await?;
     post.state.send_replace(State::Running(replica.clone()));
     let ending = tokio::select! {
-        why = replica.follow_leader() => Err(why),
-        Err(why) = replica.seal_when_caught_up() => Err(why),
-        () = async { tokio::join!(replica.lead(), replica.compact(), post.witness.keep_time()).0 } => Ok(()),
-        () = dismissed(life, !is_new) => Ok(()),
-    };
+            why = replica.follow_leader() => Err(why),
+            Err(why) = replica.seal_when_caught_up() => Err(why),
+            () = async { tokio::join!(replica.lead(), replica.compact(), post.witness.keep_time()).0 } => Ok(()),
+            Err(why) = replica.stand_when_eligible() => Err(why),
+    () = dismissed(life, !is_new) => Ok(()),
+        };
     replica.stopped.send_replace(true);
     replica.raft.shutdown().await.map_err(io::Error::other)?;
     ending?;
@@ -198,7 +206,8 @@ async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -
     if !founds && store.log.vote() < Some(promise) {
         store.log.save_vote(&promise).await?;
     }
-    let config = raft_config().validate().map_err(io::Error::other)?;
+    let may_stand = store.log.get_log_state().await?.last_log_id >= floor.log;
+    let config = raft_config(may_stand).validate().map_err(io::Error::other)?;
     let dialer = Dialer { life: life.clone(), machine: store.machine.clone() };
     let raft = Raft::new(life.seat, config.into(), dialer, store.log.clone(), store.machine.clone());
     let raft = raft.await.map_err(io::Error::other)?;
@@ -229,6 +238,23 @@ async fn dismissed(life: &Life, mut was_seated: bool) {
 }
 
 impl Replica {
+    /// An old disk may name this node as the only voter, and then no other's refusal would stop it.
+    async fn stand_when_eligible(&self) -> io::Result<()> {
+        let (mut floors, mut logs) = (self.life.post.floor.subscribe(), self.raft.data_metrics());
+        loop {
+            let has_joined = self.life.has_joined();
+            let is_eligible = self.life.post.is_eligible(logs.borrow_watched().last_log);
+            self.raft.runtime_config().elect(is_eligible);
+            if has_joined && self.has_caught_up() && is_eligible {
+                return Ok(());
+            }
+            tokio::select! {
+                _ = floors.changed() => {}
+                changed = logs.changed() => changed.map_err(io::Error::other)?,
+            }
+        }
+    }
+
     async fn seal_when_caught_up(&self) -> io::Result<()> {
         let mut changes = self.store.machine.watch_roster();
         while !self.has_caught_up() {

@@ -53,6 +53,7 @@ pub async fn recover(life: Arc<Life>, contacts: Vec<String>) {
     let mut addresses = BTreeSet::from_iter(contacts);
     let (mut backoff, mut enough_since) = (Backoff::default(), None);
     while !life.has_joined() {
+        addresses.extend(life.sighted_addresses());
         let asked = addresses.len();
         let answers =
             join_all(addresses.iter().map(|address| within(ANSWER_WITHIN, ask(&life, address)))).await;
@@ -65,8 +66,8 @@ pub async fn recover(life: Arc<Life>, contacts: Vec<String>) {
         let evidence = weigh(&disks);
         enough_since = (evidence != Evidence::TooLittle).then(|| enough_since.unwrap_or_else(Instant::now));
         // A disk from when there were fewer voters must not settle it alone, so the contacts count too.
-        let is_certain =
-            evidence == Evidence::AllVoters && (connections.len() == asked || disks.len() >= MOST_VOTERS);
+        let all_answered = connections.len() == asked && newest(&disks).is_some_and(|disk| disk.is_sealed);
+        let is_certain = evidence == Evidence::AllVoters && (all_answered || disks.len() >= MOST_VOTERS);
         if is_certain || enough_since.is_some_and(|since| since.elapsed() > PATIENCE) {
             let votes = disks.values().flatten().filter_map(|disk| disk.vote);
             let vote = votes.max_by_key(|vote| vote.leader_id).unwrap_or(Vote::new(0, life.seat));

@@ -47,11 +47,6 @@ enum Appended {
     HigherVote(Vote),
 }
 
-/// Whether a candidate's log holds all that this node may have acknowledged and then forgotten.
-fn is_eligible(life: &Life, candidate: &VoteRequest<Types>) -> bool {
-    life.post.floor().is_some_and(|floor| candidate.last_log_id >= floor.log)
-}
-
 impl Replica {
     pub(super) async fn answer_raft(&self, mut connection: Connection) -> io::Result<()> {
         loop {
@@ -66,7 +61,9 @@ impl Replica {
                     };
                     connection.send(answer).await?;
                 }
-                Call::PreVote(request) | Call::Vote(request) if !is_eligible(&self.life, &request) => {
+                Call::PreVote(request) | Call::Vote(request)
+                    if !self.life.post.is_eligible(request.last_log_id) =>
+                {
                     return Ok(());
                 }
                 Call::PreVote(request) => {
@@ -132,17 +129,12 @@ impl Caller {
 
     async fn call<R: DeserializeOwned + Send + 'static>(&mut self, call: Call) -> Result<R, RPCError<Types>> {
         let calling = async {
-            if let Call::PreVote(request) | Call::Vote(request) = &call
-                && !is_eligible(&self.dialer.life, request)
-            {
-                return Err(io::Error::other("this replica has not caught up"));
-            }
             let mut connection = self.take_connection().await?;
             let answer = within(time_for(size_of(&call)), connection.call(call)).await?;
             self.connection = Some(connection);
             Ok(answer)
         };
-        Ok(calling.await.map_err(|why| Unreachable::new(&why))?)
+        Ok(calling.await.map_err(|why: io::Error| Unreachable::new(&why))?)
     }
 
     async fn send_image(&mut self, call: Call, mut image: Image) -> io::Result<SnapshotResponse<Types>> {

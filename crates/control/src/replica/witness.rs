@@ -139,3 +139,71 @@ impl Drop for Listening<'_> {
         self.0.with_file(self.1, |file, _| file.connections -= 1);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: PeerId = PeerId(7);
+
+    fn roster() -> Roster {
+        let (name, address, data_dir) = Default::default();
+        let mut roster = Roster::default();
+        roster.join(
+            Member { name, peer: NODE, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true },
+            1,
+        );
+        roster
+    }
+
+    /// Lets time pass with a leader asking all the while, and returns the last report.
+    fn after(witness: &Witness, time: Duration, accused: &[PeerId]) -> Report {
+        for _ in 0..time.div_duration_f32(TICK).round() as u32 {
+            witness.report(&roster(), &[]);
+            witness.tick(TICK);
+        }
+        witness.report(&roster(), accused).0
+    }
+
+    #[test]
+    fn a_node_that_speaks_before_it_is_condemned_is_cleared() {
+        let witness = Witness::default();
+        let link = witness.listen(NODE);
+        assert_eq!(after(&witness, SUSPECT_AFTER - TICK, &[NODE]).suspects, []);
+        assert_eq!(after(&witness, TICK, &[]).suspects, [NODE]);
+        assert!(link.hear(None));
+        assert_eq!(after(&witness, TICK, &[NODE]).condemned, []);
+    }
+
+    #[test]
+    fn a_condemned_node_is_never_vouched_for_again() {
+        let witness = Witness::default();
+        let link = witness.listen(NODE);
+        assert_eq!(after(&witness, SUSPECT_AFTER, &[NODE]).condemned, [NODE]);
+        assert!(!link.hear(None));
+        assert_eq!(after(&witness, TICK, &[]).condemned, [NODE]);
+    }
+
+    #[test]
+    fn a_voter_that_was_frozen_or_cut_off_blames_nobody() {
+        let witness = Witness::default();
+        let _link = witness.listen(NODE);
+        after(&witness, TICK, &[]);
+        witness.tick(Duration::from_secs(60));
+        assert_eq!(after(&witness, TICK, &[NODE]).suspects, []);
+        (0..600).for_each(|_| witness.tick(TICK));
+        assert_eq!(after(&witness, TICK, &[NODE]).suspects, []);
+    }
+
+    #[test]
+    fn a_closed_port_counts_only_without_a_connection() {
+        let witness = Witness::default();
+        let link = witness.listen(NODE);
+        witness.note_gone(NODE);
+        assert_eq!(after(&witness, TICK, &[]).suspects, []);
+        drop(link);
+        assert_eq!(witness.report(&roster(), &[]).1.len(), 1);
+        witness.note_gone(NODE);
+        assert_eq!(after(&witness, TICK, &[]).suspects, [NODE]);
+    }
+}

@@ -1,0 +1,118 @@
+//! Lost, empty and old disks.
+
+use std::path::Path;
+use std::time::Duration;
+
+use hopstep_protocol::saved::JobStatus;
+
+use crate::rig::{Rig, copy, done, find, finish, job, save};
+
+/// Longer than restarted voters wait for the absent.
+const PAST_PATIENCE: Duration = Duration::from_secs(6);
+
+/// All are down. `fresh` is on the disks of n2, n3 and n4 alone, and n2 and n3 have backups from before it.
+fn with_a_result_on_three_disks() -> Rig {
+    let mut rig = Rig::up(5);
+    rig.complete(4, "early");
+    rig.nodes.clear();
+    rig.back_up(2);
+    rig.back_up(3);
+    (2..5).for_each(|index| rig.start(index));
+    rig.complete(4, "fresh");
+    rig.nodes.clear();
+    rig
+}
+
+#[test]
+fn a_result_outlasts_two_lost_machines_and_a_restart_of_the_rest() {
+    let mut rig = with_a_result_on_three_disks();
+    [0, 1, 4].into_iter().for_each(|index| rig.start(index));
+    rig.assert_complete("early");
+    rig.assert_complete("fresh");
+}
+
+#[test]
+fn four_old_disks_do_not_outvote_the_newest() {
+    let mut rig = with_a_result_on_three_disks();
+    rig.roll_back(2);
+    rig.roll_back(3);
+    rig.start_all();
+    rig.assert_complete("fresh");
+}
+
+#[test]
+fn empty_and_restored_disks_wait_for_the_voter_that_knows() {
+    let mut rig = with_a_result_on_three_disks();
+    rig.wipe(2);
+    rig.restore(3);
+    (0..4).for_each(|index| rig.start(index));
+    assert!(!rig.holds_within(PAST_PATIENCE, |rig| rig.nodes.values().any(|node| node.joined)));
+    rig.start(4);
+    rig.assert_complete("fresh");
+}
+
+#[test]
+fn voters_that_are_wiped_in_turn_catch_up_each_time() {
+    let mut rig = Rig::up(5);
+    rig.complete(0, "kept");
+    for pair in [[0, 1], [2, 3], [4, 0]] {
+        for index in pair {
+            rig.kill(index);
+            rig.wipe(index);
+        }
+        pair.into_iter().for_each(|index| rig.start(index));
+        rig.settle();
+        rig.assert_complete("kept");
+    }
+}
+
+#[test]
+fn a_founders_disk_from_when_it_was_alone_starts_no_second_cluster() {
+    let mut rig = Rig::new(5);
+    rig.start_as(0, "n0", true).unwrap();
+    rig.settle();
+    rig.kill(0);
+    rig.back_up(0);
+    rig.start_all();
+    rig.complete(1, "kept");
+    rig.nodes.clear();
+    rig.roll_back(0);
+    rig.start_as(0, "n0", true).unwrap();
+    rig.start_all();
+    rig.assert_complete("kept");
+}
+
+#[test]
+fn new_voters_get_a_snapshot_once_the_log_is_gone() {
+    let mut rig = Rig::new(3);
+    rig.start_as(0, "n0", true).unwrap();
+    rig.complete(0, "first");
+    for round in 0..12 {
+        let key = round.to_string();
+        rig.ask(0, save(&key, vec![round; 20 << 20]));
+        rig.ask(0, finish(&key, vec![round; 1 << 20]));
+        std::thread::sleep(Duration::from_millis(300));
+    }
+    let log = rig.data_dir(0).join("control/store/log.redb");
+    assert!(std::os::unix::fs::MetadataExt::blocks(&log.metadata().unwrap()) * 512 < 12 * (21 << 20));
+    rig.start_all();
+    rig.kill(0);
+    rig.assert_complete("first");
+    assert!(rig.ask(1, find("11")) == done(vec![11; 1 << 20]));
+}
+
+#[test]
+fn a_store_of_format_1_still_opens() {
+    let mut rig = Rig::new(1);
+    copy(
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"),
+        &rig.data_dir(0).join("control/store"),
+    );
+    rig.retention = Duration::MAX;
+    rig.start_all();
+    rig.assert_complete("finished");
+    assert_eq!(rig.ask(0, find("pending")), JobStatus::Running { owner: rig.nodes[&0].peer });
+    rig.until(|rig| !rig.nodes[&0].assigned.is_empty());
+    assert_eq!(rig.nodes[&0].assigned[0].job, job("pending", "args"));
+    assert_eq!(rig.nodes[&0].revoked, ["mallory"]);
+}

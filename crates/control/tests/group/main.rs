@@ -1,0 +1,7 @@
+//! The control group through its public API.
+
+mod disks;
+mod figures;
+mod jobs;
+mod membership;
+mod rig;
