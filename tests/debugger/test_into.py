@@ -216,7 +216,7 @@ def test_a_variable_is_tried_before_a_functions_name(s, gate):
 
 def test_says_what_it_waits_for_and_stays_armed(s, gate):
     ref, stop = stop_in(s, here("slow_launcher"), slow_launcher, gate)
-    with pytest.raises(StillWaiting, match="slow_launcher|launch|line"):
+    with pytest.raises(StillWaiting, match=r"launch|line"):
         stop.into(timeout=0.3)
     gate.touch()
     child = s.wait(PATIENCE)

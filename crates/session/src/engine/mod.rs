@@ -14,8 +14,6 @@ mod points;
 mod retries;
 mod steps;
 mod stops;
-#[cfg(test)]
-mod tests;
 mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

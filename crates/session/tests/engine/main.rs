@@ -1,0 +1,7 @@
+//! The engine alone, on orders of messages that real processes seldom produce.
+
+mod bench;
+mod parsing;
+mod retries;
+mod steps;
+mod stops;

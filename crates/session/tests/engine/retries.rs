@@ -1,0 +1,100 @@
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::*;
+use hopstep_session::{Error, EventKind, Request};
+
+use crate::bench::*;
+
+fn retrying(failed: &Who) -> Notice {
+    let (task, place, on) = (failed.task, failed.place, Some(failed.at.peer));
+    Notice::Retrying { task, place, failed: failed.attempt, on, why: "its machine is lost".into() }
+}
+
+fn survivors(sent: Vec<(PeerId, Command)>) -> Option<Vec<Survivor>> {
+    sent.into_iter().rev().find_map(|(_, command)| match command {
+        Command::Configure(config) => Some(config.survivors),
+        _ => None,
+    })
+}
+
+fn has_retry(sent: &[(PeerId, Command)]) -> bool {
+    sent.iter().any(|(_, command)| matches!(command, Command::Retry(_)))
+}
+
+fn family() -> [Who; 3] {
+    [who(1, N1), who(2, N2), who(3, N3)]
+}
+
+#[test]
+fn a_retry_waits_until_the_subscribers_know_the_survivors() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    bench.engine.on_member(&member(N2, false));
+    bench.tell(N1, retrying(&chain[1]));
+    bench.acknowledge(&[N1]);
+    let sent = bench.sent();
+    assert!(!has_retry(&sent));
+    let path = chain[1..].iter().map(|who| (who.place, who.at)).collect();
+    assert_eq!(survivors(sent), Some(vec![Survivor { path, paused: true }]));
+
+    bench.tell(N3, Notice::Configured(1));
+    assert!(has_retry(&bench.sent()));
+    bench.tell(N3, Notice::Adopted(chain[2].at.ticket));
+    assert_eq!(survivors(bench.sent()), Some(Vec::new()));
+}
+
+#[test]
+fn a_task_that_resumed_is_a_survivor_for_a_minute() {
+    for (seconds, spared) in [(59, true), (61, false)] {
+        let (mut bench, chain) = (Bench::new(), family());
+        bench.stop_at(&chain);
+        bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+        bench.pass(seconds * SECOND);
+        bench.tell(N1, retrying(&chain[1]));
+        let paused: Vec<_> = survivors(bench.sent()).into_iter().flatten().map(|each| each.paused).collect();
+        assert_eq!(paused, if spared { vec![false] } else { Vec::new() });
+    }
+}
+
+#[test]
+fn a_new_stop_below_a_replaced_attempt_is_discarded_unless_it_is_below_a_survivor() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone(), child.clone()]);
+    bench.tell(N1, retrying(&parent));
+    bench.sent();
+
+    let sibling = who(4, N3);
+    bench.tell(N3, paused(&[top.clone(), parent.clone(), sibling.clone()], 1, Reason::Hardcoded, None));
+    assert!(matches!(bench.sent()[..], [(N3, Command::Discard(ticket))] if ticket == sibling.at.ticket));
+    assert!(bench.collect().is_none());
+    bench.stop_at(&[top, parent, child, who(5, N1)]);
+}
+
+#[test]
+fn a_stop_on_a_retried_attempt_is_discarded_before_its_machine_is_reassured() {
+    let (mut bench, chain) = (Bench::new(), family());
+    let stop = bench.stop_at(&chain);
+    bench.quiet(N3, true);
+    bench.tell(N2, retrying(&chain[2]));
+    bench.quiet(N3, false);
+    bench.acknowledge(&[N3]);
+    bench.tell(N3, Notice::Unsure(1));
+
+    let to_n3: Vec<_> = bench.sent().into_iter().filter(|(peer, _)| *peer == N3).collect();
+    assert!(matches!(to_n3[..], [(_, Command::Discard(_)), .., (_, Command::Sure(1))]));
+    assert_eq!(bench.events(), [EventKind::MachineLost, EventKind::Retrying, EventKind::BreakpointsKept]);
+    let call = bench.ask(Request::Resume(stop.key));
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
+
+#[test]
+fn a_survivor_that_is_not_launched_again_is_an_orphan_that_can_still_be_stepped() {
+    let (mut bench, chain) = (Bench::new(), family());
+    let stop = bench.stop_at(&chain);
+    bench.tell(N1, retrying(&chain[1]));
+    bench.tell(N1, Notice::NotAdopted(chain[1].place));
+    assert_eq!(bench.events().last(), Some(&EventKind::Orphaned));
+
+    let (call, step) = bench.step(&stop, Motion::Next);
+    bench.tell(N3, paused(&chain, 2, Reason::Step, Some(step)));
+    assert!(matches!(bench.reply(call), Some(Ok(_))));
+}

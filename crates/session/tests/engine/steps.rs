@@ -1,0 +1,111 @@
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::*;
+use hopstep_session::{CallId, Error, EventKind, Reply, Request};
+
+use crate::bench::*;
+
+fn waiting(step: StepId, on: &[PeerId]) -> Notice {
+    Notice::Progress(step, Progress::Waiting { on: on.to_vec(), what: "the reader".into() })
+}
+
+/// A `follow` from a task on N1, which has run on.
+fn following() -> (Bench, CallId, StepId) {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let (call, step) = bench.step(&stop, Motion::Follow(None));
+    bench.tell(N1, Notice::Resumed(StopId { ticket: who(1, N1).at.ticket, serial: 1 }));
+    (bench, call, step)
+}
+
+#[test]
+fn a_timeout_waits_for_the_verdict_on_a_machine_that_does_not_answer() {
+    let (mut bench, call, step) = following();
+    bench.tell(N1, waiting(step, &[N2]));
+    bench.pass(SECOND);
+    bench.acknowledge(&[N1]);
+    assert!(bench.reply(call).is_none());
+
+    bench.quiet(N2, true);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(why))) if why.contains("n2")));
+    assert_eq!(bench.events(), [EventKind::MachineLost]);
+}
+
+#[test]
+fn a_step_that_timed_out_stays_armed_for_wait() {
+    let (mut bench, call, step) = following();
+    bench.tell(N1, waiting(step, &[N2]));
+    bench.pass(SECOND);
+    bench.acknowledge(&[N1, N2]);
+    assert!(
+        matches!(bench.reply(call), Some(Err(Error::StillWaiting(what))) if what.ends_with("the reader"))
+    );
+
+    bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Follow, Some(step)));
+    assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(stop))) if stop.node == "n2"));
+}
+
+#[test]
+fn a_landing_that_is_lost_before_it_is_collected_becomes_the_steps_error() {
+    let (mut bench, _, step) = following();
+    bench.pass(SECOND);
+    bench.acknowledge(&[N1]);
+    bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Follow, Some(step)));
+    bench.quiet(N2, true);
+    assert!(matches!(bench.collect(), Some(Err(Error::MachineLost(_)))));
+}
+
+#[test]
+fn a_peer_that_has_left_no_longer_matters_even_if_it_is_named_afterwards() {
+    let (mut bench, call, step) = following();
+    bench.tell(N2, Notice::Progress(step, Progress::Left));
+    bench.tell(N1, waiting(step, &[N2, N3]));
+    bench.tell(N1, Notice::Progress(step, Progress::Left));
+    bench.quiet(N1, true);
+    bench.quiet(N2, true);
+    assert!(bench.reply(call).is_none());
+    bench.quiet(N3, true);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
+
+#[test]
+fn a_second_landing_is_resumed_unseen() {
+    let (mut bench, call, step) = following();
+    bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Follow, Some(step)));
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(_)))));
+    assert!(matches!(bench.sent()[..], [(N1, Command::Disarm(_))]));
+
+    bench.tell(N3, paused(&[who(3, N3)], 1, Reason::Follow, Some(step)));
+    assert!(matches!(bench.sent()[..], [(N3, Command::Move { motion: Motion::Continue, .. })]));
+    assert!(bench.collect().is_none());
+}
+
+#[test]
+fn a_follow_fails_only_once_every_result_is_dropped_in_whatever_order_that_is_heard() {
+    let (mut bench, call, step) = following();
+    bench.tell(N2, Notice::Progress(step, Progress::DroppedUnread));
+    bench.tell(N1, Notice::Progress(step, Progress::Following(2)));
+    assert!(bench.reply(call).is_none());
+    bench.tell(N3, Notice::Progress(step, Progress::DroppedUnread));
+    assert!(matches!(bench.reply(call), Some(Err(Error::TaskFinished(_)))));
+}
+
+#[test]
+fn a_peer_that_arms_a_step_after_its_end_is_disarmed() {
+    let (mut bench, call, step) = following();
+    bench.ask(Request::CancelStep(None));
+    assert!(matches!(bench.reply(call), Some(Err(Error::Cancelled))));
+    bench.sent();
+    bench.tell(N3, waiting(step, &[]));
+    assert!(matches!(bench.sent()[..], [(N3, Command::Disarm(id))] if id == step));
+}
+
+#[test]
+fn a_step_onto_a_task_that_is_already_paused_takes_its_stop_from_the_queue() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Hardcoded, None));
+    let (call, step) = bench.step(&stop, Motion::Into(Target::Name("ref".into())));
+    bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Into, Some(step)));
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(stop))) if stop.node == "n2"));
+    assert!(bench.collect().is_none());
+}

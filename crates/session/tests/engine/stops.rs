@@ -1,0 +1,122 @@
+use hopstep_protocol::debug::*;
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{Identity, PeerId, Role, Ticket};
+use hopstep_session::limits::MAX_PAUSED;
+use hopstep_session::{CatchSpec, Error, EventKind, Reply, Request};
+
+use crate::bench::*;
+
+#[test]
+fn an_edit_returns_once_every_subscriber_has_it_or_is_silent() {
+    let mut bench = Bench::new();
+    let call = bench.ask(Request::StopOnRaise(true));
+    bench.acknowledge(&[N1, N2]);
+    bench.tell(N3, Notice::Configured(0));
+    assert!(bench.reply(call).is_none());
+    bench.quiet(N3, true);
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Done))));
+}
+
+#[test]
+fn the_stops_of_a_machine_that_recovers_are_announced_again() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N2)]);
+    bench.quiet(N2, true);
+    let call = bench.ask(Request::Resume(stop.key));
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+
+    bench.quiet(N2, false);
+    bench.acknowledge(&[N2]);
+    assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(again))) if again.key == stop.key));
+    assert_eq!(bench.events(), [EventKind::MachineLost, EventKind::MachineBack]);
+}
+
+#[test]
+fn an_evicted_machine_gets_no_word_to_move_and_shows_no_stop() {
+    let mut bench = Bench::new();
+    bench.engine.on_member(&member(N2, false));
+    bench.tell(N2, Notice::Unsure(1));
+    bench.tell(N2, paused(&[who(1, N2)], 1, Reason::Hardcoded, None));
+    bench.tell(N3, Notice::Unsure(4));
+    assert!(matches!(bench.sent()[..], [(N3, Command::Sure(4))]));
+    assert!(bench.collect().is_none());
+}
+
+#[test]
+fn a_live_subscriber_whose_channel_ended_has_dropped_its_breakpoints() {
+    let mut bench = Bench::new();
+    bench.engine.on_peer_lost(N2);
+    bench.engine.on_peer_lost(N3);
+    bench.settle();
+    bench.acknowledge(&[N2]);
+    bench.quiet(N3, true);
+    assert_eq!(bench.events(), [EventKind::BreakpointsDropped]);
+}
+
+#[test]
+fn past_the_limit_a_hit_runs_on_but_a_landing_stops() {
+    let mut bench = Bench::new();
+    for serial in 0..=MAX_PAUSED as u32 {
+        bench.tell(N1, paused(&[who(1, N1)], serial, Reason::Hardcoded, None));
+    }
+    assert!(matches!(bench.sent()[..], [(N1, Command::Move { motion: Motion::Continue, .. })]));
+    assert_eq!(bench.events(), [EventKind::PauseLimit]);
+
+    let first = bench.engine.stops()[0].clone();
+    let (call, step) = bench.step(&first, Motion::Into(Target::Only));
+    bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Into, Some(step)));
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(_)))));
+}
+
+#[test]
+fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
+    let mut bench = Bench::new();
+    let client = JOB.client().unwrap();
+    bench.tell(client, Notice::Subscribe);
+    let call = bench.ask(Request::Attach(JOB));
+    let [top, child, grandchild] = [1, 2, 3].map(|number| who(number, N1).task);
+    bench.tell(N2, Notice::Attached { job: JOB, task: Some(child), next: vec![grandchild] });
+    bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![top] });
+    bench.tell(N1, Notice::Attached { job: JOB, task: Some(top), next: vec![child] });
+    assert!(bench.reply(call).is_none());
+    bench.tell(N3, Notice::Attached { job: JOB, task: Some(grandchild), next: Vec::new() });
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Done))));
+}
+
+#[test]
+fn a_catch_takes_one_of_the_matches_that_come_at_once_and_reaches_new_nodes() {
+    let mut bench = Bench::new();
+    bench.ask(Request::Catch(CatchSpec::next("price")));
+    bench.sent();
+    bench.engine.on_member(&member(PeerId(4), true));
+    assert!(matches!(&bench.sent()[..], [(PeerId(4), Command::Catch { catches, .. })] if catches.len() == 1));
+
+    for peer in [N1, N2, N3] {
+        bench.tell(peer, Notice::Matched { ticket: Ticket(9), catch: 1, job: JOB, task: who(1, peer).task });
+    }
+    let takes = bench.sent().into_iter().filter_map(|(_, command)| match command {
+        Command::Take { take, .. } => Some(take),
+        _ => None,
+    });
+    assert_eq!(takes.collect::<Vec<_>>(), [true, false, false]);
+}
+
+#[test]
+fn only_an_operator_can_release_the_session() {
+    for (role, ends) in [(Role::Oncall, 0), (Role::Operator, 3)] {
+        let mut bench = Bench::new();
+        let release = Message::Debug(Box::new(Debug::Admin(Admin::Release)));
+        bench.engine.on_message(PeerId::guest(8), Some(&Identity { user: "eve".into(), role }), release);
+        assert_eq!(bench.sent().iter().filter(|(_, command)| matches!(command, Command::End)).count(), ends);
+    }
+}
+
+#[test]
+fn a_node_that_subscribes_during_the_detach_is_told_of_the_end() {
+    let mut bench = Bench::new();
+    bench.engine.detach();
+    bench.sent();
+    bench.tell(PeerId(4), Notice::Subscribe);
+    bench.tell(N2, Notice::Unsure(1));
+    assert!(matches!(bench.sent()[..], [(PeerId(4), Command::End), (N2, Command::Sure(1))]));
+}
