@@ -65,7 +65,10 @@ impl SessionHandle {
         node: Option<String>,
         sources: Vec<PathBuf>,
     ) -> PyResult<Self> {
-        let cluster = address.map_or_else(|| crate::cluster_file(py), Ok)?;
+        let (cluster, node) = match address {
+            Some(address) => (address, node),
+            None => (crate::cluster_file(py)?, node.or_else(crate::preferred_node)),
+        };
         let options = Options { cluster, node, tool: false, sources };
         let session = py.detach(|| Session::connect(options)).map_err(|error| calls::raise(py, error))?;
         let caller = Arc::new(Caller::new(session));
