@@ -2,7 +2,9 @@
 //!
 //! A driver owns one [`Net`] on a current-thread tokio runtime, and turns like this:
 //!
-//! ```ignore
+//! ```no_run
+//! # async fn drive(mut net: hopstep_net::Net, peer: hopstep_protocol::PeerId, message: u8) {
+//! # let handle = drop;
 //! loop {
 //!     let event = net.next().await; // Cancel-safe, so it can stand in a `select!`.
 //!     handle(event);
@@ -12,6 +14,7 @@
 //!     net.queue(peer, &message);
 //!     net.flush(); // One write for each link.
 //! }
+//! # }
 //! ```
 //!
 //! Nothing runs in the background: a `Net` answers its peers only while `next` is awaited.

@@ -250,7 +250,7 @@ impl Peers {
         let Some(old) = self.table.remove(&id) else { return };
         self.remember_ended(id, old.channel.peer_epoch);
         self.report_lost(id, old.identity);
-        if let Some(via) = old.via {
+        if let Some(via) = old.via.filter(|_| !self.is_gone(id)) {
             self.hints.insert(id, (via, self.now));
         }
         // Go on probing, or the driver would never hear that it answers again.

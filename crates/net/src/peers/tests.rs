@@ -14,8 +14,9 @@ use crate::channel::CHUNK_BYTES;
 use crate::event::Event;
 use crate::frame::{self, Frame, Packet};
 
-/// The life of the channel, as its sender's driver counts them, the number within it, and some padding.
-type Note = (u32, u32, Bytes);
+/// The life of the channel as its sender's driver counts them, the number within it, the sender's `voided`,
+/// and some padding.
+type Note = (u32, u32, u32, Bytes);
 
 struct Side {
     peers: Peers,
@@ -25,6 +26,8 @@ struct Side {
     reading: Option<(u32, u32)>,
     /// The sender's lives below this are over.
     first_unread_life: u32,
+    /// The same, as it stood at our last `Lost`.
+    voided: u32,
     in_flight: Vec<(Packet, Bytes)>,
 }
 
@@ -39,14 +42,18 @@ impl Side {
     fn take_events(&mut self) {
         while let Some(event) = self.peers.next_event() {
             match event {
-                Event::Lost(_) => (self.life, self.sent, self.reading) = (self.life + 1, 0, None),
+                Event::Lost(_) => {
+                    (self.life, self.sent, self.reading) = (self.life + 1, 0, None);
+                    self.voided = self.first_unread_life;
+                }
                 Event::Batch { bytes, .. } => wire::decode(&bytes).for_each(|note| self.read(note.unwrap())),
                 _ => {}
             }
         }
     }
 
-    fn read(&mut self, (life, number, _): Note) {
+    fn read(&mut self, (life, number, voided, _): Note) {
+        assert!(self.life >= voided, "the sender has dropped what we told it, and we have had no Lost");
         match self.reading {
             Some(next) => assert_eq!((life, number), next, "out of order, or a new life without Lost"),
             None => assert!(number == 0 && life >= self.first_unread_life, "a life was read twice"),
@@ -63,6 +70,7 @@ impl Pair {
             sent: 0,
             reading: None,
             first_unread_life: 0,
+            voided: 0,
             in_flight: Vec::new(),
         };
         Self { sides: IDS.map(side), rng: StdRng::seed_from_u64(seed) }
@@ -71,7 +79,7 @@ impl Pair {
     fn send(&mut self, from: usize, padding: usize) {
         let side = &mut self.sides[from];
         if let Some(batch) = side.peers.open_batch(IDS[1 - from]) {
-            wire::encode(&(side.life, side.sent, Bytes::from(vec![0; padding])), batch);
+            wire::encode(&(side.life, side.sent, side.voided, Bytes::from(vec![0; padding])), batch);
         }
         side.sent += 1;
     }
