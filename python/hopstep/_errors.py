@@ -9,8 +9,7 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-import cloudpickle
-
+from hopstep import _pickler
 from hopstep.exceptions import TaskError
 
 _MAX_TEXT = 1 << 20
@@ -62,7 +61,7 @@ def _pickles_of(error: BaseException) -> list[bytes]:
     pickles = []
     for way in ways:
         with contextlib.suppress(Exception):
-            pickles.append(cloudpickle.dumps(way))
+            pickles.append(_pickler.dumps(way))
     return pickles
 
 
@@ -111,7 +110,7 @@ class _Copy:
 
 def _picklable(value: object) -> object:
     try:
-        cloudpickle.dumps(value)
+        _pickler.dumps(value)
     except Exception:
         return _safely(repr, value)
     return value

@@ -54,25 +54,27 @@ def test_blocked_parents_share_a_process_and_their_threads_end(make_cluster, tmp
         eventually(lambda pid=pid: psutil.Process(pid).num_threads() < 100)
 
 
+@hopstep.remote
+def inner():
+    async def answer():
+        return getattr(LOCAL, "owner", None), LOCK.acquire(blocking=False)
+
+    return os.getpid(), asyncio.run(answer())
+
+
+@hopstep.remote
+def outer():
+    async def ask():
+        return hopstep.get(inner.remote())
+
+    LOCAL.owner = "outer"
+    with LOCK:
+        return os.getpid(), asyncio.run(ask())
+
+
 def test_live_tasks_share_no_thread_local_lock_or_event_loop(one_slot):
-    @hopstep.remote
-    def inner():
-        async def answer():
-            return getattr(LOCAL, "owner", None), LOCK.acquire(blocking=False)
-
-        return os.getpid(), asyncio.run(answer())
-
-    @hopstep.remote
-    def outer():
-        async def ask():
-            return hopstep.get(inner.remote())
-
-        LOCAL.owner = "outer"
-        with LOCK:
-            return os.getpid(), asyncio.run(ask())
-
-    outer_pid, (pid, seen) = hopstep.get(outer.remote())
-    assert pid == outer_pid
+    outer_pid, (inner_pid, seen) = hopstep.get(outer.remote())
+    assert inner_pid == outer_pid
     assert seen == (None, False)
 
 
@@ -103,11 +105,12 @@ def test_a_lock_held_across_a_get_does_not_deadlock(make_cluster, tmp_path):
 
 
 @hopstep.remote
-def use_threads(n):
+def use_threads(n, shares_pool):
     def work(value):
         return hopstep.current().task_id, hopstep.get(echo.remote(value))
 
-    seen = list(SHARED_POOL.map(work, range(n)))
+    pool = SHARED_POOL if shares_pool else ThreadPoolExecutor(3)
+    seen = list(pool.map(work, range(n)))
     thread = threading.Thread(target=lambda: seen.append(work(n)))
     thread.start()
     thread.join()
@@ -115,7 +118,8 @@ def use_threads(n):
 
 
 def test_a_tasks_threads_and_executor_jobs_belong_to_it_and_free_its_slot(one_slot):
-    assert hopstep.get([use_threads.remote(6) for _ in range(4)]) == [True] * 4
+    assert hopstep.get([use_threads.remote(6, False) for _ in range(4)]) == [True] * 4
+    assert [hopstep.get(use_threads.remote(6, True)) for _ in range(3)] == [True] * 3
 
 
 def test_a_launch_gets_out_while_its_task_keeps_computing(make_cluster, tmp_path):

@@ -53,7 +53,7 @@ pub fn dump(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pic
     let dumps = if is_plain(value, &mut { PLAIN_OBJECTS }) {
         imported!(py, "_pickle", "dumps")?
     } else {
-        imported!(py, "cloudpickle", "dumps")?
+        imported!(py, "hopstep._pickler", "dumps")?
     };
     let outer = DUMPING.replace(Some(Vec::new()));
     let pickle = dumps.call1((value, PROTOCOL));
