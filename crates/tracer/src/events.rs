@@ -12,12 +12,9 @@ use crate::guard::{contained, is_active, is_unseen};
 use crate::mode::{Anchor, Mode, Position, Stride};
 use crate::search::{self, Reached};
 use crate::sites::Sites;
-use crate::state::{self, State};
+use crate::state::{self, Session, State};
 use crate::stop::{self, Scene, Standing};
 use crate::{ThreadHandle, backend};
-
-/// What an event that needs a closer look costs, in events that do not.
-const ATTENDED_COST: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Event {
@@ -25,7 +22,7 @@ pub(crate) enum Event {
     Start,
     /// A frame moves to another line.
     Line(u32),
-    /// A frame jumps, perhaps within its line.
+    /// Anything else at which a paused thread can park, such as a jump within a line.
     Jump,
     /// A frame ends for good.
     Return { raised: bool },
@@ -41,38 +38,42 @@ impl Event {
     }
 }
 
-enum Glance {
-    Pass,
-    /// This session's breakpoints have not yet been looked for in the code.
-    Bind(PeerId, Arc<Points>),
-    Attend,
-}
-
 impl State {
-    fn glance(&mut self, me: ThreadHandle, code: usize, event: Event) -> Glance {
-        let mut is_due = false;
-        if matches!(event, Event::Start | Event::Line(_)) {
-            // Another thread's event can switch this place off for all, so every session's sites must be known.
-            for (id, session) in self.sessions.iter().filter(|(_, session)| !session.points.all.is_empty()) {
-                let Some(sites) = session.sites.get(&code) else {
-                    return Glance::Bind(*id, session.points.clone());
-                };
-                is_due |= event.concerns(sites);
-            }
-        }
-        let Some(thread) = self.threads.get_mut(&me) else { return Glance::Pass };
+    fn sessions_with_points(&self) -> impl Iterator<Item = (&PeerId, &Session)> {
+        self.sessions.iter().filter(|(_, session)| !session.points.all.is_empty())
+    }
+
+    /// A session whose breakpoints have not yet been looked for in this code.
+    fn unbound(&self, code: usize) -> Option<(PeerId, Arc<Points>)> {
+        let (id, session) =
+            self.sessions_with_points().find(|(_, session)| !session.sites.contains_key(&code))?;
+        Some((*id, session.points.clone()))
+    }
+
+    /// Whether some session has a breakpoint here, or might have.
+    fn may_have_site(&self, code: usize, event: Event) -> bool {
+        let has_site = |session: &Session| session.sites.get(&code).is_none_or(|sites| event.concerns(sites));
+        matches!(event, Event::Start | Event::Line(_))
+            && self.sessions_with_points().any(|(_, session)| has_site(session))
+    }
+
+    fn glance(&mut self, me: ThreadHandle, code: usize, event: Event) -> bool {
+        let may_have_site = self.may_have_site(code, event);
+        let Some(thread) = self.threads.get_mut(&me) else {
+            // An untraced thread binds too, so that it can switch the event off.
+            return may_have_site && self.unbound(code).is_some();
+        };
         let is_stepped = matches!(event, Event::Line(_) | Event::Return { .. }) && thread.mode.watches(code);
-        let attend = (is_due || is_stepped || thread.stop.is_some()) && !is_unseen();
-        if thread.meter.count(if attend { ATTENDED_COST } else { 1 }) {
+        let matters = may_have_site || is_stepped || thread.stop.is_some();
+        if thread.meter.count(matters) {
             self.slow_down(me);
         }
-        if attend { Glance::Attend } else { Glance::Pass }
+        matters
     }
 
     /// Whether any thread could need this event, at this place in this code.
     pub fn wants(&self, code: usize, event: Event) -> bool {
-        let mut sites = self.sessions.values().filter_map(|session| session.sites.get(&code));
-        sites.any(|sites| event.concerns(sites))
+        self.may_have_site(code, event)
             || self.threads.values().any(|thread| match event {
                 Event::Start | Event::Jump => thread.is_unparked(),
                 Event::Line(_) | Event::Return { .. } => thread.watches(code),
@@ -80,31 +81,26 @@ impl State {
     }
 }
 
-/// Takes an event of the calling thread's innermost frame. True if it needed no attention.
-pub(crate) fn dispatch(py: Python<'_>, code: usize, event: Event) -> PyResult<bool> {
+/// Whether an event of the calling thread needs `dispatch`. It touches no Python object, and most events end here.
+pub(crate) fn matters(py: Python<'_>, code: usize, event: Event) -> bool {
     let me = ThreadHandle::current(py);
+    is_active() && state::with(|state| state.glance(me, code, event))
+}
+
+/// Acts on an event of the calling thread's innermost frame.
+pub(crate) fn dispatch(py: Python<'_>, code: usize, event: Event) -> PyResult<()> {
     contained(py, || {
-        while is_active() {
-            let glance = state::with(|state| state.glance(me, code, event));
-            if matches!(glance, Glance::Pass) {
-                break;
-            }
-            let Some(frame) = Live::current(py).filter(|frame| address(&frame.code().0) == code) else {
-                return Ok(false);
-            };
-            match glance {
-                Glance::Bind(session, points) => breakpoints::bind(&frame, session, &points)?,
-                _ => return attend(py, &frame, event).map(|()| false),
-            }
+        let Some(frame) = Live::current(py).filter(|frame| address(&frame.code().0) == code) else {
+            return Ok(());
+        };
+        while let Some((session, points)) = state::with(|state| state.unbound(code)) {
+            breakpoints::bind(&frame, session, &points)?;
         }
-        Ok(true)
+        if is_unseen() || !frame.is_shown()? { Ok(()) } else { attend(py, &frame, event) }
     })
 }
 
 fn attend(py: Python<'_>, frame: &Live<'_>, event: Event) -> PyResult<()> {
-    if !frame.is_shown()? {
-        return Ok(());
-    }
     stop::park(py)?;
     match event {
         Event::Start => on_start(py, frame),

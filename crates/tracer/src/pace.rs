@@ -12,77 +12,93 @@ use crate::{ThreadHandle, alarm};
 /// A thread is slowed while it has at least this many events in each window.
 const BUSY_EVENTS: u64 = 8192;
 const WINDOW: Duration = Duration::from_millis(40);
+/// What an event that needs a closer look costs, in events that do not.
+const ATTENDED_COST: u64 = 32;
+/// A condition in a tight loop slows it some 40 times, far more than `Pace::Slow` makes up for.
+/// So while such events are most of the cost, timers only run in one window out of this many.
+const ATTENDED_DUTY: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Meter {
-    pace: Pace,
-    events: u64,
-    /// When the count was last looked at, and what it was.
-    mark: Option<Instant>,
-    marked_events: u64,
-    /// A timer is waiting for the thread to calm down.
-    is_slowed: bool,
+    /// The cost of the events since the count was last looked at, and how much of it was for attended ones.
+    cost: u64,
+    attended_cost: u64,
+    looked_at: Option<Instant>,
+    /// Unless it is `Normal`, a timer is waiting for the thread to calm down.
+    tracing: Pace,
+    is_in_sandbox: bool,
 }
 
 impl Meter {
-    /// Counts work worth this many plain events. True if the thread has just become slowed.
-    pub fn count(&mut self, events: u64) -> bool {
-        self.events += events;
-        if self.is_slowed || self.events - self.marked_events < BUSY_EVENTS {
+    /// Counts an event. True if the thread has just become slowed.
+    pub fn count(&mut self, attended: bool) -> bool {
+        self.attended_cost += if attended { ATTENDED_COST } else { 0 };
+        self.cost += if attended { ATTENDED_COST } else { 1 };
+        if self.tracing != Pace::Normal || self.cost < BUSY_EVENTS {
             return false;
         }
-        self.marked_events = self.events;
-        self.is_slowed = self.mark.replace(Instant::now()).is_some_and(|mark| mark.elapsed() < WINDOW);
-        self.is_slowed
+        let is_slowed = self.looked_at.replace(Instant::now()).is_some_and(|then| then.elapsed() < WINDOW);
+        (self.cost, self.attended_cost) = (0, 0);
+        if is_slowed {
+            self.tracing = Pace::Slow;
+        }
+        is_slowed
+    }
+
+    /// False once the thread is no longer slowed.
+    fn end_window(&mut self, number: u32) -> bool {
+        self.tracing = if self.cost < BUSY_EVENTS {
+            Pace::Normal
+        } else if self.attended_cost > self.cost / 2 && !number.is_multiple_of(ATTENDED_DUTY) {
+            Pace::Stopped
+        } else {
+            Pace::Slow
+        };
+        (self.cost, self.attended_cost) = (0, 0);
+        self.tracing != Pace::Normal
+    }
+
+    fn pace(&self) -> Pace {
+        if self.is_in_sandbox { Pace::Stopped } else { self.tracing }
     }
 }
 
 impl State {
-    pub fn set_pace(&mut self, handle: ThreadHandle, pace: Pace) {
-        let Some(thread) = self.threads.get_mut(&handle).filter(|thread| thread.meter.pace != pace) else {
-            return;
-        };
-        thread.meter.pace = pace;
-        let ticket = thread.ticket;
-        let paces =
-            self.threads.values().filter(|thread| thread.ticket == ticket).map(|thread| thread.meter.pace);
-        let pace = paces.max().unwrap_or_default();
+    /// Changes a thread's meter, and reports its attempt's pace if that changes too.
+    pub fn with_meter<T>(&mut self, handle: ThreadHandle, change: impl FnOnce(&mut Meter) -> T) -> Option<T> {
+        let thread = self.threads.get_mut(&handle)?;
+        let (ticket, result) = (thread.ticket, change(&mut thread.meter));
+        let threads = self.threads.values().filter(|thread| thread.ticket == ticket);
+        let pace = threads.map(|thread| thread.meter.pace()).max().unwrap_or_default();
         if let Some(attempt) = self.attempts.get_mut(&ticket).filter(|attempt| attempt.pace != pace) {
             attempt.pace = pace;
             send(FromTracer::Pace { ticket, pace });
         }
+        Some(result)
     }
 
-    /// Reports the thread as slowed, until a window passes with few events.
+    /// Reports a thread that has become slowed, and goes on until a window passes with few events.
     pub fn slow_down(&mut self, handle: ThreadHandle) {
-        self.set_pace(handle, Pace::Slow);
+        self.with_meter(handle, |_| ());
         alarm::after(WINDOW, move || {
-            while state::with(|state| state.is_still_slowed(handle)) {
+            for window in 1.. {
+                if state::with(|state| state.with_meter(handle, |meter| meter.end_window(window)))
+                    != Some(true)
+                {
+                    break;
+                }
                 std::thread::sleep(WINDOW);
             }
         });
     }
-
-    fn is_still_slowed(&mut self, handle: ThreadHandle) -> bool {
-        let Some(meter) = self.threads.get_mut(&handle).map(|thread| &mut thread.meter) else { return false };
-        meter.is_slowed &= meter.events - meter.marked_events >= BUSY_EVENTS;
-        meter.marked_events = meter.events;
-        let is_slowed = meter.is_slowed;
-        if !is_slowed && meter.pace == Pace::Slow {
-            self.set_pace(handle, Pace::Normal);
-        }
-        is_slowed
-    }
 }
 
-/// Stops the timers that depend on this thread while the debugger does `work` on it.
+/// Stops the timers that depend on this thread while it waits for `work` in the sandbox.
 pub(crate) fn stopped<T>(py: Python<'_>, work: impl FnOnce() -> T) -> T {
     let me = ThreadHandle::current(py);
-    state::with(|state| state.set_pace(me, Pace::Stopped));
+    let set = |is_in| state::with(|state| state.with_meter(me, |meter| meter.is_in_sandbox = is_in));
+    set(true);
     let result = work();
-    state::with(|state| {
-        let is_slowed = state.threads.get(&me).is_some_and(|thread| thread.meter.is_slowed);
-        state.set_pace(me, if is_slowed { Pace::Slow } else { Pace::Normal });
-    });
+    set(false);
     result
 }

@@ -200,7 +200,7 @@ impl State {
     pub fn remove_thread(&mut self, handle: ThreadHandle) {
         if self.threads.contains_key(&handle) {
             self.resume(handle, Mode::Run, None);
-            self.set_pace(handle, Pace::Normal);
+            self.with_meter(handle, std::mem::take);
             let thread = self.threads.remove(&handle);
             self.discard(thread);
         }

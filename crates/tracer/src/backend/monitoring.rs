@@ -90,9 +90,12 @@ type Reply = PyResult<Option<Py<PyAny>>>;
 
 fn dispatch(code: &Bound<'_, PyAny>, event: Event) -> Reply {
     let (py, code) = (code.py(), address(code));
-    let is_unwanted =
-        events::dispatch(py, code, event)? && !(is_active() && state::with(|state| state.wants(code, event)));
-    Ok(if is_unwanted { Some(api(py)?.disable.clone_ref(py)) } else { None })
+    if events::matters(py, code, event) {
+        events::dispatch(py, code, event)?;
+    } else if !(is_active() && state::with(|state| state.wants(code, event))) {
+        return Ok(Some(api(py)?.disable.clone_ref(py)));
+    }
+    Ok(None)
 }
 
 #[pyfunction]
@@ -118,5 +121,5 @@ fn on_return(code: &Bound<'_, PyAny>, _offset: i64, _value: &Bound<'_, PyAny>) -
 /// This event cannot be switched off by place.
 #[pyfunction]
 fn on_unwind(code: &Bound<'_, PyAny>, _offset: i64, _exception: &Bound<'_, PyAny>) -> PyResult<()> {
-    events::dispatch(code.py(), address(code), Event::Return { raised: true }).map(drop)
+    dispatch(code, Event::Return { raised: true }).map(drop)
 }

@@ -102,29 +102,28 @@ unsafe extern "C" fn trace(
     what: c_int,
     value: *mut ffi::PyObject,
 ) -> c_int {
-    let handle = |py: Python<'_>| {
-        // SAFETY: CPython passes a live frame.
-        let frame = Live(unsafe { Bound::from_borrowed_ptr(py, frame) });
-        on_event(py, &frame, what, value.is_null()).map_err(|error| error.restore(py))
-    };
-    -c_int::from(is_active() && Python::try_attach(handle) == Some(Err(())))
-}
-
-fn on_event(py: Python<'_>, frame: &Live<'_>, what: c_int, raised: bool) -> PyResult<()> {
-    let code = frame.code();
+    // SAFETY: CPython holds its lock, and passes a live frame.
+    let frame = Live(unsafe { Bound::from_borrowed_ptr(Python::assume_attached(), frame) });
+    let (py, code) = (frame.0.py(), address(&frame.code().0));
     let event = match what {
+        _ if !is_active() => return 0,
         TRACE_CALL => Event::Start,
         TRACE_LINE => LAST_LINES.with_borrow_mut(|lines| lines.line(py, address(&frame.0), frame.line())),
         TRACE_RETURN => {
             LAST_LINES.with_borrow_mut(|lines| lines.frames.pop_if(|(last, _)| *last == address(&frame.0)));
-            if !raised && is_yielding(frame).unwrap_or(false) {
-                return Ok(());
-            }
-            Event::Return { raised }
+            Event::Return { raised: value.is_null() }
         }
-        _ => return Ok(()),
+        _ => return 0,
     };
-    events::dispatch(py, address(&code.0), event).map(drop)
+    if !events::matters(py, code, event) {
+        return 0;
+    }
+    let is_yield = event == Event::Return { raised: false } && is_yielding(&frame).unwrap_or(false);
+    let event = if is_yield { Event::Jump } else { event };
+    // PyO3 only frees objects at once on a thread that it knows to be attached.
+    let outcome =
+        Python::try_attach(|py| events::dispatch(py, code, event).map_err(|error| error.restore(py)));
+    -c_int::from(outcome == Some(Err(())))
 }
 
 fn is_yielding(frame: &Live<'_>) -> PyResult<bool> {

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
+use super::display::exception;
 use super::expression::Expression;
 use crate::frames::{Code, Scope, unwrapped};
 use crate::guard::contained;
@@ -34,6 +35,17 @@ pub fn test_catches(
         Ok(matched.map(|(session, catch)| (*session, catch.id)))
     };
     contained(py, test).unwrap_or(None)
+}
+
+/// Refuses a condition that could never match, as it is not one that can be tested in place.
+pub fn check_catch_condition(py: Python<'_>, text: &str) -> Result<(), String> {
+    match Expression::parse(py, text).is_simple(py) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err("a catch's condition may only look at plain data: use names, constants, indexing, \
+            fields, comparisons, arithmetic, and/or/not, len, abs, get, startswith, endswith, lower and upper"
+            .to_owned()),
+        Err(error) => Err(exception(py, &error)),
+    }
 }
 
 fn parsed(py: Python<'_>, text: &str) -> Arc<Expression> {

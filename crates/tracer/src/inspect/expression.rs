@@ -11,6 +11,7 @@ use crate::source;
 
 const MAX_NESTING: usize = 32;
 const MAX_JOINED_TEXT: usize = 1 << 16;
+const TEXT_METHODS: [&str; 4] = ["startswith", "endswith", "lower", "upper"];
 
 pub(crate) enum Failure {
     /// Going on might run user code, change something or take long.
@@ -46,6 +47,42 @@ enum Node {
     Other,
 }
 
+impl Node {
+    fn is_simple(&self, py: Python<'_>) -> bool {
+        let all = |nodes: &[Self]| nodes.iter().all(|node| node.is_simple(py));
+        match self {
+            Self::Constant(_) | Self::Name(_) => true,
+            Self::Attribute(inner, _) => inner.is_simple(py),
+            Self::Unary(operator, inner) => {
+                matches!(operator.as_str(), "Not" | "USub") && inner.is_simple(py)
+            }
+            Self::Subscript(left, right) => left.is_simple(py) && right.is_simple(py),
+            Self::Binary(left, operator, right) => {
+                arithmetic(operator).is_some() && left.is_simple(py) && right.is_simple(py)
+            }
+            Self::Collection(_, nodes) | Self::Boolean { operands: nodes, .. } => all(nodes),
+            Self::Compare(first, rest) => {
+                first.is_simple(py) && rest.iter().all(|(_, node)| node.is_simple(py))
+            }
+            Self::Call(function, arguments) => {
+                all(arguments)
+                    && match &**function {
+                        Self::Name(name) => is_pure_function(name.bind(py)),
+                        Self::Attribute(owner, name) => {
+                            (name == "get" || TEXT_METHODS.contains(&name.as_str())) && owner.is_simple(py)
+                        }
+                        _ => false,
+                    }
+            }
+            Self::Other => false,
+        }
+    }
+}
+
+fn is_pure_function(name: &Bound<'_, PyString>) -> bool {
+    name == "len" || name == "abs"
+}
+
 pub(crate) struct Expression {
     text: String,
     tree: Result<Node, PyErr>,
@@ -65,6 +102,11 @@ impl Expression {
 
     pub fn is_true_in_place(&self, py: Python<'_>, scope: &Scope) -> Result<bool, Failure> {
         truth(&self.in_place(py, scope)?)
+    }
+
+    /// Whether some values would let it be evaluated in place.
+    pub fn is_simple(&self, py: Python<'_>) -> PyResult<bool> {
+        self.tree.as_ref().map(|tree| tree.is_simple(py)).map_err(|error| error.clone_ref(py))
     }
 
     /// Runs whatever the expression says. Only for the sandbox.
@@ -217,15 +259,14 @@ impl<'py> InPlace<'_, 'py> {
         match (function, arguments) {
             (Node::Name(name), [argument]) if self.variable(name)?.is_none() => {
                 let (name, argument) = (name.bind(self.py), self.value(argument)?);
-                require((name == "len" || name == "abs") && shape(&argument) != Shape::Foreign)?;
+                require(is_pure_function(name) && shape(&argument) != Shape::Foreign)?;
                 Ok(self.py.import("builtins")?.call_method1(name, (argument,))?)
             }
             (Node::Attribute(owner, method), _) => {
                 let (owner, arguments) = (self.value(owner)?, self.plain_values(arguments)?);
                 require(match method.as_str() {
                     "get" => owner.is_exact_instance_of::<PyDict>() && has_plain_keys(&owner),
-                    "startswith" | "endswith" | "lower" | "upper" => shape(&owner) == Shape::Text,
-                    _ => false,
+                    other => TEXT_METHODS.contains(&other) && shape(&owner) == Shape::Text,
                 })?;
                 Ok(owner.call_method1(method.as_str(), arguments)?)
             }
@@ -240,17 +281,24 @@ fn binary<'py>(left: &Bound<'py, PyAny>, operator: &str, right: &Bound<'py, PyAn
     };
     let joins_text = operator == "Add" && is_short_text(left) && is_short_text(right);
     require(joins_text || (is_small_number(left) && is_small_number(right)))?;
-    Ok(match operator {
-        "Add" => left.add(right),
-        "Sub" => left.sub(right),
-        "Mult" => left.mul(right),
-        "Div" => left.div(right),
-        "FloorDiv" => left.floor_div(right),
-        "Mod" => left.rem(right),
-        "BitAnd" => left.bitand(right),
-        "BitOr" => left.bitor(right),
-        _ => return Err(Failure::NeedsSandbox),
-    }?)
+    Ok(arithmetic(operator).ok_or(Failure::NeedsSandbox)?(left, right)?)
+}
+
+type Arithmetic = for<'py> fn(&Bound<'py, PyAny>, &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>>;
+
+/// Powers and shifts are left out, as small operands can give them a huge result.
+fn arithmetic(operator: &str) -> Option<Arithmetic> {
+    Some(match operator {
+        "Add" => |left, right| left.add(right),
+        "Sub" => |left, right| left.sub(right),
+        "Mult" => |left, right| left.mul(right),
+        "Div" => |left, right| left.div(right),
+        "FloorDiv" => |left, right| left.floor_div(right),
+        "Mod" => |left, right| left.rem(right),
+        "BitAnd" => |left, right| left.bitand(right),
+        "BitOr" => |left, right| left.bitor(right),
+        _ => return None,
+    })
 }
 
 fn compare(left: &Bound<'_, PyAny>, operator: &str, right: &Bound<'_, PyAny>) -> Result<bool, Failure> {
