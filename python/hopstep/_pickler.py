@@ -1,17 +1,21 @@
 """cloudpickle, but code keeps its file's name, which tracebacks and breakpoints need."""
 
 import io
-import marshal
 from collections import ChainMap
 from collections.abc import Callable
 from types import CodeType
+from typing import Any
 
 import cloudpickle
 
 
-def _reduce_code(code: CodeType) -> tuple[Callable[[bytes], CodeType], tuple[bytes]]:
-    # Later versions of the format depend on reference counts, so equal code would hash apart.
-    return marshal.loads, (marshal.dumps(code, 2),)
+def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[object, ...]]:
+    make, args = cloudpickle.Pickler.dispatch_table[CodeType](code)
+    return _restore_code, (make, args, code.co_filename)
+
+
+def _restore_code(make: type[CodeType], args: tuple[Any, ...], filename: str) -> CodeType:
+    return make(*args).replace(co_filename=filename)
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
