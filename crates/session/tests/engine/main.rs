@@ -5,3 +5,4 @@ mod parsing;
 mod retries;
 mod steps;
 mod stops;
+mod timing;
