@@ -50,6 +50,8 @@ pub struct Net {
     /// The bytes moved up to the last tick.
     traffic: u64,
     messages_sent: u64,
+    /// The driver has queued something, so its `flush` is on the way.
+    flush_due: bool,
 }
 
 impl Net {
@@ -89,6 +91,7 @@ impl Net {
             clock_read: Instant::now(),
             traffic: 0,
             messages_sent: 0,
+            flush_due: false,
         }
     }
 
@@ -135,10 +138,11 @@ impl Net {
         }
     }
 
-    /// Appends a message to the peer's open batch. Nothing is written before `flush` or `next`.
+    /// Appends a message to the peer's open batch. `flush` must follow.
     pub fn queue(&mut self, to: PeerId, message: &impl Serialize) {
         if let Some(batch) = self.shared.peers.open_batch(to) {
             self.messages_sent += 1;
+            self.flush_due = true;
             wire::encode(message, batch);
         }
     }
@@ -146,12 +150,14 @@ impl Net {
     /// Appends messages that are already encoded.
     pub fn send(&mut self, to: PeerId, batch: &[u8]) {
         if let Some(open) = self.shared.peers.open_batch(to) {
+            self.flush_due = true;
             open.extend_from_slice(batch);
         }
     }
 
     /// Writes all that is queued, without blocking. `next` writes whatever a socket could not take.
     pub fn flush(&mut self) {
+        self.flush_due = false;
         self.read_clock();
         self.write();
     }
@@ -285,8 +291,12 @@ impl Net {
         }
         while self.timer.as_mut().poll(cx).is_ready() {
             self.on_tick();
+            self.flush_due = false;
         }
-        self.write();
+        // A driver that polls between two events must not pay for a second write in its turn.
+        if !self.flush_due {
+            self.write();
+        }
     }
 
     fn on_tick(&mut self) {
