@@ -1,0 +1,53 @@
+# Telling a dead node from a dead gateway
+
+## The problem
+
+A session has one connection, and must report a lost machine within 5 s without the control group. But a frozen
+gateway, a gateway that is cut off from the rest, and a cut link all look just like the death of the node that it
+watches. A false report ends a step that would have landed.
+
+## What was chosen
+
+Rather than work out who is at fault, every layer tries another way well before the 3 s are up:
+
+| after | who | does |
+|---|---|---|
+| 0.6 s | the gateway | routes around its link |
+| 1 s without a receipt | the guest | moves to another gateway |
+| 1.5 s of a node's silence | the guest | moves even though its gateway answers |
+| 3 s | the guest | suspects the node; at 3.5 s if its own link is still in doubt |
+
+The alternative to the third row was for a gateway to tell its guests that it is isolated. But it cannot tell a
+minority's side from a cluster with no majority at all, where every guest would then wander. A move loses nothing, so
+guests simply try. The cost is that one frozen node makes the guests that talk to it change their gateway once or twice.
+
+A guest dials a new candidate every quarter of a second while the earlier ones go on trying, and keeps the old link
+until one has answered. So a frozen candidate costs 0.25 s and not a timeout, and on a one-node cluster a stall is
+simply waited out.
+
+A refused connection should mean death at once, but a firewall refuses too. So the gateway takes a detour, and only
+the relay's second refusal is reported. That costs about 0.4 s.
+
+## Measured
+
+Four nodes in one process, on loopback, with a proxy to cut links; five runs each, in ms.
+
+| fault | until | runs |
+|---|---|---|
+| gateway killed | a message has gone each way | 33, 34, 9, 11, 23 |
+| gateway frozen | the same | 1099, 1031, 1111, 1024, 1122 |
+| the gateway's link cut | the same | 822, 773, 824, 782, 863 |
+| watched node killed | `Suspected` | 451, 401, 337, 408, 491 |
+| watched node frozen | `Suspected` | 2964, 2922, 2860, 2919, 3015 |
+| it and the gateway frozen | `Suspected` | 2967, 3004, 2854, 2879, 3012 |
+
+## Our own sleep
+
+A laptop that wakes would find every peer overdue. Instead of a special case in each timer, the network's clock never
+advances by more than one tick and a quarter of a second at a time, and sockets are read before timers run.
+
+## Whose id
+
+A guest's id must be the same at every gateway, and no two gateways share a table. Had the guest simply named it, any
+engineer could have taken over another's channels. It is the hash of the guest's certificate and a nonce, which each
+gateway works out for itself and writes over whatever the guest's packets say.
