@@ -38,7 +38,7 @@ That is 0.2% of the 10 ms target, so there are no indexes.
 
 ## Callers take the engine's lock themselves
 
-The first plan was a channel to the driver thread. It has a race at Ctrl-C: the landing can be on its way to a caller
+The other way, a channel to the driver thread, has a race at Ctrl-C: the landing can be on its way to a caller
 who has just stopped listening, and then a task is paused that `wait` will never give. So a caller runs its own turn of
 the engine under a lock, replies are handed out before the lock is let go, and dropping an unanswered call puts any stop
 that it was given back in the queue.

@@ -1,7 +1,7 @@
 //! The blocking, thread-safe face of a session.
 
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use crate::shared::Shared;
 use crate::sources::is_missing;
 use crate::{
-    ArmedStep, CatchPoint, CatchSpec, Engine, Event, Inspection, Pending, Point, PointSpec, RefInfo, Reply,
-    Request, Result, Scope, SessionInfo, Stop, StopGroup, StopKey, TaskInfo, Update, driver,
+    ArmedStep, CatchPoint, CatchSpec, Engine, Error, Event, Inspection, Pending, Point, PointSpec, RefInfo,
+    Reply, Request, Result, Scope, SessionInfo, Stop, StopGroup, StopKey, TaskInfo, Update, driver,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,16 @@ pub struct Options {
     pub tool: bool,
     /// Files and folders of the program's source. If any are given, a breakpoint that matches none says so.
     pub sources: Vec<PathBuf>,
+}
+
+/// Says why no task could ever meet a catch's condition.
+pub type ConditionCheck = fn(&str) -> std::result::Result<(), String>;
+
+static CONDITION_CHECK: OnceLock<ConditionCheck> = OnceLock::new();
+
+/// Conditions are Python, which this crate cannot parse. The process that hosts it says how, once.
+pub fn check_catch_conditions_with(check: ConditionCheck) {
+    CONDITION_CHECK.get_or_init(|| check);
 }
 
 /// A debugging session. Clones share it, and dropping the last one detaches.
@@ -118,7 +128,11 @@ impl Session {
     }
 
     pub fn catch(&self, spec: CatchSpec) -> Pending<CatchPoint> {
-        self.call(Request::Catch(spec), expect!(Catch))
+        let checked = CONDITION_CHECK.get().zip(spec.condition.as_ref()).map(|(check, text)| check(text));
+        match checked {
+            Some(Err(why)) => Pending::failed(self.0.shared.clone(), Error::Invalid(why)),
+            _ => self.call(Request::Catch(spec), expect!(Catch)),
+        }
     }
 
     pub fn attach(&self, job: JobId) -> Pending<()> {

@@ -19,7 +19,7 @@ mod view;
 
 pub use engine::Engine;
 pub use error::{Error, Result};
-pub use handle::{Options, Session};
+pub use handle::{ConditionCheck, Options, Session, check_catch_conditions_with};
 pub use hopstep_protocol::debug::{
     Candidate, Location, Motion, Reason, SessionRoute, StepId, Target, TaskState, Variable,
 };

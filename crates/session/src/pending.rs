@@ -1,11 +1,11 @@
 //! An answer that is still to come.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use crate::shared::Shared;
-use crate::{CallId, Reply, Request, Result};
+use crate::{CallId, Error, Reply, Request, Result};
 
 /// The request is already on its way. Dropping this gives up the answer but undoes nothing: a step stays
 /// armed, and its landing or error goes to [`crate::Session::wait`].
@@ -24,6 +24,19 @@ impl<T> Pending<T> {
             matches!(request, Request::Wait { .. } | Request::Step { .. } | Request::Pause { .. });
         let (call, answer) = shared.act(|state| state.request(request));
         Self { shared, call, answer, unpack, owes_stop }
+    }
+
+    /// A request that was refused before it was made.
+    pub(crate) fn failed(shared: Arc<Shared>, error: Error) -> Self {
+        let (sender, answer) = mpsc::channel();
+        drop(sender.send(Err(error)));
+        Self {
+            shared,
+            call: CallId(0),
+            answer,
+            unpack: |_| unreachable!("it has no reply"),
+            owes_stop: false,
+        }
     }
 
     pub fn wait(mut self) -> Result<T> {
