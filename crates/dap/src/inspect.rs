@@ -6,8 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use hopstep_frontend::{in_script, printable, ref_summary};
-use hopstep_session::{Error, Frame, JobId, Reason, Session, Stop, Variable};
+use hopstep_frontend::{in_script, printable, values};
+use hopstep_session::{Error, Frame, JobId, Pending, Reason, Session, Stop, TaskInfo, Variable};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -24,6 +24,8 @@ const PAGE: u32 = 100;
 const MAX_VARIABLES: u32 = 1_000;
 /// How long the list of threads waits for the running tasks. The editor asks for it at every stop.
 const LIST_WITHIN: Duration = Duration::from_millis(300);
+/// The most jobs whose running tasks are listed as threads.
+const MAX_JOBS_LISTED: usize = 16;
 
 static AT_ONCE: AtomicUsize = AtomicUsize::new(0);
 
@@ -64,14 +66,20 @@ impl Inspector {
     }
 
     fn list_threads(&self, _: &Request) -> Result<Value> {
-        let asked: Vec<_> = self.jobs.iter().map(|job| self.session.tasks(*job)).collect();
         let deadline = Instant::now() + LIST_WITHIN;
-        let answers = asked.into_iter().map(|mut tasks| {
-            match tasks.poll(deadline.saturating_duration_since(Instant::now()))? {
+        let soon =
+            |mut tasks: Pending<_>| match tasks.poll(deadline.saturating_duration_since(Instant::now()))? {
                 Err(Error::TaskFinished(_)) => Some(Vec::new()),
                 answer => answer.ok(),
-            }
-        });
+            };
+        let mut jobs = self.jobs.clone();
+        // Finding a script's jobs takes asking every node, so it is done only while none of them has stopped.
+        if jobs.is_empty() {
+            let ours = |job: &TaskInfo| job.session == Some(self.session.route().session);
+            jobs.extend(soon(self.session.jobs()).into_iter().flatten().filter(ours).map(|job| job.job));
+        }
+        let asked: Vec<_> = jobs.iter().take(MAX_JOBS_LISTED).map(|job| self.session.tasks(*job)).collect();
+        let answers = asked.into_iter().map(soon);
         let live = answers.collect::<Option<Vec<_>>>().map(|jobs| jobs.concat());
         Ok(self.threads.lock().list(live.as_deref()))
     }
@@ -146,17 +154,16 @@ impl Inspector {
             }
         };
         let mut rows = Vec::new();
-        for (variable, index) in variables.iter().zip(range.clone()) {
+        for ((variable, value), index) in
+            variables.iter().zip(values(&self.session, key, frame, &variables)).zip(range.clone())
+        {
             let (expression, path) = match &handle.value {
                 Some(parent) => (parent.expression.clone(), [&parent.path[..], &[index]].concat()),
                 None => (variable.name.clone(), Vec::new()),
             };
-            let mut row = self.value(
-                &handle,
-                variable,
-                ValueAt { expression, path, children: variable.children },
-                "value",
-            );
+            let mut row =
+                self.value(&handle, variable, ValueAt { expression, path, children: variable.children });
+            row["value"] = printable(&value).into();
             row["name"] = printable(&variable.name).into();
             rows.push(row);
         }
@@ -166,13 +173,9 @@ impl Inspector {
         Ok(json!({"variables": rows}))
     }
 
-    /// What a variable and the result of an evaluation have in common. The display goes under `key`.
-    fn value(&self, within: &Handle, variable: &Variable, at: ValueAt, key: &str) -> Value {
-        let info = variable
-            .object
-            .and_then(|object| self.session.describe(within.stop.key, within.frame, object).wait().ok());
-        let display = info.map_or_else(|| variable.display.clone(), |info| ref_summary(&info));
-        let mut row = json!({key: printable(&display), "type": printable(&variable.type_name), "variablesReference": 0});
+    /// What a variable and the result of an evaluation have in common.
+    fn value(&self, within: &Handle, variable: &Variable, at: ValueAt) -> Value {
+        let mut row = json!({"type": printable(&variable.type_name), "variablesReference": 0});
         if at.children > PAGE {
             row["indexedVariables"] = at.children.min(i32::MAX as u32).into();
         }
@@ -197,12 +200,15 @@ impl Inspector {
         let handle = self.frame_or_newest(frame_id)?;
         let scope = self.session.eval(handle.stop.key, handle.frame, &expression).wait()?;
         let variable = scope.variables.first().context("the expression gave no value")?;
-        Ok(self.value(
+        let mut result = self.value(
             &handle,
             variable,
             ValueAt { expression, path: Vec::new(), children: variable.children },
-            "result",
-        ))
+        );
+        result["result"] =
+            printable(&values(&self.session, handle.stop.key, handle.frame, &scope.variables).concat())
+                .into();
+        Ok(result)
     }
 
     fn source(&self, request: &Request) -> Result<Value> {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use hopstep_client::Embedded;
@@ -16,6 +16,7 @@ use crate::{Script, in_script};
 
 /// How often a watched job's owner is asked whether it has ended.
 const WATCH_EVERY: Duration = Duration::from_millis(500);
+const WATCH_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 
 pub enum Happening {
     /// Steps land here, as `Update::Stopped`.
@@ -73,15 +74,10 @@ impl Debuggee {
         let tell: Tell = Arc::new(tell);
         let (updates, relay) = (session.updates(), tell.clone());
         thread::spawn(move || updates.into_iter().for_each(|update| relay(Happening::Update(update))));
-        Ok(Self {
-            session,
-            process: None,
-            watched: Arc::default(),
-            cluster,
-            python: python.into(),
-            tell,
-            embedded,
-        })
+        let watched = Arc::default();
+        let watcher = (session.clone(), Arc::downgrade(&watched), tell.clone());
+        thread::spawn(move || watch_jobs(&watcher.0, &watcher.1, &watcher.2));
+        Ok(Self { session, process: None, watched, cluster, python: python.into(), tell, embedded })
     }
 
     /// A script that is `debugged` stops on its first statement. Call this from a thread that outlives it.
@@ -125,23 +121,7 @@ impl Debuggee {
 
     /// Reports the job's end as [`Happening::JobEnded`].
     pub fn watch(&self, job: JobId) {
-        if !self.watched.lock().insert(job) {
-            return;
-        }
-        let (session, watched, tell) = (self.session.clone(), self.watched.clone(), self.tell.clone());
-        thread::spawn(move || {
-            loop {
-                thread::sleep(WATCH_EVERY);
-                match session.tasks(job).wait() {
-                    Ok(tasks) if tasks.is_empty() => break,
-                    Err(Error::TaskFinished(_)) => break,
-                    Err(Error::Closed(_)) => return,
-                    _ => {}
-                }
-            }
-            watched.lock().remove(&job);
-            tell(Happening::JobEnded(job));
-        });
+        self.watched.lock().insert(job);
     }
 
     /// The watched jobs that have not ended.
@@ -158,5 +138,23 @@ impl Drop for Debuggee {
     fn drop(&mut self) {
         self.end_script();
         self.session.detach();
+    }
+}
+
+/// Asks after one job at a time, until the debuggee is dropped. A job with a paused task has not ended.
+fn watch_jobs(session: &Session, watched: &Weak<Mutex<BTreeSet<JobId>>>, tell: &Tell) {
+    while let Some(watched) = watched.upgrade() {
+        let began = Instant::now();
+        let mut jobs = watched.lock().clone();
+        session.stops().iter().for_each(|stop| _ = jobs.remove(&stop.job));
+        for job in jobs {
+            if matches!(session.tasks(job).wait().as_deref(), Ok([]) | Err(Error::TaskFinished(_))) {
+                watched.lock().remove(&job);
+                tell(Happening::JobEnded(job));
+            }
+        }
+        drop(watched);
+        // Listing a huge job is work for its nodes, so it takes a small share of the time.
+        thread::sleep((began.elapsed() * 10).clamp(WATCH_EVERY, WATCH_AT_LEAST_EVERY));
     }
 }

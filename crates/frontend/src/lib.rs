@@ -7,4 +7,4 @@ mod words;
 
 pub use debuggee::{Debuggee, Happening};
 pub use script::{Script, Streams};
-pub use words::{call, catch_spec, in_script, into_target, is_at, printable, ref_summary};
+pub use words::{call, catch_spec, in_script, into_target, is_at, printable, values};

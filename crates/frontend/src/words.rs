@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use hopstep_session::{CatchSpec, Location, Point, PointSpec, RefInfo, Target};
+use hopstep_session::{CatchSpec, Location, Point, PointSpec, RefInfo, Session, StopKey, Target, Variable};
 
 /// Spells out, as Python would, each character that could drive a terminal or reorder text.
 pub fn printable(text: &str) -> String {
@@ -33,8 +33,18 @@ pub fn call(function: &str, args: &str) -> String {
     format!("{function}({}{more})", shown.replace(['\n', '\t'], " "))
 }
 
-/// A ref's task, machine, state and value.
-pub fn ref_summary(info: &RefInfo) -> String {
+/// What to show for each variable of a frame: its repr, or for a ref its task, machine, state and value.
+pub fn values(session: &Session, stop: StopKey, frame: usize, variables: &[Variable]) -> Vec<String> {
+    let ask = |variable: &Variable| Some(session.describe(stop, frame, variable.object?));
+    let asked: Vec<_> = variables.iter().map(ask).collect();
+    let summaries = asked.into_iter().map(|info| Some(ref_summary(&info?.wait().ok()?)));
+    summaries
+        .zip(variables)
+        .map(|(summary, variable)| summary.unwrap_or_else(|| variable.display.clone()))
+        .collect()
+}
+
+fn ref_summary(info: &RefInfo) -> String {
     let mut text = format!("ref to task {}", info.object);
     if let Some(task) = &info.pending {
         let _ = write!(text, " {}", call(&task.function, &task.args));

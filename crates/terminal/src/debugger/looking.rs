@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use hopstep_frontend::{in_script, is_at, python, ref_summary};
+use hopstep_frontend::{in_script, is_at, python, values};
 use hopstep_session::{Frame, Scope, Variable};
 
 use super::{Debugger, answer};
@@ -139,25 +139,23 @@ impl Debugger {
         self.show_lines(lines)
     }
 
-    fn evaluate(&self, expression: &str) -> Result<(Variable, bool)> {
+    /// The scope holds one variable, named after the expression.
+    fn evaluate(&self, expression: &str) -> Result<Scope> {
         let focus = self.focus()?;
-        let Scope { mut variables, live } =
-            answer(self.session.eval(focus.stop.key, focus.frame, expression))?;
-        Ok((variables.pop().context("the expression gave no value")?, live))
+        let mut scope = answer(self.session.eval(focus.stop.key, focus.frame, expression))?;
+        scope.variables.iter_mut().for_each(|variable| variable.name = expression.to_owned());
+        Ok(scope)
     }
 
-    /// For a ref, how it stands. Otherwise the repr.
-    fn value(&self, variable: &Variable) -> String {
-        let info = self.focus.as_ref().zip(variable.object).and_then(|(focus, object)| {
-            answer(self.session.describe(focus.stop.key, focus.frame, object)).ok()
-        });
-        info.map_or_else(|| variable.display.clone(), |info| ref_summary(&info))
+    fn values(&self, variables: &[Variable]) -> Result<Vec<String>> {
+        let focus = self.focus()?;
+        Ok(values(&self.session, focus.stop.key, focus.frame, variables))
     }
 
     pub(super) fn print(&self, expression: &str, lay_out: fn(&str) -> String) -> Result<()> {
-        let (variable, live) = self.evaluate(expression)?;
+        let Scope { variables, live } = self.evaluate(expression)?;
         let remark = if live { "" } else { "  (as at the launch)" };
-        self.screen.show(Text::new(PLAIN, lay_out(&self.value(&variable))).and(FAINT, remark));
+        self.screen.show(Text::new(PLAIN, lay_out(&self.values(&variables)?.concat())).and(FAINT, remark));
         Ok(())
     }
 
@@ -173,7 +171,10 @@ impl Debugger {
     }
 
     pub(super) fn what_is(&self, expression: &str) -> Result<()> {
-        self.screen.show(self.evaluate(expression)?.0.type_name);
+        self.evaluate(expression)?
+            .variables
+            .iter()
+            .for_each(|variable| self.screen.show(&variable.type_name));
         Ok(())
     }
 
@@ -192,12 +193,14 @@ impl Debugger {
         if variables.is_empty() {
             self.screen.show(if only.is_some() { "No arguments." } else { "No variables." });
         }
-        variables.iter().for_each(|variable| self.show_named(&variable.name, variable));
-        Ok(())
+        self.show_named(&variables)
     }
 
-    fn show_named(&self, name: &str, variable: &Variable) {
-        self.screen.show(Text::new(STRONG, name).and(PLAIN, format!(" = {}", self.value(variable))));
+    fn show_named(&self, variables: &[Variable]) -> Result<()> {
+        for (variable, value) in variables.iter().zip(self.values(variables)?) {
+            self.screen.show(Text::new(STRONG, &variable.name).and(PLAIN, format!(" = {value}")));
+        }
+        Ok(())
     }
 
     pub(super) fn display(&mut self, expression: Option<String>) -> Result<()> {
@@ -210,7 +213,7 @@ impl Debugger {
             return Ok(());
         };
         match self.evaluate(&expression) {
-            Ok((variable, _)) => self.show_named(&expression, &variable),
+            Ok(scope) => self.show_named(&scope.variables)?,
             Err(error) => self.screen.show(format!("{expression} has no value yet ({error})")),
         }
         if !self.displays.contains(&expression) {
@@ -228,9 +231,8 @@ impl Debugger {
 
     pub(super) fn show_displays(&self) {
         for expression in &self.displays {
-            if let Ok((variable, _)) = self.evaluate(expression) {
-                self.show_named(expression, &variable);
-            }
+            // Most expressions mean nothing in most frames.
+            let _ = self.evaluate(expression).and_then(|scope| self.show_named(&scope.variables));
         }
     }
 }
