@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -40,7 +41,9 @@ class Machines:
         return ["node", "--name", name, "--data-dir", self.folder / name, "--workers", "1"]
 
     def start(self, name, *more):
-        command = [*HOPSTEP, *self.words(name), *more]
+        return self.run([*HOPSTEP, *self.words(name), *more])
+
+    def run(self, command):
         node = subprocess.Popen(
             command, env=environment(self.file), stderr=subprocess.PIPE, text=True
         )
@@ -190,3 +193,31 @@ def test_a_worker_that_ruins_its_ring_harms_only_itself(make_cluster):
     with pytest.raises(WorkerCrashedError):
         hopstep.get(scribble.remote(), timeout=60)
     assert hopstep.get(processes.remote(), timeout=60)["group"] == cluster.pid("n0")
+
+
+def test_the_documented_systemd_unit_is_valid_and_its_command_serves(machines, tmp_path):
+    docs = (Path(__file__).parents[2] / "docs" / "cluster.md").read_text()
+    unit = re.search(r"```ini\n(.*?)```", docs, re.DOTALL)[1]
+    port = str(machines.ports["alpha"].getsockname()[1])
+    for theirs, ours in {
+        "/opt/hopstep/bin/hopstep": " ".join(HOPSTEP),
+        "/etc/hopstep": str(tmp_path),
+        "/var/lib/hopstep": str(tmp_path / "alpha"),
+        "--name %H": "--name alpha",
+        "%H:7411": f"127.0.0.1:{port}",
+        "0.0.0.0:7411": f"127.0.0.1:{port}",
+    }.items():
+        unit = unit.replace(theirs, ours)
+    if shutil.which("systemd-analyze"):
+        (tmp_path / "hopstep.service").write_text(unit)
+        verify = ["systemd-analyze", "verify", tmp_path / "hopstep.service"]
+        verdict = subprocess.run(verify, capture_output=True, text=True, check=False)
+        assert "hopstep.service" not in verdict.stderr and verdict.returncode == 0
+
+    founder = machines.start("alpha", "--found")
+    wait_to_hear(founder, "is serving")
+    founder.send_signal(signal.SIGINT)
+    assert founder.wait(timeout=30) == 0
+    command = re.search(r"ExecStart=(.*)", unit.replace("\\\n", " "))[1].split()
+    wait_to_hear(machines.run(command), "alpha is serving")
+    assert machines.states() == {"alpha": "up"}

@@ -21,8 +21,6 @@ use crate::host::NodeHost;
 use crate::metrics::{self, Scrape};
 use crate::{Ending, admin};
 
-/// Past this many, a turn flushes before it reads more, so a flood of input cannot delay all output.
-const NET_EVENTS_PER_TURN: usize = 256;
 /// An idle node wakes this often, to notice that the control group has lost its majority.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
@@ -73,7 +71,7 @@ impl Driver {
         if let Ready(ending) = self.drain_control(context) {
             return Ready(ending);
         }
-        self.drain_net(context, NET_EVENTS_PER_TURN);
+        self.drain_net(context);
         self.drain_workers(context);
         self.serve_tools(context);
         self.runtime.settle();
@@ -81,7 +79,7 @@ impl Driver {
         self.runtime.host.net.flush();
 
         // The net must be polled after a flush, to finish its writes and set its timers.
-        let idle = self.drain_net(context, 1) == 0
+        let idle = !self.drain_net(context)
             && self.set_alarm(context, now).is_pending()
             && self.runtime.host.workers.may_sleep();
         if !idle {
@@ -118,16 +116,14 @@ impl Driver {
         }
     }
 
-    /// Handles up to `most` events, and says how many there were.
-    fn drain_net(&mut self, context: &mut Context, most: usize) -> usize {
-        let mut handled = 0;
-        while handled < most
-            && let Ready(event) = self.runtime.host.net.poll_next(context)
-        {
+    /// Does one round of IO and handles what it brought. False if that was nothing.
+    fn drain_net(&mut self, context: &mut Context) -> bool {
+        let Ready(first) = self.runtime.host.net.poll_next(context) else { return false };
+        self.on_net(first);
+        while let Some(event) = self.runtime.host.net.try_next() {
             self.on_net(event);
-            handled += 1;
         }
-        handled
+        true
     }
 
     fn on_net(&mut self, event: net::Event) {

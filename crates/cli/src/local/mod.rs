@@ -89,7 +89,7 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
     let is_listed = |name: &String| listed.iter().any(|node| node.name == *name);
     let unusable =
         running.extract_if(|name, node| names.contains(name) && (node.is_frozen() || !is_listed(name)));
-    processes::kill(unusable.map(|(_, node)| node).collect::<Vec<_>>()).await?;
+    processes::kill(&unusable.map(|(_, node)| node).collect::<Vec<_>>()).await?;
     let has_survivor = !running.is_empty() || listed.iter().any(|node| has_store(&dir.join(&node.name)));
 
     let down: Vec<_> = names.iter().filter(|name| !running.contains_key(*name)).collect();
@@ -136,11 +136,11 @@ pub async fn down(args: DownArgs, cluster: Option<&Path>) -> Result<()> {
     let dir = dir.canonicalize().or_else(|_| std::path::absolute(&dir))?;
     let is_ours = dir.join(LOCK_FILE).exists();
     let _lock = is_ours.then(|| lock(&dir)).transpose()?;
-    let nodes = processes::nodes_in(&dir)?;
+    let nodes: Vec<_> = processes::nodes_in(&dir)?.into_values().collect();
     ensure!(is_ours || !nodes.is_empty(), "`hopstep up` has started no cluster in {}", dir.display());
-    let stopped = nodes.len();
-    processes::kill(nodes.into_values()).await?;
-    say(format_args!("{} stopped.", count(stopped)));
+    processes::kill(&nodes).await?;
+    processes::await_reaping(&nodes).await;
+    say(format_args!("{} stopped.", count(nodes.len())));
     Ok(())
 }
 

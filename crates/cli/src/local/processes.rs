@@ -9,11 +9,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use rustix::process::{Pid, Signal, kill_process_group};
+use anyhow::{Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use tokio::time::{Instant, sleep};
 
 const GONE_WITHIN: Duration = Duration::from_secs(60);
+const REAPED_WITHIN: Duration = Duration::from_millis(2500);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// How `up` begins a node's arguments. The data folder comes next.
 pub const NODE_WORDS: [&str; 3] = ["node", "--detached", "--data-dir"];
 
@@ -62,12 +64,12 @@ pub fn nodes_in(dir: &Path) -> Result<HashMap<String, Process>> {
 }
 
 /// Kills nodes with their workers, and waits until all are gone.
-pub async fn kill(nodes: impl IntoIterator<Item = Process>) -> Result<()> {
+pub async fn kill(nodes: &[Process]) -> Result<()> {
     let mut groups = HashSet::new();
     for node in nodes {
         match kill_process_group(node.pid, Signal::KILL) {
             Ok(()) | Err(rustix::io::Errno::SRCH) => groups.insert(node.group),
-            Err(error) => anyhow::bail!("cannot stop the node with pid {}: {error}", node.pid),
+            Err(error) => bail!("cannot stop the node with pid {}: {error}", node.pid),
         };
     }
     let deadline = Instant::now() + GONE_WITHIN;
@@ -75,7 +77,15 @@ pub async fn kill(nodes: impl IntoIterator<Item = Process>) -> Result<()> {
         && let Some(left) = all()?.find(|process| groups.contains(&process.group))
     {
         ensure!(Instant::now() < deadline, "pid {} was killed, but has not ended", left.pid);
-        sleep(Duration::from_millis(10)).await;
+        sleep(LOOK_EVERY).await;
     }
     Ok(())
+}
+
+/// Gives init a moment to reap killed nodes. A container's may be slow, and until then their pids look alive.
+pub async fn await_reaping(nodes: &[Process]) {
+    let deadline = Instant::now() + REAPED_WITHIN;
+    while Instant::now() < deadline && nodes.iter().any(|node| test_kill_process_group(node.pid).is_ok()) {
+        sleep(LOOK_EVERY).await;
+    }
 }

@@ -84,12 +84,10 @@ async fn watch(dir: &Path, nodes: &[(Process, NodeAddress)]) -> Result<()> {
             bail!(NodeEnded::new(&node.name, &last_words(node)));
         }
     }
-    let first = &nodes[0].1;
     bail!(
-        "the nodes in {} did not all serve within {} s, and are still running. The log of {} ends: {}",
-        dir.display(),
+        "the nodes did not all serve within {} s, and are still running: see {}. If most voters have lost \
+         their disks, the cluster cannot recover: run `hopstep down` and remove its folder",
         patience.as_secs(),
-        first.name,
-        last_words(first)
+        logging::path(&dir.join("n*")).display(),
     )
 }
