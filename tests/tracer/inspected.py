@@ -119,3 +119,15 @@ def drops():
     watcher = weakref.ref(leg)
     del leg  # @drops
     return watcher() is None
+
+
+@hopstep.remote
+def keeps_locals(lane, km):
+    parameters = locals()
+    refs = [child.remote() for _ in parameters]
+
+    def closure():
+        return lane, refs  # @closure
+
+    closure()
+    return sorted(parameters)

@@ -1,6 +1,7 @@
 """Tasks for the tests to step through and to stop in."""
 
 import asyncio
+import difflib
 import functools
 import os
 import sys
@@ -169,7 +170,8 @@ def polls(started, flag):
     with open(started, "w") as file:
         file.write(hopstep.current().task_id)
     while not os.path.exists(flag):
-        time.sleep(0.01)  # @polls
+        seconds = 0.01  # @polls-1
+        time.sleep(seconds)  # @polls-2
     return "done"
 
 
@@ -187,3 +189,17 @@ def tracing_left(x):
     double(x)  # @left
     tools = [sys.monitoring.get_tool(i) for i in range(6)] if hasattr(sys, "monitoring") else []
     return [tool for tool in (*tools, sys.gettrace(), sys._getframe().f_trace) if tool]
+
+
+@hopstep.remote
+def wanders(n):
+    """Runs some of everything, the standard library too."""
+    results = []
+    for i in range(n):
+        results.append(factorial(i % 4) + sum(double(j) for j in count_to(2)))
+        results.append(difflib.SequenceMatcher(None, "lane", f"plan{i}").ratio())
+        try:
+            fail(i)
+        except ValueError as error:
+            results.append(str(error))
+    return results

@@ -2,6 +2,7 @@
 
 import importlib
 import sys
+import time
 
 import pytest
 
@@ -131,10 +132,12 @@ def test_edits_reach_a_task_that_is_running(session, tmp_path):
     started, flag = tmp_path / "started", tmp_path / "flag"
     ref = launch(session, stepped.polls, str(started), str(flag))
     eventually(started.exists)
-    for _ in range(2):
-        point = session.break_at(place(stepped.polls, "polls"))
+    session.break_at("double")
+    for marker in ("polls-2", "polls-1", "polls-2"):
+        time.sleep(0.05)  # Lets the loop run with its other line switched off.
+        point = session.break_at(place(stepped.polls, marker))
         stop = session.wait(20)
-        assert marker_of(stop) == "polls"
+        assert marker_of(stop) == marker
         point.remove()
         stop.resume()
     flag.touch()

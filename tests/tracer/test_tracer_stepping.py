@@ -1,5 +1,8 @@
 """Local steps, as tables of (action, the line that it lands on)."""
 
+import random
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 import hopstep
@@ -159,3 +162,26 @@ def test_a_sleeping_task_is_paused_at_once_and_runs_no_further_line(session, tmp
         eventually(after.exists, timeout=3.5)
     stop.resume()
     assert hopstep.get(ref, timeout=20) == "done"
+
+
+def test_tasks_that_share_a_process_step_independently(session):
+    def walk(stop):
+        dice, seen = random.Random(7), []
+        for _ in range(150):
+            is_outermost = stop.function == "wanders"
+            action = dice.choice(["step", "step", "next", "step" if is_outermost else "finish"])
+            task_id, stop = stop.task_id, getattr(stop, action)()
+            assert stop.task_id == task_id
+            seen.append((stop.function, stop.line, sorted(stop.locals())))
+        stop.resume()
+        return seen
+
+    task = stepped.wanders.options(node="n1")
+    point = session.break_at("wanders")
+    refs = [launch(session, task, 100) for _ in range(4)]
+    stops = [session.wait(20) for _ in refs]
+    point.remove()
+    alone = walk(stops.pop())
+    with ThreadPoolExecutor() as threads:
+        assert list(threads.map(walk, stops)) == [alone] * 3
+    assert hopstep.get(refs, timeout=20) == [hopstep.get(task.remote(100), timeout=20)] * 4

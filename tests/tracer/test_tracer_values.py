@@ -115,3 +115,13 @@ def test_looking_at_a_value_does_not_keep_it_alive(session):
     assert stop.locals()["leg"] == "Leg(lane='X', km=12)"
     stop.resume()
     assert hopstep.get(ref, timeout=20) is True
+
+
+def test_closures_are_seen_and_a_dict_from_locals_is_left_alone(session):
+    undebugged = hopstep.get(inspected.keeps_locals.remote("X", 12), timeout=20)
+    stop, ref = stop_at(session, "closure", inspected.keeps_locals, "X", 12)
+    assert (stop.locals()["lane"], stop.eval("len(refs)")) == ("'X'", "2")
+    assert set(stop.locals(1)) == {"lane", "km", "parameters", "refs", "closure"}
+    assert stop.eval("lane * km", 1) == repr("X" * 12)
+    stop.resume()
+    assert hopstep.get(ref, timeout=20) == undebugged

@@ -13,7 +13,7 @@ use crate::inspect::expression::{Expression, Failure, printed};
 use crate::inspect::question::Question;
 use crate::inspect::sandbox;
 use crate::sites::{Sites, When};
-use crate::{ThreadHandle, pace, state};
+use crate::{ThreadHandle, backend, pace, state};
 
 pub(crate) struct Points {
     pub all: Vec<Point>,
@@ -62,8 +62,24 @@ fn pieces(py: Python<'_>, mut template: &str) -> Vec<Piece> {
     pieces
 }
 
-/// Finds and files the sites of a session's breakpoints in this frame's code, and says where they fell.
-pub(crate) fn bind(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyResult<()> {
+/// Looks for every session's breakpoints in this frame's code, unless that has been done.
+pub(crate) fn bind(frame: &Live<'_>) -> PyResult<()> {
+    let code = address(&frame.code().0);
+    while let Some((session, points)) = state::with(|state| state.unbound(code)) {
+        bind_session(frame, session, &points)?;
+    }
+    Ok(())
+}
+
+/// Binds the code of frames that have already started, and so will not announce it.
+pub(crate) fn bind_running(py: Python<'_>) -> PyResult<()> {
+    let threads: Vec<_> = state::with(|state| state.threads.keys().copied().collect());
+    let innermost = threads.into_iter().filter_map(|thread| Live::of_thread(py, thread));
+    innermost.flat_map(|frame| frame.outwards()).try_for_each(|frame| bind(&frame))
+}
+
+/// Files the sites of one session's breakpoints, and says where they fell.
+fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyResult<()> {
     let code = frame.code();
     let file = code.file()?;
     // Filing no sites after a failure keeps it from being repeated on every line.
@@ -80,6 +96,7 @@ pub(crate) fn bind(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> P
             return;
         };
         known.sites.insert(address(&code.0), sites.clone());
+        known.lined.extend((!sites.all.is_empty()).then(|| sites.code.clone()));
         for site in &sites.all {
             let point = points.all[site.point].id;
             if let Some(ticket) = ticket.filter(|_| known.reported.insert(point)) {
@@ -90,7 +107,7 @@ pub(crate) fn bind(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> P
             }
         }
     });
-    outcome
+    if sites.all.is_empty() { outcome } else { backend::sync(code.0.py()) }
 }
 
 /// A line that a traced thread has reached.

@@ -10,7 +10,7 @@ use hopstep_protocol::{PeerId, Ticket};
 use pyo3::prelude::*;
 use pyo3::types::PyType;
 
-use crate::breakpoints::Points;
+use crate::breakpoints::{self, Points};
 use crate::frames::{Live, View, stack_from};
 use crate::guard::{contained, is_active};
 use crate::host::{host, send};
@@ -38,11 +38,14 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
         ToTracer::Configure { session, version, breakpoints } => {
             let points = Arc::new(Points::new(py, breakpoints));
             state::with(|state| state.configure(session, points));
-            let synced = backend::sync(py);
+            let synced = backend::sync(py).and_then(|()| breakpoints::bind_running(py));
             send(FromTracer::Configured { session, version });
             synced?;
         }
-        ToTracer::Trace { ticket, session } => trace(py, ticket, Some(session)),
+        ToTracer::Trace { ticket, session } => {
+            trace(py, ticket, Some(session));
+            breakpoints::bind_running(py)?;
+        }
         ToTracer::End { session } => state::with(|state| state.end_session(session)),
         ToTracer::Move { stop, motion, step } => motion::depart(py, stop, motion, step)
             .unwrap_or_else(|error| fail(stop.ticket, step, StepError::Invalid, exception(py, &error))),
@@ -66,7 +69,8 @@ pub(crate) fn trace(py: Python<'_>, ticket: Ticket, session: Option<PeerId>) {
     state::with(|state| state.trace(ticket, session, &threads));
 }
 
-fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason) {
+/// Pauses an attempt at its next line, or where it is if that does not come soon.
+pub(crate) fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason) {
     // The attempt may still be loading its arguments.
     trace(py, ticket, None);
     state::with(|state| {

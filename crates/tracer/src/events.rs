@@ -44,7 +44,7 @@ impl State {
     }
 
     /// A session whose breakpoints have not yet been looked for in this code.
-    fn unbound(&self, code: usize) -> Option<(PeerId, Arc<Points>)> {
+    pub fn unbound(&self, code: usize) -> Option<(PeerId, Arc<Points>)> {
         let (id, session) =
             self.sessions_with_points().find(|(_, session)| !session.sites.contains_key(&code))?;
         Some((*id, session.points.clone()))
@@ -93,9 +93,7 @@ pub(crate) fn dispatch(py: Python<'_>, code: usize, event: Event) -> PyResult<()
         let Some(frame) = Live::current(py).filter(|frame| address(&frame.code().0) == code) else {
             return Ok(());
         };
-        while let Some((session, points)) = state::with(|state| state.unbound(code)) {
-            breakpoints::bind(&frame, session, &points)?;
-        }
+        breakpoints::bind(&frame)?;
         if is_unseen() || !frame.is_shown()? { Ok(()) } else { attend(py, &frame, event) }
     })
 }

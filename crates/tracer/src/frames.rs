@@ -8,9 +8,11 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use pyo3::{ffi, intern};
 
-use crate::ThreadHandle;
+use crate::{ThreadHandle, fast_locals};
 
 const CO_OPTIMIZED: u32 = 0x1;
+const CO_VARARGS: u32 = 0x4;
+const CO_VARKEYWORDS: u32 = 0x8;
 const CO_COROUTINE: u32 = 0x80;
 
 /// The parts of the standard library that only start, schedule or import the user's code.
@@ -62,8 +64,12 @@ impl<'py> Code<'py> {
         self.0.getattr(attribute)?.extract()
     }
 
+    fn has_flag(&self, flag: u32) -> PyResult<bool> {
+        Ok(self.0.getattr(intern!(self.0.py(), "co_flags"))?.extract::<u32>()? & flag != 0)
+    }
+
     pub fn is_coroutine(&self) -> PyResult<bool> {
-        Ok(self.number("co_flags")? & CO_COROUTINE != 0)
+        self.has_flag(CO_COROUTINE)
     }
 
     pub fn is_comprehension(&self) -> PyResult<bool> {
@@ -78,13 +84,12 @@ impl<'py> Code<'py> {
 
     pub fn parameters(&self) -> PyResult<Parameters> {
         let names: Vec<String> = self.0.getattr("co_varnames")?.extract()?;
-        let flags = self.number("co_flags")?;
         let mut names = names.into_iter();
         Ok(Parameters {
             positional: names.by_ref().take(self.number("co_argcount")? as usize).collect(),
             keyword: names.by_ref().take(self.number("co_kwonlyargcount")? as usize).collect(),
-            star: if flags & 0x4 != 0 { names.next() } else { None },
-            double_star: if flags & 0x8 != 0 { names.next() } else { None },
+            star: if self.has_flag(CO_VARARGS)? { names.next() } else { None },
+            double_star: if self.has_flag(CO_VARKEYWORDS)? { names.next() } else { None },
         })
     }
 
@@ -212,25 +217,13 @@ impl<'py> Live<'py> {
     }
 
     fn copy_locals(&self, into: &Bound<'py, PyDict>) -> PyResult<()> {
-        let locals = self.0.getattr(intern!(self.0.py(), "f_locals"))?;
-        let code = self.code();
-        let is_function = code.number("co_flags")? & CO_OPTIMIZED != 0;
-        let Ok(dict) = locals.cast_exact::<PyDict>() else {
-            // A function's is CPython's own proxy. A class body's may be the user's mapping.
-            return if is_function { into.call_method1("update", (locals,)).map(drop) } else { Ok(()) };
-        };
-        into.update(dict.as_mapping())?;
-        // Before 3.13 the frame keeps this snapshot, which would keep deleted variables' refs alive.
-        // SAFETY: `dict` is a live object.
-        if is_function && unsafe { ffi::Py_REFCNT(dict.as_ptr()) } == 2 {
-            for group in ["co_varnames", "co_cellvars", "co_freevars"] {
-                for name in code.0.getattr(group)?.try_iter()? {
-                    let name = name?;
-                    if dict.contains(&name)? {
-                        dict.del_item(name)?;
-                    }
-                }
-            }
+        if self.code().has_flag(CO_OPTIMIZED)? {
+            return fast_locals::copy(self, into);
+        }
+        let namespace = self.0.getattr(intern!(self.0.py(), "f_locals"))?;
+        // A class body's may be the user's own mapping.
+        if namespace.is_exact_instance_of::<PyDict>() || namespace.get_type().name()? == "FrameLocalsProxy" {
+            into.call_method1("update", (namespace,))?;
         }
         Ok(())
     }

@@ -256,9 +256,9 @@ fn waited(py: Python<'_>, ticket: Ticket, landed: Option<StepId>) -> PyResult<()
     };
     match Scene::of_thread(py, me)? {
         Some(scene) => stop::pause_here(py, scene, reason, Some(step)),
-        // No frame here is the user's, as when an executor's thread calls `get` itself.
+        // No frame here is the user's, as when an executor's thread calls `get`. The task's own thread stands in.
         None => {
-            state::with(|state| state.set_mode(me, Mode::Halt { step, reason }));
+            control::halt(py, ticket, step, reason);
             backend::sync(py)
         }
     }

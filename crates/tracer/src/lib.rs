@@ -14,6 +14,7 @@ mod backend;
 mod breakpoints;
 mod control;
 mod events;
+mod fast_locals;
 mod frames;
 mod guard;
 mod hooks;

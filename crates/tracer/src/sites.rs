@@ -35,7 +35,7 @@ pub(crate) struct Sites {
     /// A frame whose instruction is past this one is being resumed, not started.
     pub start: i64,
     /// Keeps the address that this is filed under from being reused.
-    _code: Shared,
+    pub code: Shared,
 }
 
 impl Sites {
@@ -69,7 +69,7 @@ impl Sites {
     }
 
     pub fn none(code: &Code<'_>) -> Self {
-        Self { all: Vec::new(), start: 0, _code: share(&code.0) }
+        Self { all: Vec::new(), start: 0, code: share(&code.0) }
     }
 
     pub fn has_line(&self, line: u32) -> bool {

@@ -14,6 +14,7 @@ use parking_lot::{Condvar, Mutex};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::breakpoints::Points;
+use crate::frames::Shared;
 use crate::host::send;
 use crate::mode::Mode;
 use crate::pace::Meter;
@@ -44,6 +45,8 @@ pub(crate) struct Session {
     pub points: Arc<Points>,
     /// By the address of the code.
     pub sites: FxHashMap<usize, Arc<Sites>>,
+    /// The code that has any sites.
+    pub lined: Vec<Shared>,
     /// The breakpoints whose `Bound` has been sent.
     pub reported: FxHashSet<u32>,
 }
@@ -112,7 +115,12 @@ impl State {
     }
 
     pub fn configure(&mut self, session: PeerId, points: Arc<Points>) {
-        let fresh = Session { points, sites: FxHashMap::default(), reported: FxHashSet::default() };
+        let fresh = Session {
+            points,
+            sites: FxHashMap::default(),
+            lined: Vec::new(),
+            reported: FxHashSet::default(),
+        };
         let old = self.sessions.insert(session, fresh);
         self.discard(old);
         self.ended.retain(|ended| *ended != session);

@@ -5,22 +5,40 @@ mod settrace;
 
 use pyo3::prelude::*;
 
-use crate::{ThreadHandle, state};
+use crate::ThreadHandle;
+use crate::frames::Shared;
+use crate::state::{self, State};
+
+struct Needs {
+    /// The threads that could stop.
+    threads: Vec<ThreadHandle>,
+    /// One of them has a step or a stop, and not only breakpoints.
+    any_watches: bool,
+    wants_more: bool,
+    /// The code that has breakpoints.
+    lined: Vec<Shared>,
+}
+
+impl State {
+    fn needs(&mut self) -> Needs {
+        let (mut threads, mut any_watches) = (Vec::new(), false);
+        for (handle, thread) in &self.threads {
+            let watches = thread.is_unparked() || thread.mode.is_watching();
+            let has_points = self.session_of(*handle).is_some_and(|session| !session.points.all.is_empty());
+            any_watches |= watches;
+            threads.extend((watches || has_points || thread.stop.is_some()).then_some(*handle));
+        }
+        let lined = self.sessions.values().flat_map(|session| &session.lined).cloned().collect();
+        Needs { threads, any_watches, wants_more: std::mem::take(&mut self.wants_more), lined }
+    }
+}
 
 /// Brings CPython's tracing into line with the state. Call it after a change, before the thread can run on.
 pub(crate) fn sync(py: Python<'_>) -> PyResult<()> {
-    let (threads, wants_more) = state::with(|state| {
-        let has_points =
-            |handle| state.session_of(handle).is_some_and(|session| !session.points.all.is_empty());
-        let wanted = state.threads.iter().filter(|(handle, thread)| {
-            thread.stop.is_some() || thread.mode.is_watching() || has_points(**handle)
-        });
-        let threads: Vec<ThreadHandle> = wanted.map(|(handle, _)| *handle).collect();
-        (threads, std::mem::take(&mut state.wants_more))
-    });
+    let needs = state::with(State::needs);
     if py.version_info() >= (3, 12) {
-        monitoring::sync(py, !threads.is_empty(), wants_more)
+        monitoring::sync(py, &needs)
     } else {
-        settrace::sync(py, &threads)
+        settrace::sync(py, &needs.threads)
     }
 }

@@ -1,89 +1,110 @@
 //! Events from `sys.monitoring`, on Python 3.12 and later.
 //!
-//! Events are on for all code, and each place switches itself off the first time that nobody wants it.
-//! So code with no breakpoint runs at full speed, and frames that are already running need no search.
+//! Starts show which code runs, and only code with a breakpoint gets line events. While a thread steps, every
+//! event is on for all code. Either way each place switches itself off the first time that nobody wants it.
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
+use super::Needs;
 use crate::events::{self, Event};
-use crate::frames::address;
+use crate::frames::{Shared, address};
 use crate::guard::is_active;
 use crate::state;
 
 /// The ids that CPython assigns to no kind of tool, then the one for debuggers.
 const TOOL_IDS: [u8; 3] = [4, 3, 0];
 
+const STARTS: [&str; 3] = ["PY_START", "PY_RESUME", "PY_THROW"];
+
 /// Set while events are on.
 static TOOL: Mutex<Option<u8>> = Mutex::new(None);
+/// The code that has line events of its own.
+static LINED: Mutex<Vec<Shared>> = Mutex::new(Vec::new());
 
 struct Api {
     monitoring: Py<PyAny>,
     disable: Py<PyAny>,
     /// These live for good, as a resumed thread may still be inside one when events go off.
     callbacks: Vec<(u32, Py<PyAny>)>,
+    starts: u32,
+    line: u32,
 }
 
 fn api(py: Python<'_>) -> PyResult<&Api> {
     static API: PyOnceLock<Api> = PyOnceLock::new();
     API.get_or_try_init(py, || {
         let monitoring = py.import("sys")?.getattr("monitoring")?;
+        let event = |name: &str| monitoring.getattr("events")?.getattr(name)?.extract::<u32>();
         let named = [
             ("PY_START", wrap_pyfunction!(on_start, py)?),
+            ("PY_RESUME", wrap_pyfunction!(on_start, py)?),
+            ("PY_THROW", wrap_pyfunction!(on_throw, py)?),
             ("LINE", wrap_pyfunction!(on_line, py)?),
             ("JUMP", wrap_pyfunction!(on_jump, py)?),
             ("PY_RETURN", wrap_pyfunction!(on_return, py)?),
             ("PY_UNWIND", wrap_pyfunction!(on_unwind, py)?),
         ];
-        let mut callbacks = Vec::new();
-        for (name, callback) in named {
-            callbacks.push((
-                monitoring.getattr("events")?.getattr(name)?.extract()?,
-                callback.into_any().unbind(),
-            ));
-        }
+        let callbacks =
+            named.into_iter().map(|(name, callback)| Ok((event(name)?, callback.into_any().unbind())));
         Ok(Api {
+            callbacks: callbacks.collect::<PyResult<_>>()?,
+            starts: STARTS.into_iter().map(event).sum::<PyResult<_>>()?,
+            line: event("LINE")?,
             disable: monitoring.getattr("DISABLE")?.unbind(),
             monitoring: monitoring.unbind(),
-            callbacks,
         })
     })
 }
 
-pub(super) fn sync(py: Python<'_>, wanted: bool, wants_more: bool) -> PyResult<()> {
-    let tool = *TOOL.lock();
-    if tool.is_none() && !wanted {
-        return Ok(());
+pub(super) fn sync(py: Python<'_>, needs: &Needs) -> PyResult<()> {
+    let held = *TOOL.lock();
+    if needs.threads.is_empty() {
+        return held.map_or(Ok(()), |tool| api(py)?.release(py, tool));
     }
     let api = api(py)?;
     let monitoring = api.monitoring.bind(py);
-    match tool {
-        None => {
-            let is_ours = |id: &u8| monitoring.call_method1("use_tool_id", (*id, "hopstep")).is_ok();
-            let tool = TOOL_IDS.into_iter().find(is_ours);
-            let tool = tool.ok_or_else(|| PyRuntimeError::new_err("sys.monitoring has no free tool id"))?;
-            *TOOL.lock() = Some(tool);
-            for (event, callback) in &api.callbacks {
-                monitoring.call_method1("register_callback", (tool, event, callback))?;
-            }
-            let events: u32 = api.callbacks.iter().map(|(event, _)| event).sum();
-            monitoring.call_method1("set_events", (tool, events))?;
-            monitoring.call_method0("restart_events")?;
+    let tool = held.map_or_else(|| api.claim(py), Ok)?;
+    let all = api.callbacks.iter().map(|(event, _)| event).sum();
+    monitoring.call_method1("set_events", (tool, if needs.any_watches { all } else { api.starts }))?;
+    if needs.wants_more || held.is_none() {
+        monitoring.call_method0("restart_events")?;
+    }
+    for code in &needs.lined {
+        if !LINED.lock().iter().any(|lined| lined.is(&**code)) {
+            LINED.lock().push(code.clone());
+            monitoring.call_method1("set_local_events", (tool, &**code, api.line))?;
         }
-        Some(tool) if !wanted => {
-            *TOOL.lock() = None;
-            monitoring.call_method1("set_events", (tool, 0))?;
-            for (event, _) in &api.callbacks {
-                monitoring.call_method1("register_callback", (tool, event, py.None()))?;
-            }
-            monitoring.call_method1("free_tool_id", (tool,))?;
-        }
-        Some(_) if wants_more => drop(monitoring.call_method0("restart_events")?),
-        Some(_) => {}
     }
     Ok(())
+}
+
+impl Api {
+    fn claim(&self, py: Python<'_>) -> PyResult<u8> {
+        let is_ours = |id: &u8| self.monitoring.call_method1(py, "use_tool_id", (*id, "hopstep")).is_ok();
+        let tool = TOOL_IDS.into_iter().find(is_ours);
+        let tool = tool.ok_or_else(|| PyRuntimeError::new_err("sys.monitoring has no free tool id"))?;
+        *TOOL.lock() = Some(tool);
+        for (event, callback) in &self.callbacks {
+            self.monitoring.call_method1(py, "register_callback", (tool, event, callback))?;
+        }
+        Ok(tool)
+    }
+
+    fn release(&self, py: Python<'_>, tool: u8) -> PyResult<()> {
+        *TOOL.lock() = None;
+        let lined = std::mem::take(&mut *LINED.lock());
+        self.monitoring.call_method1(py, "set_events", (tool, 0))?;
+        for code in lined {
+            self.monitoring.call_method1(py, "set_local_events", (tool, &*code, 0))?;
+        }
+        for (event, _) in &self.callbacks {
+            self.monitoring.call_method1(py, "register_callback", (tool, event, py.None()))?;
+        }
+        self.monitoring.call_method1(py, "free_tool_id", (tool,)).map(drop)
+    }
 }
 
 type Reply = PyResult<Option<Py<PyAny>>>;
@@ -118,7 +139,12 @@ fn on_return(code: &Bound<'_, PyAny>, _offset: i64, _value: &Bound<'_, PyAny>) -
     dispatch(code, Event::Return { raised: false })
 }
 
-/// This event cannot be switched off by place.
+/// This event and the next cannot be switched off by place.
+#[pyfunction]
+fn on_throw(code: &Bound<'_, PyAny>, _offset: i64, _exception: &Bound<'_, PyAny>) -> PyResult<()> {
+    dispatch(code, Event::Start).map(drop)
+}
+
 #[pyfunction]
 fn on_unwind(code: &Bound<'_, PyAny>, _offset: i64, _exception: &Bound<'_, PyAny>) -> PyResult<()> {
     dispatch(code, Event::Return { raised: true }).map(drop)
