@@ -33,7 +33,7 @@ use wire::Order;
 /// The store's folder, in `control/`.
 const STORE: &str = "store";
 /// The most addresses of the join list that are tried.
-const MAX_JOIN_ADDRESSES: usize = 16;
+const MAX_JOIN_ADDRESSES: usize = 8;
 const LEAVE_WITHIN: Duration = Duration::from_millis(300);
 const REVOKE_WITHIN: Duration = Duration::from_secs(10);
 
@@ -150,11 +150,13 @@ fn begin(
     let founds = life.config.found && known.is_none() && is_blank;
 
     let own = (founds || store.is_some()).then(|| life.config.me.address.clone());
-    let named = life.config.join.iter().take(MAX_JOIN_ADDRESSES).cloned();
+    // In turns, as either list may have gone stale.
+    let (named, known) = (&life.config.join, known.unwrap_or_default());
+    let others = (0..MAX_JOIN_ADDRESSES).flat_map(|place| [named.get(place), known.get(place)]).flatten();
     let mut contacts = Vec::new();
-    for address in own.into_iter().chain(named).chain(known.into_iter().flatten()) {
-        if !contacts.contains(&address) {
-            contacts.push(address);
+    for address in own.iter().chain(others) {
+        if !contacts.contains(address) {
+            contacts.push(address.clone());
         }
     }
     if let Some(store) = &store {

@@ -12,8 +12,9 @@ use crate::replica;
 use crate::wire::{Backoff, Connection, Hello, Purpose, Welcome, within};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
-/// How long a caller may wait here for a leader to be known, or for this node's replica to start.
-const HOLD_FOR: Duration = Duration::from_secs(1);
+const REPLICA_WITHIN: Duration = Duration::from_secs(1);
+/// A joiner waits here for a leader, as hundreds that dialled again and again would starve the election.
+pub const HOLD_JOIN_FOR: Duration = Duration::from_secs(8);
 
 pub async fn accept(life: Arc<Life>, mut incoming: Incoming) {
     while let Some(stream) = incoming.accept().await {
@@ -44,7 +45,7 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
             connection.send(news).await
         }
         Purpose::Replica(seat, service) if seat == life.seat => {
-            let replica = within(HOLD_FOR, life.post.replica_for(&service)).await?;
+            let replica = within(REPLICA_WITHIN, life.post.replica_for(&service)).await?;
             if cluster != Some(replica.store.cluster) {
                 return Ok(());
             }
@@ -56,7 +57,7 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
 
 async fn welcome(life: &Life, member: Member) -> io::Result<Welcome> {
     let (mut backoff, mut waited) = (Backoff::default(), Duration::ZERO);
-    while waited < HOLD_FOR {
+    while waited < HOLD_JOIN_FOR {
         let elsewhere = match life.post.replica() {
             Some(replica) if replica.raft.is_leader() => return replica.admit(member).await,
             Some(replica) => replica.leader_elsewhere().map(|(_, address)| address),

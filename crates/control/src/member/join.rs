@@ -1,27 +1,33 @@
 //! Finding the cluster: at the start, after a restart, and after a long silence.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::life::Life;
+use crate::serve::HOLD_JOIN_FOR;
 use crate::store::blocking;
 use crate::wire::{Backoff, Purpose, Welcome, within};
 
 /// The voters' addresses, one a line. It also shows that this folder has been in a cluster.
 const VOTERS_FILE: &str = "voters";
-/// Each contact is first tried this long after the one before, which has mostly answered by then.
+/// Contact `n` is first tried after `n` squared times this. An earlier one has mostly answered by then.
 const STAGGER: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A refusal is final once it has lasted this long. A killed rival has fallen silent by then.
 const REFUSED_FOR: Duration = Duration::from_secs(2);
-const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const LONGEST_JITTER: Duration = Duration::from_secs(2);
 const SEEK_EVERY: Duration = Duration::from_secs(2);
+
+/// When several contacts name one leader, it is asked once at a time.
+type Turns = Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>;
 
 /// `None` if this node has never joined.
 pub fn known_addresses(life: &Life) -> Option<Vec<String>> {
@@ -34,35 +40,34 @@ pub async fn join(life: &Arc<Life>, contacts: Vec<String>) -> Result<(), Error> 
     let is_named =
         |address: &String| life.config.join.contains(address) && *address != life.config.me.address;
     let mut named = contacts.iter().filter(|address| is_named(address)).count();
-    let mut tries = JoinSet::new();
+    let (mut tries, turns) = (JoinSet::new(), Arc::new(Turns::default()));
     for (place, address) in (0..).zip(contacts.clone()) {
-        let life = life.clone();
+        let (life, turns) = (life.clone(), turns.clone());
         tries.spawn(async move {
-            sleep(STAGGER * place).await;
-            (keep_asking(&life, &address).await, address)
+            sleep(STAGGER * place * place).await;
+            (keep_asking(&life, &address, &turns).await, address)
         });
     }
-    loop {
-        tokio::select! {
-            Some(Ok((result, address))) = tries.join_next() => match result {
-                Err(why @ Error::Refused(_)) if is_named(&address) && named == 1 => return Err(why),
-                Err(why @ Error::Refused(_)) => {
-                    named -= usize::from(is_named(&address));
-                    tracing::warn!("{why}");
-                }
-                ending => return ending,
-            },
-            () = sleep(COMPLAIN_EVERY) => {
-                tracing::warn!("still waiting for a majority of the voters, through {}", contacts.join(", "));
+    let mut last = Error::Refused("there is no address to join through".into());
+    while let Some(Ok((result, address))) = tries.join_next().await {
+        match result {
+            Err(why @ Error::Refused(_)) if is_named(&address) && named == 1 => return Err(why),
+            Err(why @ Error::Refused(_)) => {
+                named -= usize::from(is_named(&address));
+                tracing::warn!("{why}");
+                last = why;
             }
+            ending => return ending,
         }
     }
+    Err(last)
 }
 
-async fn keep_asking(life: &Arc<Life>, address: &str) -> Result<(), Error> {
+async fn keep_asking(life: &Arc<Life>, address: &str, turns: &Turns) -> Result<(), Error> {
     let (mut backoff, mut refused_since) = (Backoff::default(), None);
     loop {
-        let refusal = match within(ANSWER_WITHIN, ask(life, address)).await {
+        let asked_at = Instant::now();
+        let refusal = match ask(life, address, turns).await {
             Ok(Welcome::Joined { floor, roster }) if life.post.set_floor(life, floor) => {
                 life.note_leader(floor.vote);
                 life.learn(*roster);
@@ -87,17 +92,24 @@ async fn keep_asking(life: &Arc<Life>, address: &str) -> Result<(), Error> {
             Some(_) => {}
             None => refused_since = None,
         }
-        backoff.pause().await;
+        // A slow answer means a crowd, which asking again at once would keep going.
+        sleep(backoff.next_pause() + asked_at.elapsed().min(LONGEST_JITTER).mul_f64(rand::random())).await;
     }
 }
 
-async fn ask(life: &Arc<Life>, address: &str) -> io::Result<Welcome> {
-    let purpose = || Purpose::Join(life.config.me.clone());
-    let welcome = life.dial(address, purpose()).await?.recv().await?;
-    match welcome {
-        Welcome::AskAt(leader) => life.dial(&leader, purpose()).await?.recv().await,
-        welcome => Ok(welcome),
-    }
+async fn ask(life: &Arc<Life>, contact: &str, turns: &Turns) -> io::Result<Welcome> {
+    let ask_at =
+        async |address: &str| life.dial(address, Purpose::Join(life.config.me.clone())).await?.recv().await;
+    let leader = match within(HOLD_JOIN_FOR + ANSWER_WITHIN, ask_at(contact)).await? {
+        Welcome::AskAt(leader) => leader,
+        welcome => return Ok(welcome),
+    };
+    let turn = turns.lock().entry(leader.clone()).or_default().clone();
+    within(ANSWER_WITHIN, async {
+        let _turn = turn.lock().await;
+        ask_at(&leader).await
+    })
+    .await
 }
 
 /// Lets this node come back even when all the nodes on its join list have gone.

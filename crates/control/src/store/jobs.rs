@@ -3,6 +3,8 @@
 //! Job ids are random, so only a small index is keyed by them. Bodies are keyed by serial number, which
 //! keeps writes on few pages and results in the order of their expiry.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use hopstep_protocol::saved::{JobStatus, SavedResult};
 use hopstep_protocol::{Blob, BlobId, JobId, PeerId};
@@ -44,6 +46,9 @@ struct Uses {
     jobs: u64,
     last_ms: u64,
 }
+
+/// Summed over a batch, as its jobs mostly share their code.
+type UseChanges = BTreeMap<BlobId, i64>;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Tally {
@@ -102,34 +107,50 @@ impl Jobs<'_, '_> {
                 USES.put(self.rows, code_key(blob.id), &Uses { jobs: 0, last_ms: now_ms })?;
             }
         }
+        let mut uses = UseChanges::new();
         let effects = work.requests.into_iter().map(|request| match request {
-            Request::Save(packed) => self.save(work.asker, *packed, now_ms),
+            Request::Save(packed) => self.save(work.asker, *packed, &mut uses),
             Request::Find(_) => Ok(Effect::Nothing),
-            Request::Finish(job, result) => self.finish(job, &result, now_ms),
+            Request::Finish(job, result) => self.finish(job, &result, now_ms, &mut uses),
             Request::Mark(job, marker) => self.mark(job, marker),
         });
-        effects.collect()
+        let effects = effects.collect::<Fallible<_>>()?;
+        for (blob, change) in uses {
+            let jobs = USES.get(self.rows, code_key(blob))?.ok_or("a job's code is missing")?.jobs;
+            USES.put(
+                self.rows,
+                code_key(blob),
+                &Uses { jobs: jobs.saturating_add_signed(change), last_ms: now_ms },
+            )?;
+        }
+        Ok(effects)
     }
 
-    fn save(&mut self, owner: PeerId, packed: Packed, now_ms: u64) -> Fallible<Effect> {
+    fn save(&mut self, owner: PeerId, packed: Packed, uses: &mut UseChanges) -> Fallible<Effect> {
         if INDEX.get(self.rows, job_key(packed.id()))?.is_some() {
             return Ok(Effect::Nothing);
         }
         for blob in &packed.blobs {
-            if USES.get(self.rows, code_key(*blob))?.is_none() {
+            if !uses.contains_key(blob) && USES.get(self.rows, code_key(*blob))?.is_none() {
                 return Ok(Effect::NeedsCode);
             }
         }
-        self.count_uses(&packed.blobs, 1, now_ms)?;
+        packed.blobs.iter().for_each(|blob| *uses.entry(*blob).or_default() += 1);
         self.tally.used_bytes += ROW_BYTES;
         self.put_pending(owner, &Pending { packed, takeovers: 0 })?;
         Ok(Effect::Stored)
     }
 
-    fn finish(&mut self, job: JobId, result: &SavedResult, now_ms: u64) -> Fallible<Effect> {
+    fn finish(
+        &mut self,
+        job: JobId,
+        result: &SavedResult,
+        now_ms: u64,
+        uses: &mut UseChanges,
+    ) -> Fallible<Effect> {
         let Some((key, pending)) = find_pending(self.rows, job)? else { return Ok(Effect::Nothing) };
         self.tally.used_bytes -= PENDING.remove(self.rows, key)?;
-        self.count_uses(&pending.packed.blobs, -1, now_ms)?;
+        pending.packed.blobs.iter().for_each(|blob| *uses.entry(*blob).or_default() -= 1);
         let serial = self.next_serial();
         self.tally.used_bytes += RESULTS.put(self.rows, serial.into(), result)?;
         FINISHED.put(self.rows, serial.into(), &(job, now_ms))?;
@@ -181,14 +202,6 @@ impl Jobs<'_, '_> {
         let serial = self.next_serial();
         self.tally.used_bytes += PENDING.put(self.rows, pending_key(owner, serial), pending)?;
         INDEX.put(self.rows, job_key(pending.packed.id()), &Place::Pending { owner, serial })?;
-        Ok(())
-    }
-
-    fn count_uses(&mut self, blobs: &[BlobId], change: i64, now_ms: u64) -> Fallible<()> {
-        for key in blobs.iter().copied().map(code_key) {
-            let jobs = USES.get(self.rows, key)?.ok_or("a job's code is missing")?.jobs;
-            USES.put(self.rows, key, &Uses { jobs: jobs.saturating_add_signed(change), last_ms: now_ms })?;
-        }
         Ok(())
     }
 
