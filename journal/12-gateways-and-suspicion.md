@@ -41,6 +41,17 @@ Four nodes in one process, on loopback, with a proxy to cut links; five runs eac
 | watched node frozen | `Suspected` | 2964, 2922, 2860, 2919, 3015 |
 | it and the gateway frozen | `Suspected` | 2967, 3004, 2854, 2879, 3012 |
 
+## Two guests that move at once
+
+A guest that moves tells its peers. I took that, with the control group's directory as a last resort, to be enough. Then a
+test of random cuts and stalls (`tests/sockets/crowd.rs`), which has no directory, lost the channel between its two guests
+in 9 runs of 32: both had moved, and each had told the other's old gateway. That is no rare case. A script and its
+session often share a gateway, and if that node also led the control group, the directory is gone just when it is needed.
+
+Now a ping for a silent guest is also copied to a random node that the sender speaks to, and a node passes a packet for a
+guest that is not its own on to where it last heard from it. The nodes that run a job have heard from both. The same test then
+passed 33 runs of 33.
+
 ## Our own sleep
 
 A laptop that wakes would find every peer overdue. Instead of a special case in each timer, the network's clock never

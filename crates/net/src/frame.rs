@@ -33,6 +33,8 @@ pub(crate) struct Packet {
     pub moves: u32,
     /// A relay has it, or has had it. It takes no second detour, so nothing can loop.
     pub detoured: bool,
+    /// A node has sent it on to a guest's newer gateway. That too happens only once.
+    pub redirected: bool,
     /// A sending guest's, on its gateway's word, until the receiver has it.
     pub identity: Option<Identity>,
     pub signal: Signal,
@@ -67,7 +69,7 @@ pub(crate) enum Signal {
 
 impl Packet {
     pub fn new(from: Place, to: Place, signal: Signal) -> Self {
-        Self { from, to, moves: 0, detoured: false, identity: None, signal }
+        Self { from, to, moves: 0, detoured: false, redirected: false, identity: None, signal }
     }
 }
 

@@ -21,6 +21,7 @@ use crate::shared::Shared;
 
 /// How soon the directory is asked for again, while it is needed.
 pub(crate) const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
+const REFUSED_LINGER: Duration = Duration::from_secs(2);
 
 struct Visit {
     guest: Guest,
@@ -36,7 +37,8 @@ pub(crate) struct Node {
     visits: FxHashMap<LinkId, Visit>,
     /// The link that each guest last spoke on. A guest dials several nodes, and speaks to only one.
     guests: FxHashMap<PeerId, LinkId>,
-    refused: Vec<LinkId>,
+    /// Links that stay until the given time, so that their refusal is written.
+    refused: Vec<(LinkId, Duration)>,
     revoked: HashSet<String>,
     next_look_up: Duration,
     /// Packets for this node's own channels.
@@ -87,7 +89,8 @@ impl Node {
             }
             Hello::Guest { .. } if self.is_revoked(&holder) => {
                 tracing::info!("turned away a revoked credential of {}", holder.identity.user);
-                self.refused.push(shared.links.accept(socket, &Err(Refusal::Revoked))?);
+                let link = shared.links.accept(socket, &Err(Refusal::Revoked))?;
+                self.refused.push((link, shared.links.now + REFUSED_LINGER));
             }
             Hello::Guest { nonce, kind } => {
                 let link = shared.links.accept(socket, &welcome(shared.members.iter().cloned().collect()))?;
@@ -165,13 +168,20 @@ impl Node {
         }
     }
 
-    fn pass_on(&mut self, packet: Packet, body: Bytes, shared: &mut Shared) {
+    fn pass_on(&mut self, mut packet: Packet, body: Bytes, shared: &mut Shared) {
         if packet.to.peer == self.me {
             shared.peers.on_packet(packet, body);
         } else if matches!(packet.signal, Signal::Segment(_)) && shared.peers.is_gone(packet.to.peer) {
             let gone = Packet::new(Place::node(self.me), packet.from, Signal::Gone(packet.to.peer));
             self.route(gone, &[], &mut shared.links, &shared.members);
         } else {
+            if packet.to.node == self.me
+                && !packet.redirected
+                && !self.guests.contains_key(&packet.to.peer)
+                && let Some(gateway) = shared.peers.via(packet.to.peer)
+            {
+                (packet.to.node, packet.redirected, packet.detoured) = (gateway, true, false);
+            }
             self.packets_relayed += 1;
             self.route(packet, &body, &mut shared.links, &shared.members);
         }
@@ -233,7 +243,7 @@ impl Node {
         self.close_visits(shared, |_, links, link, _| {
             links.get(link).is_none_or(|it| now - it.heard >= GRACE)
         });
-        for link in self.refused.drain(..) {
+        for (link, _) in self.refused.extract_if(.., |(_, until)| now >= *until) {
             shared.links.close(link);
         }
         if now >= self.next_look_up

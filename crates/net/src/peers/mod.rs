@@ -1,5 +1,6 @@
 //! Every channel of one peer: how each begins and ends, and where its far side is. No sockets or clocks.
 
+mod routes;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -19,8 +20,6 @@ use crate::frame::{Packet, Place, Signal};
 /// How many peers' ended lives are remembered, so that a late packet cannot deliver a batch twice.
 const MAX_ENDED: usize = 1 << 16;
 const FOR_GOOD: u64 = u64::MAX;
-/// A hint replaces a route only once that has been silent for this long.
-const DOUBT_ROUTE_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Peer {
@@ -28,6 +27,8 @@ struct Peer {
     /// A guest's gateway, and the `Packet::moves` that came with it.
     via: Option<PeerId>,
     moves: u32,
+    /// A node that may know a better route, and gets a copy of the next ping.
+    scout: Option<PeerId>,
     identity: Option<Identity>,
     /// Whether it is listed in `Peers::dirty`.
     dirty: bool,
@@ -152,6 +153,9 @@ impl Peers {
             let to = peer.place(id, here);
             while let Some((segment, chunk)) = peer.channel.poll_segment(self.now) {
                 send(packet(to, Signal::Segment(segment)), chunk);
+                if let Some(node) = peer.scout.take() {
+                    send(packet(Place { peer: id, node }, Signal::Segment(segment)), chunk);
+                }
             }
         }
     }
@@ -302,23 +306,6 @@ impl Peers {
         let peer = self.table.get_mut(&id)?;
         peer.mark_dirty(id, &mut self.dirty);
         Some(peer)
-    }
-
-    pub fn route_hint(&mut self, guest: PeerId, via: PeerId) {
-        if self.table.contains_key(&guest) {
-            self.repair_route(guest, via);
-        } else {
-            self.hints.insert(guest, (via, self.now));
-        }
-    }
-
-    /// Tries `via` if the channel has no route that answers.
-    fn repair_route(&mut self, guest: PeerId, via: PeerId) {
-        let Some(peer) = self.table.get_mut(&guest).filter(|_| guest.is_guest()) else { return };
-        if peer.via.is_none_or(|old| old != via && peer.channel.waited(self.now) >= Some(DOUBT_ROUTE_AFTER)) {
-            peer.via = Some(via);
-            self.ping(guest);
-        }
     }
 
     pub fn watch(&mut self, id: PeerId, on: bool) {

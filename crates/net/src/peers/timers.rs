@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use hopstep_protocol::PeerId;
 use hopstep_protocol::limits::{GRACE, SUSPECT_AFTER};
-use hopstep_protocol::{Guest, PeerId};
 
-use super::{DOUBT_ROUTE_AFTER, Peer, Peers};
+use super::routes::DOUBT_ROUTE_AFTER;
+use super::{Peer, Peers};
 use crate::event::Event;
 
 /// Between pings of a peer that is watched or owes an answer.
@@ -18,9 +19,6 @@ const DORMANT_AFTER: Duration = Duration::from_secs(60);
 const QUIET_AFTER: Duration = Duration::from_secs(1);
 /// Added to `SUSPECT_AFTER` while our own gateway is in doubt.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
-/// A guest that has never answered, and that the directory does not list, is lost after this long. That
-/// leaves one that was changing gateways the time to turn up.
-const MISSING_AFTER: Duration = Duration::from_millis(2500);
 const HINT_LIFE: Duration = Duration::from_secs(600);
 /// While a node has been silent for this long, the fault may lie with our own gateway.
 const TRY_ELSEWHERE: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(5);
@@ -43,7 +41,7 @@ impl Peers {
         let keep_all_alive = self.here.peer.is_guest() || !self.has_majority;
         let suspect_after = if steady { SUSPECT_AFTER } else { SUSPECT_AFTER + BENEFIT_OF_DOUBT };
         let mut findings = Findings::default();
-        let mut lost = Vec::new();
+        let (mut lost, mut strayed) = (Vec::new(), Vec::new());
         for (&id, peer) in &mut self.table {
             let waited = peer.channel.waited(now);
             if waited >= Some(GRACE) || id.is_guest() && now - peer.channel.heard >= GRACE {
@@ -53,6 +51,7 @@ impl Peers {
             peer.channel.on_tick(now);
             if peer.is_ping_due(id, keep_all_alive, now) {
                 peer.channel.ping();
+                strayed.extend((id.is_guest() && waited >= Some(DOUBT_ROUTE_AFTER)).then_some(id));
             }
             if peer.channel.has_output() {
                 peer.mark_dirty(id, &mut self.dirty);
@@ -75,6 +74,7 @@ impl Peers {
                 self.events.push_back(Event::Quiet(id, true));
             }
         }
+        strayed.into_iter().for_each(|guest| self.ask_around(guest));
         for id in lost {
             tracing::info!("{id} has been silent for {GRACE:?}");
             self.reset(id);
@@ -84,22 +84,6 @@ impl Peers {
         }
         self.hints.retain(|_, (_, heard)| now - *heard < HINT_LIFE);
         findings
-    }
-
-    /// Tries the routes of the whole cluster's guests, and gives up on strangers that are not among them.
-    pub fn on_directory(&mut self, directory: &[Guest]) {
-        for guest in directory {
-            self.repair_route(guest.peer, guest.gateway);
-        }
-        let is_missing = |(id, peer): &(&PeerId, &Peer)| {
-            id.is_guest()
-                && peer.channel.peer_epoch == 0
-                && peer.channel.waited(self.now) >= Some(MISSING_AFTER)
-                && directory.iter().all(|guest| guest.peer != **id)
-        };
-        for id in self.table.iter().filter(is_missing).map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.reset(id);
-        }
     }
 }
 

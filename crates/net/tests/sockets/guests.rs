@@ -47,6 +47,17 @@ async fn nothing_is_lost_when_the_gateway_dies_freezes_or_is_cut_off() {
 }
 
 #[tokio::test]
+async fn two_guests_that_lose_one_gateway_find_each_other_without_a_directory() {
+    let (world, mut nodes) = World::start::<8>(&[]).await;
+    let (mut ada, mut bob) = (world.guest("ada", "n0").await, world.guest("bob", "n0").await);
+    exchange(&mut ada, &mut nodes[1], 0..1).await;
+    exchange(&mut bob, &mut nodes[1], 0..1).await;
+    exchange(&mut ada, &mut bob, 0..10).await;
+    nodes[0].kill().await;
+    exchange(&mut ada, &mut bob, 10..20).await;
+}
+
+#[tokio::test]
 async fn one_listed_node_is_enough_to_find_the_others() {
     let (world, [_first, second]) = World::start(&[]).await;
     let cluster = Cluster { nodes: world.cluster.nodes[..1].to_vec(), ..world.cluster.clone() };

@@ -1,0 +1,82 @@
+//! Many peers at once.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use hopstep_net::Event;
+use hopstep_protocol::{PeerId, wire};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::proxy::Flow;
+use crate::world::{PATIENCE, Peer, World};
+
+/// Each sender's numbers come in order up to `count`, and no channel is lost.
+async fn receive_from_all(peer: &mut Peer, senders: usize, count: u32) {
+    let mut next: HashMap<PeerId, u32> = HashMap::new();
+    while next.values().filter(|it| **it == count).count() < senders {
+        match peer.next(2 * PATIENCE, |it| matches!(it, Event::Batch { .. } | Event::Lost(_))).await {
+            Some(Event::Batch { from, bytes }) => {
+                for message in wire::decode::<(u32, bytes::Bytes)>(&bytes) {
+                    let expected = next.entry(from).or_default();
+                    assert_eq!(message.unwrap().0, *expected);
+                    *expected += 1;
+                }
+            }
+            other => panic!("{other:?} with {next:?}"),
+        }
+    }
+}
+
+fn send(from: &Peer, to: PeerId, number: u32, size: usize) {
+    from.tell(move |net| net.queue(to, &(number, bytes::Bytes::from(vec![0; size]))));
+}
+
+#[tokio::test]
+async fn cuts_and_stalls_at_random_lose_nothing() {
+    const ROUNDS: u32 = 400;
+    let pairs: Vec<_> = (0..4).flat_map(|a| (0..a).map(move |b| (a, b))).collect();
+    let (world, nodes) = World::start::<4>(&pairs).await;
+    let mut peers = Vec::from(nodes);
+    for node in ["n0", "n1"] {
+        peers.push(world.guest("ada", node).await);
+    }
+    for (guest, via) in [(peers[4].id, peers[0].id), (peers[5].id, peers[1].id)] {
+        peers.iter().for_each(|peer| peer.tell(move |net| net.route_hint(guest, via)));
+    }
+    let mut rng = StdRng::seed_from_u64(1);
+    for round in 0..ROUNDS {
+        for (from, to) in peers.iter().flat_map(|from| peers.iter().map(move |to| (from, to))) {
+            if from.id != to.id {
+                send(from, to.id, round, if rng.random_ratio(1, 200) { 300_000 } else { 20 });
+            }
+        }
+        if round % 20 == 19 {
+            let &(a, b) = pairs.choose(&mut rng).unwrap();
+            let flow = *[Flow::Open, Flow::Silent, Flow::SilentInwards].choose(&mut rng).unwrap();
+            [(a, b), (b, a)].iter().for_each(|pair| world.proxies[pair].set(flow));
+        }
+        if round % 100 == 50 {
+            peers.choose(&mut rng).unwrap().freeze(1.5);
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    world.set_flow(Flow::Open);
+    for peer in &mut peers {
+        receive_from_all(peer, 5, ROUNDS).await;
+    }
+}
+
+#[tokio::test]
+async fn more_senders_than_a_gateway_can_hold_for_a_stalled_guest_all_get_through() {
+    let (world, nodes) = World::start::<32>(&[]).await;
+    let mut guest = world.guest("ada", "n0").await;
+    let (id, via) = (guest.id, nodes[0].id);
+    guest.freeze(2.0);
+    for node in &nodes {
+        node.tell(move |net| net.route_hint(id, via));
+        send(node, id, 0, 3 << 20);
+    }
+    receive_from_all(&mut guest, nodes.len(), 1).await;
+}
