@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hopstep_net::{Authority, Event, Listener, Net};
+use hopstep_net::{Authority, Event, Listener, Net, dial};
 use hopstep_protocol::{Identity, Member, PeerId, Role, wire};
 
 const NEAR: PeerId = PeerId(1);
 const FAR: PeerId = PeerId(2);
+const HANDSHAKES: u32 = 200;
 const RUN_FOR: Duration = Duration::from_secs(2);
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -20,6 +21,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let far_runtime = runtime()?;
     std::thread::spawn(move || far_runtime.block_on(echo(far)));
     runtime()?.block_on(async {
+        let start = Instant::now();
+        for _ in 0..HANDSHAKES {
+            dial(&member.address, &credential).await.expect("the far node listens");
+        }
+        println!("a handshake: {:.2?}", start.elapsed() / HANDSHAKES);
         let mut net = Net::node(NEAR, near);
         net.set_member(&member);
         for (messages, size) in [(1, 128), (64, 128), (16, 10 << 10), (1, 100 << 20)] {

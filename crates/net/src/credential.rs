@@ -25,6 +25,8 @@ use crate::error::Error;
 
 /// The name that every node's certificate holds, wherever the node runs.
 pub(crate) const SERVER_NAME: &str = "node.hopstep.invalid";
+/// The default, P-384, makes a handshake many times dearer.
+static KEY_KIND: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ED25519;
 const MAX_USER_BYTES: usize = 64;
 const ROLES: [(Role, &str); 4] = [
     (Role::Engineer, "engineer"),
@@ -44,7 +46,7 @@ pub struct Authority {
 impl Authority {
     /// The authority of a new cluster.
     pub fn create() -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_KIND)?;
         Ok(Self { certificate: Self::params().self_signed(&key)?.pem(), key })
     }
 
@@ -78,7 +80,7 @@ impl Authority {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             params.subject_alt_names.push(rcgen::SanType::DnsName(SERVER_NAME.try_into()?));
         }
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_KIND)?;
         let certificate = params.signed_by(&key, &Issuer::new(Self::params(), &self.key))?;
         Credential::parse(certificate.pem() + &self.certificate + &key.serialize_pem())
             .map_err(|_| Error::Issue(rcgen::Error::CouldNotParseCertificate))
