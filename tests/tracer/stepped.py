@@ -203,3 +203,23 @@ def wanders(n):
         except ValueError as error:
             results.append(str(error))
     return results
+
+
+@hopstep.remote(max_retries=0)
+def burns(passes):
+    total = 0
+    for i in range(passes):
+        total += i % 3  # @burns
+    return total
+
+
+@hopstep.remote
+def times_burning(passes):
+    started = time.monotonic()
+    burns.__wrapped__(passes)
+    return time.monotonic() - started
+
+
+@hopstep.remote
+def priced(order, rate=2, *extras, rush=False):
+    return rate

@@ -170,3 +170,37 @@ def test_a_detach_leaves_no_tracing_behind(session):
     stop.step()
     session.detach()
     assert hopstep.get(ref, timeout=20) == []
+
+
+@pytest.mark.parametrize(("passes", "condition"), [(1_000_000, "i < 0"), (300, "max(i, 0) < 0")])
+def test_time_spent_on_conditions_fires_no_timeout(session, passes, condition):
+    undebugged = hopstep.get(stepped.times_burning.remote(passes), timeout=60)
+    session.break_at(place(stepped.burns, "burns"), condition)
+    task = stepped.burns.options(timeout=max(0.5, 5 * undebugged))
+    assert hopstep.get(launch(session, task, passes), timeout=100) == sum(i % 3 for i in range(passes))
+
+
+@pytest.mark.parametrize(
+    ("condition", "caught"),
+    [
+        ("order['lane'] == 'Y'", 1),
+        ("order.get('km', 0) * rate > 10", 2),
+        ("len(extras) == 1 and not rush", 3),
+        ("rush and order['lane'].startswith('X')", 4),
+    ],
+)
+def test_a_catch_binds_parameters_as_the_call_would(session, condition, caught):
+    calls = [
+        (({},), {}),
+        (({"lane": "Y"},), {}),
+        ((), {"order": {"lane": "X", "km": 6}}),
+        (({"lane": "X"}, 3, "extra"), {}),
+        (({"lane": "X"}, 4), {"rush": True}),
+    ]
+    session.catch("priced", condition, count=len(calls))
+    refs = [stepped.priced.remote(*args, **kwargs) for args, kwargs in calls]
+    stop = session.wait(20)
+    others = refs[:caught] + refs[caught + 1 :]
+    assert len(hopstep.get(others, timeout=20)) == len(others)
+    stop.resume()
+    assert hopstep.get(refs, timeout=20) == [2, 2, 2, 3, 4]
