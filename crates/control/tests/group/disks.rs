@@ -4,8 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use hopstep_protocol::saved::JobStatus;
+use rand::prelude::*;
 
-use crate::rig::{Rig, copy, done, find, finish, job, save};
+use crate::rig::{Rig, block_on, copy, done, find, finish, id, job, save};
 
 /// Longer than restarted voters wait for the absent.
 const PAST_PATIENCE: Duration = Duration::from_secs(6);
@@ -115,4 +116,55 @@ fn a_store_of_format_1_still_opens() {
     rig.until(|rig| !rig.nodes[&0].assigned.is_empty());
     assert_eq!(rig.nodes[&0].assigned[0].job, job("pending", "args"));
     assert_eq!(rig.nodes[&0].revoked, ["mallory"]);
+}
+
+#[test]
+fn no_acknowledged_result_is_lost_under_seeded_crashes_and_disk_faults() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut rig = Rig::up(5);
+    (0..5).for_each(|index| {
+        rig.kill(index);
+        rig.back_up(index);
+        rig.start_all();
+    });
+    for round in 0..8 {
+        let mut order = [0, 1, 2, 3, 4];
+        order.shuffle(&mut random);
+        rig.complete(order[0], &round.to_string());
+        for (place, &index) in order[..random.random_range(1..=5)].iter().enumerate() {
+            rig.kill(index);
+            match random.random_range(0..2) {
+                _ if place >= 2 => {}
+                0 => rig.wipe(index),
+                _ => rig.roll_back(index),
+            }
+        }
+        rig.start_all();
+        (0..=round).for_each(|earlier| rig.assert_complete(&earlier.to_string()));
+    }
+}
+
+/// `unshare -rm sh -c 'mount -t tmpfs -o size=64m none /mnt && TMPDIR=/mnt TEST_BINARY --ignored full_disk'`
+#[test]
+#[ignore = "fills the file system of TMPDIR, which must be a small one"]
+fn a_full_disk_refuses_jobs_and_keeps_results_waiting() {
+    let mut rig = Rig::up(1);
+    assert!(rustix::fs::statvfs(rig.data_dir(0)).is_ok_and(|disk| disk.f_blocks * disk.f_frsize < 1 << 30));
+    rig.complete(0, "before");
+    rig.ask(0, save("running", "args"));
+    let ballast = rig.data_dir(0).join("ballast");
+    std::io::copy(&mut std::io::repeat(1), &mut std::fs::File::create(&ballast).unwrap()).unwrap_err();
+
+    assert!(matches!(rig.ask(0, save("new", "args")), JobStatus::Refused(why) if why.contains("disk")));
+    rig.nodes[&0].control.ask(finish("running", "late"));
+    rig.assert_complete("before");
+    // A revocation is not held back, so it runs into the full disk and stops the replica.
+    assert!(block_on(rig.nodes[&0].control.revoke("x".repeat(1 << 20))).is_err());
+    assert!(matches!(rig.ask(0, save("new", "args")), JobStatus::Refused(_)));
+
+    std::fs::remove_file(ballast).unwrap();
+    rig.until(|rig| rig.nodes[&0].statuses.get(&id("running")) == Some(&done("late")));
+    rig.nodes.get_mut(&0).unwrap().statuses.clear();
+    rig.complete(0, "after");
+    rig.assert_complete("before");
 }
