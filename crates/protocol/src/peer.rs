@@ -26,8 +26,12 @@ pub enum Message {
     },
     /// How busy the sender is. It rides at the end of batches.
     Load(Load),
+    /// The sender has a queue: report once a slot is free.
+    HasWork,
     NeedBlob(BlobId),
     Blob(Blob),
+    /// The task that needed it has ended meanwhile.
+    NoBlob(BlobId),
     Fetch(ObjectId),
     Value {
         object: ObjectId,
@@ -52,6 +56,8 @@ pub enum Message {
     },
     /// From a guest to any node, which asks the control group.
     JobRequest(JobRequest),
+    /// Answers `JobRequest::Save`.
+    JobSaved(JobId, Result<(), String>),
     /// To a saved job's owner, which answers when the job is done. Any other node answers at once.
     WatchJob(JobId),
     JobStatus(JobId, JobStatus),

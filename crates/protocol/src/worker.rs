@@ -158,3 +158,14 @@ pub enum Ending {
     },
     Interrupted,
 }
+
+impl Reply {
+    pub fn outcomes_mut(&mut self) -> Option<&mut Vec<Outcome>> {
+        match self {
+            Self::Got(outcomes) => Some(outcomes),
+            #[cfg(feature = "debugger")]
+            Self::Landed(outcomes, _) => Some(outcomes),
+            _ => None,
+        }
+    }
+}

@@ -21,6 +21,11 @@ pub trait Host {
     /// A node through which `guest` could lately be reached.
     fn route_hint(&mut self, guest: PeerId, via: PeerId);
 
+    /// The gateway of a guest that has sent us something.
+    fn route_to(&self, _guest: PeerId) -> Option<PeerId> {
+        None
+    }
+
     /// Whose credential a guest that has sent us something holds.
     fn identity(&self, guest: PeerId) -> Option<Identity>;
 

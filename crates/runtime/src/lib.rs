@@ -2,16 +2,47 @@
 //!
 //! A driver calls `set_time`, then any number of `on_*` methods, then `settle`. It then flushes what the
 //! host has queued, and sleeps until more input comes or `next_wake` is due.
+//!
+//! A runtime talks to itself as to any other peer, so a local task takes the same path as a remote one.
 
+#[cfg_attr(feature = "debugger", path = "agent/mod.rs")]
+#[cfg_attr(not(feature = "debugger"), path = "no_agent.rs")]
+mod agent;
+mod balance;
+mod blobs;
+mod estate;
+mod executor;
 mod host;
+mod input;
+mod lanes;
+mod loans;
+mod objects;
+mod output;
+mod owner;
+mod peers;
+mod placement;
+mod queue;
+mod requests;
+mod saved;
+mod seal;
+mod timers;
+mod workers;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::saved::{Assigned, JobStatus};
-use hopstep_protocol::worker::FromWorker;
-use hopstep_protocol::{JobId, Member, PeerId, WorkerId};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 pub use host::Host;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+
+use crate::timers::Alarm;
+
+/// A client's `.remote()` blocks past this many unfinished tasks, or this many bytes of their arguments.
+const MAX_OWNED_TASKS: usize = 200_000;
+const MAX_OWNED_BYTES: usize = 512 << 20;
 
 pub struct Settings {
     pub me: PeerId,
@@ -40,37 +71,167 @@ pub struct Stats {
 
 pub struct Runtime<H> {
     pub host: H,
+    me: PeerId,
+    name: String,
+    slots: u32,
+    user: String,
+    now: Duration,
+    random: SmallRng,
+    /// The last number given to a ticket, a request, a seal or a claim.
+    serial: u64,
+    /// Messages to this runtime from itself.
+    inbox: VecDeque<Message>,
+    timers: timers::Timers,
+    peers: peers::Peers,
+    balance: balance::Balance,
+    blobs: blobs::Blobs,
+
+    objects: FxHashMap<ObjectId, objects::Object>,
+    /// Objects to free at the end of the turn, unless something holds them by then.
+    unheld: Vec<ObjectId>,
+    requests: FxHashMap<u64, requests::Request>,
+    seals: FxHashMap<u64, seal::Seal>,
+    saved: saved::Saved,
+
+    owned: FxHashMap<TaskId, Box<owner::Owned>>,
+    owned_bytes: usize,
+    /// Owned tasks that have just become free to go.
+    unblocked: VecDeque<TaskId>,
+    /// Owned tasks for which no node has room.
+    backlog: queue::DepthQueue<TaskId>,
+
+    attempts: FxHashMap<Ticket, Box<executor::Attempt>>,
+    tickets: FxHashMap<(PeerId, TaskId), Ticket>,
+    /// Production's lane, and then one for each session with work here.
+    lanes: Vec<lanes::Lane>,
+    workers: FxHashMap<WorkerId, workers::Worker>,
+    last_worker: u32,
+
+    counters: Stats,
+    agent: agent::Agent,
 }
 
-#[allow(unused_variables)]
 impl<H: Host> Runtime<H> {
     pub fn new(settings: Settings, host: H) -> Self {
-        Self { host }
+        let mut runtime = Self {
+            host,
+            me: settings.me,
+            name: settings.name,
+            slots: settings.slots,
+            user: settings.user,
+            now: Duration::ZERO,
+            random: SmallRng::seed_from_u64(settings.seed),
+            serial: Ticket::CLIENT.0,
+            inbox: VecDeque::new(),
+            timers: Default::default(),
+            peers: Default::default(),
+            balance: Default::default(),
+            blobs: Default::default(),
+            objects: Default::default(),
+            unheld: Vec::new(),
+            requests: Default::default(),
+            seals: Default::default(),
+            saved: Default::default(),
+            owned: Default::default(),
+            owned_bytes: 0,
+            unblocked: VecDeque::new(),
+            backlog: Default::default(),
+            attempts: Default::default(),
+            tickets: Default::default(),
+            lanes: vec![lanes::Lane::default()],
+            workers: Default::default(),
+            last_worker: WorkerId::CLIENT.0,
+            counters: Stats::default(),
+            agent: Default::default(),
+        };
+        if runtime.me.is_guest() {
+            runtime.workers.insert(WorkerId::CLIENT, workers::Worker::client());
+            runtime.attempts.insert(Ticket::CLIENT, executor::Attempt::client(runtime.me));
+        }
+        runtime
     }
+
     /// Time since any fixed moment. It never goes back.
-    pub fn set_time(&mut self, now: Duration) {}
-    pub fn on_message(&mut self, from: PeerId, message: Message) {}
-    pub fn on_worker(&mut self, worker: WorkerId, message: FromWorker) {}
-    /// After the last of its messages.
-    pub fn on_worker_exit(&mut self, worker: WorkerId, how: &str) {}
-    /// A node has joined (this one too), or its life is over. The latter implies `on_peer_lost`.
-    pub fn on_member(&mut self, member: &Member) {}
-    /// The channel has ended, and all that was shared over it is void. A new one may follow.
-    pub fn on_peer_lost(&mut self, peer: PeerId) {}
-    /// Whether a peer has stopped answering. Such a node gets no new work.
-    pub fn on_peer_quiet(&mut self, peer: PeerId, quiet: bool) {}
-    pub fn on_job_assigned(&mut self, assigned: Assigned) {}
-    pub fn on_job_status(&mut self, job: JobId, status: JobStatus) {}
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
     /// Fires due timers, places ready tasks and fills workers.
-    pub fn settle(&mut self) {}
+    pub fn settle(&mut self) {
+        while let Some(alarm) = self.timers.pop_due(self.now) {
+            self.ring(alarm);
+        }
+        loop {
+            while let Some(message) = self.inbox.pop_front() {
+                self.on_message(self.me, message);
+            }
+            self.place_tasks();
+            if !self.inbox.is_empty() {
+                continue;
+            }
+            self.fill_lanes();
+            self.balance_load();
+            self.free_unheld();
+            self.spread_holds();
+            if self.inbox.is_empty() && self.unblocked.is_empty() && self.unheld.is_empty() {
+                break;
+            }
+        }
+        self.report_load();
+        self.sweep_blobs();
+    }
+
+    fn ring(&mut self, alarm: Alarm) {
+        match alarm {
+            Alarm::Request(request) => self.request_timed_out(request),
+            Alarm::Attempt(ticket) => self.attempt_timed_out(ticket),
+            Alarm::Tick => self.tick(),
+            Alarm::Balance => self.balance.note_input(),
+            Alarm::Stuck(worker) => self.check_stuck(worker),
+            Alarm::Reap => self.reap_workers(),
+            Alarm::Linger(object) => self.release(object),
+            Alarm::Unplaceable(task) => self.place_for_the_last_time(task),
+            Alarm::Jobs => self.ask_again_for_jobs(),
+            #[cfg(feature = "debugger")]
+            Alarm::Agent(alarm) => self.ring_agent(alarm),
+        }
+    }
+
     pub fn next_wake(&self) -> Option<Duration> {
-        None
+        self.timers.next()
     }
-    /// Whether so many launched tasks wait for room that a client's `.remote()` should block.
+
+    /// Whether so many launched tasks are unfinished that a client's `.remote()` should block.
     pub fn is_overloaded(&self) -> bool {
-        false
+        self.owned.len() > MAX_OWNED_TASKS || self.owned_bytes > MAX_OWNED_BYTES
     }
+
     pub fn stats(&self) -> Stats {
-        Stats::default()
+        let own_process = usize::from(self.me.is_guest());
+        let (sessions, tasks_paused) = self.sessions_and_pauses();
+        Stats {
+            tasks_owned: self.owned.len() as u64,
+            tasks_queued: self.lanes.iter().map(|lane| lane.queue.len() as u64).sum(),
+            tasks_alive: (self.attempts.len() - own_process) as u64,
+            objects: self.objects.len() as u64,
+            workers: (self.workers.len() - own_process) as u64,
+            sessions,
+            tasks_paused,
+            ..self.counters
+        }
+    }
+
+    fn send(&mut self, to: PeerId, message: Message) {
+        if to == self.me {
+            self.inbox.push_back(message);
+        } else if !self.peers.is_gone(to) {
+            self.balance.note_traffic(to);
+            self.host.send(to, message);
+        }
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
     }
 }

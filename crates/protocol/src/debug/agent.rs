@@ -60,8 +60,8 @@ pub enum AgentMessage {
     Arm { objects: Vec<ObjectId>, token: Token, origin: PeerId },
     /// To the origin of a step: `None`, or why its target is out of reach.
     Armed { token: Token, refusal: Option<String> },
-    /// Towards the arbiter: `reader` is about to hand the object to user code.
-    Claim { claim: u64, object: ObjectId, reader: PeerId },
+    /// To the arbiter: the sender is about to hand the object to user code.
+    Claim { claim: u64, object: ObjectId },
     Claimed { claim: u64, object: ObjectId, token: Option<Token> },
     /// Owner to executor: an attach, on its way down.
     Mark { job: JobId, task: TaskId, marker: Marker, only: Option<TaskId> },

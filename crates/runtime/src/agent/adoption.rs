@@ -1,0 +1,321 @@
+//! A paused task is never run twice, even if an ancestor is retried.
+//!
+//! The owner of a marked task asks the session before each retry. The session knows every stop, and publishes
+//! the paths to those below the task. A launch at a place on such a path goes to the node of the old attempt,
+//! which answers to its new owner instead of starting again.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Hold, Notice, Pace, Place, StepError, Survivor};
+use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::peer::{Abort, Loan, Run, Verdict};
+use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
+
+use super::Alarm;
+use crate::executor::outcomes_of;
+use crate::objects::{Waiter, lost};
+use crate::owner::{Mishap, OwnedState, cancelled};
+use crate::{Host, Runtime};
+
+/// How long an orphan that is no longer paused, or its result, waits to be adopted.
+const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
+/// A result that was probably delivered is kept only if it is this small.
+const KEPT_BYTES: usize = 1 << 20;
+
+pub enum Clearance {
+    Go,
+    Adopt(PeerId),
+    Wait,
+}
+
+/// The verdict of an attempt that was paused lately, in case its owner turns out to have been lost.
+pub struct Kept {
+    session: PeerId,
+    place: Place,
+    pub owner: PeerId,
+    pub undelivered: bool,
+    verdict: Verdict,
+}
+
+/// The owner's side.
+impl<H: Host> Runtime<H> {
+    fn survivors(&self, session: PeerId) -> &[Survivor] {
+        let config = self.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
+        config.map_or(&[], |config| &config.survivors)
+    }
+
+    pub(crate) fn debugger_mishap(&mut self, task: TaskId, mishap: Mishap, error: &Outcome, retry: bool) {
+        let Some(owned) = self.owned.get_mut(&task).filter(|owned| owned.debug.state.is_some()) else { return };
+        let (failed, on, child_step) = (owned.attempt, owned.peer(), owned.debug.token());
+        let loss = !matches!(mishap, Mishap::Raised | Mishap::TimedOut);
+        let why = if let Outcome::Failed(_, why) = error { why.clone() } else { format!("task {task} raised an exception") };
+        let Some(marker) = owned.debug.marker_mut() else { return };
+        (marker.step, marker.adopt, marker.after_loss) = (None, None, loss);
+        let session = marker.route.session;
+        let follows = if loss { self.tokens_on_results(task) } else { Vec::new() };
+        for token in child_step.into_iter().chain(follows) {
+            self.fail_step(token, if loss { StepError::MachineLost } else { StepError::TaskFinished }, why.clone());
+        }
+        if retry {
+            self.ask_to_retry(task, failed, on, why);
+        } else if mishap != Mishap::Raised {
+            self.notify(session, Notice::GaveUp { task, why });
+        }
+    }
+
+    pub(super) fn ask_to_retry(&mut self, task: TaskId, failed: u32, on: Option<PeerId>, why: String) {
+        let Some(marker) = self.owned[&task].debug.marker() else { return };
+        self.notify(marker.route.session, Notice::Retrying { task, place: marker.place, failed, on, why });
+        self.change_task(task, |state| state.asking = true);
+    }
+
+    pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId) {
+        if self.owned.get(&task).is_some_and(|owned| owned.debug.session() == Some(session)) {
+            self.open_gates(task, |state| state.asking = false);
+        }
+    }
+
+    pub(crate) fn clear_for_dispatch(&mut self, task: TaskId) -> Clearance {
+        let Some(state) = &self.owned[&task].debug.state else { return Clearance::Go };
+        if state.held || state.asking {
+            return Clearance::Wait;
+        }
+        let Some(session) = self.owned[&task].debug.session() else {
+            self.change_task(task, |state| state.reported = Hold::default());
+            return Clearance::Go;
+        };
+        self.find_place(task);
+        let place = self.owned[&task].debug.marker().map(|marker| marker.place);
+        let mut paths = self.survivors(session).iter().flat_map(|survivor| &survivor.path);
+        let old = paths.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
+        let Some(&(_, at)) = old else { return Clearance::Go };
+        self.change_task(task, |state| state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket)));
+        Clearance::Adopt(at.peer)
+    }
+}
+
+/// The executor's side.
+impl<H: Host> Runtime<H> {
+    /// An attempt above a paused survivor is doing again what was done before the pause, so its timers stop.
+    pub(super) fn review_replay(&mut self, ticket: Ticket) {
+        let replaying = self.survivors_below(ticket).any(|survivor| survivor.paused);
+        self.change_attempt(ticket, |state| state.replaying = replaying);
+    }
+
+    fn survivors_below(&self, ticket: Ticket) -> impl Iterator<Item = &Survivor> {
+        let marker = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.marker());
+        marker.into_iter().flat_map(move |marker| {
+            self.survivors(marker.route.session).iter().filter(move |survivor| {
+                let mut above = survivor.path.iter().rev().skip(1);
+                above.any(|(place, at)| *place == marker.place && (at.peer, at.ticket) != (self.me, ticket))
+            })
+        })
+    }
+
+    /// Whether it is paused or above a pause, or was so lately that its owner's loss may have come first.
+    fn was_protected(&self, ticket: Ticket) -> bool {
+        let debug = &self.attempts[&ticket].debug;
+        let lately = debug.0.as_ref().and_then(|state| state.paused_at).is_some_and(|at| self.now < at + GRACE);
+        debug.marker().is_some() && (debug.is_protected() || lately)
+    }
+
+    pub(crate) fn defers_abort(&mut self, ticket: Ticket, why: Abort) -> bool {
+        let attempt = &self.attempts[&ticket];
+        match why {
+            Abort::Cancelled if attempt.debug.is_paused() || self.is_stepping(ticket) => {
+                self.change_attempt(ticket, |state| state.cancelled = true);
+                self.who(ticket).into_iter().for_each(|who| self.relay(ticket, Notice::CancelWaits(who)));
+                true
+            }
+            Abort::Abandoned if self.was_protected(ticket) => {
+                self.unlist(ticket, attempt.owner, attempt.known_as.0);
+                self.change_attempt(ticket, |state| state.orphan = true);
+                self.set_alarm(Alarm::Orphan(ticket), ADOPTION_PATIENCE);
+                true
+            }
+            Abort::Cancelled | Abort::Abandoned => false,
+        }
+    }
+
+    fn is_stepping(&self, ticket: Ticket) -> bool {
+        self.attempt_state(ticket).is_some_and(|state| state.step.is_some() && !state.awaits_landing)
+    }
+
+    /// A paused child may hold refs to its siblings' results, so none of them is abandoned.
+    pub(crate) fn spares_children(&self, ticket: Ticket) -> bool {
+        self.attempt_state(ticket).is_some_and(|state| state.children.slowest() == Pace::Paused)
+    }
+
+    pub(super) fn cancel_if_free(&mut self, ticket: Ticket) {
+        if self.attempt_state(ticket).is_some_and(|state| state.cancelled && state.pauses.is_empty() && state.step.is_none()) {
+            self.carry_out_abort(ticket);
+        }
+    }
+
+    pub(super) fn carry_out_abort(&mut self, ticket: Ticket) {
+        let Some(task) = self.attempts.get(&ticket).map(|attempt| attempt.known_as.0) else { return };
+        self.give_up(ticket, Some(Verdict::Failed(Failure::Cancelled, cancelled(task))));
+    }
+
+    pub(super) fn discard(&mut self, session: PeerId, ticket: Ticket) {
+        if self.traced_worker(session, ticket).is_some() {
+            // If anything still waits for it, it gets a retry and not an error.
+            self.give_up(ticket, Some(Verdict::Bystander));
+        }
+    }
+
+    pub(super) fn end_orphan(&mut self, ticket: Ticket) {
+        if !self.attempt_state(ticket).is_some_and(|state| state.orphan) {
+            return;
+        }
+        if self.was_protected(ticket) {
+            self.set_alarm(Alarm::Orphan(ticket), ADOPTION_PATIENCE);
+        } else {
+            self.give_up(ticket, None);
+        }
+    }
+
+    /// Keeps a verdict that a retried parent may yet want, and gives the one that is to be sent now.
+    pub(super) fn keep_for_adoption(&mut self, ticket: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
+        let (attempt, Some(state)) = (&self.attempts[&ticket], self.attempt_state(ticket)) else { return verdict };
+        let (owner, orphan) = (attempt.owner, state.orphan);
+        if state.cancelled {
+            return Some(Verdict::Failed(Failure::Cancelled, cancelled(attempt.known_as.0)));
+        }
+        let marked = attempt.debug.marker().map(|marker| (marker.route.session, marker.place));
+        if let (Some((session, place)), Some(ending @ (Verdict::Returned(_) | Verdict::Raised { .. }))) = (marked, &verdict) {
+            let outcomes = outcomes_of(ending);
+            let light = outcomes.iter().all(|outcome| outcome.refs().is_empty() && outcome.size() <= KEPT_BYTES);
+            if orphan || light && self.was_protected(ticket) {
+                outcomes.iter().flat_map(Outcome::refs).for_each(|id| self.hold(*id));
+                self.agent.kept.insert(ticket, Kept { session, place, owner, undelivered: orphan, verdict: ending.clone() });
+                self.set_alarm(Alarm::Kept(ticket), ADOPTION_PATIENCE);
+            }
+            let retried = matches!(ending, Verdict::Raised { retry: true, .. });
+            if !retried && self.survivors_below(ticket).any(|survivor| survivor.path[0].0 == place) {
+                self.notify(session, Notice::NotAdopted(place));
+            }
+        }
+        verdict.filter(|_| !orphan)
+    }
+
+    /// The verdict's refs last to the end of the turn.
+    pub(super) fn take_kept(&mut self, ticket: Ticket) -> Option<Verdict> {
+        let verdict = self.agent.kept.remove(&ticket)?.verdict;
+        self.cancel_alarm(Alarm::Kept(ticket));
+        self.release_all(outcomes_of(&verdict).iter().flat_map(Outcome::refs).copied());
+        Some(verdict)
+    }
+
+    /// Answers a submission with an older attempt, and says whether there was one.
+    pub(crate) fn adopt(&mut self, owner: PeerId, run: &Run) -> bool {
+        let Some((marker, ticket)) = run.marker.as_ref().and_then(|marker| Some((marker, marker.adopt?))) else {
+            return false;
+        };
+        let known_as = (run.spec.call.task, run.attempt);
+        let usable = |kept: &Kept| kept.place == marker.place && (kept.undelivered || marker.after_loss && run.attempt == 1);
+        if self.agent.kept.get(&ticket).is_some_and(usable) {
+            self.take_kept(ticket).into_iter().for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));
+            self.notify(marker.route.session, Notice::Adopted(ticket));
+            return true;
+        }
+        let same_place = self.attempts.get(&ticket).and_then(|it| it.debug.marker()).is_some_and(|it| it.place == marker.place);
+        if !same_place || !self.is_working(ticket) {
+            return false;
+        }
+        self.rebind(ticket, owner, known_as);
+        self.alias_refs(ticket, &run.spec.call.args.refs);
+        self.notify(marker.route.session, Notice::Adopted(ticket));
+        if let Some(step) = marker.step {
+            let token = hopstep_protocol::debug::Token { route: marker.route, step };
+            let reason = hopstep_protocol::debug::Reason::Into;
+            self.halt_attempt(owner, known_as.0, hopstep_protocol::debug::Halt { token, reason, origin: None });
+        }
+        true
+    }
+
+    fn rebind(&mut self, ticket: Ticket, owner: PeerId, known_as: (TaskId, u32)) {
+        let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
+        let old_owner = std::mem::replace(&mut attempt.owner, owner);
+        let old_name = std::mem::replace(&mut attempt.known_as, known_as);
+        self.unlist(ticket, old_owner, old_name.0);
+        self.tickets.insert((owner, known_as.0), ticket);
+        if self.attempt_state(ticket).is_some_and(|state| !state.orphan) {
+            let why = format!("task {} now belongs to a retry of its parent", old_name.0);
+            self.send_verdict(old_owner, old_name, ticket, Verdict::Failed(Failure::Cancelled, why));
+        }
+        self.cancel_alarm(Alarm::Orphan(ticket));
+        self.change_attempt(ticket, |state| (state.orphan, state.unreported) = (false, true));
+    }
+
+    /// The refs in an adopted task's arguments get the values of those in the new call.
+    fn alias_refs(&mut self, ticket: Ticket, new_refs: &[ObjectId]) {
+        let mut aliased = Vec::new();
+        for (old, &new) in self.attempts[&ticket].spec.call.args.refs.clone().into_iter().zip(new_refs) {
+            let Some(object) = self.objects.get_mut(&old).filter(|object| object.outcome.is_none()) else { continue };
+            if old == new || object.task.is_some() {
+                continue;
+            }
+            (object.owner, object.stranded, object.asked) = (self.me, false, None);
+            aliased.push(old);
+            self.hold(new);
+            if !self.wait_for(new, Waiter::Alias(old)) {
+                self.resolve_alias(old, new);
+            }
+        }
+        self.relend(ticket, &aliased);
+    }
+
+    pub(crate) fn resolve_alias(&mut self, old: ObjectId, new: ObjectId) {
+        let value = self.hand_out(new);
+        self.debugger_stored(new, &value);
+        self.resolve(old, value.outcome);
+        self.release(new);
+    }
+
+    /// Offers the refs afresh to the children that they were passed on to.
+    fn relend(&mut self, ticket: Ticket, objects: &[ObjectId]) {
+        for task in self.attempts[&ticket].children.clone() {
+            let Some((owned, OwnedState::Sent(peer))) = self.owned.get(&task).map(|owned| (owned, owned.state)) else {
+                continue;
+            };
+            let passed: Vec<_> = owned.spec.call.refs().filter(|id| objects.contains(id)).collect();
+            if !passed.is_empty() {
+                let loans = passed.into_iter().map(|id| self.lend(peer, id)).collect();
+                self.tell_agent(peer, AgentMessage::Relend { task, loans });
+            }
+        }
+    }
+
+    pub(super) fn take_relent(&mut self, owner: PeerId, task: TaskId, loans: Vec<Loan>) {
+        for &loan in &loans {
+            // News of the old owner's loss may not have got here yet.
+            let old = self.objects.get_mut(&loan.object).filter(|it| it.outcome.is_none() && it.owner != self.me);
+            old.into_iter().for_each(|object| object.stranded = true);
+            self.borrow(owner, loan);
+        }
+        if let Some(&ticket) = self.tickets.get(&(owner, task)) {
+            self.relend(ticket, &loans.iter().map(|loan| loan.object).collect::<Vec<_>>());
+        }
+    }
+
+    /// Whether a ref whose owner is lost should stay pending, as an adoption may give it a value.
+    pub(crate) fn awaits_adoption(&mut self, id: ObjectId) -> bool {
+        self.set_object_pace(id, Pace::Normal);
+        !self.agent.sessions.is_empty()
+            && self.attempts.values().any(|attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id))
+    }
+
+    pub(super) fn end_adoptions(&mut self, session: PeerId) {
+        let kept = self.agent.kept.iter().filter(|(_, kept)| kept.session == session);
+        for ticket in kept.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
+            self.take_kept(ticket);
+        }
+        let stranded = self.objects.iter().filter(|(_, object)| object.stranded && object.outcome.is_none());
+        for id in stranded.map(|(id, _)| *id).collect::<Vec<_>>() {
+            if !self.awaits_adoption(id) {
+                self.resolve(id, lost(id));
+            }
+        }
+    }
+}

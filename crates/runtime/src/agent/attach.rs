@@ -1,0 +1,138 @@
+//! Attaching: sending the marker down the tree of a job that is already running.
+
+use bytes::Bytes;
+use hopstep_protocol::debug::{AgentMessage, Marker, Notice, Refusal, SessionRoute};
+use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::worker::Launch;
+use hopstep_protocol::{JobId, PeerId, Role, TaskId, Ticket, wire};
+
+use crate::owner::OwnedState;
+use crate::{Host, Runtime};
+
+/// What is saved with a job: its session, and whether the marker is passive.
+type SavedMarker = (SessionRoute, bool);
+
+fn encode(marker: &SavedMarker) -> Bytes {
+    let mut bytes = Vec::new();
+    wire::encode(marker, &mut bytes);
+    bytes.into()
+}
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn attach(&mut self, session: PeerId, job: JobId, only: Option<TaskId>) {
+        let has_parent = |launcher| launcher != Ticket::CLIENT && self.is_working(launcher);
+        let tops = self.tasks_where(|owned| owned.spec.job == job && !owned.launcher.is_some_and(has_parent));
+        if let Some(refusal) = self.refuse_attach(session, job, &tops) {
+            return self.notify(session, Notice::AttachRefused(job, refusal));
+        }
+        let marker = Marker { passive: only.is_some(), ..Marker::new(self.welcome(session)) };
+        let next = tops.into_iter().filter(|task| self.mark_running_task(*task, marker.clone(), only)).collect();
+        let saved = self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).map(|it| (it.route, it.passive));
+        self.save_marker(job.0, saved);
+        self.notify(session, Notice::Attached { job, task: None, next });
+    }
+
+    fn refuse_attach(&mut self, session: PeerId, job: JobId, tops: &[TaskId]) -> Option<Refusal> {
+        let user = match self.saved.running_mut(job) {
+            Some(running) => running.user.clone(),
+            None if job.client() == Some(self.me) => self.user.clone(),
+            None => return Some(Refusal::Finished),
+        };
+        if tops.is_empty() {
+            return Some(Refusal::Finished);
+        }
+        if !self.host.identity(session).is_some_and(|asker| asker.user == user || asker.role >= Role::Oncall) {
+            return Some(Refusal::Forbidden { user });
+        }
+        let other = tops.iter().filter_map(|task| self.owned[task].debug.session()).find(|other| *other != session)?;
+        Some(Refusal::Taken { session: other, user: self.host.identity(other).map_or(user, |holder| holder.user) })
+    }
+
+    /// Marks an owned task with its parent's marker, and says whether another peer will report on it.
+    fn mark_running_task(&mut self, task: TaskId, mut marker: Marker, only: Option<TaskId>) -> bool {
+        let Some(owned) = self.owned.get(&task) else { return false };
+        let (job, state) = (owned.spec.job, owned.state);
+        let old = owned.debug.marker().cloned();
+        if old.as_ref().is_some_and(|old| old.route.session != marker.route.session) {
+            return false;
+        }
+        marker.passive &= only != Some(task) && old.as_ref().is_none_or(|old| old.passive);
+        marker.step = old.as_ref().and_then(|old| old.step);
+        let parents = marker.clone();
+        match old.filter(|old| !old.unattached) {
+            Some(old) => self.change_task(task, |state| state.marker = Some(Marker { passive: marker.passive, ..old })),
+            None => self.mark_task(task, marker),
+        }
+        let (peer, marker) = match state {
+            OwnedState::Needs(_) | OwnedState::Ready => return false,
+            OwnedState::Inherited(maker) => (maker, Some(parents)),
+            OwnedState::Sent(executor) => {
+                self.find_place(task);
+                (executor, self.owned[&task].debug.marker().cloned())
+            }
+        };
+        marker.into_iter().for_each(|marker| self.tell_agent(peer, AgentMessage::Mark { job, task, marker, only }));
+        true
+    }
+
+    pub(super) fn take_mark(&mut self, from: PeerId, job: JobId, task: TaskId, marker: Marker, only: Option<TaskId>) {
+        let session = marker.route.session;
+        if !self.subscribe(marker.route) {
+            return;
+        }
+        let next = match self.tickets.get(&(from, task)).copied() {
+            Some(ticket) => self.mark_running_attempt(ticket, marker, only),
+            // From an heir: the task is ours to see through.
+            None if from != self.me && self.mark_running_task(task, marker, only) => return,
+            None => Vec::new(),
+        };
+        self.notify(session, Notice::Attached { job, task: Some(task), next });
+    }
+
+    fn mark_running_attempt(&mut self, ticket: Ticket, marker: Marker, only: Option<TaskId>) -> Vec<TaskId> {
+        let debug = &self.attempts[&ticket].debug;
+        if debug.session().is_some_and(|other| other != marker.route.session) {
+            return Vec::new();
+        }
+        let (was_active, is_paused) = (debug.lane().is_some(), debug.is_paused());
+        let passive = marker.passive && !was_active;
+        let known = debug.marker().filter(|old| !old.unattached).cloned();
+        let is_news = known.is_none();
+        let marker = Marker { passive, step: None, ..known.unwrap_or(marker) };
+        let lineage = marker.lineage.clone();
+        self.change_attempt(ticket, |state| state.marker = Some(marker));
+        if !was_active {
+            self.apply_marker(ticket);
+        }
+        if let Some(who) = self.who(ticket).filter(|_| is_paused && is_news) {
+            self.relay(ticket, Notice::Traced { who, lineage });
+        }
+        let Some(marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
+        let mut children = self.attempts[&ticket].children.clone();
+        children.retain(|child| self.mark_running_task(*child, marker.clone(), only));
+        children
+    }
+
+    /// Records a saved job's session with the job, for whichever node owns it next.
+    pub(super) fn save_marker(&mut self, task: TaskId, marker: Option<SavedMarker>) {
+        if self.saved.running_mut(JobId(task)).is_some() {
+            self.host.ask_control(JobRequest::Mark(JobId(task), marker.as_ref().map(encode)));
+        }
+    }
+
+    pub(crate) fn marker_to_save(&self, launch: &Launch) -> Option<Bytes> {
+        let route = launch.debug.as_ref().and_then(|debug| debug.marking).or(self.route_of(launch.by));
+        route.map(|route| encode(&(route, false)))
+    }
+
+    pub(crate) fn mark_saved_job(&mut self, task: TaskId, saved: Option<Bytes>) {
+        let saved = saved.and_then(|bytes| wire::decode::<SavedMarker>(&bytes).next()?.ok());
+        let Some((route, passive)) = saved.filter(|(route, _)| self.subscribe(*route)) else { return };
+        let taken_over = self.owned[&task].attempt > 1;
+        self.mark_task(task, Marker { passive, after_loss: taken_over, ..Marker::new(route) });
+        if taken_over {
+            // No attempt has failed: the old one may be alive, and is then adopted.
+            self.ask_to_retry(task, 0, None, "the machine that owned the saved job was lost".into());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! `catch`: taking the next matching tasks out of live traffic. The session counts, so exactly N are taken.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Catch, Notice, OfferDebug, Reason};
+use hopstep_protocol::{PeerId, Role, Ticket};
+
+use super::Alarm;
+use crate::executor::AttemptState;
+use crate::{Host, Runtime};
+
+/// A matching task runs on if the session has not taken it by then.
+const TAKE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Catching {
+    pub session: PeerId,
+    catch: Catch,
+}
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn set_catches(&mut self, session: PeerId, catches: Vec<Catch>, lasts: Duration) {
+        if !self.host.identity(session).is_some_and(|asker| asker.role >= Role::Oncall) {
+            return self.notify(session, Notice::CatchRefused("catch needs a credential with the oncall role".into()));
+        }
+        self.welcome(session);
+        self.agent.catches.retain(|catching| catching.session != session);
+        self.agent.catches.extend(catches.into_iter().map(|catch| Catching { session, catch }));
+        self.cancel_alarm(Alarm::Catches(session));
+        self.set_alarm(Alarm::Catches(session), lasts);
+    }
+
+    pub(super) fn end_catches(&mut self, session: PeerId) {
+        self.agent.catches.retain(|catching| catching.session != session);
+        self.cancel_alarm(Alarm::Catches(session));
+        for ticket in self.attempts_where(|state| state.caught_by == Some(session)) {
+            self.let_caught_go(ticket);
+        }
+    }
+
+    pub(super) fn catches_to_test(&self, ticket: Ticket) -> Option<Box<OfferDebug>> {
+        if self.agent.catches.is_empty() || self.attempt_state(ticket).is_some_and(|state| state.tested) {
+            return None;
+        }
+        let attempt = &self.attempts[&ticket];
+        let function = self.function_name(&attempt.spec.call);
+        let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
+        let relevant = self.agent.catches.iter().filter(|it| it.catch.function == function && free_for(it.session));
+        let tests: Vec<_> = relevant.map(|catching| (catching.session, catching.catch.clone())).collect();
+        (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
+    }
+
+    pub(super) fn note_matched(&mut self, ticket: Ticket, session: PeerId, catch: u32) {
+        if !self.is_working(ticket) {
+            return self.remove_attempt(ticket);
+        }
+        self.leave_worker(ticket);
+        let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
+        attempt.state = AttemptState::Preparing(1);
+        let (job, task) = (attempt.spec.job, attempt.spec.call.task);
+        self.change_attempt(ticket, |state| (state.caught_by, state.tested, state.setting_up) = (Some(session), true, true));
+        if !self.agent.catches.iter().any(|catching| (catching.session, catching.catch.id) == (session, catch)) {
+            return self.let_caught_go(ticket);
+        }
+        self.notify(session, Notice::Matched { ticket, catch, job, task });
+        self.set_alarm(Alarm::Untaken(ticket), TAKE_PATIENCE);
+    }
+
+    pub(super) fn take_caught(&mut self, session: PeerId, ticket: Ticket, take: bool) {
+        if self.attempt_state(ticket).is_none_or(|state| state.caught_by != Some(session)) {
+            return;
+        }
+        if take && self.take_attempt(ticket, self.route_to(session)) {
+            self.change_attempt(ticket, |state| _ = state.entry.get_or_insert((None, Reason::Caught)));
+        }
+        self.let_caught_go(ticket);
+    }
+
+    pub(super) fn let_caught_go(&mut self, ticket: Ticket) {
+        self.cancel_alarm(Alarm::Untaken(ticket));
+        if self.attempt_state(ticket).is_some_and(|state| state.caught_by.is_some()) {
+            self.change_attempt(ticket, |state| (state.caught_by, state.setting_up) = (None, false));
+            self.prerequisite_ready(ticket);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The marker on the return path: asking a result's arbiter before user code sees the result.
+
+use hopstep_protocol::debug::{AgentMessage, Reason, StepError, Token};
+use hopstep_protocol::peer::Resolved;
+use hopstep_protocol::worker::Reply;
+use hopstep_protocol::{ObjectId, Outcome, PeerId, Ticket};
+use rustc_hash::FxHashMap;
+
+use crate::executor::AttemptState;
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+const CLIENT_READ: &str = "the result's first reader is a client that is not under `hopstep debug`";
+
+pub struct Claim {
+    /// How many answers each arbiter owes.
+    unanswered: FxHashMap<PeerId, u32>,
+    tokens: Vec<Token>,
+    reader: Reader,
+}
+
+enum Reader {
+    Get { request: u64, outcomes: Vec<Outcome> },
+    Arguments(Ticket),
+    /// The control group, which keeps it for clients.
+    Store,
+}
+
+pub fn needs_claim(value: &Resolved) -> bool {
+    value.arbiter.is_some()
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn claim_for_request(&mut self, request: u64, objects: &[ObjectId], values: Vec<Resolved>) {
+        self.requests.entry(request).and_modify(|request| request.debug.0.get_or_insert_default().claiming = true);
+        self.timers.cancel(Alarm::Request(request));
+        let arbiters: Vec<_> = objects.iter().zip(&values).filter_map(|(id, value)| Some((*id, value.arbiter?))).collect();
+        self.claim(arbiters, Reader::Get { request, outcomes: values.into_iter().map(|value| value.outcome).collect() });
+    }
+
+    /// For an attempt that is about to start. If this returns true, it is queued again later.
+    pub(crate) fn must_claim_arguments(&mut self, ticket: Ticket) -> bool {
+        let Some(attempt) = self.attempts.get_mut(&ticket).filter(|it| it.deps.iter().flatten().any(needs_claim)) else {
+            return false;
+        };
+        let deps = attempt.spec.call.deps.iter().zip(attempt.deps.iter_mut().flatten());
+        let arbiters = deps.filter_map(|(id, value)| Some((*id, value.arbiter.take()?))).collect();
+        attempt.state = AttemptState::Preparing(1);
+        self.claim(arbiters, Reader::Arguments(ticket));
+        true
+    }
+
+    pub(crate) fn debugger_stored(&mut self, id: ObjectId, value: &Resolved) {
+        if let Some(arbiter) = value.arbiter {
+            self.claim(vec![(id, arbiter)], Reader::Store);
+        }
+    }
+
+    fn claim(&mut self, arbiters: Vec<(ObjectId, PeerId)>, reader: Reader) {
+        let claim = self.next_serial();
+        let mut unanswered = FxHashMap::default();
+        for (object, arbiter) in arbiters {
+            if !self.peers.is_gone(arbiter) {
+                *unanswered.entry(arbiter).or_default() += 1;
+                self.tell_agent(arbiter, AgentMessage::Claim { claim, object });
+            }
+        }
+        self.agent.claims.insert(claim, Claim { unanswered, tokens: Vec::new(), reader });
+        self.finish_claim(claim);
+    }
+
+    pub(super) fn arbitrate(&mut self, reader: PeerId, claim: u64, id: ObjectId) {
+        let token = self.note_read(id);
+        if let Some(token) = token {
+            self.unfollow(token.route.session, token.step);
+            self.report_waiting(token, Some(reader), format!("the reader to stop on {}", self.peers.name_of(reader)));
+        }
+        self.tell_agent(reader, AgentMessage::Claimed { claim, object: id, token });
+    }
+
+    /// Later reads here need no claim. Gives the token, if this is the arbiter and there is one.
+    fn note_read(&mut self, id: ObjectId) -> Option<Token> {
+        let watch = self.objects.get_mut(&id).filter(|object| object.outcome.is_some())?.debug.watch.as_mut()?;
+        (watch.read, watch.arbiter) = (true, None);
+        watch.token.take()
+    }
+
+    pub(super) fn take_claimed(&mut self, arbiter: PeerId, key: u64, id: ObjectId, token: Option<Token>) {
+        self.note_read(id);
+        let Some(claim) = self.agent.claims.get_mut(&key) else { return };
+        claim.tokens.extend(token);
+        claim.unanswered.entry(arbiter).and_modify(|owed| *owed = owed.saturating_sub(1));
+        self.finish_claim(key);
+    }
+
+    pub(super) fn claims_lost_peer(&mut self, peer: PeerId) {
+        for object in self.objects.values_mut().filter(|object| object.debug.arbiter() == Some(peer)) {
+            // Only the arbiter knew whether it had been read.
+            (object.debug.watch_mut().arbiter, object.debug.handed_out) = (None, true);
+        }
+        let owed = self.agent.claims.iter_mut().filter_map(|(key, claim)| claim.unanswered.remove(&peer).map(|_| *key));
+        for key in owed.collect::<Vec<_>>() {
+            self.finish_claim(key);
+        }
+    }
+
+    fn finish_claim(&mut self, key: u64) {
+        if self.agent.claims.get(&key).is_some_and(|claim| claim.unanswered.values().any(|owed| *owed > 0)) {
+            return;
+        }
+        let Some(Claim { tokens, reader, .. }) = self.agent.claims.remove(&key) else { return };
+        let ticket = match &reader {
+            Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
+            Reader::Arguments(ticket) => Some(*ticket),
+            Reader::Store => None,
+        };
+        let mut landing = None;
+        for token in tokens {
+            let refusal = match reader {
+                Reader::Store => Some(CLIENT_READ),
+                _ if landing.is_some() => Some("the result has been read, by a task that stopped for another step"),
+                _ => self.prepare_reader(ticket, token).err(),
+            };
+            match refusal {
+                Some(why) => self.fail_step(token, StepError::TaskFinished, why),
+                None => landing = Some(token.step),
+            }
+        }
+        match (reader, landing) {
+            (Reader::Get { request, outcomes }, Some(step)) => self.reply(request, Reply::Landed(outcomes, step)),
+            (Reader::Get { request, outcomes }, None) => self.reply(request, Reply::Got(outcomes)),
+            (Reader::Arguments(ticket), _) => self.start_reader(ticket, landing),
+            (Reader::Store, _) => {}
+        }
+    }
+
+    fn prepare_reader(&mut self, ticket: Option<Ticket>, Token { route, step }: Token) -> Result<(), &'static str> {
+        let ticket = ticket.filter(|ticket| self.is_working(*ticket)).ok_or("the result's first reader has ended")?;
+        if ticket == Ticket::CLIENT && self.traced_worker(route.session, ticket).is_none() {
+            return Err(CLIENT_READ);
+        }
+        if !self.take_attempt(ticket, route) {
+            return Err("the result has been read, by a task that another session has");
+        }
+        self.change_attempt(ticket, |state| (state.step, state.awaits_landing) = (Some(step), true));
+        Ok(())
+    }
+
+    fn start_reader(&mut self, ticket: Ticket, landing: Option<hopstep_protocol::debug::StepId>) {
+        if landing.is_some() {
+            self.change_attempt(ticket, |state| state.entry = Some((landing, Reason::Follow)));
+        }
+        match self.attempts.get(&ticket).map(|attempt| attempt.state) {
+            Some(AttemptState::Preparing(1)) => self.enqueue(ticket, true),
+            _ => self.prerequisite_ready(ticket),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! `follow`: arming a result at its arbiter, which gives the step to exactly one reader.
+
+use hopstep_protocol::debug::{AgentMessage, Progress, StepError, StepId, Token};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
+
+use crate::objects::Object;
+use crate::{Host, Runtime};
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn follow(&mut self, ticket: Ticket, step: StepId, object: Option<ObjectId>) {
+        let Some(token) = self.begin_arming(ticket, step) else { return };
+        if let Some(id) = object {
+            return self.arm(vec![id], token, self.me);
+        }
+        let attempt = &self.attempts[&ticket];
+        if ticket == Ticket::CLIENT {
+            return self.take_armed(token, Some("the script has no result to follow".into()));
+        }
+        if self.attempt_state(ticket).is_some_and(|state| state.orphan) {
+            return self.take_armed(token, Some("the task's parent was lost, and nothing waits for its result yet".into()));
+        }
+        let objects = (0..attempt.spec.call.options.returns).map(|index| attempt.known_as.0.result(index)).collect();
+        let owner = attempt.owner;
+        self.change_attempt(ticket, |state| (state.step, state.follows_itself) = (Some(step), true));
+        self.forward_arm(owner, objects, token, self.me);
+    }
+
+    fn forward_arm(&mut self, to: PeerId, objects: Vec<ObjectId>, token: Token, origin: PeerId) {
+        self.report_waiting(token, Some(to), format!("{}, which holds the result", self.peers.name_of(to)));
+        self.tell_agent(to, AgentMessage::Arm { objects, token, origin });
+    }
+
+    /// The next peer on the way to an object's arbiter.
+    fn nearer_the_arbiter(&self, object: &Object) -> Option<PeerId> {
+        let next = match &object.outcome {
+            Some(_) => object.debug.arbiter(),
+            None if object.owner == self.me => object.lender,
+            None => Some(object.owner),
+        };
+        next.filter(|next| *next != self.me)
+    }
+
+    pub(super) fn arm(&mut self, mut objects: Vec<ObjectId>, token: Token, origin: PeerId) {
+        objects.retain(|id| self.objects.get(id).is_some_and(|object| object.holds > 0));
+        if let Some(next) = objects.first().and_then(|id| self.nearer_the_arbiter(&self.objects[id])) {
+            return self.forward_arm(next, objects, token, origin);
+        }
+        let mut refusal = "the result's last ref has been dropped unread";
+        objects.retain(|id| {
+            let debug = &self.objects[id].debug;
+            refusal = match debug.watch.as_deref() {
+                Some(watch) if watch.read => "the result has already been read",
+                Some(watch) if watch.token.is_some() => "another step is following the result",
+                _ if debug.handed_out => "the result has already been read, or went to a reader before the attach",
+                _ => return true,
+            };
+            false
+        });
+        let armed = !objects.is_empty() && self.subscribe(token.route);
+        if armed {
+            self.set_tokens(objects, token);
+        }
+        self.tell_agent(origin, AgentMessage::Armed { token, refusal: (!armed).then(|| refusal.into()) });
+    }
+
+    fn set_tokens(&mut self, objects: Vec<ObjectId>, token: Token) {
+        self.report(token, Progress::Following(objects.len() as u32));
+        self.report_waiting(token, None, "the result is ready, and nobody has read it yet".into());
+        let mut producer = None;
+        for &id in &objects {
+            let Some(object) = self.objects.get_mut(&id) else { continue };
+            let watch = object.debug.watch_mut();
+            (watch.arbiter, watch.token) = (Some(self.me), Some(token));
+            producer = object.task;
+            let borrowers = self.peers.loans.iter().filter(|(_, loans)| loans.contains_key(&id));
+            for peer in borrowers.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+                self.debugger_sent_value(id, peer);
+            }
+        }
+        self.agent.followed.insert((token.route.session, token.step), objects);
+        producer.into_iter().for_each(|task| self.report_producer(task));
+        self.review_ordered_waits();
+    }
+
+    pub(super) fn tokens_on_results(&self, task: TaskId) -> Vec<Token> {
+        let results = self.owned.get(&task).into_iter().flat_map(|owned| owned.spec.call.results());
+        let mut tokens: Vec<_> = results.filter_map(|id| self.objects.get(&id)?.debug.token()).collect();
+        tokens.dedup();
+        tokens
+    }
+
+    /// Tells the steps that follow a task's results where the task is.
+    pub(super) fn report_producer(&mut self, task: TaskId) {
+        for token in self.tokens_on_results(task) {
+            self.report_waiting(token, self.owned[&task].peer(), self.progress_of(task, "finish"));
+        }
+    }
+
+    /// A peer that gets a followed result, or asks for it, may hold its reader.
+    pub(crate) fn debugger_sent_value(&mut self, id: ObjectId, to: PeerId) {
+        if self.agent.followed.is_empty() {
+            return;
+        }
+        if let Some(token) = self.objects.get(&id).and_then(|object| object.debug.token()) {
+            self.report_waiting(token, Some(to), format!("a reader: the result is wanted on {}", self.peers.name_of(to)));
+        }
+    }
+
+    pub(super) fn unfollow(&mut self, session: PeerId, step: StepId) {
+        for id in self.agent.followed.remove(&(session, step)).unwrap_or_default() {
+            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().token = None);
+        }
+    }
+
+    pub(crate) fn debugger_freed(&mut self, object: &Object) {
+        if let Some(token) = object.debug.token() {
+            self.report(token, Progress::DroppedUnread);
+        }
+    }
+
+    /// Their refs are about to be dropped, but not by the user's code.
+    pub(super) fn fail_follows_held_by(&mut self, worker: WorkerId) {
+        let held = self.agent.followed.values().flatten().filter(|id| self.workers[&worker].grants.contains_key(id));
+        for token in held.filter_map(|id| self.objects.get(id)?.debug.token()).collect::<Vec<_>>() {
+            self.fail_step(token, StepError::MachineLost, format!("the worker on {} that held the ref was lost", self.name));
+        }
+    }
+}

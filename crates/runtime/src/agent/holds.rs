@@ -1,0 +1,207 @@
+//! Holds: stopping exactly the timers that depend on a paused task.
+//!
+//! Each attempt, task, object and request goes at the slowest pace of what it waits for. A change travels the
+//! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
+//! have fired with no debugger too, and nothing has to be acknowledged.
+
+use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
+
+use crate::objects::Waiter;
+use crate::owner::OwnedState;
+use crate::requests::Request;
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+#[derive(Clone, Copy)]
+pub enum Timed {
+    Attempt(Ticket),
+    Task(TaskId),
+    Request(u64),
+}
+
+fn pace_if(condition: bool, pace: Pace) -> Pace {
+    if condition { pace } else { Pace::Normal }
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn spread_holds(&mut self) {
+        while let Some(timed) = self.agent.unsettled.pop_front() {
+            match timed {
+                Timed::Attempt(ticket) => self.settle_attempt(ticket),
+                Timed::Task(task) => self.settle_task(task),
+                Timed::Request(key) => self.settle_request(key),
+            }
+        }
+    }
+
+    fn settle_attempt(&mut self, ticket: Ticket) {
+        let Some(attempt) = self.attempts.get_mut(&ticket).filter(|attempt| !attempt.given_up) else { return };
+        let Some(state) = &mut attempt.debug.0 else { return };
+        let paused = pace_if(!state.pauses.is_empty() || state.replaying, Pace::Paused);
+        let own = paused.max(pace_if(state.setting_up, Pace::Stopped)).max(state.tracing);
+        let hold = Hold { below: own.max(state.children.slowest()), result: own.max(state.waits.slowest()) };
+        let old = std::mem::replace(&mut state.hold, hold);
+        if old.below.max(hold.below) == Pace::Paused {
+            state.paused_at = Some(self.now);
+        }
+        state.lag.set_pace(hold.result, self.now);
+        state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
+        if (std::mem::take(&mut state.unreported) || old != hold) && !state.orphan && ticket != Ticket::CLIENT {
+            let (owner, (task, attempt)) = (attempt.owner, attempt.known_as);
+            self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold });
+        }
+    }
+
+    pub(crate) fn debugger_started(&mut self, ticket: Ticket) {
+        if self.attempt_state(ticket).is_some() {
+            self.change_attempt(ticket, |state| {
+                // Its timeout has just been set, at the normal pace.
+                state.timer = Default::default();
+                state.setting_up = false;
+                state.entry = None;
+            });
+        }
+    }
+
+    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold) {
+        if self.owned.get(&task).is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt) {
+            self.change_task(task, |state| state.reported = hold);
+        }
+    }
+
+    fn settle_task(&mut self, task: TaskId) {
+        let Some(owned) = self.owned.get_mut(&task) else { return };
+        let Some(state) = &mut owned.debug.state else { return };
+        let gate = pace_if(state.held || state.asking, Pace::Stopped);
+        let hold = Hold {
+            below: gate.max(state.reported.below),
+            result: gate.max(state.reported.result).max(state.arguments.slowest()),
+        };
+        let old = std::mem::replace(&mut state.hold, hold);
+        let (launcher, results) = (owned.launcher, owned.spec.call.results());
+        self.shift_child(launcher, old.below, hold.below);
+        if old.result != hold.result {
+            results.for_each(|id| self.set_object_pace(id, hold.result));
+        }
+    }
+
+    pub(super) fn shift_child(&mut self, launcher: Option<Ticket>, from: Pace, to: Pace) {
+        if let Some(launcher) = launcher.filter(|_| from != to) {
+            self.change_attempt(launcher, |state| state.children.shift(from, to));
+        }
+    }
+
+    pub(crate) fn debugger_changed_launcher(&mut self, task: TaskId, old: Option<Ticket>) {
+        let owned = &self.owned[&task];
+        let Some((below, new)) = owned.debug.state.as_ref().map(|state| (state.hold.below, owned.launcher)) else {
+            return;
+        };
+        self.shift_child(old, below, Pace::Normal);
+        self.shift_child(new, Pace::Normal, below);
+    }
+
+    pub(super) fn take_pace(&mut self, id: ObjectId, pace: Pace) {
+        match self.objects.get(&id).and_then(|object| object.task) {
+            // An inherited task: its maker's node speaks for it.
+            Some(task) => self.change_task(task, |state| state.reported = Hold { below: pace, result: pace }),
+            None => self.set_object_pace(id, pace),
+        }
+    }
+
+    fn object_pace(&self, id: ObjectId) -> Pace {
+        self.objects.get(&id).and_then(|object| object.debug.watch.as_ref()).map_or(Pace::Normal, |watch| watch.lag.pace)
+    }
+
+    pub(super) fn set_object_pace(&mut self, id: ObjectId, pace: Pace) {
+        let old = self.object_pace(id);
+        let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none() && old != pace) else {
+            return;
+        };
+        object.debug.watch_mut().lag.set_pace(pace, self.now);
+        for waiter in object.waiters.clone() {
+            self.shift_waiter(id, waiter, old, pace);
+        }
+    }
+
+    pub(crate) fn debugger_new_waiter(&mut self, id: ObjectId, waiter: Waiter) {
+        self.shift_waiter(id, waiter, Pace::Normal, self.object_pace(id));
+        if let Some(peer) = waiter.peer() {
+            self.debugger_sent_value(id, peer);
+        }
+    }
+
+    pub(crate) fn debugger_resolved(&mut self, id: ObjectId, waiters: &[Waiter]) {
+        let old = self.object_pace(id);
+        let Some(watch) = self.objects.get_mut(&id).map(|object| object.debug.watch_mut()) else { return };
+        watch.lag.set_pace(Pace::Normal, self.now);
+        watch.resolved_at = Some(self.now);
+        if let Some(token) = watch.token {
+            self.report_waiting(token, None, "the result is ready, and nobody has read it yet".into());
+        }
+        // A peer is about to get the value, which says as much.
+        for &waiter in waiters.iter().filter(|waiter| waiter.peer().is_none()) {
+            self.shift_waiter(id, waiter, old, Pace::Normal);
+        }
+    }
+
+    fn shift_waiter(&mut self, id: ObjectId, waiter: Waiter, from: Pace, to: Pace) {
+        if from == to {
+            return;
+        }
+        match waiter {
+            Waiter::Request(key) => {
+                if let Some(request) = self.requests.get_mut(&key).filter(|request| request.blocks) {
+                    request.debug.0.get_or_insert_default().objects.shift(from, to);
+                    self.agent.unsettled.push_back(Timed::Request(key));
+                }
+            }
+            Waiter::Task(task) => self.change_task(task, |state| state.arguments.shift(from, to)),
+            Waiter::Borrower(peer) | Waiter::Heir(peer) => self.tell_agent(peer, AgentMessage::Pace { object: id, pace: to }),
+            Waiter::Alias(old) => self.set_object_pace(old, to),
+            Waiter::Job(job) => self.tell_job_watchers(job, to),
+            Waiter::Seal(seal) => {
+                if let Some(job) = self.seals.get(&seal).and_then(crate::seal::Seal::finishes) {
+                    self.tell_job_watchers(job, to);
+                }
+            }
+            Waiter::Attempt(_) => {}
+        }
+    }
+
+    fn tell_job_watchers(&mut self, job: JobId, pace: Pace) {
+        let Some(running) = self.saved.running_mut(job) else { return };
+        running.pace = pace;
+        for watcher in running.watchers.clone() {
+            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace });
+        }
+    }
+
+    pub(crate) fn debugger_new_job_watcher(&mut self, job: JobId, watcher: PeerId) {
+        let Some(pace) = self.saved.running_mut(job).map(|running| running.pace) else { return };
+        // After a takeover, the watcher still goes by the old owner's last word.
+        if pace != Pace::Normal || self.owned.get(&job.0).is_some_and(|owned| owned.attempt > 1) {
+            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace });
+        }
+    }
+
+    fn settle_request(&mut self, key: u64) {
+        let Some(request) = self.requests.get_mut(&key) else { return };
+        let Some(state) = &mut request.debug.0 else { return };
+        let (by, old, pace) = (request.by, state.timer.pace, state.objects.slowest());
+        state.timer.set_pace(pace, Alarm::Request(key), &mut self.timers, self.now);
+        if old != pace && by != Ticket::CLIENT {
+            self.change_attempt(by, |state| state.waits.shift(old, pace));
+        }
+        if self.requests[&key].debug.keeps_order() {
+            self.try_finish(key);
+        }
+    }
+
+    pub(crate) fn debugger_closed_request(&mut self, request: &Request) {
+        let pace = request.debug.0.as_ref().map_or(Pace::Normal, |state| state.timer.pace);
+        if pace != Pace::Normal && request.by != Ticket::CLIENT {
+            self.change_attempt(request.by, |state| state.waits.shift(pace, Pace::Normal));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Live listings of tasks and refs, read off the owners' and executors' own records.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Notice, ObjectRow, SessionRoute, TaskRow, TaskState};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
+
+use crate::executor::AttemptState;
+use crate::owner::{Owned, OwnedState};
+use crate::{Host, Runtime};
+
+/// One peer's part of a listing is cut here.
+const MAX_ROWS: usize = 10_000;
+const MAX_AWAITED: usize = 64;
+const SUMMARY_WIDTH: usize = 120;
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn list_tasks(&mut self, asker: PeerId, id: u64, job: Option<JobId>) {
+        let listed = |spec: &Spec| job.map_or(spec.depth == 0, |job| spec.job == job);
+        let owned = self.owned.values().filter(|owned| listed(&owned.spec)).map(|owned| self.owned_row(owned));
+        let running = self.attempts.iter().filter(|(ticket, attempt)| {
+            Some(attempt.spec.job) == job && !attempt.given_up && **ticket != Ticket::CLIENT
+        });
+        let rows = running.map(|(ticket, _)| self.attempt_row(*ticket)).chain(owned).take(MAX_ROWS).collect();
+        self.notify(asker, Notice::Tasks(id, rows));
+    }
+
+    fn row(&self, spec: &Spec, attempt: u32, state: TaskState, since: Duration) -> TaskRow {
+        TaskRow {
+            task: spec.call.task,
+            job: spec.job,
+            parent: None,
+            function: spec.call.options.name.as_deref().unwrap_or(self.function_name(&spec.call)).into(),
+            args: hopstep_pickled::arguments(&spec.call.args.bytes, SUMMARY_WIDTH),
+            attempt,
+            at: None,
+            state,
+            age: self.now - since,
+            waits_for: Vec::new(),
+            session: None,
+        }
+    }
+
+    fn still_pending<'a>(&self, objects: impl IntoIterator<Item = &'a ObjectId>) -> Vec<ObjectId> {
+        objects.into_iter().copied().filter(|id| self.is_pending(*id)).take(MAX_AWAITED).collect()
+    }
+
+    fn owned_row(&self, owned: &Owned) -> TaskRow {
+        let state = match owned.state {
+            _ if owned.debug.state.as_ref().is_some_and(|state| state.held || state.asking) => TaskState::Held,
+            OwnedState::Needs(_) => TaskState::NeedsArguments,
+            OwnedState::Ready => TaskState::Queued,
+            OwnedState::Sent(_) | OwnedState::Inherited(_) => TaskState::Sent,
+        };
+        let parent = owned.launcher.filter(|launcher| *launcher != Ticket::CLIENT).and_then(|it| self.attempts.get(&it));
+        TaskRow {
+            parent: parent.map(|parent| parent.spec.call.task),
+            at: owned.peer(),
+            waits_for: self.still_pending(&owned.spec.call.deps),
+            session: owned.debug.session(),
+            ..self.row(&owned.spec, owned.attempt, state, owned.debug.launched_at)
+        }
+    }
+
+    fn attempt_row(&self, ticket: Ticket) -> TaskRow {
+        let attempt = &self.attempts[&ticket];
+        let state = match attempt.state {
+            _ if attempt.debug.is_paused() => TaskState::Paused,
+            _ if attempt.waits > 0 => TaskState::Blocked,
+            AttemptState::Running(_) => TaskState::Running,
+            AttemptState::Offered { worker, .. } if self.host.running(worker) == Some(ticket) => TaskState::Running,
+            _ => TaskState::Queued,
+        };
+        let requests = self.requests.values().filter(|request| request.by == ticket).take(attempt.waits as usize);
+        TaskRow {
+            at: Some(self.me),
+            waits_for: self.still_pending(requests.flat_map(|request| &request.objects)),
+            session: attempt.debug.session(),
+            ..self.row(&attempt.spec, attempt.number, state, attempt.arrived)
+        }
+    }
+
+    pub(super) fn describe(&mut self, route: SessionRoute, id: u64, object: ObjectId) {
+        let found = self.objects.get(&object);
+        if let Some(borrowed) = found.filter(|it| it.outcome.is_none() && it.owner != self.me) {
+            return self.tell_agent(borrowed.owner, AgentMessage::Describe { id, object, route });
+        }
+        let outcome = self.outcome(object);
+        let pending = self.owned.get(&found.and_then(|it| it.task).unwrap_or(object.0)).filter(|_| outcome.is_none());
+        let row = (found.is_some() || pending.is_some()).then(|| ObjectRow {
+            pending: pending.map(|owned| self.owned_row(owned)),
+            made_on: found.and_then(|it| it.debug.watch.as_ref()?.made_on),
+            value: outcome.map(|outcome| match outcome {
+                Outcome::Value(value) | Outcome::Raised(value) => hopstep_pickled::summary(&value.bytes, SUMMARY_WIDTH),
+                Outcome::Failed(_, why) => why.clone(),
+            }),
+            failed: outcome.is_some_and(|outcome| !outcome.is_value()),
+        });
+        self.learn_route(route);
+        self.notify(route.session, Notice::Object(id, row));
+    }
+}

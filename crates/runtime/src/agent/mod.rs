@@ -1,0 +1,200 @@
+//! The agent: a runtime's side of debugging.
+//!
+//! The rest of the runtime reaches it through the hooks that `no_agent.rs` lists. For work that no session has
+//! touched, each is one test of an empty `Option`.
+
+mod adoption;
+mod attach;
+mod catch;
+mod claims;
+mod fence;
+mod follow;
+mod halt;
+mod holds;
+mod listing;
+mod marking;
+mod pace;
+mod race;
+mod state;
+mod stops;
+mod subscriptions;
+
+use std::collections::VecDeque;
+
+pub use adoption::Clearance;
+pub use claims::needs_claim;
+use hopstep_protocol::debug::{
+    AgentMessage, Command, Debug, FromTracer, Notice, Progress, SessionRoute, StepError, StepId, ToTracer, Token,
+};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::worker::ToWorker;
+use hopstep_protocol::{ObjectId, PeerId, Ticket, WorkerId};
+use rustc_hash::FxHashMap;
+pub use state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
+
+use crate::{Host, Runtime};
+
+#[derive(Default)]
+pub struct Agent {
+    sessions: FxHashMap<PeerId, subscriptions::Subscription>,
+    /// The latest sessions to end, so that a stale marker waits for nothing.
+    ended: VecDeque<PeerId>,
+    /// Whatever may have changed its pace.
+    unsettled: VecDeque<holds::Timed>,
+    /// The objects that each `follow` has armed here.
+    followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
+    /// Steps that wait for `Armed`, and the workers that they come from.
+    arming: FxHashMap<(PeerId, StepId), WorkerId>,
+    claims: FxHashMap<u64, claims::Claim>,
+    kept: FxHashMap<Ticket, adoption::Kept>,
+    catches: Vec<catch::Catching>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Alarm {
+    Fence(PeerId),
+    Order(u64),
+    Orphan(Ticket),
+    Kept(Ticket),
+    Catches(PeerId),
+    Untaken(Ticket),
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn on_debug(&mut self, from: PeerId, message: Debug) {
+        match message {
+            Debug::Command(command) => self.on_command(from, command),
+            Debug::Agent(message) => self.on_agent_message(from, message),
+            Debug::Notice(_) | Debug::Admin(_) => {}
+        }
+    }
+
+    fn on_command(&mut self, session: PeerId, command: Command) {
+        match command {
+            Command::Configure(config) => self.configure(session, config),
+            Command::End => self.pass_fence(session, fence::Release::End),
+            Command::Move { stop, motion, step } => self.pass_fence(session, fence::Release::Move { stop, motion, step }),
+            Command::Discard(ticket) => self.discard(session, ticket),
+            Command::Disarm(step) => self.disarm(session, step),
+            Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
+            Command::Pause { task, step } => self.pause_task(session, task, step),
+            Command::Attach { job, only } => self.attach(session, job, only),
+            Command::Retry(task) => self.allow_retry(session, task),
+            Command::Sure(nonce) => self.take_assurance(session, nonce),
+            Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
+            Command::Take { ticket, take } => self.take_caught(session, ticket, take),
+            Command::List { id, job } => self.list_tasks(session, id, job),
+            Command::Describe { id, object } => self.describe(self.route_to(session), id, object),
+        }
+    }
+
+    fn on_agent_message(&mut self, from: PeerId, message: AgentMessage) {
+        match message {
+            AgentMessage::Hold { task, attempt, hold } => self.take_hold(from, task, attempt, hold),
+            AgentMessage::Pace { object, pace } => self.take_pace(object, pace),
+            AgentMessage::Ended(session) => self.take_word_of_end(session),
+            AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
+            AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),
+            AgentMessage::Arm { objects, token, origin } => self.arm(objects, token, origin),
+            AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
+            AgentMessage::Claim { claim, object } => self.arbitrate(from, claim, object),
+            AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
+            AgentMessage::Mark { job, task, marker, only } => self.take_mark(from, job, task, marker, only),
+            AgentMessage::Relend { task, loans } => self.take_relent(from, task, loans),
+            AgentMessage::Describe { id, object, route } => self.describe(route, id, object),
+        }
+    }
+
+    pub(crate) fn on_tracer(&mut self, worker: WorkerId, message: FromTracer) {
+        match message {
+            FromTracer::Enlist(route) => self.enlist(route),
+            FromTracer::Configured { session, version } => self.note_configured(session, worker, version),
+            FromTracer::Paused(paused) => self.note_paused(worker, paused),
+            FromTracer::Resumed(stop) => self.note_resumed(stop),
+            FromTracer::Free { ticket, chosen } => self.free_launches(ticket, chosen),
+            FromTracer::StopChild { ticket, step, child } => self.stop_child(ticket, step, child),
+            FromTracer::Follow { ticket, step, object } => self.follow(ticket, step, object),
+            FromTracer::Progress { ticket, step, progress } => self.relay(ticket, Notice::Progress(step, progress)),
+            FromTracer::Pace { ticket, pace } => self.change_attempt(ticket, |state| state.tracing = pace),
+            FromTracer::Remark { ticket, remark } => {
+                if let Some(who) = self.who(ticket) {
+                    self.relay(ticket, Notice::Remark(who, remark));
+                }
+            }
+            FromTracer::Answer { id, answer } => self.take_answer(id, answer),
+            FromTracer::Matched { ticket, session, catch } => self.note_matched(ticket, session, catch),
+        }
+    }
+
+    pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
+        match alarm {
+            Alarm::Fence(session) => self.open_fence(session),
+            Alarm::Order(request) => _ = self.try_finish(request),
+            Alarm::Orphan(ticket) => self.end_orphan(ticket),
+            Alarm::Kept(ticket) => _ = self.take_kept(ticket),
+            Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
+            Alarm::Untaken(ticket) => self.let_caught_go(ticket),
+        }
+    }
+
+    pub(crate) fn debugger_lost_peer(&mut self, peer: PeerId) {
+        self.claims_lost_peer(peer);
+        self.agent.kept.values_mut().for_each(|kept| kept.undelivered |= kept.owner == peer);
+        if self.agent.sessions.contains_key(&peer) {
+            self.pass_fence(peer, fence::Release::Lost);
+        }
+    }
+
+    pub(crate) fn sessions_and_pauses(&self) -> (u64, u64) {
+        let paused = self.attempts.values().filter(|attempt| attempt.debug.is_paused());
+        (self.agent.sessions.len() as u64, paused.count() as u64)
+    }
+
+    fn route_to(&self, session: PeerId) -> SessionRoute {
+        SessionRoute { session, via: self.host.route_to(session).unwrap_or(session) }
+    }
+
+    fn notify(&mut self, session: PeerId, notice: Notice) {
+        self.send(session, Message::Debug(Box::new(Debug::Notice(notice))));
+    }
+
+    /// Tells the session that has marked this attempt.
+    fn relay(&mut self, ticket: Ticket, notice: Notice) {
+        if let Some(route) = self.route_of(ticket) {
+            self.notify(route.session, notice);
+        }
+    }
+
+    fn report(&mut self, token: Token, progress: Progress) {
+        if !self.has_ended(token.route.session) {
+            self.learn_route(token.route);
+            self.notify(token.route.session, Notice::Progress(token.step, progress));
+        }
+    }
+
+    fn report_waiting(&mut self, token: Token, on: Option<PeerId>, what: String) {
+        self.report(token, Progress::Waiting { on: on.into_iter().collect(), what });
+    }
+
+    fn fail_step(&mut self, token: Token, error: StepError, why: impl Into<String>) {
+        self.report(token, Progress::Failed(error, why.into()));
+    }
+
+    fn tell_agent(&mut self, peer: PeerId, message: AgentMessage) {
+        self.send(peer, Message::Debug(Box::new(Debug::Agent(message))));
+    }
+
+    fn tell_tracer(&mut self, worker: WorkerId, message: ToTracer) {
+        if self.workers.contains_key(&worker) {
+            self.host.tell(worker, ToWorker::Debug(Box::new(message)));
+        }
+    }
+
+    fn set_alarm(&mut self, alarm: Alarm, after: std::time::Duration) {
+        self.timers.set(crate::timers::Alarm::Agent(alarm), self.now.saturating_add(after));
+    }
+
+    fn cancel_alarm(&mut self, alarm: Alarm) {
+        self.timers.cancel(crate::timers::Alarm::Agent(alarm));
+    }
+}

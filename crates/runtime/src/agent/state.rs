@@ -1,0 +1,250 @@
+//! What the agent records on each object, task, attempt and request. It is empty until a session is involved.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
+use hopstep_protocol::peer::Resolved;
+use hopstep_protocol::{PeerId, TaskId, Ticket};
+use rustc_hash::FxHashMap;
+
+use super::holds::Timed;
+use super::pace::{Lag, PacedTimer, Tally};
+use crate::{Host, Runtime};
+
+#[derive(Default)]
+pub struct ObjectDebug {
+    /// It has left here without an arbiter, so it may have been read.
+    pub(super) handed_out: bool,
+    pub(super) watch: Option<Box<Watch>>,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    /// Where reads are claimed, until the first one.
+    pub arbiter: Option<PeerId>,
+    pub read: bool,
+    pub token: Option<Token>,
+    pub lag: Lag,
+    pub resolved_at: Option<Duration>,
+    pub made_on: Option<PeerId>,
+    /// What it is called in a sibling's place: the same in every attempt of its maker.
+    pub name: Option<[u8; 16]>,
+}
+
+impl ObjectDebug {
+    pub fn is_watched(&self) -> bool {
+        self.watch.is_some()
+    }
+
+    pub(super) fn watch_mut(&mut self) -> &mut Watch {
+        self.watch.get_or_insert_default()
+    }
+
+    pub(super) fn arbiter(&self) -> Option<PeerId> {
+        self.watch.as_ref()?.arbiter
+    }
+
+    pub(super) fn token(&self) -> Option<Token> {
+        self.watch.as_ref()?.token
+    }
+
+    /// The arbiter that must go with the value.
+    pub fn hand_out(&mut self) -> Option<PeerId> {
+        let arbiter = self.arbiter();
+        self.handed_out |= arbiter.is_none();
+        arbiter
+    }
+
+    /// Takes note of a value from another peer, and says whether its reads must be claimed.
+    pub fn arrive(&mut self, value: &Resolved) -> bool {
+        self.handed_out |= value.arbiter.is_none();
+        if value.arbiter.is_some() || self.is_watched() {
+            self.watch_mut().arbiter = value.arbiter;
+        }
+        value.arbiter.is_some()
+    }
+}
+
+#[derive(Default)]
+pub struct OwnedDebug {
+    pub(super) launched_at: Duration,
+    pub(super) state: Option<Box<TaskState>>,
+}
+
+#[derive(Default)]
+pub struct TaskState {
+    pub marker: Option<Marker>,
+    /// Until its arguments have values, the marker holds its parent's place.
+    pub placed: bool,
+    /// An `into` has yet to choose among its siblings.
+    pub held: bool,
+    /// The session has yet to allow its retry.
+    pub asking: bool,
+    /// Its executor's last word. It outlasts a lost attempt, until the next one has spoken.
+    pub reported: Hold,
+    pub arguments: Tally,
+    /// What its launcher and its results have been told.
+    pub hold: Hold,
+}
+
+impl OwnedDebug {
+    pub fn note_launch(&mut self, now: Duration) {
+        self.launched_at = now;
+    }
+
+    pub fn marker(&self) -> Option<&Marker> {
+        self.state.as_ref()?.marker.as_ref()
+    }
+
+    pub(super) fn marker_mut(&mut self) -> Option<&mut Marker> {
+        self.state.as_mut()?.marker.as_mut()
+    }
+
+    pub(super) fn session(&self) -> Option<PeerId> {
+        Some(self.marker()?.route.session)
+    }
+
+    pub(super) fn token(&self) -> Option<Token> {
+        self.marker().and_then(|marker| Some(Token { route: marker.route, step: marker.step? }))
+    }
+}
+
+#[derive(Default)]
+pub struct AttemptDebug(pub(super) Option<Box<AttemptState>>);
+
+#[derive(Default)]
+pub struct AttemptState {
+    pub marker: Option<Marker>,
+    /// It was marked once, so its waits keep their order after a detach too.
+    pub ordered: bool,
+    /// Its worker's tracer knows of it.
+    pub traced: bool,
+    /// Why it is to stop before its first statement.
+    pub entry: Option<(Option<StepId>, Reason)>,
+    pub pauses: Vec<StopId>,
+    /// The step that it is taking, or that is to land in it.
+    pub step: Option<StepId>,
+    /// That step follows its own result, and does not depend on this node once the result has left.
+    pub follows_itself: bool,
+    /// That step began in another task, and fails if this one ends without stopping.
+    pub awaits_landing: bool,
+    pub held_launches: Vec<TaskId>,
+    /// How often it has launched each call, as equal calls need places of their own.
+    pub launches: FxHashMap<[u8; 32], u32>,
+
+    pub tracing: Pace,
+    pub setting_up: bool,
+    /// It is a retry, and has yet to reach a descendant that is paused.
+    pub replaying: bool,
+    pub children: Tally,
+    pub waits: Tally,
+    pub hold: Hold,
+    /// The owner may believe another `Hold`.
+    pub unreported: bool,
+    pub timer: PacedTimer,
+    pub lag: Lag,
+    /// When it or a descendant was last paused.
+    pub paused_at: Option<Duration>,
+
+    pub cancelled: bool,
+    /// Its owner has gone, and it waits to be adopted.
+    pub orphan: bool,
+    /// The session whose catch it matched, until that has answered.
+    pub caught_by: Option<PeerId>,
+    pub tested: bool,
+}
+
+impl AttemptDebug {
+    pub(super) fn marker(&self) -> Option<&Marker> {
+        self.0.as_ref()?.marker.as_ref()
+    }
+
+    pub(super) fn session(&self) -> Option<PeerId> {
+        Some(self.marker()?.route.session)
+    }
+
+    /// The session whose workers must run it.
+    pub fn lane(&self) -> Option<PeerId> {
+        self.marker().filter(|marker| !marker.passive).map(|marker| marker.route.session)
+    }
+
+    /// An engineer is waiting for it to start, so it does not queue for a slot.
+    pub fn is_awaited(&self) -> bool {
+        self.0.as_ref().is_some_and(|state| state.entry.is_some())
+    }
+
+    pub(super) fn is_paused(&self) -> bool {
+        self.0.as_ref().is_some_and(|state| !state.pauses.is_empty())
+    }
+
+    /// It or a descendant is paused, or it is in the middle of a step.
+    pub fn is_protected(&self) -> bool {
+        self.is_paused() || self.0.as_ref().is_some_and(|state| state.step.is_some() || state.hold.below == Pace::Paused)
+    }
+}
+
+#[derive(Default)]
+pub struct RequestDebug(pub(super) Option<Box<RequestState>>);
+
+#[derive(Default)]
+pub struct RequestState {
+    pub objects: Tally,
+    pub timer: PacedTimer,
+    /// For a wait in marked work: when it would have begun with no debugger.
+    pub ordered_from: Option<Duration>,
+    pub claiming: bool,
+}
+
+impl RequestDebug {
+    pub fn is_claiming(&self) -> bool {
+        self.0.as_ref().is_some_and(|state| state.claiming)
+    }
+
+    pub fn keeps_order(&self) -> bool {
+        self.0.as_ref().is_some_and(|state| state.ordered_from.is_some())
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn attempt_state(&self, ticket: Ticket) -> Option<&AttemptState> {
+        self.attempts.get(&ticket)?.debug.0.as_deref()
+    }
+
+    pub(super) fn route_of(&self, ticket: Ticket) -> Option<SessionRoute> {
+        Some(self.attempts.get(&ticket)?.debug.marker()?.route)
+    }
+
+    /// Changes an attempt's record, if the attempt exists. Its pace is worked out again.
+    pub(super) fn change_attempt(&mut self, ticket: Ticket, change: impl FnOnce(&mut AttemptState)) {
+        if let Some(attempt) = self.attempts.get_mut(&ticket) {
+            change(attempt.debug.0.get_or_insert_default());
+            self.agent.unsettled.push_back(Timed::Attempt(ticket));
+        }
+    }
+
+    pub(super) fn change_task(&mut self, task: TaskId, change: impl FnOnce(&mut TaskState)) {
+        if let Some(owned) = self.owned.get_mut(&task) {
+            change(owned.debug.state.get_or_insert_default());
+            self.agent.unsettled.push_back(Timed::Task(task));
+        }
+    }
+
+    pub(super) fn attempts_where(&self, test: impl Fn(&AttemptState) -> bool) -> Vec<Ticket> {
+        let all = self.attempts.iter().filter(|(_, attempt)| attempt.debug.0.as_deref().is_some_and(&test));
+        let mut tickets: Vec<_> = all.map(|(ticket, _)| *ticket).collect();
+        tickets.sort_unstable();
+        tickets
+    }
+
+    pub(super) fn tasks_where(&self, test: impl Fn(&crate::owner::Owned) -> bool) -> Vec<TaskId> {
+        let mut tasks: Vec<_> = self.owned.iter().filter(|(_, owned)| test(owned)).map(|(task, _)| *task).collect();
+        tasks.sort_unstable();
+        tasks
+    }
+}
+
+impl AttemptState {
+    pub fn is_marked_by(&self, session: PeerId) -> bool {
+        self.marker.as_ref().is_some_and(|marker| marker.route.session == session)
+    }
+}

@@ -1,0 +1,146 @@
+//! Paused threads: showing them, moving them, asking about them, and what becomes of a step when its task ends.
+
+use hopstep_protocol::debug::{
+    Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, Stopped, ToTracer, Token,
+};
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::{Failure, PeerId, Ticket, WorkerId};
+
+use crate::{Host, Runtime};
+
+impl<H: Host> Runtime<H> {
+    /// The worker of an attempt that this session has marked.
+    pub(super) fn traced_worker(&self, session: PeerId, ticket: Ticket) -> Option<WorkerId> {
+        let attempt = self.attempts.get(&ticket)?;
+        attempt.worker().filter(|_| attempt.debug.lane() == Some(session) && !attempt.given_up)
+    }
+
+    pub(super) fn note_paused(&mut self, worker: WorkerId, paused: Paused) {
+        let (stop, ticket) = (paused.stop, paused.stop.ticket);
+        if self.attempt_state(ticket).is_none_or(|state| !state.pauses.contains(&stop)) {
+            self.begin_wait(ticket);
+            self.change_attempt(ticket, |state| state.pauses.push(stop));
+        }
+        self.change_attempt(ticket, |state| {
+            state.step.take_if(|step| Some(*step) == paused.step);
+            (state.entry, state.setting_up) = (None, false);
+        });
+        // A thread that was paused in a sleep still has the worker's slot.
+        self.take_offers_back(worker, usize::MAX);
+        let attempt = self.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
+        let (Some(attempt), Some(who)) = (attempt, self.who(ticket)) else {
+            return self.tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
+        };
+        let (job, marker) = (attempt.spec.job, attempt.debug.marker());
+        let (lineage, unattached) = marker.map(|marker| (marker.lineage.clone(), marker.unattached)).unwrap_or_default();
+        self.relay(ticket, Notice::Paused(Box::new(Stopped { paused, who, job, lineage, unattached })));
+    }
+
+    pub(super) fn note_resumed(&mut self, stop: StopId) {
+        if self.attempt_state(stop.ticket).is_some_and(|state| state.pauses.contains(&stop)) {
+            self.change_attempt(stop.ticket, |state| state.pauses.retain(|other| *other != stop));
+            self.end_wait(stop.ticket);
+            self.relay(stop.ticket, Notice::Resumed(stop));
+            self.cancel_if_free(stop.ticket);
+        }
+    }
+
+    pub(super) fn move_thread(&mut self, session: PeerId, stop: StopId, motion: Motion, step: StepId) {
+        let Some(worker) = self.traced_worker(session, stop.ticket) else {
+            let progress = Progress::Failed(StepError::TaskFinished, "the task is no longer paused".into());
+            return self.notify(session, Notice::Progress(step, progress));
+        };
+        let last_pause = |state: &super::state::AttemptState| state.cancelled && state.pauses == [stop];
+        if motion == Motion::Continue && self.attempt_state(stop.ticket).is_some_and(last_pause) {
+            self.change_attempt(stop.ticket, |state| state.pauses.clear());
+            self.end_wait(stop.ticket);
+            self.notify(session, Notice::Resumed(stop));
+            return self.carry_out_abort(stop.ticket);
+        }
+        if motion != Motion::Continue {
+            self.change_attempt(stop.ticket, |state| {
+                (state.step, state.follows_itself, state.awaits_landing) = (Some(step), false, false);
+            });
+        }
+        self.tell_tracer(worker, ToTracer::Move { stop, motion, step });
+    }
+
+    pub(super) fn disarm(&mut self, session: PeerId, step: StepId) {
+        self.unfollow(session, step);
+        self.agent.arming.remove(&(session, step));
+        for task in self.tasks_where(|owned| owned.debug.token().is_some_and(|it| (it.route.session, it.step) == (session, step))) {
+            self.change_task(task, |state| state.marker.iter_mut().for_each(|marker| marker.step = None));
+        }
+        for ticket in self.attempts_where(|state| state.is_marked_by(session) && state.step == Some(step)) {
+            self.change_attempt(ticket, |state| (state.step, state.entry) = (None, None));
+            self.cancel_if_free(ticket);
+        }
+        let tracers = self.agent.sessions.get(&session).map(|it| it.tracers.keys().copied().collect::<Vec<_>>());
+        tracers.into_iter().flatten().for_each(|worker| self.tell_tracer(worker, ToTracer::Disarm(step)));
+    }
+
+    pub(super) fn ask(&mut self, session: PeerId, id: u64, ticket: Ticket, query: Query) {
+        // One worker can serve two sessions, whose ids may be equal.
+        let ours = self.next_serial();
+        let (Some(worker), Some(subscription)) = (self.traced_worker(session, ticket), self.agent.sessions.get_mut(&session))
+        else {
+            return self.notify(session, Notice::Answer(id, Answer::Gone));
+        };
+        subscription.queries.insert(ours, (id, worker));
+        self.tell_tracer(worker, ToTracer::Ask { id: ours, ticket, query });
+    }
+
+    pub(super) fn take_answer(&mut self, ours: u64, answer: Answer) {
+        let mut sessions = self.agent.sessions.iter_mut();
+        if let Some((session, (id, _))) = sessions.find_map(|(session, it)| Some((*session, it.queries.remove(&ours)?))) {
+            self.notify(session, Notice::Answer(id, answer));
+        }
+    }
+
+    /// The verdict that the owner is to get.
+    pub(crate) fn debugger_concluding(&mut self, ticket: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
+        if self.attempt_state(ticket).is_none() {
+            return verdict;
+        }
+        self.free_launches(ticket, None);
+        self.end_step_of(ticket, verdict.as_ref());
+        self.keep_for_adoption(ticket, verdict)
+    }
+
+    fn end_step_of(&mut self, ticket: Ticket, verdict: Option<&Verdict>) {
+        let (Some(route), Some(state)) = (self.route_of(ticket), self.attempt_state(ticket)) else { return };
+        let (step, paused) = (state.step, !state.pauses.is_empty());
+        let leaves = state.follows_itself && self.attempts[&ticket].owner != self.me;
+        let failure = match verdict {
+            Some(Verdict::Returned(_) | Verdict::Raised { .. }) if state.awaits_landing => {
+                Some((StepError::TaskFinished, "the task ended before it came to another line".into()))
+            }
+            Some(Verdict::Returned(_) | Verdict::Raised { .. } | Verdict::Bounced(_)) => None,
+            Some(Verdict::Failed(Failure::Crashed, why)) => Some((StepError::MachineLost, why.clone())),
+            Some(Verdict::Failed(_, why)) => Some((StepError::TaskFinished, why.clone())),
+            Some(Verdict::Bystander) => Some((StepError::MachineLost, format!("the task's worker on {} was lost", self.name))),
+            None => Some((StepError::MachineLost, "the task's parent was lost".into())),
+        };
+        if paused && !matches!(verdict, Some(Verdict::Returned(_) | Verdict::Raised { .. })) {
+            self.notify(route.session, Notice::WorkerLost(ticket));
+        }
+        let Some(token) = step.map(|step| Token { route, step }) else { return };
+        match failure {
+            Some((error, why)) => self.fail_step(token, error, why),
+            None if leaves => self.report(token, Progress::Left),
+            None => {}
+        }
+    }
+
+    pub(crate) fn debugger_disowned(&mut self, owned: &crate::owner::Owned) {
+        let Some(state) = &owned.debug.state else { return };
+        self.shift_child(owned.launcher, state.hold.below, Pace::Normal);
+        if let Some(token) = owned.debug.token() {
+            let why = format!(
+                "{} ended before it could stop: it was cancelled, one of its arguments failed, or it could not be loaded",
+                self.function_name(&owned.spec.call)
+            );
+            self.fail_step(token, StepError::TaskFinished, why);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The sessions that have work here: their breakpoints, and what happens when they end.
+
+use hopstep_protocol::debug::{AgentMessage, Answer, Config, Notice, Pace, SessionRoute, ToTracer};
+use hopstep_protocol::{PeerId, Ticket, WorkerId};
+use rustc_hash::FxHashMap;
+
+use super::fence::{Fence, Release};
+use crate::executor::AttemptState;
+use crate::{Host, Runtime};
+
+const ENDED_REMEMBERED: usize = 1024;
+
+#[derive(Default)]
+pub struct Subscription {
+    pub config: Option<Config>,
+    /// The session waits to hear that every tracer has the config.
+    unacknowledged: bool,
+    /// Attempts that must not start before the config is here.
+    pub waiting: Vec<Ticket>,
+    /// The tracers that know the session, and the version that each has confirmed.
+    pub tracers: FxHashMap<WorkerId, Option<u64>>,
+    /// Queries that tracers have yet to answer, by our id: the session's id, and the worker.
+    pub queries: FxHashMap<u64, (u64, WorkerId)>,
+    pub fence: Fence,
+}
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn has_ended(&self, session: PeerId) -> bool {
+        !self.agent.sessions.contains_key(&session) && self.agent.ended.contains(&session)
+    }
+
+    pub(super) fn learn_route(&mut self, route: SessionRoute) {
+        if !route.via.is_guest() && !self.agent.sessions.contains_key(&route.session) {
+            self.host.route_hint(route.session, route.via);
+        }
+    }
+
+    /// Makes sure that we hear of the session's edits and of its end. False if it has ended.
+    pub(super) fn subscribe(&mut self, route: SessionRoute) -> bool {
+        if self.agent.sessions.contains_key(&route.session) {
+            return true;
+        }
+        if self.has_ended(route.session) || !route.session.is_guest() {
+            return false;
+        }
+        self.learn_route(route);
+        self.agent.sessions.insert(route.session, Subscription::default());
+        self.notify(route.session, Notice::Subscribe);
+        true
+    }
+
+    /// For a session that speaks to us itself, which shows that it lives even if its channel was once lost.
+    pub(super) fn welcome(&mut self, session: PeerId) -> SessionRoute {
+        self.agent.ended.retain(|ended| *ended != session);
+        let route = self.route_to(session);
+        self.subscribe(route);
+        route
+    }
+
+    pub(super) fn configure(&mut self, session: PeerId, config: Config) {
+        let Some(subscription) = self.agent.sessions.get_mut(&session) else {
+            return self.notify(session, Notice::Configured(config.version));
+        };
+        let survivors_changed = subscription.config.as_ref().map_or(&[][..], |old| &old.survivors) != config.survivors;
+        (subscription.config, subscription.unacknowledged) = (Some(config), true);
+        let waiting = std::mem::take(&mut subscription.waiting);
+        for worker in subscription.tracers.keys().copied().collect::<Vec<_>>() {
+            self.send_config(session, worker);
+        }
+        self.trace_script(session);
+        self.acknowledge(session);
+        if survivors_changed {
+            for ticket in self.attempts_where(|state| state.is_marked_by(session)) {
+                self.review_replay(ticket);
+            }
+        }
+        waiting.into_iter().for_each(|ticket| self.stop_awaiting_config(ticket));
+    }
+
+    fn stop_awaiting_config(&mut self, ticket: Ticket) {
+        self.change_attempt(ticket, |state| state.setting_up = false);
+        self.prerequisite_ready(ticket);
+    }
+
+    fn send_config(&mut self, session: PeerId, worker: WorkerId) {
+        let config = self.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
+        let (version, breakpoints) = config.map(|config| (config.version, config.breakpoints.clone())).unwrap_or_default();
+        self.tell_tracer(worker, ToTracer::Configure { session, version, breakpoints });
+    }
+
+    /// Makes the session known to a worker's tracer, and says whether that has yet to answer.
+    pub(super) fn introduce(&mut self, session: PeerId, worker: WorkerId) -> bool {
+        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return false };
+        if let Some(confirmed) = subscription.tracers.get(&worker) {
+            return confirmed.is_none();
+        }
+        subscription.tracers.insert(worker, None);
+        self.send_config(session, worker);
+        true
+    }
+
+    pub(super) fn note_configured(&mut self, session: PeerId, worker: WorkerId, version: u64) {
+        let subscription = self.agent.sessions.get_mut(&session);
+        if let Some(confirmed) = subscription.and_then(|subscription| subscription.tracers.get_mut(&worker)) {
+            *confirmed = Some(version);
+        }
+        self.acknowledge(session);
+    }
+
+    fn acknowledge(&mut self, session: PeerId) {
+        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return };
+        let Some(version) = subscription.config.as_ref().map(|config| config.version) else { return };
+        let everywhere = subscription.tracers.values().all(|confirmed| *confirmed >= Some(version));
+        if everywhere && std::mem::take(&mut subscription.unacknowledged) {
+            self.notify(session, Notice::Configured(version));
+        }
+    }
+
+    pub(crate) fn debugger_lost_worker(&mut self, worker: WorkerId) {
+        self.agent.arming.retain(|_, from| *from != worker);
+        for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
+            let Some(subscription) = self.agent.sessions.get_mut(&session) else { continue };
+            subscription.tracers.remove(&worker);
+            let unanswered: Vec<_> = subscription.queries.extract_if(|_, (_, asked)| *asked == worker).collect();
+            for (_, (id, _)) in unanswered {
+                self.notify(session, Notice::Answer(id, Answer::Gone));
+            }
+            self.acknowledge(session);
+        }
+        self.fail_follows_held_by(worker);
+    }
+
+    pub(super) fn take_word_of_end(&mut self, session: PeerId) {
+        // A subscriber that has heard from the session hears of its end from it too.
+        if self.agent.sessions.get(&session).is_none_or(|subscription| subscription.config.is_none()) {
+            self.pass_fence(session, Release::Lost);
+        }
+    }
+
+    /// Lets all of the session's work run on as if it had never been marked.
+    pub(super) fn end_session(&mut self, session: PeerId) {
+        if !self.agent.ended.contains(&session) {
+            self.agent.ended.truncate(ENDED_REMEMBERED - 1);
+            self.agent.ended.push_front(session);
+        }
+        self.end_catches(session);
+        let Some(subscription) = self.agent.sessions.remove(&session) else { return };
+        for ticket in self.attempts_where(|state| state.is_marked_by(session)) {
+            self.unmark_attempt(ticket);
+        }
+        self.unmark_tasks(session);
+        for step in self.agent.followed.keys().filter(|(owner, _)| *owner == session).map(|key| key.1).collect::<Vec<_>>() {
+            self.unfollow(session, step);
+        }
+        self.agent.arming.retain(|(owner, _), _| *owner != session);
+        self.end_adoptions(session);
+        subscription.waiting.into_iter().for_each(|ticket| self.stop_awaiting_config(ticket));
+        for &worker in subscription.tracers.keys() {
+            self.tell_tracer(worker, ToTracer::End { session });
+        }
+        for worker in self.lane_mut(Some(session)).workers.clone() {
+            self.drain(worker);
+        }
+    }
+
+    fn unmark_attempt(&mut self, ticket: Ticket) {
+        self.free_launches(ticket, None);
+        self.change_attempt(ticket, |state| {
+            (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);
+            (state.traced, state.setting_up, state.replaying) = (false, false, false);
+        });
+        if self.attempt_state(ticket).is_some_and(|state| state.orphan || state.cancelled) {
+            return self.carry_out_abort(ticket);
+        }
+        let waiting = |state| matches!(state, AttemptState::Queued { .. } | AttemptState::Offered { .. });
+        if self.attempts.get(&ticket).is_some_and(|attempt| waiting(attempt.state)) && self.unschedule(ticket) {
+            self.enqueue(ticket, true);
+        }
+    }
+
+    fn unmark_tasks(&mut self, session: PeerId) {
+        let mut executors = Vec::new();
+        for task in self.tasks_where(|owned| owned.debug.session() == Some(session)) {
+            executors.extend(self.owned[&task].peer());
+            self.save_marker(task, None);
+            self.change_task(task, |state| state.marker = None);
+            self.open_gates(task, |state| (state.held, state.asking) = (false, false));
+        }
+        executors.sort_unstable();
+        executors.dedup();
+        executors.into_iter().for_each(|peer| self.tell_agent(peer, AgentMessage::Ended(session)));
+    }
+}

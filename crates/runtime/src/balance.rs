@@ -1,0 +1,212 @@
+//! What each peer believes about the others' load, and moving queued work to a node that is idle.
+//!
+//! Load rides on batches that are sent anyway. It is sent alone only when it changes what the receiver would
+//! do, so an idle cluster and an evenly busy one both send none.
+
+use std::time::Duration;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::peer::{Load, Message, Verdict};
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
+
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+/// The pressure on a node with as many runnable tasks as slots.
+pub const FULL: u64 = 256;
+/// An owner keeps its tasks once a node has this many for each slot.
+const QUEUE_PER_SLOT: u32 = 64;
+/// A report counts half as much after each of these, or a node once busy would never be tried again.
+const HALF_LIFE: Duration = Duration::from_millis(20);
+/// A task that has queued for this long is worth two more messages.
+const PATIENCE: Duration = Duration::from_millis(2);
+/// How many more neighbours hear of our queue at each look.
+const OFFERS_AT_ONCE: usize = 2;
+
+#[derive(Default)]
+struct Link {
+    /// Its last report, and how many tasks we have sent it.
+    heard: Load,
+    heard_at: Duration,
+    sent: u32,
+    /// Our last report, and how many tasks it has sent us.
+    told: Load,
+    received: u32,
+    /// A batch is going there this turn.
+    has_traffic: bool,
+    /// Whether it has work for us, and whether we have told it that we have work for it.
+    has_work: bool,
+    offered_work: bool,
+}
+
+impl Link {
+    fn unreported(&self) -> u32 {
+        self.sent.wrapping_sub(self.heard.received)
+    }
+}
+
+#[derive(Default)]
+pub struct Balance {
+    links: FxHashMap<PeerId, Link>,
+    with_traffic: Vec<PeerId>,
+    /// Something has happened since the last look.
+    changed: bool,
+    next_look: Duration,
+}
+
+impl Balance {
+    pub fn note_input(&mut self) {
+        self.changed = true;
+    }
+
+    pub fn note_traffic(&mut self, to: PeerId) {
+        if self.links.get_mut(&to).is_some_and(|link| !std::mem::replace(&mut link.has_traffic, true)) {
+            self.with_traffic.push(to);
+        }
+    }
+
+    pub fn note_sent(&mut self, to: PeerId) {
+        let link = self.links.entry(to).or_default();
+        link.sent = link.sent.wrapping_add(1);
+    }
+
+    pub fn note_received(&mut self, from: PeerId) {
+        let link = self.links.entry(from).or_default();
+        link.received = link.received.wrapping_add(1);
+    }
+
+    pub fn note_has_work(&mut self, from: PeerId) {
+        self.links.entry(from).or_default().has_work = true;
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.links.remove(&peer);
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    fn own_load(&self) -> Load {
+        let lane = &self.lanes[0];
+        let in_workers: u32 = lane.workers.iter().map(|worker| self.workers[worker].runnable).sum();
+        Load { runnable: in_workers + lane.queue.len() as u32, nested: lane.queue.nested() as u32, received: 0 }
+    }
+
+    pub(crate) fn refresh_own_load(&mut self) {
+        let load = self.own_load();
+        let link = self.balance.links.entry(self.me).or_default();
+        (link.heard, link.heard_at) = (Load { received: link.received, ..load }, self.now);
+    }
+
+    pub(crate) fn note_load(&mut self, from: PeerId, load: Load) {
+        let has_free_slot = load.runnable < self.slots_of(from);
+        let link = self.balance.links.entry(from).or_default();
+        (link.heard, link.heard_at) = (load, self.now);
+        link.offered_work &= !has_free_slot;
+    }
+
+    fn slots_of(&self, peer: PeerId) -> u32 {
+        self.peers.live.get(&peer).map_or(0, |node| node.slots)
+    }
+
+    /// A node's likely number of runnable tasks for each slot, where `FULL` is one.
+    pub(crate) fn pressure(&self, peer: PeerId) -> u64 {
+        let Some(link) = self.balance.links.get(&peer) else { return 0 };
+        let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
+        let reported = (u64::from(link.heard.runnable) * FULL) >> halvings.min(63);
+        (reported + u64::from(link.unreported()) * FULL) / u64::from(self.slots_of(peer).max(1))
+    }
+
+    /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
+    pub(crate) fn has_room(&self, peer: PeerId, depth: u32) -> bool {
+        self.balance.links.get(&peer).is_none_or(|link| {
+            let queued = if depth == 0 { link.heard.runnable } else { link.heard.nested };
+            queued.saturating_add(link.unreported()) < QUEUE_PER_SLOT * self.slots_of(peer)
+        })
+    }
+
+    pub(crate) fn balance_load(&mut self) {
+        if !self.balance.changed || self.slots == 0 {
+            return;
+        }
+        let load = self.own_load();
+        if self.now < self.balance.next_look {
+            if !self.lanes[0].queue.is_empty() || self.balance.links.iter().any(|(peer, link)| self.is_misled(*peer, link, load)) {
+                self.timers.set(Alarm::Balance, self.balance.next_look);
+            }
+            return;
+        }
+        self.balance.changed = false;
+        self.balance.next_look = self.now + PATIENCE / 2;
+        let misled = self.balance.links.iter().filter(|(peer, link)| self.is_misled(**peer, link, load));
+        for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            self.balance.note_traffic(peer);
+        }
+        if !self.lanes[0].queue.is_empty() {
+            self.shed_load();
+        }
+    }
+
+    /// Whether the peer would send us work if it knew our load.
+    fn is_misled(&self, peer: PeerId, link: &Link, load: Load) -> bool {
+        let unreported = link.received.wrapping_sub(link.told.received);
+        let overrated = |told: u32, truth: u32| {
+            let belief = told.saturating_add(unreported);
+            belief >= QUEUE_PER_SLOT * self.slots / 2 && truth <= belief / 2
+        };
+        peer != self.me
+            && (overrated(link.told.runnable, load.runnable)
+                || overrated(link.told.nested, load.nested)
+                || link.has_work && load.runnable < self.slots)
+    }
+
+    /// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
+    fn shed_load(&mut self) {
+        let movable = self.lanes[0].queue.iter().take(QUEUE_PER_SLOT as usize).filter(|ticket| {
+            let options = &self.attempts[ticket].spec.call.options;
+            options.node.is_none() && options.milli_cpus <= 1000
+        });
+        let (mut waited, fresh): (Vec<_>, Vec<_>) =
+            movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + PATIENCE);
+        let mut look_again = !fresh.is_empty();
+        self.peers.choose_neighbours(self.me);
+        let mut others: Vec<_> = self.peers.neighbours.iter().copied().filter(|peer| *peer != self.me).collect();
+        others.shuffle(&mut self.random);
+        for &peer in &others {
+            let slots = self.slots_of(peer);
+            let link = self.balance.links.entry(peer).or_default();
+            let free = slots.saturating_sub(link.heard.runnable.saturating_add(link.unreported()));
+            let moved = waited.split_off(waited.len().saturating_sub(free as usize));
+            link.heard.runnable += moved.len() as u32;
+            moved.into_iter().for_each(|ticket| self.give_up(ticket, Some(Verdict::Bounced(Some(peer)))));
+        }
+        others.retain(|peer| !self.balance.links[peer].offered_work);
+        for peer in others.into_iter().take(waited.len().min(OFFERS_AT_ONCE)) {
+            self.balance.links.entry(peer).or_default().offered_work = true;
+            self.send(peer, Message::HasWork);
+            look_again = true;
+        }
+        if look_again {
+            self.timers.set(Alarm::Balance, self.now + PATIENCE);
+        }
+    }
+
+    /// Adds our load to each batch that is about to leave.
+    pub(crate) fn report_load(&mut self) {
+        if self.balance.with_traffic.is_empty() {
+            return;
+        }
+        let own = self.own_load();
+        for peer in self.balance.with_traffic.drain(..) {
+            let Some(link) = self.balance.links.get_mut(&peer) else { continue };
+            link.has_traffic = false;
+            let load = Load { received: link.received, ..own };
+            let answers_offer = link.has_work && load.runnable < self.slots;
+            link.has_work &= !answers_offer;
+            if load != link.told || answers_offer {
+                link.told = load;
+                self.host.send(peer, Message::Load(load));
+            }
+        }
+    }
+}

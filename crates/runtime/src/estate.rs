@@ -1,0 +1,166 @@
+//! Refs inside a result. Those that the task made pass to its caller's owner, so that they outlive the machine.
+//!
+//! A pending one passes with its call. The old owner sees the task through and sends the value on; the heir
+//! runs the call itself only if the old owner is lost first.
+
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message};
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
+use rustc_hash::FxHashSet;
+
+use crate::objects::Waiter;
+use crate::owner::{Owned, OwnedState};
+use crate::{Host, Runtime};
+
+/// The most bytes of values in one message, which leaves room for all else.
+pub const MAX_CARGO_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
+
+pub fn too_large(what: &str, bytes: usize) -> String {
+    format!("{what} come to {} MiB, and the limit is {} MiB", bytes >> 20, MAX_CARGO_BYTES >> 20)
+}
+
+impl<H: Host> Runtime<H> {
+    /// Lends every ref in `outcomes`. Those that `maker` made, and all that they need, go as heirlooms.
+    pub(crate) fn bequeath(
+        &mut self,
+        heir: PeerId,
+        maker: Option<Ticket>,
+        outcomes: &[Outcome],
+    ) -> Result<Estate, String> {
+        let mut bytes = outcomes.iter().map(Outcome::size).sum();
+        let mut unvisited: Vec<_> = outcomes.iter().flat_map(Outcome::refs).copied().collect();
+        let (mut seen, mut made, mut foreign) = (FxHashSet::default(), Vec::new(), Vec::new());
+        while let Some(id) = unvisited.pop() {
+            if !seen.insert(id) {
+                continue;
+            }
+            let ours = self.objects.get(&id).filter(|object| {
+                maker.is_some() && object.owner == self.me && (object.maker.is_none() || object.maker == maker)
+            });
+            let pending = ours.and_then(|object| self.owned.get(&object.task?));
+            if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
+                bytes += outcome.size();
+                unvisited.extend(outcome.refs());
+            } else if let Some(owned) = pending {
+                bytes += owned.spec.call.args.bytes.len();
+                unvisited.extend(owned.spec.call.refs());
+            } else {
+                foreign.push(id);
+                continue;
+            }
+            made.push(id);
+        }
+        if bytes > MAX_CARGO_BYTES {
+            return Err(too_large("a task's results and the values that they refer to", bytes));
+        }
+        let loans = foreign.into_iter().map(|id| self.lend(heir, id)).collect();
+        let mut estate = Estate { loans, ..Estate::default() };
+        made.into_iter().for_each(|id| self.add_heirloom(heir, id, &mut estate));
+        Ok(estate)
+    }
+
+    fn add_heirloom(&mut self, heir: PeerId, id: ObjectId, estate: &mut Estate) {
+        self.lend(heir, id);
+        let task = self.objects.get(&id).filter(|object| object.outcome.is_none()).and_then(|object| object.task);
+        let state = match task.and_then(|task| self.owned.get(&task)) {
+            None => HeirloomState::Ready(self.hand_out(id)),
+            Some(owned) => {
+                for blob in [owned.spec.call.code, owned.spec.call.function.group] {
+                    if !estate.blobs.iter().any(|included| included.id == blob) {
+                        estate.blobs.extend(self.blobs.get(blob).cloned());
+                    }
+                }
+                let state = HeirloomState::Pending {
+                    spec: Box::new(owned.spec.clone()),
+                    attempt: owned.attempt,
+                    #[cfg(feature = "debugger")]
+                    marker: owned.debug.marker().cloned().map(Box::new),
+                };
+                if heir != self.me {
+                    self.wait_for(id, Waiter::Heir(heir));
+                }
+                state
+            }
+        };
+        estate.heirlooms.push(Heirloom { object: id, state });
+    }
+
+    /// Takes over an estate on behalf of `maker`, the attempt that launched the task that it comes from.
+    pub(crate) fn inherit(&mut self, from: PeerId, maker: Option<Ticket>, estate: Estate) {
+        estate.loans.into_iter().for_each(|loan| self.borrow(from, loan));
+        // Heirlooms refer to each other, so all must exist before any is filled in.
+        let mut new = estate.heirlooms;
+        new.retain(|heirloom| self.take_title(from, maker, heirloom.object));
+        for Heirloom { object, state } in new {
+            self.fill_heirloom(from, maker, object, state);
+        }
+        estate.blobs.into_iter().for_each(|blob| self.store_blob(blob));
+    }
+
+    /// Becomes the object's owner, and says whether that is news.
+    fn take_title(&mut self, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
+        let me = self.me;
+        let object = self.object_or_new(id, from);
+        let known = object.owner == me && !object.stranded;
+        // Never take it from an attempt that is still running here: it would then not pass it on.
+        let (old_maker, task) = (object.maker, object.task);
+        let kept = known && old_maker.is_some_and(|old| self.is_working(old));
+        let object = self.object_or_new(id, from);
+        if !kept {
+            object.maker = maker;
+        }
+        let spare = if known {
+            Some(from)
+        } else {
+            object.outcome.take_if(|_| object.stranded);
+            (object.owner, object.stranded, object.asked) = (me, false, Some(from));
+            object.lender.replace(from)
+        };
+        if let Some(spare) = spare {
+            self.send(spare, Message::Repay(id));
+        }
+        if let Some(task) = task.filter(|_| known && !kept) {
+            self.change_launcher(task, maker);
+        }
+        !known
+    }
+
+    fn fill_heirloom(&mut self, from: PeerId, maker: Option<Ticket>, id: ObjectId, state: HeirloomState) {
+        match state {
+            HeirloomState::Ready(value) => self.take_resolved(id, value),
+            HeirloomState::Pending {
+                spec,
+                attempt,
+                #[cfg(feature = "debugger")]
+                marker,
+            } => {
+                let task = spec.call.task;
+                self.object_or_new(id, self.me).task = Some(task);
+                if !self.owned.contains_key(&task) {
+                    let state = OwnedState::Inherited(from);
+                    self.own(Owned { attempt, state, ..Owned::new(*spec, maker) });
+                    #[cfg(feature = "debugger")]
+                    self.mark_inherited(task, marker);
+                }
+                self.prune_inherited(Some(task));
+            }
+        }
+    }
+
+    /// Repays an estate that came too late to be of use.
+    pub(crate) fn decline(&mut self, from: PeerId, estate: Estate) {
+        let lent = estate.loans.iter().map(|loan| loan.object);
+        for id in lent.chain(estate.heirlooms.iter().map(|heirloom| heirloom.object)) {
+            self.send(from, Message::Repay(id));
+        }
+    }
+
+    /// Forgets an inherited call once none of its results is awaited here.
+    pub(crate) fn prune_inherited(&mut self, task: Option<TaskId>) {
+        let Some(owned) = task.and_then(|task| self.owned.get(&task)) else { return };
+        let call = &owned.spec.call;
+        if matches!(owned.state, OwnedState::Inherited(_)) && !call.results().any(|id| self.is_pending(id)) {
+            self.disown(call.task);
+        }
+    }
+}

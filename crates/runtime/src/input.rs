@@ -1,0 +1,86 @@
+//! Where each input goes.
+
+use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::worker::{FromWorker, Reply};
+use hopstep_protocol::{PeerId, WorkerId};
+
+use crate::requests::Goal;
+use crate::{Host, Runtime};
+
+impl<H: Host> Runtime<H> {
+    pub fn on_message(&mut self, from: PeerId, message: Message) {
+        if self.peers.is_gone(from) {
+            return;
+        }
+        self.balance.note_input();
+        match message {
+            Message::Run(run) => self.accept_run(from, run),
+            Message::Abort { task, why } => self.abort_attempt(from, task, why),
+            Message::Done { task, attempt, verdict, estate } => {
+                self.take_verdict(from, task, attempt, verdict, estate)
+            }
+            Message::Load(load) => self.note_load(from, load),
+            Message::HasWork => self.balance.note_has_work(from),
+            Message::NeedBlob(blob) => self.serve_blob(from, blob),
+            Message::Blob(blob) => self.store_blob(blob),
+            Message::NoBlob(blob) => self.ask_elsewhere(blob),
+            Message::Fetch(object) => self.serve_value(from, object),
+            Message::Value { object, value, estate } => self.take_value(from, object, value, estate),
+            Message::Borrow(object) => self.lend_directly(from, object),
+            Message::Lent(object) => self.switch_lender(from, object),
+            Message::Repay(object) => self.take_repayment(from, object),
+            Message::Cancel { object, why } => self.abort_producer(object, why),
+            Message::Output { job, below, printed } => self.pass_output_up(job, below, printed),
+            Message::JobRequest(request) => self.relay_job_request(from, request),
+            Message::WatchJob(job) => self.watch_job(from, job),
+            Message::JobStatus(job, status) => self.take_job_status(from, job, status),
+            Message::JobSaved(job, saved) => self.take_save_answer(job, saved),
+            #[cfg(feature = "debugger")]
+            Message::Debug(message) => self.on_debug(from, *message),
+        }
+    }
+
+    pub fn on_worker(&mut self, worker: WorkerId, message: FromWorker) {
+        if !self.workers.contains_key(&worker) {
+            return;
+        }
+        self.balance.note_input();
+        match message {
+            FromWorker::Define(blob) => self.define_blob(worker, blob),
+            FromWorker::Forget(blob) => self.forget_blob(worker, blob),
+            FromWorker::Launch(launch) => self.launch(worker, launch),
+            FromWorker::Submit { request, launch } => self.submit_job(worker, request, launch),
+            FromWorker::OpenJob(job) => self.open_job(worker, job),
+            FromWorker::Put { by, object, value } => self.put(worker, by, object, value),
+            FromWorker::Get(waiting) => self.begin_request(worker, waiting, Goal::Values { next: 0 }),
+            FromWorker::Wait { waiting, count } => {
+                self.begin_request(worker, waiting, Goal::Ready { count, ready: 0 })
+            }
+            FromWorker::Withdraw(request) => self.withdraw(worker, request),
+            FromWorker::Cancel(object) => self.abort_producer(object, Abort::Cancelled),
+            FromWorker::Release(object) => self.take_grant_back(worker, object),
+            FromWorker::Nodes(request) => self.answer(worker, request, Reply::Nodes(self.peers.live_names())),
+            FromWorker::Started(ticket) => self.start_clock(ticket),
+            FromWorker::Finished { ticket, ending } => self.finish(ticket, ending),
+            FromWorker::Interrupted(_) => self.note_responsive(worker),
+            FromWorker::Output { by, stream, text } => self.print(by, stream, text),
+            #[cfg(feature = "debugger")]
+            FromWorker::Debug(message) => self.on_tracer(worker, *message),
+        }
+    }
+
+    /// The channel has ended, and all that was shared over it is void. A new one may follow.
+    pub fn on_peer_lost(&mut self, peer: PeerId) {
+        if peer == self.me {
+            return;
+        }
+        self.balance.note_input();
+        self.debugger_lost_peer(peer);
+        self.abandon_attempts_of(peer);
+        self.retry_tasks_on(peer);
+        self.settle_loans_with(peer);
+        self.blobs_lost_peer(peer);
+        self.jobs_lost_peer(peer);
+        self.balance.forget(peer);
+    }
+}

@@ -1,0 +1,108 @@
+//! Keeping refs alive across machines.
+//!
+//! Whoever sends a ref holds it until the receiver repays. No message ever raises a count that could have
+//! reached zero, so order does not matter. A receiver then moves its loan to the owner, so that it does not
+//! depend on a machine in between.
+
+use hopstep_protocol::peer::{Loan, Message};
+use hopstep_protocol::{ObjectId, PeerId};
+use rustc_hash::FxHashMap;
+
+use crate::objects::lost;
+use crate::{Host, Runtime};
+
+/// Takes one from a count, and says whether there was one to take.
+pub fn count_down(counts: &mut FxHashMap<ObjectId, u32>, id: ObjectId) -> bool {
+    let std::collections::hash_map::Entry::Occupied(mut count) = counts.entry(id) else { return false };
+    *count.get_mut() -= 1;
+    if *count.get() == 0 {
+        count.remove();
+    }
+    true
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn lend(&mut self, to: PeerId, id: ObjectId) -> Loan {
+        if !self.peers.is_gone(to) {
+            self.hold(id);
+            *self.peers.loans.entry(to).or_default().entry(id).or_default() += 1;
+        }
+        // A node stands in for a client, which would otherwise have to serve the whole cluster.
+        let owner = self.objects.get(&id).map(|object| object.owner).filter(|owner| !owner.is_guest());
+        Loan { object: id, owner: owner.unwrap_or(self.me) }
+    }
+
+    /// The object lasts to the end of the turn, and after that for as long as something here holds it.
+    pub(crate) fn borrow(&mut self, from: PeerId, Loan { object: id, owner }: Loan) {
+        let owner_is_gone = self.peers.is_gone(owner) || owner == self.me;
+        let known = self.objects.get(&id).is_some_and(|object| !object.stranded || owner_is_gone);
+        if known {
+            return self.send(from, Message::Repay(id));
+        }
+        let object = self.object_or_new(id, owner);
+        (object.owner, object.stranded, object.outcome, object.asked) = (owner, false, None, None);
+        let (earlier, wanted) = (object.lender.replace(from), !object.waiters.is_empty());
+        if let Some(earlier) = earlier {
+            self.send(earlier, Message::Repay(id));
+        }
+        if owner_is_gone {
+            return self.strand(id);
+        }
+        if owner != from {
+            self.send(owner, Message::Borrow(id));
+        }
+        if wanted {
+            self.fetch(id, None);
+        }
+    }
+
+    pub(crate) fn lend_directly(&mut self, to: PeerId, id: ObjectId) {
+        if self.objects.contains_key(&id) {
+            self.lend(to, id);
+            self.send(to, Message::Lent(id));
+        }
+    }
+
+    pub(crate) fn switch_lender(&mut self, owner: PeerId, id: ObjectId) {
+        let object = self.objects.get_mut(&id).filter(|object| object.owner == owner);
+        if let Some(spare) = object.map_or(Some(owner), |object| object.lender.replace(owner)) {
+            self.send(spare, Message::Repay(id));
+        }
+    }
+
+    pub(crate) fn take_repayment(&mut self, from: PeerId, id: ObjectId) {
+        if self.peers.loans.get_mut(&from).is_some_and(|loans| count_down(loans, id)) {
+            self.release(id);
+        }
+    }
+
+    /// Writes off all that was lent to a lost peer, and all that it lent us.
+    pub(crate) fn settle_loans_with(&mut self, peer: PeerId) {
+        for (id, count) in self.peers.loans.remove(&peer).unwrap_or_default() {
+            self.release_all(std::iter::repeat_n(id, count as usize));
+        }
+        let (mut ownerless, mut unanswered) = (Vec::new(), Vec::new());
+        for (id, object) in &mut self.objects {
+            object.lender.take_if(|lender| *lender == peer);
+            object.waiters.retain(|waiter| waiter.peer() != Some(peer));
+            let asked = object.asked.take_if(|asked| *asked == peer).is_some();
+            if object.owner == peer {
+                ownerless.push(*id);
+            } else if asked {
+                unanswered.push(*id);
+            }
+        }
+        ownerless.into_iter().for_each(|id| self.strand(id));
+        unanswered.into_iter().for_each(|id| self.fetch(id, None));
+    }
+
+    /// Goes on without the object's owner: with our copy, if we have one.
+    fn strand(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        object.owner = self.me;
+        object.stranded = object.outcome.is_none();
+        if object.stranded && !self.awaits_adoption(id) {
+            self.resolve(id, lost(id));
+        }
+    }
+}

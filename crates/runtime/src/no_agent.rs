@@ -1,0 +1,94 @@
+//! The agent's seam in the build without the debugger: every state is empty, and every hook does nothing.
+
+use hopstep_protocol::peer::{Abort, Resolved, Verdict};
+use hopstep_protocol::worker::Waiting;
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+
+use crate::objects::{Object, Waiter};
+use crate::owner::{Mishap, Owned};
+use crate::requests::Request;
+use crate::{Host, Runtime};
+
+#[derive(Default)]
+pub struct Agent {}
+#[derive(Default)]
+pub struct ObjectDebug {}
+#[derive(Default)]
+pub struct OwnedDebug {}
+#[derive(Default)]
+pub struct AttemptDebug {}
+#[derive(Default)]
+pub struct RequestDebug {}
+
+/// Defines methods that give their type's default: nothing, false or `None`.
+macro_rules! absent {
+    ($($name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
+        $(pub(crate) fn $name(&self, $(_: $argument),*) $(-> $result)? {
+            Default::default()
+        })*
+    };
+}
+
+pub fn needs_claim(_: &Resolved) -> bool {
+    false
+}
+
+impl ObjectDebug {
+    absent! {
+        is_watched() -> bool;
+        arrive(&Resolved) -> bool;
+    }
+}
+
+impl OwnedDebug {
+    absent! {
+        note_launch(std::time::Duration);
+    }
+}
+
+impl AttemptDebug {
+    absent! {
+        lane() -> Option<PeerId>;
+        is_awaited() -> bool;
+        is_protected() -> bool;
+    }
+}
+
+impl RequestDebug {
+    absent! {
+        is_claiming() -> bool;
+        keeps_order() -> bool;
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    absent! {
+        awaits_adoption(ObjectId) -> bool;
+        debug_request(&Waiting) -> RequestDebug;
+        debugger_changed_launcher(TaskId, Option<Ticket>);
+        debugger_closed_request(&Request);
+        debugger_disowned(&Owned);
+        debugger_freed(&Object);
+        debugger_lost_peer(PeerId);
+        debugger_lost_worker(WorkerId);
+        debugger_mishap(TaskId, Mishap, &Outcome, bool);
+        debugger_new_job_watcher(JobId, PeerId);
+        debugger_new_waiter(ObjectId, Waiter);
+        debugger_put(Ticket, ObjectId);
+        debugger_resolved(ObjectId, &[Waiter]);
+        debugger_sent_value(ObjectId, PeerId);
+        debugger_started(Ticket);
+        debugger_stored(ObjectId, &Resolved);
+        defers_abort(Ticket, Abort) -> bool;
+        finish_in_order(u64) -> bool;
+        must_claim_arguments(Ticket) -> bool;
+        sessions_and_pauses() -> (u64, u64);
+        spares_children(Ticket) -> bool;
+        spread_holds();
+    }
+
+    pub(crate) fn debugger_concluding(&self, _: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
+        let Agent {} = self.agent;
+        verdict
+    }
+}

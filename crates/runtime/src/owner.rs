@@ -1,0 +1,242 @@
+//! The owner's side of a task: its arguments, its attempts and its results.
+
+use hopstep_protocol::peer::{Abort, Estate, Message, Verdict};
+use hopstep_protocol::worker::Launch;
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
+
+use crate::agent::OwnedDebug;
+use crate::objects::{Object, Waiter};
+use crate::{Host, Runtime};
+
+pub struct Owned {
+    pub spec: Spec,
+    pub launcher: Option<Ticket>,
+    pub state: OwnedState,
+    /// The current attempt's number.
+    pub attempt: u32,
+    pub retries_used: u32,
+    /// A process has been lost under it, so from now on it runs in one of its own.
+    pub solo: bool,
+    pub cancelled: bool,
+    pub debug: OwnedDebug,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnedState {
+    /// It waits for this many ref arguments.
+    Needs(u32),
+    Ready,
+    Sent(PeerId),
+    /// This peer made it and sees it through.
+    Inherited(PeerId),
+}
+
+/// Why an attempt is over without a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    Raised,
+    TimedOut,
+    Crashed,
+    Bystander,
+    MachineLost,
+}
+
+impl Owned {
+    pub fn new(spec: Spec, launcher: Option<Ticket>) -> Self {
+        Self {
+            spec,
+            launcher,
+            state: OwnedState::Ready,
+            attempt: 1,
+            retries_used: 0,
+            solo: false,
+            cancelled: false,
+            debug: OwnedDebug::default(),
+        }
+    }
+
+    pub fn peer(&self) -> Option<PeerId> {
+        match self.state {
+            OwnedState::Sent(peer) | OwnedState::Inherited(peer) => Some(peer),
+            OwnedState::Needs(_) | OwnedState::Ready => None,
+        }
+    }
+}
+
+pub fn cancelled(task: TaskId) -> String {
+    format!("task {task} was cancelled")
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn launch(&mut self, worker: WorkerId, launch: Launch) {
+        let (by, task) = (launch.by, launch.call.task);
+        self.note_started(by);
+        let parent = self.attempts.get(&by).filter(|_| by != Ticket::CLIENT);
+        let unwanted = parent.is_some_and(|parent| parent.given_up);
+        let (job, depth) = parent.map_or((JobId(task), 0), |parent| (parent.spec.job, parent.spec.depth + 1));
+        for id in launch.call.results() {
+            self.objects.insert(id, Object { maker: Some(by), task: Some(task), ..Object::new(self.me) });
+            self.grant(worker, id);
+        }
+        self.own(Owned::new(Spec { call: launch.call, job, depth }, Some(by)));
+        if unwanted {
+            return self.abort_task(task, Abort::Cancelled);
+        }
+        #[cfg(feature = "debugger")]
+        self.mark_launch(by, task, launch.debug);
+        self.await_arguments(task);
+    }
+
+    pub(crate) fn own(&mut self, owned: Owned) {
+        let (task, launcher) = (owned.spec.call.task, owned.launcher);
+        owned.spec.call.refs().for_each(|id| self.hold(id));
+        self.owned_bytes += owned.spec.call.args.bytes.len();
+        self.owned.entry(task).insert_entry(Box::new(owned)).into_mut().debug.note_launch(self.now);
+        self.add_child(launcher, task);
+    }
+
+    pub(crate) fn disown(&mut self, task: TaskId) -> Option<Box<Owned>> {
+        let owned = self.owned.remove(&task)?;
+        self.owned_bytes -= owned.spec.call.args.bytes.len();
+        if matches!(owned.state, OwnedState::Needs(_)) {
+            owned.spec.call.deps.iter().for_each(|id| self.stop_waiting(*id, Waiter::Task(task)));
+        }
+        self.release_all(owned.spec.call.refs());
+        self.debugger_disowned(&owned);
+        Some(owned)
+    }
+
+    fn add_child(&mut self, launcher: Option<Ticket>, task: TaskId) {
+        let launcher = launcher.filter(|launcher| *launcher != Ticket::CLIENT);
+        let Some(parent) = launcher.and_then(|launcher| self.attempts.get_mut(&launcher)) else { return };
+        // Ended children are dropped in bulk, whenever the list would have to grow.
+        if parent.children.len() >= 64 && parent.children.len() == parent.children.capacity() {
+            parent.children.retain(|child| self.owned.contains_key(child));
+            parent.children.reserve(parent.children.len());
+        }
+        parent.children.push(task);
+    }
+
+    /// A task's ref has been returned to another attempt on this node, which now counts as its parent.
+    pub(crate) fn change_launcher(&mut self, task: TaskId, launcher: Option<Ticket>) {
+        let Some(owned) = self.owned.get_mut(&task) else { return };
+        let old = std::mem::replace(&mut owned.launcher, launcher);
+        self.add_child(launcher, task);
+        self.debugger_changed_launcher(task, old);
+    }
+
+    pub(crate) fn await_arguments(&mut self, task: TaskId) {
+        let Some(owned) = self.owned.get(&task) else { return };
+        let deps = owned.spec.call.deps.clone();
+        let missing = deps.into_iter().filter(|id| self.wait_for(*id, Waiter::Task(task))).count() as u32;
+        self.set_missing(task, missing);
+    }
+
+    pub(crate) fn argument_ready(&mut self, task: TaskId) {
+        if let Some(OwnedState::Needs(missing)) = self.owned.get(&task).map(|owned| owned.state) {
+            self.set_missing(task, missing - 1);
+        }
+    }
+
+    fn set_missing(&mut self, task: TaskId, missing: u32) {
+        let Some(owned) = self.owned.get_mut(&task) else { return };
+        owned.state = if missing == 0 { OwnedState::Ready } else { OwnedState::Needs(missing) };
+        if missing == 0 {
+            self.unblocked.push_back(task);
+        }
+    }
+
+    pub(crate) fn take_verdict(&mut self, from: PeerId, task: TaskId, attempt: u32, verdict: Verdict, estate: Estate) {
+        let current = |owned: &&mut Box<Owned>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
+        let Some(owned) = self.owned.get_mut(&task).filter(current) else { return self.decline(from, estate) };
+        let (launcher, was_cancelled) = (owned.launcher, owned.cancelled);
+        self.inherit(from, launcher, estate);
+        let failed = |failure, why: &str| Outcome::Failed(failure, why.into());
+        match verdict {
+            Verdict::Returned(outcomes) => self.complete(task, outcomes),
+            Verdict::Raised { error, retry: false } => self.fail(task, error),
+            Verdict::Raised { error, retry: true } => self.retry_or_fail(task, Mishap::Raised, error),
+            Verdict::Failed(Failure::TimedOut, why) => {
+                self.retry_or_fail(task, Mishap::TimedOut, failed(Failure::TimedOut, &why))
+            }
+            Verdict::Failed(Failure::Crashed, why) => {
+                self.retry_or_fail(task, Mishap::Crashed, failed(Failure::Crashed, &why))
+            }
+            Verdict::Failed(failure, why) => self.fail(task, Outcome::Failed(failure, why)),
+            Verdict::Bystander => {
+                let why = format!("task {task} lost its worker, or a ref that it needed, on {}", self.peers.name_of(from));
+                self.retry_or_fail(task, Mishap::Bystander, failed(Failure::Crashed, &why));
+            }
+            Verdict::Bounced(_) if was_cancelled => self.fail(task, failed(Failure::Cancelled, &cancelled(task))),
+            Verdict::Bounced(idle) => self.place_bounced(task, idle),
+        }
+    }
+
+    fn complete(&mut self, task: TaskId, outcomes: impl IntoIterator<Item = Outcome>) {
+        let Some(owned) = self.disown(task) else { return };
+        // Fewer outcomes than results must not leave a reader hanging.
+        let missing = std::iter::repeat_with(|| Outcome::Failed(Failure::Refused, "too few results".into()));
+        for (id, outcome) in owned.spec.call.results().zip(outcomes.into_iter().chain(missing)) {
+            self.resolve(id, outcome);
+        }
+    }
+
+    pub(crate) fn fail(&mut self, task: TaskId, error: Outcome) {
+        self.complete(task, std::iter::repeat(error));
+    }
+
+    fn retry_or_fail(&mut self, task: TaskId, mishap: Mishap, error: Outcome) {
+        let Some(owned) = self.owned.get_mut(&task) else { return };
+        if owned.cancelled {
+            return self.fail(task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
+        }
+        let max_retries = owned.spec.call.options.max_retries;
+        // Only once, or a child that always crashes would have its parent retried for ever.
+        let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
+        let retry = free || owned.retries_used < max_retries;
+        self.debugger_mishap(task, mishap, &error, retry);
+        let Some(owned) = self.owned.get_mut(&task).filter(|_| retry) else { return self.fail(task, error) };
+        owned.retries_used += u32::from(!free && max_retries != u32::MAX);
+        owned.attempt = owned.attempt.saturating_add(1);
+        owned.solo |= matches!(mishap, Mishap::Crashed | Mishap::Bystander);
+        self.counters.tasks_retried += 1;
+        self.await_arguments(task);
+    }
+
+    pub(crate) fn retry_tasks_on(&mut self, peer: PeerId) {
+        let lost = self.owned.iter().filter(|(_, owned)| owned.peer() == Some(peer));
+        let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
+        lost.sort_unstable();
+        for task in lost {
+            let why = format!("task {task} was lost with machine {}", self.peers.name_of(peer));
+            self.retry_or_fail(task, Mishap::MachineLost, Outcome::Failed(Failure::Crashed, why));
+        }
+    }
+
+    pub(crate) fn abort_producer(&mut self, id: ObjectId, why: Abort) {
+        let Some(object) = self.objects.get(&id).filter(|object| object.outcome.is_none()) else { return };
+        match object.task {
+            Some(task) => self.abort_task(task, why),
+            None if object.owner != self.me => self.send(object.owner, Message::Cancel { object: id, why }),
+            None => {}
+        }
+    }
+
+    pub(crate) fn abort_task(&mut self, task: TaskId, why: Abort) {
+        let Some(owned) = self.owned.get_mut(&task) else { return };
+        owned.cancelled = true;
+        let answered = owned.peer().is_some() && why == Abort::Cancelled;
+        match owned.state {
+            OwnedState::Sent(executor) => self.send(executor, Message::Abort { task, why }),
+            OwnedState::Inherited(maker) => {
+                if let Some(object) = owned.spec.call.results().find(|id| self.is_pending(*id)) {
+                    self.send(maker, Message::Cancel { object, why });
+                }
+            }
+            OwnedState::Needs(_) | OwnedState::Ready => {}
+        }
+        if !answered {
+            self.fail(task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
+        }
+    }
+}

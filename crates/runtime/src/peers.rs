@@ -1,0 +1,100 @@
+//! The other nodes, and the few of them that this runtime gives work to.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use hopstep_protocol::{Member, ObjectId, PeerId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::{Host, Runtime};
+
+/// How many nodes a node gives work to, unless a task names another. This is what keeps the mesh sparse.
+const NODE_NEIGHBOURS: usize = 16;
+/// All of a client's work is someone else's to run.
+const CLIENT_NEIGHBOURS: usize = 64;
+
+pub struct Node {
+    pub name: String,
+    pub slots: u32,
+    pub quiet: bool,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    pub live: FxHashMap<PeerId, Node>,
+    /// Every name that has ever joined, with its life if it has one.
+    names: BTreeMap<String, Option<PeerId>>,
+    /// Lives that are over, with their names.
+    gone: FxHashMap<PeerId, String>,
+    /// What has been lent to each peer.
+    pub loans: FxHashMap<PeerId, FxHashMap<ObjectId, u32>>,
+    /// With this node itself. Empty when it has to be chosen afresh.
+    pub neighbours: Vec<PeerId>,
+    /// Goes round the neighbours.
+    pub turn: usize,
+}
+
+impl Peers {
+    pub fn is_gone(&self, peer: PeerId) -> bool {
+        self.gone.contains_key(&peer)
+    }
+
+    /// `None` for a name that has never joined, `Some(None)` for one that is lost.
+    pub fn named(&self, name: &str) -> Option<Option<PeerId>> {
+        self.names.get(name).copied()
+    }
+
+    pub fn name_of(&self, peer: PeerId) -> &str {
+        let name = self.live.get(&peer).map(|node| &node.name).or_else(|| self.gone.get(&peer));
+        name.map_or("the client", String::as_str)
+    }
+
+    pub fn live_names(&self) -> Vec<String> {
+        let mut names: Vec<_> = self.live.values().map(|node| node.name.clone()).collect();
+        // Shorter first, so that n2 comes before n10.
+        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        names
+    }
+
+    /// Rendezvous hashing: a change of membership moves few links, and most choices are mutual.
+    pub fn choose_neighbours(&mut self, me: PeerId) {
+        if !self.neighbours.is_empty() {
+            return;
+        }
+        let answering =
+            self.live.iter().filter(|(_, node)| !node.quiet && node.slots > 0).map(|(peer, _)| *peer);
+        self.neighbours.extend(answering);
+        self.neighbours.sort_unstable_by_key(|peer| (*peer != me, FxBuildHasher.hash_one(peer.0 ^ me.0)));
+        self.neighbours.truncate(if me.is_guest() { CLIENT_NEIGHBOURS } else { NODE_NEIGHBOURS + 1 });
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    /// A node has joined (this one too), or its life is over. The latter implies `on_peer_lost`.
+    pub fn on_member(&mut self, member: &Member) {
+        let peers = &mut self.peers;
+        if peers.is_gone(member.peer) {
+            return;
+        }
+        peers.neighbours.clear();
+        let life = peers.names.entry(member.name.clone()).or_default();
+        if member.up {
+            *life = Some(member.peer);
+            let node = Node { name: member.name.clone(), slots: member.slots, quiet: false };
+            peers.live.entry(member.peer).or_insert(node);
+        } else if member.peer != self.me {
+            life.take_if(|life| *life == member.peer);
+            peers.gone.insert(member.peer, member.name.clone());
+            peers.live.remove(&member.peer);
+            self.on_peer_lost(member.peer);
+        }
+    }
+
+    /// Whether a peer has stopped answering. Such a node gets no new work.
+    pub fn on_peer_quiet(&mut self, peer: PeerId, quiet: bool) {
+        if let Some(node) = self.peers.live.get_mut(&peer) {
+            node.quiet = quiet;
+            self.peers.neighbours.clear();
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Choosing a node for each task that is ready, and sending it there.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Dep, Message, Run};
+use hopstep_protocol::{Failure, Outcome, PeerId, Spec, TaskId};
+use rand::RngExt;
+
+use crate::objects::INLINE_BYTES;
+use crate::owner::OwnedState;
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+/// The most bytes of argument values inside one submission.
+const INLINE_TOTAL_BYTES: usize = 1 << 20;
+/// How long a task waits for a node that it needs to show up, as news of a join takes a moment.
+const JOIN_PATIENCE: Duration = Duration::from_secs(2);
+
+enum Choice {
+    Node(PeerId),
+    /// Every neighbour's queue is full.
+    NoRoom,
+    Impossible(String),
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn place_tasks(&mut self) {
+        if self.unblocked.is_empty() && self.backlog.is_empty() {
+            return;
+        }
+        self.peers.choose_neighbours(self.me);
+        self.refresh_own_load();
+        while let Some(task) = self.unblocked.pop_front() {
+            self.place_unblocked(task);
+        }
+        while let Some(task) = self.backlog.peek() {
+            let ready = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready);
+            if let Some(&(depth, spread)) = ready.map(|owned| (owned.spec.depth, owned.spec.call.options.spread)).as_ref() {
+                let Some(node) = self.least_loaded(depth, spread) else { break };
+                self.dispatch(task, node);
+            }
+            self.backlog.pop();
+        }
+    }
+
+    fn place_unblocked(&mut self, task: TaskId) {
+        let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else { return };
+        let mut arguments = owned.spec.call.deps.iter().filter_map(|id| self.outcome(*id));
+        if let Some(error) = arguments.find(|outcome| !outcome.is_value()) {
+            return self.fail(task, error.clone());
+        }
+        let depth = owned.spec.depth;
+        let choice = self.required_node(&owned.spec);
+        #[cfg(feature = "debugger")]
+        let choice = match self.clear_for_dispatch(task) {
+            crate::agent::Clearance::Go => choice,
+            crate::agent::Clearance::Adopt(node) => Choice::Node(node),
+            crate::agent::Clearance::Wait => return,
+        };
+        match choice {
+            Choice::Node(node) => self.dispatch(task, node),
+            Choice::NoRoom => self.backlog.push(depth, task),
+            Choice::Impossible(_) => _ = self.timers.set(Alarm::Unplaceable(task), self.now + JOIN_PATIENCE),
+        }
+    }
+
+    pub(crate) fn place_for_the_last_time(&mut self, task: TaskId) {
+        let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else { return };
+        match self.required_node(&owned.spec) {
+            Choice::Impossible(why) => self.fail(task, Outcome::Failed(Failure::Refused, why)),
+            Choice::Node(_) | Choice::NoRoom => self.unblocked.push_back(task),
+        }
+    }
+
+    pub(crate) fn place_bounced(&mut self, task: TaskId, idle: Option<PeerId>) {
+        match idle.filter(|idle| self.peers.live.get(idle).is_some_and(|node| !node.quiet)) {
+            Some(idle) => self.dispatch(task, idle),
+            None => self.await_arguments(task),
+        }
+    }
+
+    /// The node that a task's options ask for. A task that can go anywhere takes its turn in the backlog.
+    fn required_node(&self, spec: &Spec) -> Choice {
+        let options = &spec.call.options;
+        let fits = |slots: u32| u64::from(slots) * 1000 >= options.milli_cpus.into();
+        let cpus = f64::from(options.milli_cpus) / 1000.0;
+        if let Some(name) = &options.node {
+            match self.peers.named(name) {
+                None => return Choice::Impossible(format!("the cluster has no node named {name:?}")),
+                Some(Some(node)) if fits(self.peers.live[&node].slots) => return Choice::Node(node),
+                Some(Some(_)) => return Choice::Impossible(format!("node {name} has fewer than {cpus} slots")),
+                Some(None) => {}
+            }
+        }
+        if fits(1) {
+            return Choice::NoRoom;
+        }
+        let large = self.peers.live.iter().filter(|(_, node)| fits(node.slots));
+        let best = large.min_by_key(|(peer, node)| (node.quiet, self.pressure(**peer)));
+        best.map_or_else(
+            || Choice::Impossible(format!("the task needs num_cpus={cpus}, and no node has that many slots")),
+            |(peer, _)| Choice::Node(*peer),
+        )
+    }
+
+    /// The better of two neighbours. Without `spread`, a task stays here unless that is clearly worse.
+    fn least_loaded(&mut self, depth: u32, spread: bool) -> Option<PeerId> {
+        let neighbours = &self.peers.neighbours;
+        if neighbours.is_empty() {
+            return None;
+        }
+        let stays = !spread && self.slots > 0 && self.has_room(self.me, depth);
+        let here = self.pressure(self.me);
+        if stays && here < crate::balance::FULL {
+            return Some(self.me);
+        }
+        self.peers.turn = (self.peers.turn + 1) % neighbours.len();
+        let pair = [self.peers.turn, self.random.random_range(0..neighbours.len())].map(|index| neighbours[index]);
+        let best = |peers: &[PeerId]| {
+            let open = peers.iter().filter(|peer| self.has_room(**peer, depth));
+            open.map(|peer| (self.pressure(*peer), *peer)).min_by_key(|(pressure, _)| *pressure)
+        };
+        let (there, node) = best(&pair).or_else(|| best(neighbours))?;
+        let worth_the_trip = there < crate::balance::FULL || there * 2 < here;
+        Some(if stays && !worth_the_trip { self.me } else { node })
+    }
+
+    fn dispatch(&mut self, task: TaskId, node: PeerId) {
+        let Some(owned) = self.owned.get_mut(&task) else { return };
+        owned.state = OwnedState::Sent(node);
+        let mut run = Run {
+            spec: owned.spec.clone(),
+            attempt: owned.attempt,
+            solo: owned.solo || owned.spec.call.options.max_retries == 0,
+            deps: Vec::with_capacity(owned.spec.call.deps.len()),
+            loans: Vec::new(),
+            #[cfg(feature = "debugger")]
+            marker: owned.debug.marker().cloned().map(Box::new),
+        };
+        let mut lent = run.spec.call.args.refs.clone();
+        let mut room = INLINE_TOTAL_BYTES;
+        for &id in &run.spec.call.deps {
+            let size = self.outcome(id).map_or(0, Outcome::size);
+            self.debugger_sent_value(id, node);
+            if size <= INLINE_BYTES.min(room) {
+                room -= size;
+                let value = self.hand_out(id);
+                lent.extend(value.outcome.refs());
+                run.deps.push(Dep::Inline(value));
+            } else {
+                lent.push(id);
+                run.deps.push(Dep::Lent);
+            }
+        }
+        run.loans = lent.into_iter().map(|id| self.lend(node, id)).collect();
+        self.balance.note_sent(node);
+        #[cfg(feature = "debugger")]
+        if run.marker.is_some() {
+            self.marked_task_sent(task, node);
+        }
+        self.send(node, Message::Run(run));
+    }
+}

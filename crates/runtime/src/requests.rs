@@ -1,0 +1,185 @@
+//! `get` and `wait`.
+
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::worker::{Reply, RequestId, ToWorker, Waiting};
+use hopstep_protocol::{Failure, ObjectId, Outcome, Ticket, WorkerId};
+
+use crate::agent::RequestDebug;
+use crate::estate::{MAX_CARGO_BYTES, too_large};
+use crate::objects::Waiter;
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+pub struct Request {
+    pub worker: WorkerId,
+    pub by: Ticket,
+    id: RequestId,
+    pub objects: Vec<ObjectId>,
+    pub goal: Goal,
+    aside: bool,
+    /// False for a poll, which has a timeout of zero.
+    pub blocks: bool,
+    timed: bool,
+    /// It is among the waiters of its pending objects.
+    pub registered: bool,
+    pub debug: RequestDebug,
+}
+
+#[derive(Clone, Copy)]
+pub enum Goal {
+    /// All before `next` are values. It ends at the first error in list order, so timing never picks the error.
+    Values { next: usize },
+    /// `ready` is counted only while the request is registered.
+    Ready { count: u32, ready: u32 },
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn begin_request(&mut self, worker: WorkerId, waiting: Waiting, mut goal: Goal) {
+        let Waiting { by, timeout, .. } = waiting;
+        if self.attempts.get(&by).is_some_and(|attempt| attempt.given_up) {
+            return;
+        }
+        let blocks = timeout.is_none_or(|timeout| !timeout.is_zero());
+        if blocks {
+            self.begin_wait(by);
+        }
+        let key = self.next_serial();
+        let debug = self.debug_request(&waiting);
+        let objects = waiting.objects;
+        if let Goal::Ready { ready, .. } = &mut goal {
+            *ready = objects.iter().filter(|id| !self.is_pending(**id)).count() as u32;
+        }
+        let (id, aside, timed) = (waiting.request, waiting.aside, timeout.is_some());
+        self.requests.insert(key, Request { worker, by, id, objects, goal, aside, blocks, timed, registered: false, debug });
+        if self.try_finish(key) {
+            return;
+        }
+        if let Some(timeout) = timeout {
+            self.timers.set(Alarm::Request(key), self.now.saturating_add(timeout));
+        }
+        let objects = self.requests.get_mut(&key).map(|request| {
+            request.registered = true;
+            std::mem::take(&mut request.objects)
+        });
+        for &id in objects.iter().flatten() {
+            self.wait_for(id, Waiter::Request(key));
+        }
+        self.requests.entry(key).and_modify(|request| request.objects = objects.unwrap_or_default());
+    }
+
+    /// One of its objects has its outcome.
+    pub(crate) fn advance_request(&mut self, key: u64) {
+        if let Some(Goal::Ready { ready, .. }) = self.requests.get_mut(&key).map(|request| &mut request.goal) {
+            *ready += 1;
+        }
+        self.try_finish(key);
+    }
+
+    /// Says whether the request waits for no more objects.
+    pub(crate) fn try_finish(&mut self, key: u64) -> bool {
+        let Some(request) = self.requests.get_mut(&key).filter(|request| !request.debug.is_claiming()) else {
+            return true;
+        };
+        match &mut request.goal {
+            Goal::Values { next } => {
+                let outcome = |id| self.objects.get(id).map(|object| object.outcome.as_ref());
+                *next += request.objects[*next..].iter().take_while(|id| outcome(*id).flatten().is_some_and(Outcome::is_value)).count();
+                let read = match request.objects.get(*next) {
+                    Some(id) if matches!(outcome(id), Some(None)) => return false,
+                    Some(&failed) => vec![failed],
+                    None => request.objects.clone(),
+                };
+                self.read(key, read);
+                true
+            }
+            Goal::Ready { count, ready } if *ready < (*count).min(request.objects.len() as u32) => false,
+            Goal::Ready { .. } if request.debug.keeps_order() => self.finish_in_order(key),
+            Goal::Ready { .. } => {
+                self.reply_ready(key);
+                true
+            }
+        }
+    }
+
+    fn reply_ready(&mut self, key: u64) {
+        let Some(request @ Request { goal: Goal::Ready { count, .. }, .. }) = self.requests.get(&key) else { return };
+        let ready = (0..).zip(&request.objects).filter(|(_, id)| !self.is_pending(**id)).map(|(index, _)| index);
+        self.reply(key, Reply::Ready(ready.take(*count as usize).collect()));
+    }
+
+    /// Hands values, or one error, to user code.
+    fn read(&mut self, key: u64, objects: Vec<ObjectId>) {
+        let by = self.requests[&key].by;
+        let ownerless = |id| self.objects.get(id).is_some_and(|object| object.stranded);
+        if by != Ticket::CLIENT && self.is_working(by) && objects.iter().any(ownerless) {
+            // Whoever retries the task gives it refs that work. It must not see this error as an answer.
+            return self.give_up(by, Some(Verdict::Bystander));
+        }
+        let values: Vec<_> = objects.iter().map(|id| self.hand_out(*id)).collect();
+        #[cfg(feature = "debugger")]
+        if values.iter().any(crate::agent::needs_claim) {
+            return self.claim_for_request(key, &objects, values);
+        }
+        self.reply(key, Reply::Got(values.into_iter().map(|value| value.outcome).collect()));
+    }
+
+    pub(crate) fn request_timed_out(&mut self, key: u64) {
+        match self.requests.get(&key).map(|request| request.goal) {
+            Some(Goal::Values { .. }) => self.reply(key, Reply::TimedOut),
+            Some(Goal::Ready { .. }) => self.reply_ready(key),
+            None => {}
+        }
+    }
+
+    pub(crate) fn reply(&mut self, key: u64, mut reply: Reply) {
+        let Some(&Request { worker, id: request, aside, .. }) = self.requests.get(&key) else { return };
+        if let Some(outcomes) = reply.outcomes_mut() {
+            let bytes = outcomes.iter().map(Outcome::size).sum();
+            if bytes > MAX_CARGO_BYTES && worker != WorkerId::CLIENT {
+                *outcomes = vec![Outcome::Failed(Failure::Refused, too_large("the values of one get in a task", bytes))];
+            }
+            outcomes.iter().flat_map(Outcome::refs).for_each(|id| self.grant(worker, *id));
+        }
+        self.host.tell(worker, ToWorker::Reply { request, reply, aside });
+        self.close_request(key);
+    }
+
+    /// Replies to a request that never took the slot away.
+    pub(crate) fn answer(&mut self, worker: WorkerId, request: RequestId, reply: Reply) {
+        if self.workers.contains_key(&worker) {
+            self.host.tell(worker, ToWorker::Reply { request, reply, aside: true });
+        }
+    }
+
+    fn close_request(&mut self, key: u64) {
+        let Some(request) = self.requests.remove(&key) else { return };
+        self.unregister(key, &request);
+        if request.timed {
+            self.timers.cancel(Alarm::Request(key));
+        }
+        if request.blocks {
+            self.end_wait(request.by);
+        }
+        self.debugger_closed_request(&request);
+    }
+
+    fn unregister(&mut self, key: u64, request: &Request) {
+        let pending = match request.goal {
+            _ if !request.registered => &[],
+            Goal::Values { next } => &request.objects[next..],
+            Goal::Ready { .. } => &request.objects[..],
+        };
+        pending.iter().for_each(|id| self.stop_waiting(*id, Waiter::Request(key)));
+    }
+
+    pub(crate) fn withdraw(&mut self, worker: WorkerId, id: RequestId) {
+        self.drop_requests(|request| request.worker == worker && request.id == id);
+    }
+
+    pub(crate) fn drop_requests(&mut self, unwanted: impl Fn(&Request) -> bool) {
+        let keys = self.requests.iter().filter(|(_, request)| unwanted(request));
+        for key in keys.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.close_request(key);
+        }
+    }
+}

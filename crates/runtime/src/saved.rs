@@ -1,0 +1,292 @@
+//! Saved jobs: submitting one, running one for the control group, and waiting for its result.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
+use hopstep_protocol::worker::{Launch, Reply, RequestId};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, WorkerId};
+use rustc_hash::FxHashMap;
+
+use crate::estate::{MAX_CARGO_BYTES, too_large};
+use crate::objects::{Object, Waiter};
+use crate::owner::Owned;
+use crate::seal::Purpose;
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+/// The wait before asking again, when a job is between owners or a client between nodes.
+const ASK_AGAIN: Duration = Duration::from_millis(50);
+/// The wait before offering a result again to a store that had no room for it.
+const STORE_AGAIN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Saved {
+    /// Jobs that this runtime's own processes are submitting.
+    submitting: FxHashMap<JobId, Submitting>,
+    /// Jobs whose results they wait for, and who was asked.
+    opened: FxHashMap<JobId, Option<PeerId>>,
+    /// Who waits for the control group's next word on a job.
+    askers: FxHashMap<JobId, Vec<Asker>>,
+    running: FxHashMap<JobId, Running>,
+}
+
+struct Submitting {
+    job: Box<SavedJob>,
+    requests: Vec<(WorkerId, RequestId)>,
+    asked: Option<PeerId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Asker {
+    peer: PeerId,
+    saving: bool,
+}
+
+#[derive(Default)]
+pub struct Running {
+    #[cfg(feature = "debugger")]
+    pub user: String,
+    #[cfg(feature = "debugger")]
+    pub pace: hopstep_protocol::debug::Pace,
+    pub watchers: Vec<PeerId>,
+    submitter: Option<PeerId>,
+    /// Kept until it is on disk, and whether it must be offered again.
+    result: Option<(SavedResult, bool)>,
+}
+
+impl Saved {
+    #[cfg(feature = "debugger")]
+    pub fn running_mut(&mut self, job: JobId) -> Option<&mut Running> {
+        self.running.get_mut(&job)
+    }
+
+    /// The clients that get what the job prints.
+    pub fn listeners(&self, job: JobId) -> Vec<PeerId> {
+        let running = self.running.get(&job);
+        let all = running.into_iter().flat_map(|running| running.watchers.iter().chain(&running.submitter));
+        let saving = self.askers.get(&job).into_iter().flatten().filter(|asker| asker.saving);
+        let mut clients: Vec<_> = all.copied().chain(saving.map(|asker| asker.peer)).filter(|peer| peer.is_guest()).collect();
+        clients.sort_unstable();
+        clients.dedup();
+        clients
+    }
+}
+
+fn stored_bytes(objects: &[(ObjectId, Outcome)]) -> usize {
+    objects.iter().map(|(_, outcome)| outcome.size()).sum()
+}
+
+/// The submitting and waiting side, in a client or for a task.
+impl<H: Host> Runtime<H> {
+    pub(crate) fn submit_job(&mut self, worker: WorkerId, request: RequestId, launch: Launch) {
+        #[cfg(feature = "debugger")]
+        let marker = self.marker_to_save(&launch);
+        #[cfg(not(feature = "debugger"))]
+        let marker = None;
+        let call = launch.call;
+        let blobs = [call.code, call.function.group].into_iter().filter_map(|id| self.blobs.get(id)).cloned().collect();
+        let roots = call.refs().collect();
+        let job = Box::new(SavedJob { call, user: self.user.clone(), blobs, objects: Vec::new(), marker });
+        self.begin_seal(roots, Purpose::Submit { job, worker, request });
+    }
+
+    pub(crate) fn save_job(&mut self, job: Box<SavedJob>, worker: WorkerId, request: RequestId) {
+        let bytes = job.call.args.bytes.len() + stored_bytes(&job.objects);
+        if bytes > MAX_CARGO_BYTES {
+            return self.answer(worker, request, Reply::Saved(Err(too_large("the job's arguments", bytes))));
+        }
+        let id = JobId(job.call.task);
+        let submitting = self.saved.submitting.entry(id).or_insert(Submitting { job, requests: Vec::new(), asked: None });
+        submitting.requests.push((worker, request));
+        self.ask_to_save(id);
+    }
+
+    fn ask_to_save(&mut self, id: JobId) {
+        let Some(gateway) = self.live_gateway() else { return };
+        let Some(submitting) = self.saved.submitting.get_mut(&id).filter(|it| it.asked.is_none()) else { return };
+        submitting.asked = Some(gateway);
+        let request = JobRequest::Save(submitting.job.clone());
+        self.send(gateway, Message::JobRequest(request));
+    }
+
+    fn live_gateway(&mut self) -> Option<PeerId> {
+        let gateway = Some(self.host.gateway()).filter(|gateway| self.peers.live.contains_key(gateway));
+        if gateway.is_none() {
+            self.timers.set(Alarm::Jobs, self.now + ASK_AGAIN);
+        }
+        gateway
+    }
+
+    pub(crate) fn open_job(&mut self, worker: WorkerId, job: JobId) {
+        let pending = self.object_or_new(job.result(), self.me).outcome.is_none();
+        self.grant(worker, job.result());
+        if pending && !self.saved.opened.contains_key(&job) {
+            self.watch_through(job, None);
+        }
+    }
+
+    fn watch_through(&mut self, job: JobId, owner: Option<PeerId>) {
+        let node = owner.or_else(|| self.live_gateway());
+        self.saved.opened.insert(job, node);
+        if let Some(node) = node {
+            self.send(node, Message::WatchJob(job));
+        }
+    }
+
+    pub(crate) fn take_save_answer(&mut self, job: JobId, saved: Result<(), String>) {
+        for (worker, request) in self.saved.submitting.remove(&job).map(|it| it.requests).unwrap_or_default() {
+            self.answer(worker, request, Reply::Saved(saved.clone()));
+        }
+    }
+
+    pub(crate) fn take_job_status(&mut self, from: PeerId, job: JobId, status: JobStatus) {
+        if self.saved.opened.get(&job) != Some(&Some(from)) {
+            return;
+        }
+        self.saved.opened.remove(&job);
+        let outcome = match status {
+            _ if !self.is_pending(job.result()) => return,
+            JobStatus::Running { owner } if owner != from && self.peers.live.contains_key(&owner) => {
+                return self.watch_through(job, Some(owner));
+            }
+            JobStatus::Running { .. } | JobStatus::Refused(_) => {
+                self.saved.opened.insert(job, None);
+                self.timers.set(Alarm::Jobs, self.now + ASK_AGAIN);
+                return;
+            }
+            JobStatus::Unknown => {
+                let why = format!("no saved job has the id {job}: it was never submitted, or is past its retention time");
+                Outcome::Failed(Failure::Lost, why)
+            }
+            JobStatus::Done(SavedResult { outcome, objects }) => {
+                self.unseal(objects);
+                outcome
+            }
+        };
+        self.resolve(job.result(), outcome);
+    }
+
+    pub(crate) fn jobs_lost_peer(&mut self, peer: PeerId) {
+        let saved = &mut self.saved;
+        let asked = saved.submitting.values_mut().map(|it| &mut it.asked).chain(saved.opened.values_mut());
+        if asked.filter_map(|asked| asked.take_if(|asked| *asked == peer)).count() > 0 {
+            self.timers.set(Alarm::Jobs, self.now);
+        }
+        for running in saved.running.values_mut() {
+            running.watchers.retain(|watcher| *watcher != peer);
+            running.submitter.take_if(|submitter| *submitter == peer);
+        }
+    }
+
+    pub(crate) fn ask_again_for_jobs(&mut self) {
+        for job in self.saved.submitting.keys().copied().collect::<Vec<_>>() {
+            self.ask_to_save(job);
+        }
+        let unasked = self.saved.opened.iter().filter(|(_, asked)| asked.is_none());
+        for job in unasked.map(|(job, _)| *job).collect::<Vec<_>>() {
+            self.watch_through(job, None);
+        }
+        for (job, running) in &mut self.saved.running {
+            if let Some((result, refused @ true)) = &mut running.result {
+                *refused = false;
+                self.host.ask_control(JobRequest::Finish(*job, result.clone()));
+            }
+        }
+    }
+}
+
+/// A node's side: speaking to the control group, and owning the jobs that it assigns.
+impl<H: Host> Runtime<H> {
+    pub(crate) fn relay_job_request(&mut self, peer: PeerId, mut request: JobRequest) {
+        let saving = match &mut request {
+            JobRequest::Save(job) => {
+                if let Some(identity) = self.host.identity(peer).filter(|_| peer.is_guest()) {
+                    job.user = identity.user;
+                }
+                true
+            }
+            JobRequest::Find(_) => false,
+            JobRequest::Finish(..) | JobRequest::Mark(..) => return,
+        };
+        self.saved.askers.entry(request.job()).or_default().push(Asker { peer, saving });
+        self.host.ask_control(request);
+    }
+
+    pub(crate) fn watch_job(&mut self, peer: PeerId, job: JobId) {
+        let Some(running) = self.saved.running.get_mut(&job) else {
+            return self.relay_job_request(peer, JobRequest::Find(job));
+        };
+        running.watchers.push(peer);
+        self.debugger_new_job_watcher(job, peer);
+    }
+
+    pub fn on_job_assigned(&mut self, Assigned { job: saved, takeovers }: Assigned) {
+        let (job, task) = (JobId(saved.call.task), saved.call.task);
+        if self.saved.running.contains_key(&job) {
+            return;
+        }
+        let running = self.saved.running.entry(job).or_default();
+        running.submitter = self.saved.askers.get(&job).and_then(|askers| Some(askers.first()?.peer));
+        #[cfg(feature = "debugger")]
+        (running.user = saved.user);
+        self.unseal(saved.objects);
+        self.objects.insert(task.result(0), Object { holds: 1, task: Some(task), ..Object::new(self.me) });
+        self.wait_for(task.result(0), Waiter::Job(job));
+        let spec = Spec { call: saved.call, job, depth: 0 };
+        self.own(Owned { attempt: takeovers + 1, ..Owned::new(spec, None) });
+        saved.blobs.into_iter().for_each(|blob| self.store_blob(blob));
+        #[cfg(feature = "debugger")]
+        self.mark_saved_job(task, saved.marker);
+        self.await_arguments(task);
+    }
+
+    pub(crate) fn seal_result(&mut self, job: JobId) {
+        let outcome = self.read_for_store(job.0.result(0));
+        self.begin_seal(outcome.refs().to_vec(), Purpose::Finish { job, outcome });
+        self.release(job.0.result(0));
+    }
+
+    pub(crate) fn save_result(&mut self, job: JobId, outcome: Outcome, objects: Vec<(ObjectId, Outcome)>) {
+        let Some(running) = self.saved.running.get_mut(&job) else { return };
+        let bytes = outcome.size() + stored_bytes(&objects);
+        let mut result = SavedResult { outcome, objects };
+        if bytes > MAX_CARGO_BYTES {
+            let outcome = Outcome::Failed(Failure::Refused, too_large("the job's results", bytes));
+            result = SavedResult { outcome, objects: Vec::new() };
+        }
+        running.result = Some((result.clone(), false));
+        self.host.ask_control(JobRequest::Finish(job, result));
+    }
+
+    pub fn on_job_status(&mut self, job: JobId, status: JobStatus) {
+        // Answers do not say which request they are for, so each asker takes the first that can be its own.
+        let mut askers = self.saved.askers.remove(&job).unwrap_or_default();
+        askers.retain(|&Asker { peer, saving }| {
+            let answer = match &status {
+                JobStatus::Unknown if saving => return true,
+                JobStatus::Refused(why) if saving => Message::JobSaved(job, Err(why.clone())),
+                _ if saving => Message::JobSaved(job, Ok(())),
+                JobStatus::Refused(_) => return true,
+                _ => Message::JobStatus(job, status.clone()),
+            };
+            self.send(peer, answer);
+            false
+        });
+        if !askers.is_empty() {
+            self.saved.askers.insert(job, askers);
+        }
+        match (&status, self.saved.running.get_mut(&job)) {
+            (JobStatus::Done(_), Some(_)) => {
+                for watcher in self.saved.running.remove(&job).map(|running| running.watchers).unwrap_or_default() {
+                    self.send(watcher, Message::JobStatus(job, status.clone()));
+                }
+            }
+            (JobStatus::Refused(_), Some(Running { result: Some((_, refused)), .. })) => {
+                *refused = true;
+                self.timers.set(Alarm::Jobs, self.now + STORE_AGAIN);
+            }
+            _ => {}
+        }
+    }
+}

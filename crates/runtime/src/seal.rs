@@ -1,0 +1,76 @@
+//! Gathering every value that some refs can reach, so that a saved job or its result stands alone.
+
+use hopstep_protocol::saved::SavedJob;
+use hopstep_protocol::worker::RequestId;
+use hopstep_protocol::{JobId, ObjectId, Outcome, WorkerId};
+use rustc_hash::FxHashSet;
+
+use crate::objects::Waiter;
+use crate::{Host, Runtime};
+
+pub struct Seal {
+    purpose: Purpose,
+    roots: Vec<ObjectId>,
+    unvisited: Vec<ObjectId>,
+    seen: FxHashSet<ObjectId>,
+    gathered: Vec<(ObjectId, Outcome)>,
+}
+
+pub enum Purpose {
+    Submit { job: Box<SavedJob>, worker: WorkerId, request: RequestId },
+    Finish { job: JobId, outcome: Outcome },
+}
+
+impl Seal {
+    #[cfg(feature = "debugger")]
+    pub fn finishes(&self) -> Option<JobId> {
+        if let Purpose::Finish { job, .. } = self.purpose { Some(job) } else { None }
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn begin_seal(&mut self, roots: Vec<ObjectId>, purpose: Purpose) {
+        roots.iter().for_each(|id| self.hold(*id));
+        let key = self.next_serial();
+        let seal = Seal { purpose, unvisited: roots.clone(), roots, seen: FxHashSet::default(), gathered: Vec::new() };
+        self.seals.insert(key, seal);
+        self.advance_seal(key);
+    }
+
+    pub(crate) fn advance_seal(&mut self, key: u64) {
+        let Some(mut seal) = self.seals.remove(&key) else { return };
+        while let Some(&id) = seal.unvisited.last() {
+            if self.is_pending(id) {
+                self.seals.insert(key, seal);
+                self.wait_for(id, Waiter::Seal(key));
+                return;
+            }
+            seal.unvisited.pop();
+            if seal.seen.insert(id) {
+                let outcome = self.read_for_store(id);
+                seal.unvisited.extend(outcome.refs());
+                seal.gathered.push((id, outcome));
+            }
+        }
+        self.release_all(seal.roots);
+        match seal.purpose {
+            Purpose::Submit { mut job, worker, request } => {
+                job.objects = seal.gathered;
+                self.save_job(job, worker, request);
+            }
+            Purpose::Finish { job, outcome } => self.save_result(job, outcome, seal.gathered),
+        }
+    }
+
+    pub(crate) fn read_for_store(&mut self, id: ObjectId) -> Outcome {
+        let value = self.hand_out(id);
+        self.debugger_stored(id, &value);
+        value.outcome
+    }
+
+    /// Makes gathered values into objects again. They last the turn unless something holds them.
+    pub(crate) fn unseal(&mut self, objects: Vec<(ObjectId, Outcome)>) {
+        objects.iter().for_each(|(id, _)| _ = self.object_or_new(*id, self.me));
+        objects.into_iter().for_each(|(id, outcome)| self.resolve(id, outcome));
+    }
+}

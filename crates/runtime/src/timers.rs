@@ -1,0 +1,57 @@
+//! Alarms, in the order in which they are due.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hopstep_protocol::{ObjectId, TaskId, Ticket, WorkerId};
+use rustc_hash::FxHashMap;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Alarm {
+    Request(u64),
+    Attempt(Ticket),
+    Tick,
+    Balance,
+    Stuck(WorkerId),
+    Reap,
+    Linger(ObjectId),
+    Unplaceable(TaskId),
+    Jobs,
+    #[cfg(feature = "debugger")]
+    Agent(crate::agent::Alarm),
+}
+
+#[derive(Default)]
+pub struct Timers {
+    in_order: BTreeSet<(Duration, Alarm)>,
+    due: FxHashMap<Alarm, Duration>,
+}
+
+impl Timers {
+    /// Sets an alarm unless it is set already, and says whether it did.
+    pub fn set(&mut self, alarm: Alarm, at: Duration) -> bool {
+        let vacant = !self.due.contains_key(&alarm);
+        if vacant {
+            self.due.insert(alarm, at);
+            self.in_order.insert((at, alarm));
+        }
+        vacant
+    }
+
+    /// Gives the time at which the alarm was due.
+    pub fn cancel(&mut self, alarm: Alarm) -> Option<Duration> {
+        let at = self.due.remove(&alarm)?;
+        self.in_order.remove(&(at, alarm));
+        Some(at)
+    }
+
+    pub fn next(&self) -> Option<Duration> {
+        self.in_order.first().map(|&(at, _)| at)
+    }
+
+    pub fn pop_due(&mut self, now: Duration) -> Option<Alarm> {
+        let &(_, alarm) = self.in_order.first().filter(|(at, _)| *at <= now)?;
+        self.cancel(alarm);
+        Some(alarm)
+    }
+}
