@@ -89,7 +89,11 @@ impl<H: Host> Runtime<H> {
     fn own_load(&self) -> Load {
         let lane = &self.lanes[0];
         let in_workers: u32 = lane.workers.iter().map(|worker| self.workers[worker].runnable).sum();
-        Load { runnable: in_workers + lane.queue.len() as u32, nested: lane.queue.nested() as u32, received: 0 }
+        Load {
+            runnable: in_workers + lane.queue.len() as u32,
+            nested: lane.queue.nested() as u32,
+            received: 0,
+        }
     }
 
     pub(crate) fn refresh_own_load(&mut self) {
@@ -131,7 +135,9 @@ impl<H: Host> Runtime<H> {
         }
         let load = self.own_load();
         if self.now < self.balance.next_look {
-            if !self.lanes[0].queue.is_empty() || self.balance.links.iter().any(|(peer, link)| self.is_misled(*peer, link, load)) {
+            if !self.lanes[0].queue.is_empty()
+                || self.balance.links.iter().any(|(peer, link)| self.is_misled(*peer, link, load))
+            {
                 self.timers.set(Alarm::Balance, self.balance.next_look);
             }
             return;
@@ -170,7 +176,8 @@ impl<H: Host> Runtime<H> {
             movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + PATIENCE);
         let mut look_again = !fresh.is_empty();
         self.peers.choose_neighbours(self.me);
-        let mut others: Vec<_> = self.peers.neighbours.iter().copied().filter(|peer| *peer != self.me).collect();
+        let mut others: Vec<_> =
+            self.peers.neighbours.iter().copied().filter(|peer| *peer != self.me).collect();
         others.shuffle(&mut self.random);
         for &peer in &others {
             let slots = self.slots_of(peer);

@@ -35,7 +35,9 @@ impl<H: Host> Runtime<H> {
                 continue;
             }
             let ours = self.objects.get(&id).filter(|object| {
-                maker.is_some() && object.owner == self.me && (object.maker.is_none() || object.maker == maker)
+                maker.is_some()
+                    && object.owner == self.me
+                    && (object.maker.is_none() || object.maker == maker)
             });
             let pending = ours.and_then(|object| self.owned.get(&object.task?));
             if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
@@ -61,7 +63,8 @@ impl<H: Host> Runtime<H> {
 
     fn add_heirloom(&mut self, heir: PeerId, id: ObjectId, estate: &mut Estate) {
         self.lend(heir, id);
-        let task = self.objects.get(&id).filter(|object| object.outcome.is_none()).and_then(|object| object.task);
+        let task =
+            self.objects.get(&id).filter(|object| object.outcome.is_none()).and_then(|object| object.task);
         let state = match task.and_then(|task| self.owned.get(&task)) {
             None => HeirloomState::Ready(self.hand_out(id)),
             Some(owned) => {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, Dep, Estate, Message, Resolved, Run, Verdict};
 use hopstep_protocol::worker::Ending;
 use hopstep_protocol::{
-    BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket,
-    WorkerId,
+    BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId,
+    Ticket, WorkerId,
 };
 
 use crate::agent::AttemptDebug;
@@ -41,8 +41,13 @@ pub struct Attempt {
 pub enum AttemptState {
     /// It waits for this many blobs, values or answers.
     Preparing(u32),
-    Queued { lane: Option<PeerId> },
-    Offered { worker: WorkerId, seat: u8 },
+    Queued {
+        lane: Option<PeerId>,
+    },
+    Offered {
+        worker: WorkerId,
+        seat: u8,
+    },
     Running(WorkerId),
 }
 
@@ -176,8 +181,14 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn attempt_timed_out(&mut self, ticket: Ticket) {
         let Some(attempt) = self.attempts.get(&ticket) else { return };
-        let (call, seconds) = (&attempt.spec.call, attempt.spec.call.options.timeout.unwrap_or_default().as_secs_f64());
-        let why = format!("{} (task {}) ran out of its {seconds} s on {}", self.function_name(call), call.task, self.name);
+        let (call, seconds) =
+            (&attempt.spec.call, attempt.spec.call.options.timeout.unwrap_or_default().as_secs_f64());
+        let why = format!(
+            "{} (task {}) ran out of its {seconds} s on {}",
+            self.function_name(call),
+            call.task,
+            self.name
+        );
         self.give_up(ticket, Some(Verdict::Failed(Failure::TimedOut, why)));
     }
 
@@ -185,7 +196,9 @@ impl<H: Host> Runtime<H> {
         let Some(attempt) = self.attempts.get(&ticket).filter(|_| ticket != Ticket::CLIENT) else { return };
         if !attempt.given_up {
             let verdict = match ending {
-                Ending::Returned(values) => Verdict::Returned(values.into_iter().map(Outcome::Value).collect()),
+                Ending::Returned(values) => {
+                    Verdict::Returned(values.into_iter().map(Outcome::Value).collect())
+                }
                 Ending::Raised { error, retry } => Verdict::Raised { error: Outcome::Raised(error), retry },
                 Ending::Interrupted => Verdict::Bystander,
             };
@@ -217,7 +230,13 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(crate) fn send_verdict(&mut self, owner: PeerId, (task, attempt): (TaskId, u32), by: Ticket, verdict: Verdict) {
+    pub(crate) fn send_verdict(
+        &mut self,
+        owner: PeerId,
+        (task, attempt): (TaskId, u32),
+        by: Ticket,
+        verdict: Verdict,
+    ) {
         let (verdict, estate) = match self.bequeath(owner, Some(by), outcomes_of(&verdict)) {
             Ok(estate) => (verdict, estate),
             Err(why) => (Verdict::Failed(Failure::Refused, why), Estate::default()),
@@ -234,7 +253,8 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn abort(&mut self, ticket: Ticket, why: Abort) {
         let Some(task) = self.attempts.get(&ticket).map(|attempt| attempt.known_as.0) else { return };
         if !self.defers_abort(ticket, why) {
-            let verdict = (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
+            let verdict =
+                (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
             self.give_up(ticket, verdict);
         }
     }

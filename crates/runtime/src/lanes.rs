@@ -129,7 +129,9 @@ impl<H: Host> Runtime<H> {
                 Seat::Idle(worker) | Seat::Behind(worker) => worker,
                 Seat::NewWorker => self.start_worker(lane, self.attempts[&ticket].spec.call.code),
             };
-            let exclusive = self.attempts[&ticket].solo && self.workers[&worker].alive == 0 && self.allows_exclusive(&usage);
+            let exclusive = self.attempts[&ticket].solo
+                && self.workers[&worker].alive == 0
+                && self.allows_exclusive(&usage);
             self.offer(worker, ticket, exclusive);
         }
     }
@@ -170,7 +172,10 @@ impl<H: Host> Runtime<H> {
         let workers = self.lanes[lane].workers.iter().map(|id| (*id, &self.workers[id]));
         let open = workers.filter(|(_, worker)| worker.code == Some(call.code) && worker.takes_offers());
         if awaited || self.has_slot(usage, call.options.milli_cpus) {
-            let idle = open.clone().filter(|(_, worker)| worker.runnable == 0).min_by_key(|(_, worker)| worker.alive);
+            let idle = open
+                .clone()
+                .filter(|(_, worker)| worker.runnable == 0)
+                .min_by_key(|(_, worker)| worker.alive);
             // Sharing with blocked tasks delays them when they wake, so it is for when there are enough processes.
             let shares = || {
                 let alone = attempt.solo && self.allows_exclusive(usage);
@@ -192,11 +197,15 @@ impl<H: Host> Runtime<H> {
         let workers = self.lanes[lane].workers.iter().map(|id| (*id, &self.workers[id]));
         let crowded = workers.filter(|(_, worker)| worker.runnable > 1 && !worker.offers.is_empty());
         let Some((id, worker)) = crowded.max_by_key(|(_, worker)| worker.runnable) else { return false };
-        self.has_slot(&self.usage(lane), worker.milli_cpus) && self.take_offers_back(id, worker.runnable as usize / 2)
+        self.has_slot(&self.usage(lane), worker.milli_cpus)
+            && self.take_offers_back(id, worker.runnable as usize / 2)
     }
 
     fn offer(&mut self, id: WorkerId, ticket: Ticket, exclusive: bool) {
-        let (Some(worker), Some(attempt)) = (self.workers.get_mut(&id), self.attempts.get_mut(&ticket)) else { return };
+        let (Some(worker), Some(attempt)) = (self.workers.get_mut(&id), self.attempts.get_mut(&ticket))
+        else {
+            return;
+        };
         let call = &attempt.spec.call;
         let seat = worker.seat(ticket, call.options.milli_cpus, exclusive);
         attempt.state = AttemptState::Offered { worker: id, seat };
@@ -247,7 +256,9 @@ impl<H: Host> Runtime<H> {
 
 impl Worker {
     fn takes_offer_behind(&self, milli_cpus: u32) -> bool {
-        (1..self.window).contains(&self.runnable) && self.milli_cpus == milli_cpus && self.still_ticks < LONG_TICKS
+        (1..self.window).contains(&self.runnable)
+            && self.milli_cpus == milli_cpus
+            && self.still_ticks < LONG_TICKS
     }
 }
 

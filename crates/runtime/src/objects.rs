@@ -79,7 +79,10 @@ impl Object {
 }
 
 pub fn lost(object: ObjectId) -> Outcome {
-    Outcome::Failed(Failure::Lost, format!("ref {object} is lost: the client or machine that owned it has gone"))
+    Outcome::Failed(
+        Failure::Lost,
+        format!("ref {object} is lost: the client or machine that owned it has gone"),
+    )
 }
 
 impl<H: Host> Runtime<H> {
@@ -140,7 +143,11 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn take_grant_back(&mut self, worker: WorkerId, id: ObjectId) {
-        if self.workers.get_mut(&worker).is_some_and(|worker| crate::loans::count_down(&mut worker.grants, id)) {
+        if self
+            .workers
+            .get_mut(&worker)
+            .is_some_and(|worker| crate::loans::count_down(&mut worker.grants, id))
+        {
             self.release(id);
         }
     }
@@ -186,7 +193,9 @@ impl<H: Host> Runtime<H> {
 
     /// Sets the outcome, unless there is one: a ref's value never changes.
     pub(crate) fn resolve(&mut self, id: ObjectId, outcome: Outcome) {
-        let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else { return };
+        let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else {
+            return;
+        };
         let inner = outcome.refs().to_vec();
         object.outcome = Some(outcome);
         let waiters = std::mem::take(&mut object.waiters);
@@ -237,11 +246,15 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn take_value(&mut self, from: PeerId, id: ObjectId, value: Resolved, estate: Estate) {
-        let awaited = self.objects.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
+        let awaited =
+            self.objects.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
         let Some(object) = awaited else { return self.decline(from, estate) };
         let (maker, borrowed) = (object.maker, object.owner != self.me);
         self.inherit(from, maker, estate);
-        if borrowed && value.outcome.size() > INLINE_BYTES && self.timers.set(Alarm::Linger(id), self.now + LINGER) {
+        if borrowed
+            && value.outcome.size() > INLINE_BYTES
+            && self.timers.set(Alarm::Linger(id), self.now + LINGER)
+        {
             self.hold(id);
         }
         self.take_resolved(id, value);

@@ -8,9 +8,14 @@ use crate::{Host, Runtime};
 
 impl<H: Host> Runtime<H> {
     pub(crate) fn print(&mut self, by: Ticket, stream: Stream, text: String) {
-        let Some(attempt) = self.attempts.get(&by) else { return tracing::info!("a worker printed {text:?}") };
+        let Some(attempt) = self.attempts.get(&by) else {
+            return tracing::info!("a worker printed {text:?}");
+        };
         let printed = Printed { task: attempt.spec.call.task, node: self.name.clone(), stream, text };
-        self.send(attempt.owner, Message::Output { job: attempt.spec.job, below: attempt.known_as.0, printed });
+        self.send(
+            attempt.owner,
+            Message::Output { job: attempt.spec.job, below: attempt.known_as.0, printed },
+        );
     }
 
     pub(crate) fn pass_output_up(&mut self, job: JobId, below: TaskId, printed: Printed) {

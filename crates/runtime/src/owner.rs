@@ -146,9 +146,19 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(crate) fn take_verdict(&mut self, from: PeerId, task: TaskId, attempt: u32, verdict: Verdict, estate: Estate) {
-        let current = |owned: &&mut Box<Owned>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
-        let Some(owned) = self.owned.get_mut(&task).filter(current) else { return self.decline(from, estate) };
+    pub(crate) fn take_verdict(
+        &mut self,
+        from: PeerId,
+        task: TaskId,
+        attempt: u32,
+        verdict: Verdict,
+        estate: Estate,
+    ) {
+        let current =
+            |owned: &&mut Box<Owned>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
+        let Some(owned) = self.owned.get_mut(&task).filter(current) else {
+            return self.decline(from, estate);
+        };
         let (launcher, was_cancelled) = (owned.launcher, owned.cancelled);
         self.inherit(from, launcher, estate);
         let failed = |failure, why: &str| Outcome::Failed(failure, why.into());
@@ -164,10 +174,15 @@ impl<H: Host> Runtime<H> {
             }
             Verdict::Failed(failure, why) => self.fail(task, Outcome::Failed(failure, why)),
             Verdict::Bystander => {
-                let why = format!("task {task} lost its worker, or a ref that it needed, on {}", self.peers.name_of(from));
+                let why = format!(
+                    "task {task} lost its worker, or a ref that it needed, on {}",
+                    self.peers.name_of(from)
+                );
                 self.retry_or_fail(task, Mishap::Bystander, failed(Failure::Crashed, &why));
             }
-            Verdict::Bounced(_) if was_cancelled => self.fail(task, failed(Failure::Cancelled, &cancelled(task))),
+            Verdict::Bounced(_) if was_cancelled => {
+                self.fail(task, failed(Failure::Cancelled, &cancelled(task)))
+            }
             Verdict::Bounced(idle) => self.place_bounced(task, idle),
         }
     }

@@ -35,7 +35,9 @@ impl<H: Host> Runtime<H> {
         }
         while let Some(task) = self.backlog.peek() {
             let ready = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready);
-            if let Some(&(depth, spread)) = ready.map(|owned| (owned.spec.depth, owned.spec.call.options.spread)).as_ref() {
+            if let Some(&(depth, spread)) =
+                ready.map(|owned| (owned.spec.depth, owned.spec.call.options.spread)).as_ref()
+            {
                 let Some(node) = self.least_loaded(depth, spread) else { break };
                 self.dispatch(task, node);
             }
@@ -44,7 +46,9 @@ impl<H: Host> Runtime<H> {
     }
 
     fn place_unblocked(&mut self, task: TaskId) {
-        let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else { return };
+        let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
+            return;
+        };
         let mut arguments = owned.spec.call.deps.iter().filter_map(|id| self.outcome(*id));
         if let Some(error) = arguments.find(|outcome| !outcome.is_value()) {
             return self.fail(task, error.clone());
@@ -65,7 +69,9 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn place_for_the_last_time(&mut self, task: TaskId) {
-        let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else { return };
+        let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
+            return;
+        };
         match self.required_node(&owned.spec) {
             Choice::Impossible(why) => self.fail(task, Outcome::Failed(Failure::Refused, why)),
             Choice::Node(_) | Choice::NoRoom => self.unblocked.push_back(task),
@@ -88,7 +94,9 @@ impl<H: Host> Runtime<H> {
             match self.peers.named(name) {
                 None => return Choice::Impossible(format!("the cluster has no node named {name:?}")),
                 Some(Some(node)) if fits(self.peers.live[&node].slots) => return Choice::Node(node),
-                Some(Some(_)) => return Choice::Impossible(format!("node {name} has fewer than {cpus} slots")),
+                Some(Some(_)) => {
+                    return Choice::Impossible(format!("node {name} has fewer than {cpus} slots"));
+                }
                 Some(None) => {}
             }
         }
@@ -115,7 +123,8 @@ impl<H: Host> Runtime<H> {
             return Some(self.me);
         }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
-        let pair = [self.peers.turn, self.random.random_range(0..neighbours.len())].map(|index| neighbours[index]);
+        let pair =
+            [self.peers.turn, self.random.random_range(0..neighbours.len())].map(|index| neighbours[index]);
         let best = |peers: &[PeerId]| {
             let open = peers.iter().filter(|peer| self.has_room(**peer, depth));
             open.map(|peer| (self.pressure(*peer), *peer)).min_by_key(|(pressure, _)| *pressure)

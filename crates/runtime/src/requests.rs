@@ -50,7 +50,10 @@ impl<H: Host> Runtime<H> {
             *ready = objects.iter().filter(|id| !self.is_pending(**id)).count() as u32;
         }
         let (id, aside, timed) = (waiting.request, waiting.aside, timeout.is_some());
-        self.requests.insert(key, Request { worker, by, id, objects, goal, aside, blocks, timed, registered: false, debug });
+        self.requests.insert(
+            key,
+            Request { worker, by, id, objects, goal, aside, blocks, timed, registered: false, debug },
+        );
         if self.try_finish(key) {
             return;
         }
@@ -69,7 +72,8 @@ impl<H: Host> Runtime<H> {
 
     /// One of its objects has its outcome.
     pub(crate) fn advance_request(&mut self, key: u64) {
-        if let Some(Goal::Ready { ready, .. }) = self.requests.get_mut(&key).map(|request| &mut request.goal) {
+        if let Some(Goal::Ready { ready, .. }) = self.requests.get_mut(&key).map(|request| &mut request.goal)
+        {
             *ready += 1;
         }
         self.try_finish(key);
@@ -83,7 +87,10 @@ impl<H: Host> Runtime<H> {
         match &mut request.goal {
             Goal::Values { next } => {
                 let outcome = |id| self.objects.get(id).map(|object| object.outcome.as_ref());
-                *next += request.objects[*next..].iter().take_while(|id| outcome(*id).flatten().is_some_and(Outcome::is_value)).count();
+                *next += request.objects[*next..]
+                    .iter()
+                    .take_while(|id| outcome(*id).flatten().is_some_and(Outcome::is_value))
+                    .count();
                 let read = match request.objects.get(*next) {
                     Some(id) if matches!(outcome(id), Some(None)) => return false,
                     Some(&failed) => vec![failed],
@@ -102,8 +109,11 @@ impl<H: Host> Runtime<H> {
     }
 
     fn reply_ready(&mut self, key: u64) {
-        let Some(request @ Request { goal: Goal::Ready { count, .. }, .. }) = self.requests.get(&key) else { return };
-        let ready = (0..).zip(&request.objects).filter(|(_, id)| !self.is_pending(**id)).map(|(index, _)| index);
+        let Some(request @ Request { goal: Goal::Ready { count, .. }, .. }) = self.requests.get(&key) else {
+            return;
+        };
+        let ready =
+            (0..).zip(&request.objects).filter(|(_, id)| !self.is_pending(**id)).map(|(index, _)| index);
         self.reply(key, Reply::Ready(ready.take(*count as usize).collect()));
     }
 
@@ -136,7 +146,10 @@ impl<H: Host> Runtime<H> {
         if let Some(outcomes) = reply.outcomes_mut() {
             let bytes = outcomes.iter().map(Outcome::size).sum();
             if bytes > MAX_CARGO_BYTES && worker != WorkerId::CLIENT {
-                *outcomes = vec![Outcome::Failed(Failure::Refused, too_large("the values of one get in a task", bytes))];
+                *outcomes = vec![Outcome::Failed(
+                    Failure::Refused,
+                    too_large("the values of one get in a task", bytes),
+                )];
             }
             outcomes.iter().flat_map(Outcome::refs).for_each(|id| self.grant(worker, *id));
         }

@@ -66,7 +66,8 @@ impl Saved {
         let running = self.running.get(&job);
         let all = running.into_iter().flat_map(|running| running.watchers.iter().chain(&running.submitter));
         let saving = self.askers.get(&job).into_iter().flatten().filter(|asker| asker.saving);
-        let mut clients: Vec<_> = all.copied().chain(saving.map(|asker| asker.peer)).filter(|peer| peer.is_guest()).collect();
+        let mut clients: Vec<_> =
+            all.copied().chain(saving.map(|asker| asker.peer)).filter(|peer| peer.is_guest()).collect();
         clients.sort_unstable();
         clients.dedup();
         clients
@@ -85,7 +86,11 @@ impl<H: Host> Runtime<H> {
         #[cfg(not(feature = "debugger"))]
         let marker = None;
         let call = launch.call;
-        let blobs = [call.code, call.function.group].into_iter().filter_map(|id| self.blobs.get(id)).cloned().collect();
+        let blobs = [call.code, call.function.group]
+            .into_iter()
+            .filter_map(|id| self.blobs.get(id))
+            .cloned()
+            .collect();
         let roots = call.refs().collect();
         let job = Box::new(SavedJob { call, user: self.user.clone(), blobs, objects: Vec::new(), marker });
         self.begin_seal(roots, Purpose::Submit { job, worker, request });
@@ -97,14 +102,17 @@ impl<H: Host> Runtime<H> {
             return self.answer(worker, request, Reply::Saved(Err(too_large("the job's arguments", bytes))));
         }
         let id = JobId(job.call.task);
-        let submitting = self.saved.submitting.entry(id).or_insert(Submitting { job, requests: Vec::new(), asked: None });
+        let submitting =
+            self.saved.submitting.entry(id).or_insert(Submitting { job, requests: Vec::new(), asked: None });
         submitting.requests.push((worker, request));
         self.ask_to_save(id);
     }
 
     fn ask_to_save(&mut self, id: JobId) {
         let Some(gateway) = self.live_gateway() else { return };
-        let Some(submitting) = self.saved.submitting.get_mut(&id).filter(|it| it.asked.is_none()) else { return };
+        let Some(submitting) = self.saved.submitting.get_mut(&id).filter(|it| it.asked.is_none()) else {
+            return;
+        };
         submitting.asked = Some(gateway);
         let request = JobRequest::Save(submitting.job.clone());
         self.send(gateway, Message::JobRequest(request));
@@ -135,7 +143,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn take_save_answer(&mut self, job: JobId, saved: Result<(), String>) {
-        for (worker, request) in self.saved.submitting.remove(&job).map(|it| it.requests).unwrap_or_default() {
+        for (worker, request) in self.saved.submitting.remove(&job).map(|it| it.requests).unwrap_or_default()
+        {
             self.answer(worker, request, Reply::Saved(saved.clone()));
         }
     }
@@ -156,7 +165,9 @@ impl<H: Host> Runtime<H> {
                 return;
             }
             JobStatus::Unknown => {
-                let why = format!("no saved job has the id {job}: it was never submitted, or is past its retention time");
+                let why = format!(
+                    "no saved job has the id {job}: it was never submitted, or is past its retention time"
+                );
                 Outcome::Failed(Failure::Lost, why)
             }
             JobStatus::Done(SavedResult { outcome, objects }) => {
@@ -278,7 +289,9 @@ impl<H: Host> Runtime<H> {
         }
         match (&status, self.saved.running.get_mut(&job)) {
             (JobStatus::Done(_), Some(_)) => {
-                for watcher in self.saved.running.remove(&job).map(|running| running.watchers).unwrap_or_default() {
+                for watcher in
+                    self.saved.running.remove(&job).map(|running| running.watchers).unwrap_or_default()
+                {
                     self.send(watcher, Message::JobStatus(job, status.clone()));
                 }
             }

@@ -32,7 +32,13 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn begin_seal(&mut self, roots: Vec<ObjectId>, purpose: Purpose) {
         roots.iter().for_each(|id| self.hold(*id));
         let key = self.next_serial();
-        let seal = Seal { purpose, unvisited: roots.clone(), roots, seen: FxHashSet::default(), gathered: Vec::new() };
+        let seal = Seal {
+            purpose,
+            unvisited: roots.clone(),
+            roots,
+            seen: FxHashSet::default(),
+            gathered: Vec::new(),
+        };
         self.seals.insert(key, seal);
         self.advance_seal(key);
     }

@@ -117,7 +117,8 @@ impl<H: Host> Runtime<H> {
         self.lanes[lane].workers.push(id);
         self.host.start_worker(id);
         if let Some(code) = self.blobs.get(code).cloned() {
-            self.host.tell(id, ToWorker::Setup { node: self.name.clone(), mint: Mint::new(self.me, id), code });
+            self.host
+                .tell(id, ToWorker::Setup { node: self.name.clone(), mint: Mint::new(self.me, id), code });
         }
         self.timers.set(Alarm::Reap, self.now + IDLE_LIFE);
         id
@@ -171,7 +172,10 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn leave_worker(&mut self, ticket: Ticket) {
         let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
-        let Some((id, worker)) = attempt.worker().and_then(|id| Some((id, self.workers.get_mut(&id)?))) else { return };
+        let Some((id, worker)) = attempt.worker().and_then(|id| Some((id, self.workers.get_mut(&id)?)))
+        else {
+            return;
+        };
         if let AttemptState::Offered { seat, .. } = attempt.state {
             worker.vacate(ticket, seat);
         }
@@ -217,7 +221,10 @@ impl<H: Host> Runtime<H> {
         let Some(worker) = self.workers.get_mut(&id).filter(|worker| worker.interrupted > 0) else { return };
         worker.deaf_checks = worker.deaf_checks.map(|checks| checks + 1);
         let (alone, deaf) = (worker.alive == worker.interrupted, worker.deaf_checks >= Some(DEAF_CHECKS));
-        if alone || deaf && !self.attempts_on(id).into_iter().any(|ticket| self.attempts[&ticket].debug.is_protected()) {
+        if alone
+            || deaf
+                && !self.attempts_on(id).into_iter().any(|ticket| self.attempts[&ticket].debug.is_protected())
+        {
             self.kill(id);
         } else {
             self.timers.set(Alarm::Stuck(id), self.now + INTERRUPT_PATIENCE);
@@ -236,7 +243,9 @@ impl<H: Host> Runtime<H> {
     }
 
     fn kill(&mut self, id: WorkerId) {
-        let Some(worker) = self.workers.get_mut(&id).filter(|worker| !worker.killed && !worker.exited) else { return };
+        let Some(worker) = self.workers.get_mut(&id).filter(|worker| !worker.killed && !worker.exited) else {
+            return;
+        };
         (worker.killed, worker.draining) = (true, true);
         self.leave_lane(id);
         self.host.kill_worker(id);
@@ -247,7 +256,10 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn reap_workers(&mut self) {
-        let idle = self.workers.iter().filter(|(_, worker)| worker.alive == 0 && self.now >= worker.idle_since + IDLE_LIFE);
+        let idle = self
+            .workers
+            .iter()
+            .filter(|(_, worker)| worker.alive == 0 && self.now >= worker.idle_since + IDLE_LIFE);
         for id in idle.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.kill(id);
         }
@@ -274,9 +286,12 @@ impl<H: Host> Runtime<H> {
         self.drop_requests(|request| request.worker == id);
         // With no task to blame, the first offer takes it: a worker that cannot start must not loop for ever.
         let tickets = self.attempts_on(id);
-        let first_offer = tickets.iter().all(|ticket| matches!(self.attempts[ticket].state, AttemptState::Offered { .. }));
+        let first_offer =
+            tickets.iter().all(|ticket| matches!(self.attempts[ticket].state, AttemptState::Offered { .. }));
         let culprit = self.host.running(id).filter(|running| tickets.contains(running));
-        let culprit = culprit.or(tickets.first().copied().filter(|_| first_offer || tickets.len() == 1)).filter(|_| !by_us);
+        let culprit = culprit
+            .or(tickets.first().copied().filter(|_| first_offer || tickets.len() == 1))
+            .filter(|_| !by_us);
         for ticket in tickets {
             if culprit == Some(ticket) {
                 let call = &self.attempts[&ticket].spec.call;

@@ -47,26 +47,65 @@ pub struct Halt {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AgentMessage {
     /// Executor to owner.
-    Hold { task: TaskId, attempt: u32, hold: Hold },
+    Hold {
+        task: TaskId,
+        attempt: u32,
+        hold: Hold,
+    },
     /// To those who have asked for the object.
-    Pace { object: ObjectId, pace: Pace },
+    Pace {
+        object: ObjectId,
+        pace: Pace,
+    },
     /// Owner to executor, in case the marker got there after the session had gone.
     Ended(PeerId),
     /// Towards the owner of the task behind a ref.
-    HaltTask { object: ObjectId, halt: Halt },
+    HaltTask {
+        object: ObjectId,
+        halt: Halt,
+    },
     /// Owner to executor. If the attempt has left, it comes back as `HaltTask`.
-    HaltAttempt { task: TaskId, halt: Halt },
+    HaltAttempt {
+        task: TaskId,
+        halt: Halt,
+    },
     /// Towards the arbiter: give the token to the first reader.
-    Arm { objects: Vec<ObjectId>, token: Token, origin: PeerId },
+    Arm {
+        objects: Vec<ObjectId>,
+        token: Token,
+        origin: PeerId,
+    },
     /// To the origin of a step: `None`, or why its target is out of reach.
-    Armed { token: Token, refusal: Option<String> },
+    Armed {
+        token: Token,
+        refusal: Option<String>,
+    },
     /// To the arbiter: the sender is about to hand the object to user code.
-    Claim { claim: u64, object: ObjectId },
-    Claimed { claim: u64, object: ObjectId, token: Option<Token> },
+    Claim {
+        claim: u64,
+        object: ObjectId,
+    },
+    Claimed {
+        claim: u64,
+        object: ObjectId,
+        token: Option<Token>,
+    },
     /// Owner to executor: an attach, on its way down.
-    Mark { job: JobId, task: TaskId, marker: Marker, only: Option<TaskId> },
+    Mark {
+        job: JobId,
+        task: TaskId,
+        marker: Marker,
+        only: Option<TaskId>,
+    },
     /// After an adoption: borrow these refs from me, as their old owner is gone.
-    Relend { task: TaskId, loans: Vec<Loan> },
+    Relend {
+        task: TaskId,
+        loans: Vec<Loan>,
+    },
     /// Towards a ref's owner.
-    Describe { id: u64, object: ObjectId, route: SessionRoute },
+    Describe {
+        id: u64,
+        object: ObjectId,
+        route: SessionRoute,
+    },
 }

@@ -45,16 +45,26 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn debugger_mishap(&mut self, task: TaskId, mishap: Mishap, error: &Outcome, retry: bool) {
-        let Some(owned) = self.owned.get_mut(&task).filter(|owned| owned.debug.state.is_some()) else { return };
+        let Some(owned) = self.owned.get_mut(&task).filter(|owned| owned.debug.state.is_some()) else {
+            return;
+        };
         let (failed, on, child_step) = (owned.attempt, owned.peer(), owned.debug.token());
         let loss = !matches!(mishap, Mishap::Raised | Mishap::TimedOut);
-        let why = if let Outcome::Failed(_, why) = error { why.clone() } else { format!("task {task} raised an exception") };
+        let why = if let Outcome::Failed(_, why) = error {
+            why.clone()
+        } else {
+            format!("task {task} raised an exception")
+        };
         let Some(marker) = owned.debug.marker_mut() else { return };
         (marker.step, marker.adopt, marker.after_loss) = (None, None, loss);
         let session = marker.route.session;
         let follows = if loss { self.tokens_on_results(task) } else { Vec::new() };
         for token in child_step.into_iter().chain(follows) {
-            self.fail_step(token, if loss { StepError::MachineLost } else { StepError::TaskFinished }, why.clone());
+            self.fail_step(
+                token,
+                if loss { StepError::MachineLost } else { StepError::TaskFinished },
+                why.clone(),
+            );
         }
         if retry {
             self.ask_to_retry(task, failed, on, why);
@@ -87,9 +97,12 @@ impl<H: Host> Runtime<H> {
         self.find_place(task);
         let place = self.owned[&task].debug.marker().map(|marker| marker.place);
         let mut paths = self.survivors(session).iter().flat_map(|survivor| &survivor.path);
-        let old = paths.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
+        let old =
+            paths.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
         let Some(&(_, at)) = old else { return Clearance::Go };
-        self.change_task(task, |state| state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket)));
+        self.change_task(task, |state| {
+            state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket))
+        });
         Clearance::Adopt(at.peer)
     }
 }
@@ -115,7 +128,8 @@ impl<H: Host> Runtime<H> {
     /// Whether it is paused or above a pause, or was so lately that its owner's loss may have come first.
     fn was_protected(&self, ticket: Ticket) -> bool {
         let debug = &self.attempts[&ticket].debug;
-        let lately = debug.0.as_ref().and_then(|state| state.paused_at).is_some_and(|at| self.now < at + GRACE);
+        let lately =
+            debug.0.as_ref().and_then(|state| state.paused_at).is_some_and(|at| self.now < at + GRACE);
         debug.marker().is_some() && (debug.is_protected() || lately)
     }
 
@@ -147,7 +161,10 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn cancel_if_free(&mut self, ticket: Ticket) {
-        if self.attempt_state(ticket).is_some_and(|state| state.cancelled && state.pauses.is_empty() && state.step.is_none()) {
+        if self
+            .attempt_state(ticket)
+            .is_some_and(|state| state.cancelled && state.pauses.is_empty() && state.step.is_none())
+        {
             self.carry_out_abort(ticket);
         }
     }
@@ -177,18 +194,26 @@ impl<H: Host> Runtime<H> {
 
     /// Keeps a verdict that a retried parent may yet want, and gives the one that is to be sent now.
     pub(super) fn keep_for_adoption(&mut self, ticket: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
-        let (attempt, Some(state)) = (&self.attempts[&ticket], self.attempt_state(ticket)) else { return verdict };
+        let (attempt, Some(state)) = (&self.attempts[&ticket], self.attempt_state(ticket)) else {
+            return verdict;
+        };
         let (owner, orphan) = (attempt.owner, state.orphan);
         if state.cancelled {
             return Some(Verdict::Failed(Failure::Cancelled, cancelled(attempt.known_as.0)));
         }
         let marked = attempt.debug.marker().map(|marker| (marker.route.session, marker.place));
-        if let (Some((session, place)), Some(ending @ (Verdict::Returned(_) | Verdict::Raised { .. }))) = (marked, &verdict) {
+        if let (Some((session, place)), Some(ending @ (Verdict::Returned(_) | Verdict::Raised { .. }))) =
+            (marked, &verdict)
+        {
             let outcomes = outcomes_of(ending);
-            let light = outcomes.iter().all(|outcome| outcome.refs().is_empty() && outcome.size() <= KEPT_BYTES);
+            let light =
+                outcomes.iter().all(|outcome| outcome.refs().is_empty() && outcome.size() <= KEPT_BYTES);
             if orphan || light && self.was_protected(ticket) {
                 outcomes.iter().flat_map(Outcome::refs).for_each(|id| self.hold(*id));
-                self.agent.kept.insert(ticket, Kept { session, place, owner, undelivered: orphan, verdict: ending.clone() });
+                self.agent.kept.insert(
+                    ticket,
+                    Kept { session, place, owner, undelivered: orphan, verdict: ending.clone() },
+                );
                 self.set_alarm(Alarm::Kept(ticket), ADOPTION_PATIENCE);
             }
             let retried = matches!(ending, Verdict::Raised { retry: true, .. });
@@ -209,17 +234,26 @@ impl<H: Host> Runtime<H> {
 
     /// Answers a submission with an older attempt, and says whether there was one.
     pub(crate) fn adopt(&mut self, owner: PeerId, run: &Run) -> bool {
-        let Some((marker, ticket)) = run.marker.as_ref().and_then(|marker| Some((marker, marker.adopt?))) else {
+        let Some((marker, ticket)) = run.marker.as_ref().and_then(|marker| Some((marker, marker.adopt?)))
+        else {
             return false;
         };
         let known_as = (run.spec.call.task, run.attempt);
-        let usable = |kept: &Kept| kept.place == marker.place && (kept.undelivered || marker.after_loss && run.attempt == 1);
+        let usable = |kept: &Kept| {
+            kept.place == marker.place && (kept.undelivered || marker.after_loss && run.attempt == 1)
+        };
         if self.agent.kept.get(&ticket).is_some_and(usable) {
-            self.take_kept(ticket).into_iter().for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));
+            self.take_kept(ticket)
+                .into_iter()
+                .for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));
             self.notify(marker.route.session, Notice::Adopted(ticket));
             return true;
         }
-        let same_place = self.attempts.get(&ticket).and_then(|it| it.debug.marker()).is_some_and(|it| it.place == marker.place);
+        let same_place = self
+            .attempts
+            .get(&ticket)
+            .and_then(|it| it.debug.marker())
+            .is_some_and(|it| it.place == marker.place);
         if !same_place || !self.is_working(ticket) {
             return false;
         }
@@ -229,7 +263,11 @@ impl<H: Host> Runtime<H> {
         if let Some(step) = marker.step {
             let token = hopstep_protocol::debug::Token { route: marker.route, step };
             let reason = hopstep_protocol::debug::Reason::Into;
-            self.halt_attempt(owner, known_as.0, hopstep_protocol::debug::Halt { token, reason, origin: None });
+            self.halt_attempt(
+                owner,
+                known_as.0,
+                hopstep_protocol::debug::Halt { token, reason, origin: None },
+            );
         }
         true
     }
@@ -252,7 +290,9 @@ impl<H: Host> Runtime<H> {
     fn alias_refs(&mut self, ticket: Ticket, new_refs: &[ObjectId]) {
         let mut aliased = Vec::new();
         for (old, &new) in self.attempts[&ticket].spec.call.args.refs.clone().into_iter().zip(new_refs) {
-            let Some(object) = self.objects.get_mut(&old).filter(|object| object.outcome.is_none()) else { continue };
+            let Some(object) = self.objects.get_mut(&old).filter(|object| object.outcome.is_none()) else {
+                continue;
+            };
             if old == new || object.task.is_some() {
                 continue;
             }
@@ -276,7 +316,9 @@ impl<H: Host> Runtime<H> {
     /// Offers the refs afresh to the children that they were passed on to.
     fn relend(&mut self, ticket: Ticket, objects: &[ObjectId]) {
         for task in self.attempts[&ticket].children.clone() {
-            let Some((owned, OwnedState::Sent(peer))) = self.owned.get(&task).map(|owned| (owned, owned.state)) else {
+            let Some((owned, OwnedState::Sent(peer))) =
+                self.owned.get(&task).map(|owned| (owned, owned.state))
+            else {
                 continue;
             };
             let passed: Vec<_> = owned.spec.call.refs().filter(|id| objects.contains(id)).collect();
@@ -290,7 +332,8 @@ impl<H: Host> Runtime<H> {
     pub(super) fn take_relent(&mut self, owner: PeerId, task: TaskId, loans: Vec<Loan>) {
         for &loan in &loans {
             // News of the old owner's loss may not have got here yet.
-            let old = self.objects.get_mut(&loan.object).filter(|it| it.outcome.is_none() && it.owner != self.me);
+            let old =
+                self.objects.get_mut(&loan.object).filter(|it| it.outcome.is_none() && it.owner != self.me);
             old.into_iter().for_each(|object| object.stranded = true);
             self.borrow(owner, loan);
         }
@@ -303,7 +346,10 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn awaits_adoption(&mut self, id: ObjectId) -> bool {
         self.set_object_pace(id, Pace::Normal);
         !self.agent.sessions.is_empty()
-            && self.attempts.values().any(|attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id))
+            && self
+                .attempts
+                .values()
+                .any(|attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id))
     }
 
     pub(super) fn end_adoptions(&mut self, session: PeerId) {

@@ -26,8 +26,10 @@ impl<H: Host> Runtime<H> {
             return self.notify(session, Notice::AttachRefused(job, refusal));
         }
         let marker = Marker { passive: only.is_some(), ..Marker::new(self.welcome(session)) };
-        let next = tops.into_iter().filter(|task| self.mark_running_task(*task, marker.clone(), only)).collect();
-        let saved = self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).map(|it| (it.route, it.passive));
+        let next =
+            tops.into_iter().filter(|task| self.mark_running_task(*task, marker.clone(), only)).collect();
+        let saved =
+            self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).map(|it| (it.route, it.passive));
         self.save_marker(job.0, saved);
         self.notify(session, Notice::Attached { job, task: None, next });
     }
@@ -41,11 +43,18 @@ impl<H: Host> Runtime<H> {
         if tops.is_empty() {
             return Some(Refusal::Finished);
         }
-        if !self.host.identity(session).is_some_and(|asker| asker.user == user || asker.role >= Role::Oncall) {
+        if !self.host.identity(session).is_some_and(|asker| asker.user == user || asker.role >= Role::Oncall)
+        {
             return Some(Refusal::Forbidden { user });
         }
-        let other = tops.iter().filter_map(|task| self.owned[task].debug.session()).find(|other| *other != session)?;
-        Some(Refusal::Taken { session: other, user: self.host.identity(other).map_or(user, |holder| holder.user) })
+        let other = tops
+            .iter()
+            .filter_map(|task| self.owned[task].debug.session())
+            .find(|other| *other != session)?;
+        Some(Refusal::Taken {
+            session: other,
+            user: self.host.identity(other).map_or(user, |holder| holder.user),
+        })
     }
 
     /// Marks an owned task with its parent's marker, and says whether another peer will report on it.
@@ -60,7 +69,9 @@ impl<H: Host> Runtime<H> {
         marker.step = old.as_ref().and_then(|old| old.step);
         let parents = marker.clone();
         match old.filter(|old| !old.unattached) {
-            Some(old) => self.change_task(task, |state| state.marker = Some(Marker { passive: marker.passive, ..old })),
+            Some(old) => {
+                self.change_task(task, |state| state.marker = Some(Marker { passive: marker.passive, ..old }))
+            }
             None => self.mark_task(task, marker),
         }
         let (peer, marker) = match state {
@@ -71,11 +82,20 @@ impl<H: Host> Runtime<H> {
                 (executor, self.owned[&task].debug.marker().cloned())
             }
         };
-        marker.into_iter().for_each(|marker| self.tell_agent(peer, AgentMessage::Mark { job, task, marker, only }));
+        marker
+            .into_iter()
+            .for_each(|marker| self.tell_agent(peer, AgentMessage::Mark { job, task, marker, only }));
         true
     }
 
-    pub(super) fn take_mark(&mut self, from: PeerId, job: JobId, task: TaskId, marker: Marker, only: Option<TaskId>) {
+    pub(super) fn take_mark(
+        &mut self,
+        from: PeerId,
+        job: JobId,
+        task: TaskId,
+        marker: Marker,
+        only: Option<TaskId>,
+    ) {
         let session = marker.route.session;
         if !self.subscribe(marker.route) {
             return;

@@ -20,7 +20,10 @@ pub struct Catching {
 impl<H: Host> Runtime<H> {
     pub(super) fn set_catches(&mut self, session: PeerId, catches: Vec<Catch>, lasts: Duration) {
         if !self.host.identity(session).is_some_and(|asker| asker.role >= Role::Oncall) {
-            return self.notify(session, Notice::CatchRefused("catch needs a credential with the oncall role".into()));
+            return self.notify(
+                session,
+                Notice::CatchRefused("catch needs a credential with the oncall role".into()),
+            );
         }
         self.welcome(session);
         self.agent.catches.retain(|catching| catching.session != session);
@@ -44,7 +47,8 @@ impl<H: Host> Runtime<H> {
         let attempt = &self.attempts[&ticket];
         let function = self.function_name(&attempt.spec.call);
         let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
-        let relevant = self.agent.catches.iter().filter(|it| it.catch.function == function && free_for(it.session));
+        let relevant =
+            self.agent.catches.iter().filter(|it| it.catch.function == function && free_for(it.session));
         let tests: Vec<_> = relevant.map(|catching| (catching.session, catching.catch.clone())).collect();
         (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
     }
@@ -57,8 +61,15 @@ impl<H: Host> Runtime<H> {
         let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
         attempt.state = AttemptState::Preparing(1);
         let (job, task) = (attempt.spec.job, attempt.spec.call.task);
-        self.change_attempt(ticket, |state| (state.caught_by, state.tested, state.setting_up) = (Some(session), true, true));
-        if !self.agent.catches.iter().any(|catching| (catching.session, catching.catch.id) == (session, catch)) {
+        self.change_attempt(ticket, |state| {
+            (state.caught_by, state.tested, state.setting_up) = (Some(session), true, true)
+        });
+        if !self
+            .agent
+            .catches
+            .iter()
+            .any(|catching| (catching.session, catching.catch.id) == (session, catch))
+        {
             return self.let_caught_go(ticket);
         }
         self.notify(session, Notice::Matched { ticket, catch, job, task });

@@ -20,7 +20,10 @@ pub struct Claim {
 }
 
 enum Reader {
-    Get { request: u64, outcomes: Vec<Outcome> },
+    Get {
+        request: u64,
+        outcomes: Vec<Outcome>,
+    },
     Arguments(Ticket),
     /// The control group, which keeps it for clients.
     Store,
@@ -32,15 +35,23 @@ pub fn needs_claim(value: &Resolved) -> bool {
 
 impl<H: Host> Runtime<H> {
     pub(crate) fn claim_for_request(&mut self, request: u64, objects: &[ObjectId], values: Vec<Resolved>) {
-        self.requests.entry(request).and_modify(|request| request.debug.0.get_or_insert_default().claiming = true);
+        self.requests
+            .entry(request)
+            .and_modify(|request| request.debug.0.get_or_insert_default().claiming = true);
         self.timers.cancel(Alarm::Request(request));
-        let arbiters: Vec<_> = objects.iter().zip(&values).filter_map(|(id, value)| Some((*id, value.arbiter?))).collect();
-        self.claim(arbiters, Reader::Get { request, outcomes: values.into_iter().map(|value| value.outcome).collect() });
+        let arbiters: Vec<_> =
+            objects.iter().zip(&values).filter_map(|(id, value)| Some((*id, value.arbiter?))).collect();
+        self.claim(
+            arbiters,
+            Reader::Get { request, outcomes: values.into_iter().map(|value| value.outcome).collect() },
+        );
     }
 
     /// For an attempt that is about to start. If this returns true, it is queued again later.
     pub(crate) fn must_claim_arguments(&mut self, ticket: Ticket) -> bool {
-        let Some(attempt) = self.attempts.get_mut(&ticket).filter(|it| it.deps.iter().flatten().any(needs_claim)) else {
+        let Some(attempt) =
+            self.attempts.get_mut(&ticket).filter(|it| it.deps.iter().flatten().any(needs_claim))
+        else {
             return false;
         };
         let deps = attempt.spec.call.deps.iter().zip(attempt.deps.iter_mut().flatten());
@@ -73,14 +84,19 @@ impl<H: Host> Runtime<H> {
         let token = self.note_read(id);
         if let Some(token) = token {
             self.unfollow(token.route.session, token.step);
-            self.report_waiting(token, Some(reader), format!("the reader to stop on {}", self.peers.name_of(reader)));
+            self.report_waiting(
+                token,
+                Some(reader),
+                format!("the reader to stop on {}", self.peers.name_of(reader)),
+            );
         }
         self.tell_agent(reader, AgentMessage::Claimed { claim, object: id, token });
     }
 
     /// Later reads here need no claim. Gives the token, if this is the arbiter and there is one.
     fn note_read(&mut self, id: ObjectId) -> Option<Token> {
-        let watch = self.objects.get_mut(&id).filter(|object| object.outcome.is_some())?.debug.watch.as_mut()?;
+        let watch =
+            self.objects.get_mut(&id).filter(|object| object.outcome.is_some())?.debug.watch.as_mut()?;
         (watch.read, watch.arbiter) = (true, None);
         watch.token.take()
     }
@@ -98,7 +114,11 @@ impl<H: Host> Runtime<H> {
             // Only the arbiter knew whether it had been read.
             (object.debug.watch_mut().arbiter, object.debug.handed_out) = (None, true);
         }
-        let owed = self.agent.claims.iter_mut().filter_map(|(key, claim)| claim.unanswered.remove(&peer).map(|_| *key));
+        let owed = self
+            .agent
+            .claims
+            .iter_mut()
+            .filter_map(|(key, claim)| claim.unanswered.remove(&peer).map(|_| *key));
         for key in owed.collect::<Vec<_>>() {
             self.finish_claim(key);
         }
@@ -118,7 +138,9 @@ impl<H: Host> Runtime<H> {
         for token in tokens {
             let refusal = match reader {
                 Reader::Store => Some(CLIENT_READ),
-                _ if landing.is_some() => Some("the result has been read, by a task that stopped for another step"),
+                _ if landing.is_some() => {
+                    Some("the result has been read, by a task that stopped for another step")
+                }
                 _ => self.prepare_reader(ticket, token).err(),
             };
             match refusal {
@@ -127,15 +149,22 @@ impl<H: Host> Runtime<H> {
             }
         }
         match (reader, landing) {
-            (Reader::Get { request, outcomes }, Some(step)) => self.reply(request, Reply::Landed(outcomes, step)),
+            (Reader::Get { request, outcomes }, Some(step)) => {
+                self.reply(request, Reply::Landed(outcomes, step))
+            }
             (Reader::Get { request, outcomes }, None) => self.reply(request, Reply::Got(outcomes)),
             (Reader::Arguments(ticket), _) => self.start_reader(ticket, landing),
             (Reader::Store, _) => {}
         }
     }
 
-    fn prepare_reader(&mut self, ticket: Option<Ticket>, Token { route, step }: Token) -> Result<(), &'static str> {
-        let ticket = ticket.filter(|ticket| self.is_working(*ticket)).ok_or("the result's first reader has ended")?;
+    fn prepare_reader(
+        &mut self,
+        ticket: Option<Ticket>,
+        Token { route, step }: Token,
+    ) -> Result<(), &'static str> {
+        let ticket =
+            ticket.filter(|ticket| self.is_working(*ticket)).ok_or("the result's first reader has ended")?;
         if ticket == Ticket::CLIENT && self.traced_worker(route.session, ticket).is_none() {
             return Err(CLIENT_READ);
         }

@@ -49,13 +49,19 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn open_fence(&mut self, session: PeerId) {
-        let Some(sure_until) = self.agent.sessions.get(&session).map(|it| it.fence.sure_until) else { return };
-        let nothing_paused = || self.attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty();
+        let Some(sure_until) = self.agent.sessions.get(&session).map(|it| it.fence.sure_until) else {
+            return;
+        };
+        let nothing_paused = || {
+            self.attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty()
+        };
         let sure = self.host.has_lease() || self.now < sure_until || nothing_paused();
         let nonce = self.next_serial();
         let Some(fence) = self.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
         if sure {
-            std::mem::take(&mut fence.waiting).into_iter().for_each(|release| self.let_through(session, release));
+            std::mem::take(&mut fence.waiting)
+                .into_iter()
+                .for_each(|release| self.let_through(session, release));
         } else if !fence.waiting.is_empty() {
             if fence.asked.is_none() && !matches!(fence.waiting.back(), Some(Release::Lost)) {
                 fence.asked = Some((nonce, self.now));

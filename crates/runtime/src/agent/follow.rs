@@ -17,9 +17,13 @@ impl<H: Host> Runtime<H> {
             return self.take_armed(token, Some("the script has no result to follow".into()));
         }
         if self.attempt_state(ticket).is_some_and(|state| state.orphan) {
-            return self.take_armed(token, Some("the task's parent was lost, and nothing waits for its result yet".into()));
+            return self.take_armed(
+                token,
+                Some("the task's parent was lost, and nothing waits for its result yet".into()),
+            );
         }
-        let objects = (0..attempt.spec.call.options.returns).map(|index| attempt.known_as.0.result(index)).collect();
+        let objects =
+            (0..attempt.spec.call.options.returns).map(|index| attempt.known_as.0.result(index)).collect();
         let owner = attempt.owner;
         self.change_attempt(ticket, |state| (state.step, state.follows_itself) = (Some(step), true));
         self.forward_arm(owner, objects, token, self.me);
@@ -51,7 +55,9 @@ impl<H: Host> Runtime<H> {
             refusal = match debug.watch.as_deref() {
                 Some(watch) if watch.read => "the result has already been read",
                 Some(watch) if watch.token.is_some() => "another step is following the result",
-                _ if debug.handed_out => "the result has already been read, or went to a reader before the attach",
+                _ if debug.handed_out => {
+                    "the result has already been read, or went to a reader before the attach"
+                }
                 _ => return true,
             };
             false
@@ -102,7 +108,11 @@ impl<H: Host> Runtime<H> {
             return;
         }
         if let Some(token) = self.objects.get(&id).and_then(|object| object.debug.token()) {
-            self.report_waiting(token, Some(to), format!("a reader: the result is wanted on {}", self.peers.name_of(to)));
+            self.report_waiting(
+                token,
+                Some(to),
+                format!("a reader: the result is wanted on {}", self.peers.name_of(to)),
+            );
         }
     }
 
@@ -120,9 +130,14 @@ impl<H: Host> Runtime<H> {
 
     /// Their refs are about to be dropped, but not by the user's code.
     pub(super) fn fail_follows_held_by(&mut self, worker: WorkerId) {
-        let held = self.agent.followed.values().flatten().filter(|id| self.workers[&worker].grants.contains_key(id));
+        let held =
+            self.agent.followed.values().flatten().filter(|id| self.workers[&worker].grants.contains_key(id));
         for token in held.filter_map(|id| self.objects.get(id)?.debug.token()).collect::<Vec<_>>() {
-            self.fail_step(token, StepError::MachineLost, format!("the worker on {} that held the ref was lost", self.name));
+            self.fail_step(
+                token,
+                StepError::MachineLost,
+                format!("the worker on {} that held the ref was lost", self.name),
+            );
         }
     }
 }

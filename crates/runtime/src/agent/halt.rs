@@ -11,7 +11,10 @@ use crate::{Host, Runtime};
 impl<H: Host> Runtime<H> {
     pub(super) fn free_launches(&mut self, ticket: Ticket, chosen: Option<(TaskId, StepId)>) {
         if let (Some((task, step)), Some(route)) = (chosen, self.route_of(ticket)) {
-            self.halt_task(task.result(0), Halt { token: Token { route, step }, reason: Reason::Into, origin: None });
+            self.halt_task(
+                task.result(0),
+                Halt { token: Token { route, step }, reason: Reason::Into, origin: None },
+            );
         }
         let mut held = Vec::new();
         self.change_attempt(ticket, |state| held = std::mem::take(&mut state.held_launches));
@@ -58,13 +61,23 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn pause_task(&mut self, session: PeerId, task: TaskId, step: StepId) {
-        let halt = Halt { token: Token { route: self.route_to(session), step }, reason: Reason::Pause, origin: None };
+        let halt = Halt {
+            token: Token { route: self.route_to(session), step },
+            reason: Reason::Pause,
+            origin: None,
+        };
         let marked = self.attempts_where(|state| state.is_marked_by(session));
-        let running = marked.into_iter().find(|ticket| self.attempts[ticket].spec.call.task == task && self.is_working(*ticket));
+        let running = marked
+            .into_iter()
+            .find(|ticket| self.attempts[ticket].spec.call.task == task && self.is_working(*ticket));
         match (running, self.owned.get(&task)) {
             (Some(ticket), _) => self.halt_here(ticket, halt),
             (None, Some(owned)) if owned.debug.session() != Some(session) => {
-                self.fail_step(halt.token, StepError::Invalid, "this session has not attached to the task's job");
+                self.fail_step(
+                    halt.token,
+                    StepError::Invalid,
+                    "this session has not attached to the task's job",
+                );
             }
             (None, _) => self.halt_task(task.result(0), halt),
         }
@@ -72,7 +85,9 @@ impl<H: Host> Runtime<H> {
 
     fn answer_halt(&mut self, halt: Halt, refusal: Option<String>) {
         match (halt.origin, refusal) {
-            (Some(origin), refusal) => self.tell_agent(origin, AgentMessage::Armed { token: halt.token, refusal }),
+            (Some(origin), refusal) => {
+                self.tell_agent(origin, AgentMessage::Armed { token: halt.token, refusal })
+            }
             (None, Some(why)) => self.fail_step(halt.token, StepError::TaskFinished, why),
             (None, None) => {}
         }
@@ -83,23 +98,35 @@ impl<H: Host> Runtime<H> {
         let object = self.objects.get(&id);
         let task = object.and_then(|object| object.task).unwrap_or(id.0);
         let onward = match self.owned.get(&task).map(|owned| owned.state) {
-            Some(OwnedState::Sent(executor)) => Some((executor, AgentMessage::HaltAttempt { task, halt: halt.clone() })),
-            Some(OwnedState::Inherited(maker)) => Some((maker, AgentMessage::HaltTask { object: id, halt: halt.clone() })),
+            Some(OwnedState::Sent(executor)) => {
+                Some((executor, AgentMessage::HaltAttempt { task, halt: halt.clone() }))
+            }
+            Some(OwnedState::Inherited(maker)) => {
+                Some((maker, AgentMessage::HaltTask { object: id, halt: halt.clone() }))
+            }
             Some(OwnedState::Needs(_) | OwnedState::Ready) => None,
             None => match object.filter(|object| object.outcome.is_none() && object.owner != self.me) {
-                Some(object) => Some((object.owner, AgentMessage::HaltTask { object: id, halt: halt.clone() })),
+                Some(object) => {
+                    Some((object.owner, AgentMessage::HaltTask { object: id, halt: halt.clone() }))
+                }
                 None => return self.answer_halt(halt, Some(format!("task {task} has already finished"))),
             },
         };
         if let Some((peer, message)) = onward {
-            self.report_waiting(token, Some(peer), format!("task {task} to stop on {}", self.peers.name_of(peer)));
+            self.report_waiting(
+                token,
+                Some(peer),
+                format!("task {task} to stop on {}", self.peers.name_of(peer)),
+            );
             return self.tell_agent(peer, message);
         }
         match self.owned[&task].debug.session() {
             Some(other) if other != token.route.session => {
                 return self.answer_halt(halt, Some(format!("another session has task {task}")));
             }
-            None if self.subscribe(token.route) => self.mark_task(task, Marker { unattached: true, ..Marker::new(token.route) }),
+            None if self.subscribe(token.route) => {
+                self.mark_task(task, Marker { unattached: true, ..Marker::new(token.route) })
+            }
             _ => {}
         }
         if let Some(marker) = self.owned.get_mut(&task).and_then(|owned| owned.debug.marker_mut()) {
@@ -123,7 +150,9 @@ impl<H: Host> Runtime<H> {
         let owned = &self.owned[&task];
         let function = self.function_name(&owned.spec.call);
         match (owned.state, owned.peer()) {
-            (OwnedState::Needs(_), _) => format!("the arguments of {function} (task {task}), which other tasks have yet to produce"),
+            (OwnedState::Needs(_), _) => {
+                format!("the arguments of {function} (task {task}), which other tasks have yet to produce")
+            }
             (_, Some(peer)) => format!("{function} (task {task}) to {verb} on {}", self.peers.name_of(peer)),
             (_, None) => format!("{function} (task {task}) to get a machine"),
         }

@@ -36,7 +36,9 @@ impl<H: Host> Runtime<H> {
     }
 
     fn settle_attempt(&mut self, ticket: Ticket) {
-        let Some(attempt) = self.attempts.get_mut(&ticket).filter(|attempt| !attempt.given_up) else { return };
+        let Some(attempt) = self.attempts.get_mut(&ticket).filter(|attempt| !attempt.given_up) else {
+            return;
+        };
         let Some(state) = &mut attempt.debug.0 else { return };
         let paused = pace_if(!state.pauses.is_empty() || state.replaying, Pace::Paused);
         let own = paused.max(pace_if(state.setting_up, Pace::Stopped)).max(state.tracing);
@@ -47,7 +49,8 @@ impl<H: Host> Runtime<H> {
         }
         state.lag.set_pace(hold.result, self.now);
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
-        if (std::mem::take(&mut state.unreported) || old != hold) && !state.orphan && ticket != Ticket::CLIENT {
+        if (std::mem::take(&mut state.unreported) || old != hold) && !state.orphan && ticket != Ticket::CLIENT
+        {
             let (owner, (task, attempt)) = (attempt.owner, attempt.known_as);
             self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold });
         }
@@ -65,7 +68,11 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold) {
-        if self.owned.get(&task).is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt) {
+        if self
+            .owned
+            .get(&task)
+            .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
+        {
             self.change_task(task, |state| state.reported = hold);
         }
     }
@@ -94,7 +101,8 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn debugger_changed_launcher(&mut self, task: TaskId, old: Option<Ticket>) {
         let owned = &self.owned[&task];
-        let Some((below, new)) = owned.debug.state.as_ref().map(|state| (state.hold.below, owned.launcher)) else {
+        let Some((below, new)) = owned.debug.state.as_ref().map(|state| (state.hold.below, owned.launcher))
+        else {
             return;
         };
         self.shift_child(old, below, Pace::Normal);
@@ -110,12 +118,16 @@ impl<H: Host> Runtime<H> {
     }
 
     fn object_pace(&self, id: ObjectId) -> Pace {
-        self.objects.get(&id).and_then(|object| object.debug.watch.as_ref()).map_or(Pace::Normal, |watch| watch.lag.pace)
+        self.objects
+            .get(&id)
+            .and_then(|object| object.debug.watch.as_ref())
+            .map_or(Pace::Normal, |watch| watch.lag.pace)
     }
 
     pub(super) fn set_object_pace(&mut self, id: ObjectId, pace: Pace) {
         let old = self.object_pace(id);
-        let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none() && old != pace) else {
+        let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none() && old != pace)
+        else {
             return;
         };
         object.debug.watch_mut().lag.set_pace(pace, self.now);
@@ -157,7 +169,9 @@ impl<H: Host> Runtime<H> {
                 }
             }
             Waiter::Task(task) => self.change_task(task, |state| state.arguments.shift(from, to)),
-            Waiter::Borrower(peer) | Waiter::Heir(peer) => self.tell_agent(peer, AgentMessage::Pace { object: id, pace: to }),
+            Waiter::Borrower(peer) | Waiter::Heir(peer) => {
+                self.tell_agent(peer, AgentMessage::Pace { object: id, pace: to })
+            }
             Waiter::Alias(old) => self.set_object_pace(old, to),
             Waiter::Job(job) => self.tell_job_watchers(job, to),
             Waiter::Seal(seal) => {

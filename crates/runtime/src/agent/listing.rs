@@ -17,7 +17,8 @@ const SUMMARY_WIDTH: usize = 120;
 impl<H: Host> Runtime<H> {
     pub(super) fn list_tasks(&mut self, asker: PeerId, id: u64, job: Option<JobId>) {
         let listed = |spec: &Spec| job.map_or(spec.depth == 0, |job| spec.job == job);
-        let owned = self.owned.values().filter(|owned| listed(&owned.spec)).map(|owned| self.owned_row(owned));
+        let owned =
+            self.owned.values().filter(|owned| listed(&owned.spec)).map(|owned| self.owned_row(owned));
         let running = self.attempts.iter().filter(|(ticket, attempt)| {
             Some(attempt.spec.job) == job && !attempt.given_up && **ticket != Ticket::CLIENT
         });
@@ -47,12 +48,17 @@ impl<H: Host> Runtime<H> {
 
     fn owned_row(&self, owned: &Owned) -> TaskRow {
         let state = match owned.state {
-            _ if owned.debug.state.as_ref().is_some_and(|state| state.held || state.asking) => TaskState::Held,
+            _ if owned.debug.state.as_ref().is_some_and(|state| state.held || state.asking) => {
+                TaskState::Held
+            }
             OwnedState::Needs(_) => TaskState::NeedsArguments,
             OwnedState::Ready => TaskState::Queued,
             OwnedState::Sent(_) | OwnedState::Inherited(_) => TaskState::Sent,
         };
-        let parent = owned.launcher.filter(|launcher| *launcher != Ticket::CLIENT).and_then(|it| self.attempts.get(&it));
+        let parent = owned
+            .launcher
+            .filter(|launcher| *launcher != Ticket::CLIENT)
+            .and_then(|it| self.attempts.get(&it));
         TaskRow {
             parent: parent.map(|parent| parent.spec.call.task),
             at: owned.peer(),
@@ -68,10 +74,13 @@ impl<H: Host> Runtime<H> {
             _ if attempt.debug.is_paused() => TaskState::Paused,
             _ if attempt.waits > 0 => TaskState::Blocked,
             AttemptState::Running(_) => TaskState::Running,
-            AttemptState::Offered { worker, .. } if self.host.running(worker) == Some(ticket) => TaskState::Running,
+            AttemptState::Offered { worker, .. } if self.host.running(worker) == Some(ticket) => {
+                TaskState::Running
+            }
             _ => TaskState::Queued,
         };
-        let requests = self.requests.values().filter(|request| request.by == ticket).take(attempt.waits as usize);
+        let requests =
+            self.requests.values().filter(|request| request.by == ticket).take(attempt.waits as usize);
         TaskRow {
             at: Some(self.me),
             waits_for: self.still_pending(requests.flat_map(|request| &request.objects)),
@@ -86,12 +95,15 @@ impl<H: Host> Runtime<H> {
             return self.tell_agent(borrowed.owner, AgentMessage::Describe { id, object, route });
         }
         let outcome = self.outcome(object);
-        let pending = self.owned.get(&found.and_then(|it| it.task).unwrap_or(object.0)).filter(|_| outcome.is_none());
+        let pending =
+            self.owned.get(&found.and_then(|it| it.task).unwrap_or(object.0)).filter(|_| outcome.is_none());
         let row = (found.is_some() || pending.is_some()).then(|| ObjectRow {
             pending: pending.map(|owned| self.owned_row(owned)),
             made_on: found.and_then(|it| it.debug.watch.as_ref()?.made_on),
             value: outcome.map(|outcome| match outcome {
-                Outcome::Value(value) | Outcome::Raised(value) => hopstep_pickled::summary(&value.bytes, SUMMARY_WIDTH),
+                Outcome::Value(value) | Outcome::Raised(value) => {
+                    hopstep_pickled::summary(&value.bytes, SUMMARY_WIDTH)
+                }
                 Outcome::Failed(_, why) => why.clone(),
             }),
             failed: outcome.is_some_and(|outcome| !outcome.is_value()),

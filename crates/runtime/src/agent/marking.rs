@@ -34,7 +34,8 @@ impl<H: Host> Runtime<H> {
 
     /// The marker that an attempt gives a child. It still holds the parent's place.
     pub(super) fn child_marker(&self, parent: Ticket, frames: Vec<LaunchFrame>) -> Option<Marker> {
-        let mut marker = Marker { step: None, adopt: None, ..self.attempts.get(&parent)?.debug.marker()?.clone() };
+        let mut marker =
+            Marker { step: None, adopt: None, ..self.attempts.get(&parent)?.debug.marker()?.clone() };
         marker.lineage.push(Arc::new(Hop { who: self.who(parent)?, frames }));
         if let Some(distant) = marker.lineage.iter_mut().nth_back(HOPS_WITH_VARIABLES) {
             Arc::make_mut(distant).frames.iter_mut().for_each(|frame| frame.variables.clear());
@@ -46,7 +47,8 @@ impl<H: Host> Runtime<H> {
         if launch.is_none() && self.attempt_state(by).is_none() {
             return;
         }
-        let (marking, frames, held) = launch.map(|launch| (launch.marking, launch.frames, launch.held)).unwrap_or_default();
+        let (marking, frames, held) =
+            launch.map(|launch| (launch.marking, launch.frames, launch.held)).unwrap_or_default();
         let marker = marking.map(Marker::new).or_else(|| self.child_marker(by, frames));
         let Some(marker) = marker.filter(|marker| self.subscribe(marker.route)) else { return };
         self.mark_task(task, marker);
@@ -64,7 +66,10 @@ impl<H: Host> Runtime<H> {
             marker.place = top_place(owned.spec.job);
         }
         let key = self.call_key(call);
-        let lag = owned.launcher.and_then(|launcher| self.attempt_state(launcher)).map(|state| state.lag.at(self.now));
+        let lag = owned
+            .launcher
+            .and_then(|launcher| self.attempt_state(launcher))
+            .map(|state| state.lag.at(self.now));
         for (index, id) in call.results().enumerate() {
             let Some(object) = self.objects.get_mut(&id) else { continue };
             let new = !object.debug.is_watched();
@@ -105,7 +110,10 @@ impl<H: Host> Runtime<H> {
         hopstep_pickled::digest(&value.bytes, &|bytes| {
             let object = self.objects.get(refs.get(&ObjectId(TaskId::from_bytes(*bytes)))?)?;
             let named = object.debug.watch.as_ref().and_then(|watch| watch.name);
-            let put = object.outcome.as_ref().filter(|_| object.task.is_none() && object.maker.is_some() && levels > 0);
+            let put = object
+                .outcome
+                .as_ref()
+                .filter(|_| object.task.is_none() && object.maker.is_some() && levels > 0);
             let by_value = || Some(BlobId::of(&self.value_digest(put?.payload()?, levels - 1)).0);
             Some(named.or_else(by_value).unwrap_or_default())
         })
@@ -114,7 +122,9 @@ impl<H: Host> Runtime<H> {
     /// Works out a marked task's place, which needs the values of its arguments.
     pub(super) fn find_place(&mut self, task: TaskId) {
         let owned = &self.owned[&task];
-        let (Some(marker), Some(false)) = (owned.debug.marker(), owned.debug.state.as_ref().map(|state| state.placed)) else {
+        let (Some(marker), Some(false)) =
+            (owned.debug.marker(), owned.debug.state.as_ref().map(|state| state.placed))
+        else {
             return;
         };
         let mut hasher = blake3::Hasher::new();
@@ -160,7 +170,8 @@ impl<H: Host> Runtime<H> {
 
     /// Marks an attempt that a step or a catch has come to. False if another session has it.
     pub(super) fn take_attempt(&mut self, ticket: Ticket, route: SessionRoute) -> bool {
-        if self.route_of(ticket).is_some_and(|other| other.session != route.session) || !self.subscribe(route) {
+        if self.route_of(ticket).is_some_and(|other| other.session != route.session) || !self.subscribe(route)
+        {
             return false;
         }
         let active = self.attempts.get(&ticket).is_some_and(|attempt| attempt.debug.lane().is_some());
@@ -175,12 +186,16 @@ impl<H: Host> Runtime<H> {
 
     /// Moves a newly marked attempt to its session's workers or, if it has started, traces it where it is.
     pub(super) fn apply_marker(&mut self, ticket: Ticket) {
-        let Some(session) = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.lane()) else { return };
+        let Some(session) = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.lane()) else {
+            return;
+        };
         self.change_attempt(ticket, |state| state.ordered = true);
         if !self.unschedule(ticket) {
             return self.trace_in_place(ticket, session);
         }
-        if let Some(AttemptState::Preparing(missing)) = self.attempts.get_mut(&ticket).map(|attempt| &mut attempt.state) {
+        if let Some(AttemptState::Preparing(missing)) =
+            self.attempts.get_mut(&ticket).map(|attempt| &mut attempt.state)
+        {
             *missing += 1;
         }
         match self.agent.sessions.get_mut(&session).filter(|subscription| subscription.config.is_none()) {
@@ -193,7 +208,9 @@ impl<H: Host> Runtime<H> {
     }
 
     fn trace_in_place(&mut self, ticket: Ticket, session: PeerId) {
-        let (Some(worker), Some(false)) = (self.attempts[&ticket].worker(), self.attempt_state(ticket).map(|it| it.traced)) else {
+        let (Some(worker), Some(false)) =
+            (self.attempts[&ticket].worker(), self.attempt_state(ticket).map(|it| it.traced))
+        else {
             return;
         };
         self.change_attempt(ticket, |state| state.traced = true);
@@ -216,14 +233,17 @@ impl<H: Host> Runtime<H> {
     /// A script under `hopstep debug` makes its own code marked work.
     pub(super) fn enlist(&mut self, route: SessionRoute) {
         if self.me.is_guest() && self.subscribe(route) {
-            self.change_attempt(Ticket::CLIENT, |state| (state.marker, state.ordered) = (Some(Marker::new(route)), true));
+            self.change_attempt(Ticket::CLIENT, |state| {
+                (state.marker, state.ordered) = (Some(Marker::new(route)), true)
+            });
             self.trace_script(route.session);
         }
     }
 
     /// Only once the breakpoints are here, as the script starts when it is traced.
     pub(super) fn trace_script(&mut self, session: PeerId) {
-        let configured = self.agent.sessions.get(&session).is_some_and(|subscription| subscription.config.is_some());
+        let configured =
+            self.agent.sessions.get(&session).is_some_and(|subscription| subscription.config.is_some());
         if configured && self.attempt_state(Ticket::CLIENT).is_some_and(|state| state.is_marked_by(session)) {
             self.trace_in_place(Ticket::CLIENT, session);
         }

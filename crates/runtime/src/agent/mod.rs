@@ -24,7 +24,8 @@ use std::collections::VecDeque;
 pub use adoption::Clearance;
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Notice, Progress, SessionRoute, StepError, StepId, ToTracer, Token,
+    AgentMessage, Command, Debug, FromTracer, Notice, Progress, SessionRoute, StepError, StepId, ToTracer,
+    Token,
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
@@ -73,7 +74,9 @@ impl<H: Host> Runtime<H> {
         match command {
             Command::Configure(config) => self.configure(session, config),
             Command::End => self.pass_fence(session, fence::Release::End),
-            Command::Move { stop, motion, step } => self.pass_fence(session, fence::Release::Move { stop, motion, step }),
+            Command::Move { stop, motion, step } => {
+                self.pass_fence(session, fence::Release::Move { stop, motion, step })
+            }
             Command::Discard(ticket) => self.discard(session, ticket),
             Command::Disarm(step) => self.disarm(session, step),
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
@@ -114,7 +117,9 @@ impl<H: Host> Runtime<H> {
             FromTracer::Free { ticket, chosen } => self.free_launches(ticket, chosen),
             FromTracer::StopChild { ticket, step, child } => self.stop_child(ticket, step, child),
             FromTracer::Follow { ticket, step, object } => self.follow(ticket, step, object),
-            FromTracer::Progress { ticket, step, progress } => self.relay(ticket, Notice::Progress(step, progress)),
+            FromTracer::Progress { ticket, step, progress } => {
+                self.relay(ticket, Notice::Progress(step, progress))
+            }
             FromTracer::Pace { ticket, pace } => self.change_attempt(ticket, |state| state.tracing = pace),
             FromTracer::Remark { ticket, remark } => {
                 if let Some(who) = self.who(ticket) {

@@ -20,7 +20,8 @@ impl Tally {
     }
 
     pub fn slowest(&self) -> Pace {
-        let found = [Pace::Paused, Pace::Stopped, Pace::Slow].into_iter().find(|pace| self.0[*pace as usize] > 0);
+        let found =
+            [Pace::Paused, Pace::Stopped, Pace::Slow].into_iter().find(|pace| self.0[*pace as usize] > 0);
         found.unwrap_or_default()
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::{Reply, Waiting};
 
-use super::state::{RequestDebug, RequestState};
 use super::Alarm;
+use super::state::{RequestDebug, RequestState};
 use crate::requests::Goal;
 use crate::{Host, Runtime};
 
@@ -62,7 +62,8 @@ impl<H: Host> Runtime<H> {
     /// A step has begun, which may let a wait through.
     pub(super) fn review_ordered_waits(&mut self) {
         let ordered = self.requests.iter().filter(|(_, request)| request.debug.keeps_order());
-        let waits = ordered.filter(|(_, request)| matches!(request.goal, Goal::Ready { count, ready } if ready >= count));
+        let waits = ordered
+            .filter(|(_, request)| matches!(request.goal, Goal::Ready { count, ready } if ready >= count));
         self.agent.unsettled.extend(waits.map(|(key, _)| super::holds::Timed::Request(*key)));
     }
 }

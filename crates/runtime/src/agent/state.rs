@@ -179,7 +179,8 @@ impl AttemptDebug {
 
     /// It or a descendant is paused, or it is in the middle of a step.
     pub fn is_protected(&self) -> bool {
-        self.is_paused() || self.0.as_ref().is_some_and(|state| state.step.is_some() || state.hold.below == Pace::Paused)
+        self.is_paused()
+            || self.0.as_ref().is_some_and(|state| state.step.is_some() || state.hold.below == Pace::Paused)
     }
 }
 
@@ -237,7 +238,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn tasks_where(&self, test: impl Fn(&crate::owner::Owned) -> bool) -> Vec<TaskId> {
-        let mut tasks: Vec<_> = self.owned.iter().filter(|(_, owned)| test(owned)).map(|(task, _)| *task).collect();
+        let mut tasks: Vec<_> =
+            self.owned.iter().filter(|(_, owned)| test(owned)).map(|(task, _)| *task).collect();
         tasks.sort_unstable();
         tasks
     }

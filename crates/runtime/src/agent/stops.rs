@@ -1,7 +1,8 @@
 //! Paused threads: showing them, moving them, asking about them, and what becomes of a step when its task ends.
 
 use hopstep_protocol::debug::{
-    Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, Stopped, ToTracer, Token,
+    Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, Stopped, ToTracer,
+    Token,
 };
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, PeerId, Ticket, WorkerId};
@@ -29,10 +30,12 @@ impl<H: Host> Runtime<H> {
         self.take_offers_back(worker, usize::MAX);
         let attempt = self.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
         let (Some(attempt), Some(who)) = (attempt, self.who(ticket)) else {
-            return self.tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
+            return self
+                .tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
         };
         let (job, marker) = (attempt.spec.job, attempt.debug.marker());
-        let (lineage, unattached) = marker.map(|marker| (marker.lineage.clone(), marker.unattached)).unwrap_or_default();
+        let (lineage, unattached) =
+            marker.map(|marker| (marker.lineage.clone(), marker.unattached)).unwrap_or_default();
         self.relay(ticket, Notice::Paused(Box::new(Stopped { paused, who, job, lineage, unattached })));
     }
 
@@ -68,21 +71,25 @@ impl<H: Host> Runtime<H> {
     pub(super) fn disarm(&mut self, session: PeerId, step: StepId) {
         self.unfollow(session, step);
         self.agent.arming.remove(&(session, step));
-        for task in self.tasks_where(|owned| owned.debug.token().is_some_and(|it| (it.route.session, it.step) == (session, step))) {
+        for task in self.tasks_where(|owned| {
+            owned.debug.token().is_some_and(|it| (it.route.session, it.step) == (session, step))
+        }) {
             self.change_task(task, |state| state.marker.iter_mut().for_each(|marker| marker.step = None));
         }
         for ticket in self.attempts_where(|state| state.is_marked_by(session) && state.step == Some(step)) {
             self.change_attempt(ticket, |state| (state.step, state.entry) = (None, None));
             self.cancel_if_free(ticket);
         }
-        let tracers = self.agent.sessions.get(&session).map(|it| it.tracers.keys().copied().collect::<Vec<_>>());
+        let tracers =
+            self.agent.sessions.get(&session).map(|it| it.tracers.keys().copied().collect::<Vec<_>>());
         tracers.into_iter().flatten().for_each(|worker| self.tell_tracer(worker, ToTracer::Disarm(step)));
     }
 
     pub(super) fn ask(&mut self, session: PeerId, id: u64, ticket: Ticket, query: Query) {
         // One worker can serve two sessions, whose ids may be equal.
         let ours = self.next_serial();
-        let (Some(worker), Some(subscription)) = (self.traced_worker(session, ticket), self.agent.sessions.get_mut(&session))
+        let (Some(worker), Some(subscription)) =
+            (self.traced_worker(session, ticket), self.agent.sessions.get_mut(&session))
         else {
             return self.notify(session, Notice::Answer(id, Answer::Gone));
         };
@@ -92,13 +99,19 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn take_answer(&mut self, ours: u64, answer: Answer) {
         let mut sessions = self.agent.sessions.iter_mut();
-        if let Some((session, (id, _))) = sessions.find_map(|(session, it)| Some((*session, it.queries.remove(&ours)?))) {
+        if let Some((session, (id, _))) =
+            sessions.find_map(|(session, it)| Some((*session, it.queries.remove(&ours)?)))
+        {
             self.notify(session, Notice::Answer(id, answer));
         }
     }
 
     /// The verdict that the owner is to get.
-    pub(crate) fn debugger_concluding(&mut self, ticket: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
+    pub(crate) fn debugger_concluding(
+        &mut self,
+        ticket: Ticket,
+        verdict: Option<Verdict>,
+    ) -> Option<Verdict> {
         if self.attempt_state(ticket).is_none() {
             return verdict;
         }
@@ -118,7 +131,9 @@ impl<H: Host> Runtime<H> {
             Some(Verdict::Returned(_) | Verdict::Raised { .. } | Verdict::Bounced(_)) => None,
             Some(Verdict::Failed(Failure::Crashed, why)) => Some((StepError::MachineLost, why.clone())),
             Some(Verdict::Failed(_, why)) => Some((StepError::TaskFinished, why.clone())),
-            Some(Verdict::Bystander) => Some((StepError::MachineLost, format!("the task's worker on {} was lost", self.name))),
+            Some(Verdict::Bystander) => {
+                Some((StepError::MachineLost, format!("the task's worker on {} was lost", self.name)))
+            }
             None => Some((StepError::MachineLost, "the task's parent was lost".into())),
         };
         if paused && !matches!(verdict, Some(Verdict::Returned(_) | Verdict::Raised { .. })) {

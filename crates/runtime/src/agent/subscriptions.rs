@@ -61,7 +61,8 @@ impl<H: Host> Runtime<H> {
         let Some(subscription) = self.agent.sessions.get_mut(&session) else {
             return self.notify(session, Notice::Configured(config.version));
         };
-        let survivors_changed = subscription.config.as_ref().map_or(&[][..], |old| &old.survivors) != config.survivors;
+        let survivors_changed =
+            subscription.config.as_ref().map_or(&[][..], |old| &old.survivors) != config.survivors;
         (subscription.config, subscription.unacknowledged) = (Some(config), true);
         let waiting = std::mem::take(&mut subscription.waiting);
         for worker in subscription.tracers.keys().copied().collect::<Vec<_>>() {
@@ -84,7 +85,8 @@ impl<H: Host> Runtime<H> {
 
     fn send_config(&mut self, session: PeerId, worker: WorkerId) {
         let config = self.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
-        let (version, breakpoints) = config.map(|config| (config.version, config.breakpoints.clone())).unwrap_or_default();
+        let (version, breakpoints) =
+            config.map(|config| (config.version, config.breakpoints.clone())).unwrap_or_default();
         self.tell_tracer(worker, ToTracer::Configure { session, version, breakpoints });
     }
 
@@ -121,7 +123,8 @@ impl<H: Host> Runtime<H> {
         for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
             let Some(subscription) = self.agent.sessions.get_mut(&session) else { continue };
             subscription.tracers.remove(&worker);
-            let unanswered: Vec<_> = subscription.queries.extract_if(|_, (_, asked)| *asked == worker).collect();
+            let unanswered: Vec<_> =
+                subscription.queries.extract_if(|_, (_, asked)| *asked == worker).collect();
             for (_, (id, _)) in unanswered {
                 self.notify(session, Notice::Answer(id, Answer::Gone));
             }
@@ -149,7 +152,14 @@ impl<H: Host> Runtime<H> {
             self.unmark_attempt(ticket);
         }
         self.unmark_tasks(session);
-        for step in self.agent.followed.keys().filter(|(owner, _)| *owner == session).map(|key| key.1).collect::<Vec<_>>() {
+        for step in self
+            .agent
+            .followed
+            .keys()
+            .filter(|(owner, _)| *owner == session)
+            .map(|key| key.1)
+            .collect::<Vec<_>>()
+        {
             self.unfollow(session, step);
         }
         self.agent.arming.retain(|(owner, _), _| *owner != session);
@@ -173,7 +183,8 @@ impl<H: Host> Runtime<H> {
             return self.carry_out_abort(ticket);
         }
         let waiting = |state| matches!(state, AttemptState::Queued { .. } | AttemptState::Offered { .. });
-        if self.attempts.get(&ticket).is_some_and(|attempt| waiting(attempt.state)) && self.unschedule(ticket) {
+        if self.attempts.get(&ticket).is_some_and(|attempt| waiting(attempt.state)) && self.unschedule(ticket)
+        {
             self.enqueue(ticket, true);
         }
     }
