@@ -125,10 +125,18 @@ def test_cancel_reaches_children_and_runs_their_cleanup(cluster, tmp_path):
         finally:
             (tmp_path / "cleaned").touch()
 
-    ref = hopstep.remote(lambda: hopstep.get(child.remote())).remote()
+    @hopstep.remote
+    def parent():
+        try:
+            hopstep.get(child.remote())
+        finally:
+            (tmp_path / "parent cleaned").touch()
+
+    ref = parent.remote()
     eventually((tmp_path / "started").exists)
     hopstep.cancel(ref)
     eventually((tmp_path / "cleaned").exists)
+    eventually((tmp_path / "parent cleaned").exists)
 
 
 def test_cancel_never_touches_a_finished_result_or_another_task(make_cluster):

@@ -74,11 +74,11 @@ impl Invocation<'_, '_> {
             let marking = crate::debug::marking(py)?;
             let launching = hopstep_tracer::Launching { task, function, args, kwargs, marking };
             hopstep_tracer::launch(launching, |debug| {
-                send(Launch { by: caller.live_ticket()?, call, debug })
+                send(Launch { by: caller.live_ticket(py)?, call, debug })
             })?
         }
         #[cfg(not(feature = "debugger"))]
-        send(Launch { by: caller.live_ticket()?, call })
+        send(Launch { by: caller.live_ticket(py)?, call })
     }
 
     /// Pickles `(args, kwargs, places)`. Each top-level ref gives way to `None`, and its position or keyword

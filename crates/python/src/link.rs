@@ -160,9 +160,9 @@ impl Caller {
     }
 
     /// Whom to name in a message. Send it before Python code next runs, which could end the attempt.
-    pub fn live_ticket(&self) -> PyResult<Ticket> {
+    pub fn live_ticket(&self, py: Python<'_>) -> PyResult<Ticket> {
         match &self.attempt {
-            Some(attempt) => attempt.check_alive()?,
+            Some(attempt) => attempt.check_alive(py)?,
             None if self.link.is_open() => {}
             None => return Err(PyRuntimeError::new_err("hopstep has been shut down")),
         }
@@ -193,8 +193,14 @@ impl Caller {
     }
 
     /// Sends a request, and has `callback` called on another thread once it is answered or has failed.
-    pub fn ask_later(&self, request: RequestId, message: FromWorker, callback: Py<PyAny>) -> PyResult<()> {
-        let ticket = self.live_ticket()?;
+    pub fn ask_later(
+        &self,
+        request: RequestId,
+        message: FromWorker,
+        callback: Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let ticket = self.live_ticket(callback.py())?;
+        let callback = callback.unbind();
         match &self.link.port {
             Port::Client(client) => client.ask_later(request, message, callback),
             Port::Worker(worker) => worker.ask_later(ticket, request, &message, callback),

@@ -44,7 +44,7 @@ fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult
     #[cfg(feature = "debugger")]
     let marking = crate::debug::marking(refs[0].py())?.is_some();
     let waiting = Waiting {
-        by: caller.live_ticket()?,
+        by: caller.live_ticket(refs[0].py())?,
         request: caller.new_request(),
         objects,
         timeout,
@@ -158,7 +158,7 @@ pub fn wait<'py>(
 
 /// Has `callback` called on another thread once `get` would not block. Returns an id for `withdraw`.
 #[pyfunction]
-pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Py<PyAny>) -> PyResult<RequestId> {
+pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Bound<'_, PyAny>) -> PyResult<RequestId> {
     let (caller, waiting, _) = waiting(&[object_ref], None)?;
     let request = waiting.request;
     let message = FromWorker::Wait { waiting: Waiting { aside: true, ..waiting }, count: 1 };
@@ -188,7 +188,11 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
     let _unseen = hopstep_tracer::unseen();
     let mut pickled = pickling::dump(value, || "the value given to put()".to_owned())?;
     let object = caller.link.mint.lock().object();
-    caller.link.note(FromWorker::Put { by: caller.live_ticket()?, object, value: pickled.take_payload() });
+    caller.link.note(FromWorker::Put {
+        by: caller.live_ticket(value.py())?,
+        object,
+        value: pickled.take_payload(),
+    });
     Ok(ObjectRef::granted(&caller.link, object))
 }
 

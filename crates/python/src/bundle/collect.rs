@@ -45,6 +45,7 @@ struct Found {
     name: String,
     spec: Py<PyAny>,
     file: Option<PathBuf>,
+    is_in_package: bool,
 }
 
 /// The bundle for a launch. Unless something has been imported since the last, this only counts modules.
@@ -103,7 +104,9 @@ fn unseen(name: &Bound<'_, PyAny>, module: &Bound<'_, PyAny>) -> Option<Found> {
         return None;
     }
     let file = attributes.get_item(intern!(py, "__file__")).ok()?.and_then(|file| file.extract().ok());
-    Some(Found { name: name.to_owned(), spec, file })
+    let package = attributes.get_item(intern!(py, "__package__")).ok()?;
+    let is_in_package = package.is_some_and(|it| it.extract::<&str>().is_ok_and(|it| !it.is_empty()));
+    Some(Found { name: name.to_owned(), spec, file, is_in_package })
 }
 
 fn is_installed(file: &Path, stdlib: &Path) -> bool {
@@ -112,9 +115,11 @@ fn is_installed(file: &Path, stdlib: &Path) -> bool {
 
 impl Collector {
     /// Gives the spec that it replaces.
-    fn add(&mut self, Found { name, spec, file }: Found, stdlib: &Path) -> Option<Py<PyAny>> {
+    fn add(&mut self, Found { name, spec, file, is_in_package }: Found, stdlib: &Path) -> Option<Py<PyAny>> {
         let top = name.split('.').next().unwrap_or_default();
         match file.and_then(|file| std::path::absolute(file).ok()) {
+            // It was run with -m, so what lies beside it is found through its package.
+            Some(file) if name == MAIN && is_in_package => self.read(MAIN, &file),
             file if name == MAIN => self.add_script(file, stdlib),
             Some(file) if top == "hopstep" || is_installed(&file, stdlib) => {
                 self.libraries.insert(top.to_owned());

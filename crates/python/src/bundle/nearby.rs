@@ -111,11 +111,12 @@ fn is_word(letter: char) -> bool {
     letter.is_alphanumeric() || letter == '_'
 }
 
-/// Every word on a line that has to do with importing. One too many costs only a look for its file.
+/// The top-level names in `import` statements. One too many costs only a look for its file.
 fn imported_names(text: &str) -> impl Iterator<Item = &str> {
-    let is_import = |line: &&str| {
-        line.starts_with("import ") || line.starts_with("from ") || line.contains("import_module(")
-    };
-    let lines = text.lines().map(str::trim_start).filter(is_import);
-    lines.flat_map(|line| line.split(|letter| !is_word(letter))).filter(|word| !word.is_empty())
+    let lists = text.lines().map(str::trim_start).filter_map(|line| match line.strip_prefix("from ") {
+        Some(rest) => rest.split(',').next(),
+        None => line.strip_prefix("import ").or_else(|| line.split_once("import_module(")?.1.get(1..)),
+    });
+    let names = lists.flat_map(|list| list.split(',')).map(str::trim_start);
+    names.filter_map(|name| name.split(|letter| !is_word(letter)).next()).filter(|name| !name.is_empty())
 }

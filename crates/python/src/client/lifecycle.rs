@@ -76,7 +76,8 @@ pub fn init(
 ) -> PyResult<Connection> {
     for (key, value) in others.into_iter().flatten() {
         let key = key.to_string();
-        if !(IGNORED.contains(&key.as_str()) || key.starts_with('_') || !value.is_truthy()?) {
+        let is_moot = IGNORED.contains(&key.as_str()) || key.starts_with('_') || !value.is_truthy()?;
+        if !(is_moot || key == "runtime_env" && only_ships_code(&value)) {
             return Err(PyTypeError::new_err(format!("hopstep.init() does not support {key:?}")));
         }
     }
@@ -95,6 +96,14 @@ pub fn init(
         ));
     }
     Ok(Connection { address: Some(port.cluster_file.clone().into()) })
+}
+
+/// Whether a Ray `runtime_env` asks for no more than happens anyway.
+fn only_ships_code(runtime_env: &Bound<'_, PyAny>) -> bool {
+    let keys = runtime_env.cast::<PyDict>().ok().and_then(|env| env.keys().extract::<Vec<String>>().ok());
+    keys.is_some_and(|keys| {
+        keys.iter().all(|key| ["working_dir", "py_modules", "excludes"].contains(&&**key))
+    })
 }
 
 pub fn connect_by_default(py: Python<'_>) -> PyResult<Arc<Link>> {

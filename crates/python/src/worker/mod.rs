@@ -131,12 +131,12 @@ impl Worker {
         slot: Slot,
     ) -> PyResult<Reply> {
         let me = Inbox::new();
-        attempt.check_alive()?;
+        attempt.check_alive(py)?;
         self.schedule.lock().expect(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
         match py.detach(|| self.sleep(&me)) {
             Wake::Reply(reply) => Ok(reply),
-            Wake::Run(_) | Wake::Over => Err(attempt.why_over()),
+            Wake::Run(_) | Wake::Over => Err(attempt.why_over(py)),
         }
     }
 

@@ -70,12 +70,14 @@ impl Attempt {
         self.ended.store(true, Relaxed);
     }
 
-    pub fn check_alive(&self) -> PyResult<()> {
-        if self.is_interrupted() || self.has_ended() { Err(self.why_over()) } else { Ok(()) }
+    pub fn check_alive(&self, py: Python<'_>) -> PyResult<()> {
+        if self.is_interrupted() || self.has_ended() { Err(self.why_over(py)) } else { Ok(()) }
     }
 
-    pub fn why_over(&self) -> PyErr {
+    pub fn why_over(&self, py: Python<'_>) -> PyErr {
         if self.is_interrupted() {
+            // This takes the place of the one that is pending, which would cut the task's clean-up short.
+            drop_pending_interrupt(py);
             PyKeyboardInterrupt::new_err("the task was cancelled or timed out")
         } else {
             PyRuntimeError::new_err(format!("task {}, which this thread belongs to, has ended", self.task))
@@ -83,16 +85,13 @@ impl Attempt {
     }
 
     /// Runs `work` so that `interrupt` raises inside it, and never after it.
-    pub fn interruptibly<T>(&self, _py: Python<'_>, work: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
-        self.check_alive()?;
-        // SAFETY: it only reads the calling thread's id.
-        let thread = unsafe { ffi::PyThread_get_thread_ident() };
-        self.interruptible.store(thread, Relaxed);
+    pub fn interruptibly<T>(&self, py: Python<'_>, work: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+        self.check_alive(py)?;
+        self.interruptible.store(this_thread(), Relaxed);
         let result = work();
         self.interruptible.store(0, Relaxed);
         if self.is_interrupted() {
-            // SAFETY: Python's lock is held, and null clears an exception that has not been raised yet.
-            unsafe { ffi::PyThreadState_SetAsyncExc(thread as c_long, std::ptr::null_mut()) };
+            drop_pending_interrupt(py);
         }
         result
     }
@@ -108,6 +107,16 @@ impl Attempt {
         #[cfg(feature = "debugger")]
         hopstep_tracer::interrupt(self.ticket, &exception);
     }
+}
+
+fn this_thread() -> u64 {
+    // SAFETY: it only reads the calling thread's id.
+    unsafe { ffi::PyThread_get_thread_ident() }
+}
+
+fn drop_pending_interrupt(_py: Python<'_>) {
+    // SAFETY: Python's lock is held, and null clears an exception that has not been raised yet.
+    unsafe { ffi::PyThreadState_SetAsyncExc(this_thread() as c_long, std::ptr::null_mut()) };
 }
 
 /// While this lives, the thread works for an attempt.
