@@ -121,6 +121,11 @@ impl Net {
         self.shared.peers.identity(guest).or_else(|| Some(&self.node_side()?.guest(guest)?.identity)).cloned()
     }
 
+    /// The node through which a guest was last heard, or is said to be.
+    pub fn route_to(&self, guest: PeerId) -> Option<PeerId> {
+        self.shared.peers.via(guest).or_else(|| Some(self.node_side()?.guest(guest)?.gateway))
+    }
+
     pub fn counters(&self) -> Counters {
         let Shared { links, peers, .. } = &self.shared;
         let node = self.node_side();
