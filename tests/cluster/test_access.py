@@ -1,5 +1,6 @@
 """Who can reach a node, and what a bad connection can do to it."""
 
+import base64
 import contextlib
 import json
 import random
@@ -80,6 +81,17 @@ def test_an_operator_cannot_lock_themselves_out(shared_cluster):
     assert "the credential you are using" in done.stderr
 
 
+def for_openssl(credential, copy):
+    """OpenSSL 3.0 reads only the first version of PKCS #8, which is a fixed header and the seed."""
+    certificates, key = credential.read_text().split("-----BEGIN PRIVATE KEY-----")
+    seed = base64.b64decode(key.split("-----")[0])[16:48]
+    key = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + seed).decode()
+    copy.write_text(
+        f"{certificates}-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n"
+    )
+    return copy
+
+
 def connect(cluster, layer):
     host, port = cluster.status()["n0"].address.split(":")
     connection = socket.create_connection((host, int(port)), timeout=60)
@@ -88,7 +100,7 @@ def connect(cluster, layer):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     if layer == "tls with a credential":
-        context.load_cert_chain(cluster.dir / "operator.pem")
+        context.load_cert_chain(for_openssl(cluster.dir / "operator.pem", cluster.dir / "copy"))
     return context.wrap_socket(connection)
 
 
