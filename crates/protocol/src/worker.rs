@@ -77,6 +77,8 @@ pub enum Reply {
     /// For `Submit`.
     Saved(Result<(), String>),
     Nodes(Vec<String>),
+    /// Of all live nodes together.
+    Slots(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,6 +110,7 @@ pub enum FromWorker {
     Cancel(ObjectId),
     Release(ObjectId),
     Nodes(RequestId),
+    Slots(RequestId),
     /// Only for a task that has a timeout, as its code is about to be called.
     Started(Ticket),
     Finished {

@@ -60,6 +60,10 @@ impl<H: Host> Runtime<H> {
             FromWorker::Cancel(object) => self.abort_producer(object, Abort::Cancelled),
             FromWorker::Release(object) => self.take_grant_back(worker, object),
             FromWorker::Nodes(request) => self.answer(worker, request, Reply::Nodes(self.peers.live_names())),
+            FromWorker::Slots(request) => {
+                let slots = self.peers.live.values().map(|node| u64::from(node.slots)).sum();
+                self.answer(worker, request, Reply::Slots(slots));
+            }
             FromWorker::Started(ticket) => self.start_clock(ticket),
             FromWorker::Finished { ticket, ending } => self.finish(ticket, ending),
             FromWorker::Interrupted(_) => self.note_responsive(worker),

@@ -19,6 +19,7 @@ use crate::{Host, Runtime};
 const TICK: Duration = Duration::from_millis(1);
 /// A task that keeps its worker for this many ticks has nothing queued behind it.
 const LONG_TICKS: u32 = 3;
+const DEADLOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// No new job starts on a node with this many tasks under way, as each blocked one keeps a thread.
 const MAX_STARTED: u32 = 4096;
 
@@ -120,7 +121,12 @@ impl<H: Host> Runtime<H> {
                 return;
             };
             let usage = self.usage(lane);
-            let Some(seat) = self.find_seat(lane, &self.attempts[&ticket], &usage) else { return };
+            let attempt = &self.attempts[&ticket];
+            let mut seat = self.find_seat(lane, attempt, &usage, attempt.debug.is_awaited());
+            if seat.is_none() && self.may_be_deadlocked(lane, attempt.spec.depth) {
+                seat = self.find_seat(lane, &self.attempts[&ticket], &usage, true);
+            }
+            let Some(seat) = seat else { return };
             self.lanes[lane].queue.pop();
             if self.must_claim_arguments(ticket) {
                 continue;
@@ -163,9 +169,32 @@ impl<H: Host> Runtime<H> {
         usage.busy == 0 || (fits || milli_cpus == 0) && usage.busy < self.spare_processes()
     }
 
-    fn find_seat(&self, lane: usize, attempt: &Attempt, usage: &Usage) -> Option<Seat> {
+    /// Whether each slot may be waiting for a lock that a blocked task in the same process holds. Only a deeper
+    /// task can then be the one that they all wait for.
+    fn may_be_deadlocked(&mut self, lane: usize, depth: u32) -> bool {
+        let mut still_since = Duration::ZERO;
+        for &id in &self.lanes[lane].workers {
+            let worker = &self.workers[&id];
+            if worker.runnable == 0 {
+                continue;
+            }
+            let running = || self.attempts.get(&self.host.running(id)?);
+            if worker.alive == worker.runnable || running().is_some_and(|running| running.spec.depth >= depth)
+            {
+                return false;
+            }
+            still_since = still_since.max(worker.turn_began);
+        }
+        let due = still_since + DEADLOCK_PATIENCE;
+        if self.now < due {
+            self.timers.set(Alarm::Deadlock, due);
+        }
+        self.now >= due && depth > 0
+    }
+
+    /// With `awaited`, the attempt starts even if there is no free slot.
+    fn find_seat(&self, lane: usize, attempt: &Attempt, usage: &Usage, awaited: bool) -> Option<Seat> {
         let call = &attempt.spec.call;
-        let awaited = attempt.debug.is_awaited();
         if attempt.spec.depth == 0 && usage.started >= MAX_STARTED && !awaited {
             return None;
         }
@@ -207,7 +236,7 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let call = &attempt.spec.call;
-        let seat = worker.seat(ticket, call.options.milli_cpus, exclusive);
+        let seat = worker.seat(ticket, call.options.milli_cpus, exclusive, self.now);
         attempt.state = AttemptState::Offered { worker: id, seat };
         let deps = attempt.deps.iter().flatten().filter_map(|value| Outcome::payload(&value.outcome));
         let offer = Offer {

@@ -186,7 +186,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Request(request) => self.request_timed_out(request),
             Alarm::Attempt(ticket) => self.attempt_timed_out(ticket),
             Alarm::Tick => self.tick(),
-            Alarm::Balance => self.balance.note_input(),
+            Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Stuck(worker) => self.check_stuck(worker),
             Alarm::Reap => self.reap_workers(),
             Alarm::Linger(object) => self.release(object),

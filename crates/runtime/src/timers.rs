@@ -12,6 +12,7 @@ pub enum Alarm {
     Attempt(Ticket),
     Tick,
     Balance,
+    Deadlock,
     Stuck(WorkerId),
     Reap,
     Linger(ObjectId),

@@ -46,6 +46,7 @@ pub struct Worker {
     /// How often its slot has changed hands since the last tick, and for how many ticks it has not.
     turns: u32,
     pub still_ticks: u32,
+    pub turn_began: Duration,
     last_running: Option<Ticket>,
     /// A reply came for a task while another had the slot.
     pub has_woken_tasks: bool,
@@ -67,12 +68,12 @@ impl Worker {
         self.runnable > 1 && (self.has_woken_tasks || !self.offers.is_empty())
     }
 
-    pub fn seat(&mut self, ticket: Ticket, milli_cpus: u32, exclusive: bool) -> u8 {
+    pub fn seat(&mut self, ticket: Ticket, milli_cpus: u32, exclusive: bool, now: Duration) -> u8 {
         let seat = self.taken_seats.trailing_ones() as u8;
         self.taken_seats |= 1 << seat;
         self.offers.push(ticket);
         if self.runnable == 0 {
-            self.still_ticks = 0;
+            (self.still_ticks, self.turn_began) = (0, now);
         }
         self.alive += 1;
         self.runnable += 1;
@@ -87,9 +88,9 @@ impl Worker {
         }
     }
 
-    fn end_turn(&mut self) {
+    fn end_turn(&mut self, now: Duration) {
         self.turns += 1;
-        self.still_ticks = 0;
+        (self.still_ticks, self.turn_began) = (0, now);
     }
 
     /// Gives the number of ticks for which one task has kept the slot.
@@ -146,9 +147,10 @@ impl<H: Host> Runtime<H> {
     /// One of the attempt's threads blocks or pauses, which frees its slot.
     pub(crate) fn begin_wait(&mut self, ticket: Ticket) {
         self.note_started(ticket);
+        let now = self.now;
         self.update(ticket, |attempt, worker| {
             attempt.waits += 1;
-            worker.end_turn();
+            worker.end_turn(now);
         });
     }
 
@@ -192,7 +194,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn note_finished(&mut self, ticket: Ticket) {
-        self.update(ticket, |_, worker| worker.end_turn());
+        let now = self.now;
+        self.update(ticket, |_, worker| worker.end_turn(now));
     }
 
     /// Asks a running attempt to end. Its slot goes to another process meanwhile.

@@ -19,7 +19,7 @@ pub struct Catching {
 
 impl<H: Host> Runtime<H> {
     pub(super) fn set_catches(&mut self, session: PeerId, catches: Vec<Catch>, lasts: Duration) {
-        if !self.host.identity(session).is_some_and(|asker| asker.role >= Role::Oncall) {
+        if self.host.identity(session).is_none_or(|asker| asker.role < Role::Oncall) {
             return self.notify(
                 session,
                 Notice::CatchRefused("catch needs a credential with the oncall role".into()),
