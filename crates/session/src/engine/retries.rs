@@ -15,6 +15,7 @@ use crate::{EventKind, Stop};
 pub(super) struct Failure {
     pub task: TaskId,
     pub place: Place,
+    /// 0 if none has failed, but a saved job has a new owner, which adopts the attempt if it still runs.
     pub attempt: u32,
     pub on: Option<PeerId>,
     pub why: String,
@@ -81,16 +82,12 @@ impl Retries {
 impl Engine {
     pub(super) fn on_retrying(&mut self, owner: PeerId, failure: &Failure) {
         let Failure { task, place, attempt, on, ref why } = *failure;
-        self.retries.superseded.insert(task, attempt);
+        let superseded = self.retries.superseded.entry(task).or_default();
+        *superseded = attempt.max(*superseded);
         self.end_failed_attempt(failure);
         let node = on.map(|peer| self.peers.name(peer));
-        self.event(
-            EventKind::Retrying,
-            Some(task),
-            node.clone(),
-            format!("attempt {attempt} is over: {why}"),
-        );
-        let detail = format!("attempt {} stops at the same breakpoints", attempt.saturating_add(1));
+        self.event(EventKind::Retrying, Some(task), node.clone(), why.clone());
+        let detail = "the next attempt stops at the same breakpoints".into();
         self.event(EventKind::BreakpointsKept, Some(task), node, detail);
 
         let now = self.now;
@@ -99,7 +96,8 @@ impl Engine {
         let mut spared = Vec::new();
         for (stop, paused) in stops.filter(|(stop, _)| !self.peers.is_evicted(stop.at().peer)) {
             let path: Vec<_> = stop.chain_from(place).iter().map(|who| (who.place, who.at)).collect();
-            if path.len() > 1 && self.retries.superseded.get(&stop.task) < Some(&stop.attempt) {
+            let is_below = path.len() > usize::from(attempt > 0);
+            if is_below && self.retries.superseded.get(&stop.task) < Some(&stop.attempt) {
                 let survivor = Survivor { path, paused };
                 spared.push(Surviving { stop: stop.clone(), retried: task, survivor, noticed: paused });
             }
