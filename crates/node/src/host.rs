@@ -36,6 +36,10 @@ impl Host for NodeHost {
         self.net.route_hint(guest, via);
     }
 
+    fn route_to(&self, guest: PeerId) -> Option<PeerId> {
+        self.net.route_to(guest)
+    }
+
     fn identity(&self, guest: PeerId) -> Option<Identity> {
         self.net.identity(guest)
     }
