@@ -18,6 +18,21 @@ nodes joining at once cannot stall a driver, and the finished socket then moves 
 The first version wrote at the end of every poll. Reading the node's driver showed that it polls until nothing is left
 and only then places tasks, which made two writes a turn. A poll now leaves the write to a `flush` that is due.
 
+## A handshake
+
+I had trusted the libraries' defaults. A profile of a hundred nodes joining at once then showed three quarters of all CPU
+in P-384 arithmetic. Changing the certificates gave less than expected, and a second profile showed why: the key exchange
+had the same default. Both sides of one handshake on one core, three runs each:
+
+| certificates | key exchange | ms |
+|---|---|---|
+| P-384 | P-384 | 7.54, 7.66, 7.48 |
+| P-256 | P-384 | 2.75, 2.71, 1.73 |
+| Ed25519 | P-384 | 2.80, 2.71, 2.75; and 1.74, 1.74, 1.78 beside the next row |
+| **Ed25519** | **X25519** | 0.54, 0.72, 0.54 |
+
+It matters beyond start-up, because a step's first packet on a cold link waits for a handshake.
+
 ## Reading
 
 rustls asks the kernel for 4 KiB at a time, so there is a 32 KiB buffer beneath it. Without it (`READ_BYTES = 1`), in µs:

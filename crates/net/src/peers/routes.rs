@@ -19,6 +19,9 @@ impl Peers {
     }
 
     pub fn route_hint(&mut self, guest: PeerId, via: PeerId) {
+        if via.is_guest() {
+            return;
+        }
         if self.table.contains_key(&guest) {
             self.repair_route(guest, via);
         } else {
