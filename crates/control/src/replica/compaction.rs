@@ -59,7 +59,7 @@ impl Replica {
             let (now_ms, mut is_due) = (unix_ms(), self.store.machine.has_ownerless_jobs());
             loop {
                 let machine = self.store.machine.clone();
-                let has_expired = blocking(move || machine.lookup()?.needs_sweep(now_ms, retention_ms)).await;
+                let has_expired = blocking(move || machine.lookup().needs_sweep(now_ms, retention_ms)).await;
                 is_due |= has_expired.unwrap_or(false);
                 if !std::mem::take(&mut is_due)
                     || self.commit(Command::Sweep { now_ms, retention_ms }).await.is_err()

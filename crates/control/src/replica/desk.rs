@@ -107,7 +107,7 @@ impl Replica {
         drop(admitted);
         let machine = self.store.machine.clone();
         blocking(move || {
-            let mut clerk = Clerk { jobs: machine.lookup()?, asker, receipt: Receipt::default(), bytes: 0 };
+            let mut clerk = Clerk { jobs: machine.lookup(), asker, receipt: Receipt::default(), bytes: 0 };
             for (job, plan) in plans {
                 let answer = clerk.answer(job, plan)?;
                 clerk.receipt.answers.push(answer);
@@ -166,14 +166,14 @@ impl Replica {
 }
 
 /// Fills one receipt.
-struct Clerk {
-    jobs: Lookup,
+struct Clerk<'m> {
+    jobs: Lookup<'m>,
     asker: PeerId,
     receipt: Receipt,
     bytes: u64,
 }
 
-impl Clerk {
+impl Clerk<'_> {
     fn answer(&mut self, job: JobId, plan: Plan) -> Fallible<Answer> {
         let status = match plan {
             Plan::Answer(answer) => return Ok(answer),

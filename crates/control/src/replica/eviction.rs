@@ -87,7 +87,8 @@ impl Replica {
         loop {
             let accused: Vec<PeerId> = within(GRACE, connection.recv()).await?;
             let roster = self.store.machine.roster();
-            let (report, to_knock) = self.life.post.witness.report(&roster, &accused);
+            let floor = self.life.post.floor().and_then(|floor| floor.log).map_or(0, |id| id.index);
+            let (report, to_knock) = self.life.post.witness.report(&roster, floor, &accused);
             for member in to_knock {
                 let (life, peer, address) = (self.life.clone(), member.peer, member.address.clone());
                 tokio::spawn(async move {

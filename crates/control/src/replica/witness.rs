@@ -8,7 +8,7 @@ use hopstep_protocol::{Guest, Member, PeerId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::roster::Roster;
+use crate::roster::{Record, Roster};
 use crate::wire::Report;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -86,13 +86,21 @@ impl Witness {
     }
 
     /// Condemns those of `accused` that it still suspects. Also returns the nodes whose ports to try.
-    pub fn report<'r>(&self, roster: &'r Roster, accused: &[PeerId]) -> (Report, Vec<&'r Member>) {
+    ///
+    /// A node that joined by log index `newcomers_after` is only being replayed, and gets no extra time.
+    pub fn report<'r>(
+        &self,
+        roster: &'r Roster,
+        newcomers_after: u64,
+        accused: &[PeerId],
+    ) -> (Report, Vec<&'r Member>) {
         let Notes { now, asked_at, files } = &mut *self.0.lock();
         let (now, last_asked) = (*now, asked_at.replace(*now));
         let was_isolated = last_asked.is_none_or(|at| now > at + ISOLATED_AFTER);
-        let first_due = if was_isolated { now } else { now + FIRST_BEAT_GRACE };
         let (mut report, mut to_knock) = (Report::default(), Vec::new());
-        for member in roster.live().map(|record| &record.member) {
+        for Record { member, joined_at, .. } in roster.live() {
+            let is_new = !was_isolated && *joined_at > newcomers_after;
+            let first_due = if is_new { now + FIRST_BEAT_GRACE } else { now };
             let file = files
                 .entry(member.peer)
                 .or_insert_with(|| File { excused_until: first_due, ..File::default() });
@@ -159,10 +167,10 @@ mod tests {
     /// Lets time pass with a leader asking all the while, and returns the last report.
     fn after(witness: &Witness, time: Duration, accused: &[PeerId]) -> Report {
         for _ in 0..time.div_duration_f32(TICK).round() as u32 {
-            witness.report(&roster(), &[]);
+            witness.report(&roster(), 0, &[]);
             witness.tick(TICK);
         }
-        witness.report(&roster(), accused).0
+        witness.report(&roster(), 0, accused).0
     }
 
     #[test]
@@ -202,7 +210,7 @@ mod tests {
         witness.note_gone(NODE);
         assert_eq!(after(&witness, TICK, &[]).suspects, []);
         drop(link);
-        assert_eq!(witness.report(&roster(), &[]).1.len(), 1);
+        assert_eq!(witness.report(&roster(), 0, &[]).1.len(), 1);
         witness.note_gone(NODE);
         assert_eq!(after(&witness, TICK, &[]).suspects, [NODE]);
     }

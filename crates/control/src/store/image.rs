@@ -5,10 +5,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use redb::backends::FileBackend;
-use redb::{Database, Durability, ReadableDatabase, ReadableTable};
+use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table};
 
 use super::Fallible;
-use super::shelf::{Reading, STATE, Writing};
+use super::rows::{Reading, STATE};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const SPOOL_CACHE_BYTES: usize = 8 << 20;
@@ -46,7 +46,7 @@ impl Image {
         Ok(chunk)
     }
 
-    pub(super) fn copy_to(&self, rows: &mut Writing) -> Fallible<()> {
+    pub(super) fn copy_to(&self, rows: &mut Table<&[u8], &[u8]>) -> Fallible<()> {
         for row in self.rows.iter()? {
             let (key, value) = row?;
             rows.insert(key.value(), value.value())?;

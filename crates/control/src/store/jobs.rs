@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hopstep_protocol::saved::{JobStatus, SavedResult};
 use hopstep_protocol::{Blob, BlobId, JobId, PeerId};
+use parking_lot::RwLockReadGuard;
 use serde::{Deserialize, Serialize};
 
 use super::Fallible;
-use super::shelf::{Reading, Rows, Shelf, Writing};
+use super::rows::Rows;
+use super::shelf::Shelf;
 use crate::command::{Effect, Packed, Request, Work};
 
 const INDEX: Shelf<Place> = Shelf::tagged(b'i');
@@ -69,21 +71,22 @@ fn pending_key(owner: PeerId, serial: u64) -> u128 {
 }
 
 /// The owner's first job past this serial.
-fn next_pending(rows: &impl Rows, owner: PeerId, after: u64) -> Fallible<Option<(u64, Pending)>> {
-    let first = PENDING.first_from(rows, pending_key(owner, after.saturating_add(1)))?;
-    Ok(first.filter(|(key, _)| (key >> 64) as u64 == owner.0).map(|(key, pending)| (key as u64, pending)))
+fn next_pending(rows: &Rows, owner: PeerId, after: u64) -> Fallible<Option<(u64, Pending)>> {
+    let first =
+        PENDING.first_in(rows, pending_key(owner, after.saturating_add(1)), pending_key(owner, u64::MAX))?;
+    Ok(first.map(|(key, pending)| (key as u64, pending)))
 }
 
-fn first_expired(rows: &impl Rows, now_ms: u64, retention_ms: u64) -> Fallible<Option<(u128, JobId)>> {
-    let first = FINISHED.first_from(rows, 0)?;
+fn first_expired(rows: &Rows, from: u128, now_ms: u64, retention_ms: u64) -> Fallible<Option<(u128, JobId)>> {
+    let first = FINISHED.first_in(rows, from, u128::MAX)?;
     let expired = first.filter(|(_, (_, saved_ms))| saved_ms.saturating_add(retention_ms) < now_ms);
     Ok(expired.map(|(key, (job, _))| (key, job)))
 }
 
-fn idle_code(rows: &impl Rows, now_ms: u64) -> Fallible<Vec<u128>> {
+fn idle_code(rows: &Rows, now_ms: u64) -> Fallible<Vec<u128>> {
     let (mut idle, mut next) = (Vec::new(), Some(0));
     while let Some(from) = next
-        && let Some((key, uses)) = USES.first_from(rows, from)?
+        && let Some((key, uses)) = USES.first_in(rows, from, u128::MAX)?
     {
         if uses.jobs == 0 && uses.last_ms + IDLE_CODE_MS < now_ms {
             idle.push(key);
@@ -93,13 +96,13 @@ fn idle_code(rows: &impl Rows, now_ms: u64) -> Fallible<Vec<u128>> {
     Ok(idle)
 }
 
-/// The jobs, inside a write transaction.
-pub struct Jobs<'a, 't> {
-    pub rows: &'a mut Writing<'t>,
+/// The jobs, while entries are applied.
+pub struct Jobs<'a> {
+    pub rows: &'a mut Rows,
     pub tally: &'a mut Tally,
 }
 
-impl Jobs<'_, '_> {
+impl Jobs<'_> {
     pub fn apply(&mut self, work: Work, now_ms: u64) -> Fallible<Vec<Effect>> {
         for blob in &work.blobs {
             if USES.get(self.rows, code_key(blob.id))?.is_none() {
@@ -169,9 +172,10 @@ impl Jobs<'_, '_> {
 
     /// Deals all of `owner`'s jobs out to `heirs`, and returns those who got any.
     pub fn bequeath<'h>(&mut self, owner: PeerId, heirs: &'h [PeerId]) -> Fallible<&'h [PeerId]> {
-        let mut dealt = 0;
+        let (mut dealt, mut after) = (0, 0);
         for heir in heirs.iter().cycle() {
-            let Some((serial, mut pending)) = next_pending(self.rows, owner, 0)? else { break };
+            let Some((serial, mut pending)) = next_pending(self.rows, owner, after)? else { break };
+            after = serial;
             self.tally.used_bytes -= PENDING.remove(self.rows, pending_key(owner, serial))?;
             pending.takeovers = pending.takeovers.saturating_add(1);
             self.put_pending(*heir, &pending)?;
@@ -185,8 +189,10 @@ impl Jobs<'_, '_> {
     }
 
     pub fn sweep(&mut self, now_ms: u64, retention_ms: u64) -> Fallible<()> {
+        let mut from = 0;
         for _ in 0..RESULTS_PER_SWEEP {
-            let Some((key, job)) = first_expired(self.rows, now_ms, retention_ms)? else { break };
+            let Some((key, job)) = first_expired(self.rows, from, now_ms, retention_ms)? else { break };
+            from = key;
             FINISHED.remove(self.rows, key)?;
             INDEX.remove(self.rows, job_key(job))?;
             self.tally.used_bytes -= RESULTS.remove(self.rows, key)? + ROW_BYTES;
@@ -211,16 +217,16 @@ impl Jobs<'_, '_> {
     }
 }
 
-fn find_pending(rows: &impl Rows, job: JobId) -> Fallible<Option<(u128, Pending)>> {
+fn find_pending(rows: &Rows, job: JobId) -> Fallible<Option<(u128, Pending)>> {
     let Some(Place::Pending { owner, serial }) = INDEX.get(rows, job_key(job))? else { return Ok(None) };
     let key = pending_key(owner, serial);
     Ok(PENDING.get(rows, key)?.map(|pending| (key, pending)))
 }
 
-/// The jobs as they stood at one moment.
-pub struct Lookup(pub(super) Reading);
+/// The jobs as they stand. Applying waits until it is dropped.
+pub struct Lookup<'m>(pub(super) RwLockReadGuard<'m, Rows>);
 
-impl Lookup {
+impl Lookup<'_> {
     pub fn status(&self, job: JobId) -> Fallible<JobStatus> {
         Ok(match INDEX.get(&self.0, job_key(job))? {
             None => JobStatus::Unknown,
@@ -245,6 +251,7 @@ impl Lookup {
     }
 
     pub fn needs_sweep(&self, now_ms: u64, retention_ms: u64) -> Fallible<bool> {
-        Ok(first_expired(&self.0, now_ms, retention_ms)?.is_some() || !idle_code(&self.0, now_ms)?.is_empty())
+        Ok(first_expired(&self.0, 0, now_ms, retention_ms)?.is_some()
+            || !idle_code(&self.0, now_ms)?.is_empty())
     }
 }

@@ -8,13 +8,14 @@ use hopstep_protocol::PeerId;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
-use parking_lot::Mutex;
-use redb::{Database, Durability, ReadableDatabase, WriteTransaction};
+use parking_lot::{Mutex, RwLock};
+use redb::{Database, ReadableDatabase, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::jobs::{Jobs, Lookup, Tally};
-use super::shelf::{Reading, Rows, STATE, Shelf};
+use super::rows::{Rows, STATE};
+use super::shelf::Shelf;
 use super::{Fallible, Image, blocking};
 use crate::command::{Command, Effect, Entry, LogId, Seating, Types, size_of};
 use crate::roster::Roster;
@@ -24,7 +25,7 @@ const ROSTER: Shelf<Roster> = Shelf::tagged(b'R');
 
 /// A lost node's jobs go to at most this many others. Every node is told of each heir.
 const MAX_HEIRS: usize = 32;
-/// One transaction applies about this much of the log.
+/// One turn applies about this much of the log.
 const APPLY_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,6 +38,7 @@ struct Head {
 
 #[derive(Clone)]
 pub struct Machine {
+    rows: Arc<RwLock<Rows>>,
     file: Arc<Database>,
     head: Arc<Mutex<Head>>,
     roster: watch::Sender<Arc<Roster>>,
@@ -44,13 +46,14 @@ pub struct Machine {
 
 impl Machine {
     pub(super) fn open(file: Database) -> Fallible<Self> {
-        let machine = Self { file: file.into(), head: Arc::default(), roster: watch::Sender::default() };
-        let mut writing = machine.file.begin_write()?;
-        writing.set_durability(Durability::None)?;
-        writing.open_table(STATE)?;
-        writing.commit()?;
-        machine.reload()?;
-        Ok(machine)
+        let rows = Rows::open(&file)?;
+        let (head, roster) = summary(&rows)?;
+        Ok(Self {
+            rows: Arc::new(rows.into()),
+            file: file.into(),
+            head: Arc::new(head.into()),
+            roster: watch::Sender::new(roster.into()),
+        })
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -73,25 +76,13 @@ impl Machine {
         !self.head.lock().departed.is_empty()
     }
 
-    pub fn lookup(&self) -> Fallible<Lookup> {
-        Ok(Lookup(self.rows()?))
-    }
-
-    fn rows(&self) -> Fallible<Reading> {
-        Ok(self.file.begin_read()?.open_table(STATE)?)
-    }
-
-    fn reload(&self) -> Fallible<()> {
-        let (head, roster) = summary(&self.rows()?)?;
-        *self.head.lock() = head;
-        self.roster.send_replace(roster.into());
-        Ok(())
+    /// It may wait for the disk, so call it off the control thread.
+    pub fn lookup(&self) -> Lookup<'_> {
+        Lookup(self.rows.read())
     }
 
     fn apply_all(&self, entries: Vec<Entry>) -> Fallible<Vec<Vec<Effect>>> {
-        let mut writing = self.file.begin_write()?;
-        writing.set_durability(Durability::None)?;
-        let mut rows = writing.open_table(STATE)?;
+        let mut rows = self.rows.write();
         let (mut head, mut roster) = (self.head.lock().clone(), self.roster());
         let mut effects = Vec::with_capacity(entries.len());
         for entry in entries {
@@ -105,8 +96,9 @@ impl Machine {
         if roster_changed {
             ROSTER.put(&mut rows, 0, &roster)?;
         }
-        drop(rows);
-        writing.commit()?;
+        if rows.is_full() {
+            rows.flush(&self.file)?;
+        }
         *self.head.lock() = head;
         if roster_changed {
             self.roster.send_replace(roster);
@@ -116,10 +108,11 @@ impl Machine {
 
     /// A snapshot is only a read transaction, so it costs nothing until it is sent.
     fn snapshot(&self) -> Fallible<SnapshotOf<Types, Image>> {
-        let rows = self.rows()?;
+        let mut rows = self.rows.write();
+        rows.flush(&self.file)?;
         let (head, roster) = summary(&rows)?;
         let meta = SnapshotMeta { last_log_id: head.applied, last_membership: roster.seating };
-        Ok(Snapshot { meta, snapshot: Image::of(rows) })
+        Ok(Snapshot { meta, snapshot: Image::of(self.file.begin_read()?.open_table(STATE)?) })
     }
 
     /// Its commit is synced, and spares the next start a walk of the whole file.
@@ -130,19 +123,19 @@ impl Machine {
     }
 }
 
-fn summary(rows: &impl Rows) -> Fallible<(Head, Roster)> {
+fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
     Ok((HEAD.get(rows, 0)?.unwrap_or_default(), ROSTER.get(rows, 0)?.unwrap_or_default()))
 }
 
 /// The applying of one entry.
-struct Step<'a, 't> {
-    jobs: Jobs<'a, 't>,
+struct Step<'a> {
+    jobs: Jobs<'a>,
     roster: &'a mut Arc<Roster>,
     departed: &'a mut Vec<PeerId>,
     id: LogId,
 }
 
-impl Step<'_, '_> {
+impl Step<'_> {
     fn apply(mut self, entry: Entry) -> Fallible<Vec<Effect>> {
         match entry.payload {
             EntryPayload::Blank => {}
@@ -278,11 +271,16 @@ impl RaftStateMachine<Types> for Machine {
     async fn install_snapshot(&mut self, _meta: &SnapshotMetaOf<Types>, image: Image) -> io::Result<()> {
         let machine = self.clone();
         blocking(move || {
+            let mut rows = machine.rows.write();
             let writing = machine.begin_checkpoint()?;
             writing.delete_table(STATE)?;
             image.copy_to(&mut writing.open_table(STATE)?)?;
             writing.commit()?;
-            machine.reload()
+            *rows = Rows::open(&machine.file)?;
+            let (head, roster) = summary(&rows)?;
+            *machine.head.lock() = head;
+            machine.roster.send_replace(roster.into());
+            Ok(())
         })
         .await
     }

@@ -4,6 +4,7 @@ mod image;
 mod jobs;
 mod log;
 mod machine;
+mod rows;
 mod shelf;
 #[cfg(test)]
 mod tests;

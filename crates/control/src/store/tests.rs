@@ -1,9 +1,12 @@
+use std::collections::BTreeMap;
+
 use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
+use rand::prelude::*;
 use tempfile::TempDir;
 
 use super::*;
-use crate::command::Types;
+use crate::command::{Types, size_of};
 
 struct Fresh;
 
@@ -41,4 +44,31 @@ fn a_damaged_store_is_an_error_and_not_an_empty_one() {
     drop(Store::create(&path, 1).unwrap());
     fs::write(path.join(STATE_FILE), [0xa5; 10_000]).unwrap();
     assert!(Store::open(&path).is_err());
+}
+
+#[test]
+fn buffered_rows_behave_as_one_sorted_map() {
+    const SHELF: shelf::Shelf<Vec<u8>> = shelf::Shelf::tagged(b't');
+    let folder = TempDir::new().unwrap();
+    let file = Database::create(folder.path().join("rows")).unwrap();
+    let (mut rows, mut model) = (rows::Rows::open(&file).unwrap(), BTreeMap::new());
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..20_000 {
+        let key = random.random_range(0..40);
+        match random.random_range(0..20) {
+            0 => rows.flush(&file).unwrap(),
+            1..10 => {
+                let value = vec![random.random(); random.random_range(0..9)];
+                SHELF.put(&mut rows, key, &value).unwrap();
+                model.insert(key, value);
+            }
+            _ => assert_eq!(
+                SHELF.remove(&mut rows, key).unwrap(),
+                model.remove(&key).map_or(0, |it| size_of(&it))
+            ),
+        }
+        let start = random.random_range(0..40);
+        let expected = model.range(start..=start + 3).next().map(|(key, value)| (*key, value.clone()));
+        assert_eq!(SHELF.first_in(&rows, start, start + 3).unwrap(), expected);
+    }
 }
