@@ -1,4 +1,4 @@
-"""A route priced over three machines. It exits with the code that it is given."""
+# A route priced over three machines. It exits with the code that it is given.
 
 import sys  # @entry
 
