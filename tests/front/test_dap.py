@@ -23,7 +23,10 @@ def test_step_in_crosses_machines_and_step_out_follows_the_result(editor):
 
     editor.ask("stepIn", threadId=parent["threadId"])
     child = editor.stopped("step", LEGS, "leg")
-    assert editor.event("continued")["threadId"] == parent["threadId"] != child["threadId"]
+    # The parent gives up the focus. Helix would give it to a thread that is announced.
+    news = [(event["event"], event["body"].get("threadId")) for event in editor.unread]
+    assert [it for it in news if it[0] != "output" and it[1]] == [("continued", parent["threadId"])]
+    assert parent["threadId"] != child["threadId"]
     assert not child["preserveFocusHint"]
     assert editor.thread_names()[child["threadId"]].startswith("price_leg on n2")
     assert child["frames"][0]["source"]["path"] == str(LEGS)
@@ -69,7 +72,7 @@ def test_conditions_hit_counts_logpoints_and_moved_lines(editor):
     editor.break_at(ROUTES, {"line": line_of(ROUTES, "local"), "logMessage": "costs {price}"})
     wanted = {"line": line_of(LEGS, "comment"), "condition": "km > 10", "hitCondition": "3"}
     good, bad = editor.break_at(LEGS, wanted, {"line": 1, "hitCondition": "often"})
-    assert (good["verified"], bad["verified"]) == (True, False)
+    assert (good["verified"], bad["verified"], bad["line"]) == (True, False, 1)
     editor.ask("configurationDone")
     stop = editor.stopped("breakpoint", LEGS, "priced")
     assert editor.evaluate(stop, "km > 10") == "True"
@@ -129,6 +132,7 @@ def test_requests_are_answered_while_a_step_waits(editor, tmp_path):
     assert stop["threadId"] in editor.thread_names()
     assert editor.break_at(TROUBLE) == []
     assert not editor.response("stackTrace", threadId=stop["threadId"])["success"]
+    editor.take(lambda message: "Waiting for" in editor.output)
     (tmp_path / "open").touch()
     assert editor.stopped("step", TROUBLE)["frames"][0]["name"] == "<module>"
 

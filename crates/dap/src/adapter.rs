@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hopstep_frontend::{Debuggee, Happening, Script, catch_spec};
@@ -16,6 +17,9 @@ use crate::inspect::Inspector;
 use crate::sources::Sources;
 use crate::threads::Threads;
 use crate::wire::{Editor, Incoming, Request};
+
+/// How often an idle adapter looks at the steps that wait.
+const TICK: Duration = Duration::from_millis(200);
 
 pub enum Input {
     Editor(io::Result<Incoming>),
@@ -73,7 +77,11 @@ impl Adapter {
     }
 
     pub fn serve(mut self, inputs: mpsc::Receiver<Input>) -> io::Result<()> {
-        while let Ok(input) = inputs.recv() {
+        loop {
+            if let Some(debuggee) = &self.debuggee {
+                self.threads.lock().explain_waits(&debuggee.session);
+            }
+            let Ok(input) = inputs.recv_timeout(TICK) else { continue };
             match input {
                 Input::Happened(happening) => self.report(happening),
                 Input::Editor(Ok(Incoming::Request(request))) if request.command == "disconnect" => {
@@ -172,6 +180,7 @@ impl Adapter {
         self.debuggee = Some(self.connect(cluster, script.cwd.as_deref(), Some(&script))?);
         self.program = Program::Ready { script, debugged: no_debug != Some(true) };
         self.stop_on_entry = stop_on_entry == Some(true);
+        self.threads.lock().add_script();
         self.set_early_breakpoints()?;
         self.start_if_ready()
     }
@@ -235,8 +244,7 @@ impl Adapter {
         match happening {
             Happening::Update(Update::Stopped(stop)) => self.stopped(stop),
             Happening::Update(Update::Resumed(stop)) => self.threads.lock().resumed(stop.key),
-            Happening::Update(Update::StepWaiting(step)) => self.threads.lock().waiting(&step),
-            Happening::Update(Update::StepFailed { .. }) | Happening::RanOut => {}
+            Happening::Update(Update::StepWaiting(_) | Update::StepFailed { .. }) | Happening::RanOut => {}
             Happening::StepEnded { from, outcome } => self.step_ended(from, outcome.err()),
             Happening::Update(Update::Point(point)) => self.breakpoint_changed(&point),
             Happening::Update(Update::Event(event)) => self.notice(&event),

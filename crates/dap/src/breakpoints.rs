@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use hopstep_frontend::printable;
 use hopstep_session::limits::MAX_BREAKPOINTS;
 use hopstep_session::{Location, Point, PointSpec, Session};
 use serde_json::{Value, json};
@@ -25,6 +26,8 @@ pub struct Breakpoints {
 struct Wanted {
     /// The editor's number for it.
     id: u32,
+    /// As the editor counts. One that cannot be set stays there.
+    line: Option<u32>,
     /// Or why it cannot be set.
     spec: Result<PointSpec, String>,
     point: Option<Point>,
@@ -40,14 +43,13 @@ impl Breakpoints {
 
 impl Wanted {
     fn describe(&self, sources: &Sources) -> Value {
-        let spec = match &self.spec {
-            Ok(spec) => spec,
-            Err(why) => return json!({"id": self.id, "verified": false, "reason": "failed", "message": why}),
-        };
-        let mut described = json!({"id": self.id, "verified": true});
-        if let Location::Line { line, .. } = spec.location {
+        let mut described = json!({"id": self.id, "verified": self.spec.is_ok()});
+        if let Some(asked) = self.line {
             let bound = self.point.as_ref().and_then(|point| point.bound.as_ref());
-            described["line"] = sources.editor_line(bound.map_or(line, |(_, line)| *line)).into();
+            described["line"] = bound.map_or(asked, |(_, line)| sources.editor_line(*line)).into();
+        }
+        if let Err(why) = &self.spec {
+            described["message"] = printable(why).into();
         }
         if self.point.as_ref().is_some_and(|point| point.unmatched && point.bound.is_none()) {
             described["verified"] = false.into();
@@ -98,12 +100,13 @@ impl Adapter {
         let mut old = self.breakpoints.groups.remove(&file).unwrap_or_default();
         let mut group = Vec::new();
         for breakpoint in asked {
+            let line = breakpoint.line;
             let spec = spec(breakpoint, file.as_ref(), &self.sources).map_err(|error| error.to_string());
-            group.push(match old.iter().position(|wanted| wanted.spec == spec) {
+            group.push(match old.iter().position(|wanted| wanted.line == line && wanted.spec == spec) {
                 Some(index) => old.swap_remove(index),
                 None => {
                     self.breakpoints.last_id += 1;
-                    Wanted { id: self.breakpoints.last_id, spec, point: None }
+                    Wanted { id: self.breakpoints.last_id, line, spec, point: None }
                 }
             });
         }

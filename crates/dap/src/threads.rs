@@ -1,11 +1,15 @@
 //! Tasks as the editor's threads, and the numbers that name their frames and values while they are paused.
+//!
+//! No `thread` event is sent. Editors ask for the list at each stop, and Helix selects a thread that is
+//! announced and then does not move to any stop.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
-use hopstep_frontend::{in_script, printable};
-use hopstep_session::{ArmedStep, Stop, StopKey, TaskId, TaskInfo};
+use hopstep_frontend::{EXPLAIN_AFTER, in_script, printable};
+use hopstep_session::{Session, Stop, StopKey, TaskId, TaskInfo};
 use serde_json::{Value, json};
 
 use crate::wire::Editor;
@@ -13,14 +17,23 @@ use crate::wire::Editor;
 /// The most running tasks that are listed. Paused ones always are.
 const MAX_RUNNING: usize = 200;
 
+const SCRIPT: &str = "script on client";
+
 struct Thread {
-    task: TaskId,
+    /// A script's is unknown until it first stops.
+    task: Option<TaskId>,
     name: String,
     is_script: bool,
     /// Where the editor believes that it is paused.
     stop: Option<Arc<Stop>>,
-    /// The stop that it is stepping from, and what it last said that it waits for.
-    step: Option<(Arc<Stop>, String)>,
+    step: Option<Step>,
+}
+
+struct Step {
+    from: Arc<Stop>,
+    since: Instant,
+    /// What the editor was last told that it waits for.
+    said: String,
 }
 
 /// A frame, or a value in it.
@@ -49,11 +62,7 @@ pub struct Threads {
 }
 
 fn name(function: &str, node: &str, task: TaskId) -> String {
-    printable(&if in_script(node) {
-        format!("script on {node}")
-    } else {
-        format!("{function} on {node} ({task})")
-    })
+    printable(&if in_script(node) { SCRIPT.into() } else { format!("{function} on {node} ({task})") })
 }
 
 impl Threads {
@@ -61,27 +70,33 @@ impl Threads {
         Self { editor, threads: BTreeMap::new(), handles: HashMap::new(), last_thread: 0, last_handle: 0 }
     }
 
-    fn add(&mut self, task: TaskId, name: String, is_script: bool) -> u32 {
+    fn add(&mut self, task: Option<TaskId>, name: String, is_script: bool) -> u32 {
         self.last_thread += 1;
         self.threads.insert(self.last_thread, Thread { task, name, is_script, stop: None, step: None });
-        self.editor.event("thread", json!({"reason": "started", "threadId": self.last_thread}));
+
         self.last_thread
+    }
+
+    /// A launched script is a thread from the start.
+    pub fn add_script(&mut self) {
+        self.add(None, SCRIPT.into(), true);
     }
 
     /// A thread of the stop's task that is not paused. A task with several Python threads can need several.
     pub fn thread_for(&mut self, stop: &Stop) -> u32 {
         let name = name(&stop.task_function, &stop.node, stop.task);
         let free = |thread: &Thread| {
-            thread.task == stop.task && thread.stop.as_ref().is_none_or(|it| it.key == stop.key)
+            thread.task.map_or(in_script(&stop.node), |task| task == stop.task)
+                && thread.stop.as_ref().is_none_or(|it| it.key == stop.key)
         };
         let landing = stop.step.is_some();
         let fitting = self.threads.iter_mut().filter(|(_, thread)| free(thread));
         match fitting.min_by_key(|(_, thread)| thread.step.is_some() != landing) {
             Some((&id, thread)) => {
-                thread.name = name;
+                (thread.task, thread.name) = (Some(stop.task), name);
                 id
             }
-            None => self.add(stop.task, name, in_script(&stop.node)),
+            None => self.add(Some(stop.task), name, in_script(&stop.node)),
         }
     }
 
@@ -96,7 +111,7 @@ impl Threads {
     /// The editor sees the thread run from now on, though a failed step may put it back.
     pub fn stepping(&mut self, stop: &Arc<Stop>) {
         if let Some(thread) = self.threads.values_mut().find(|thread| is_at(thread, stop.key)) {
-            thread.step = Some((stop.clone(), String::new()));
+            thread.step = Some(Step { from: stop.clone(), since: Instant::now(), said: String::new() });
         }
         self.resumed(stop.key);
     }
@@ -109,29 +124,34 @@ impl Threads {
         }
     }
 
-    pub fn waiting(&mut self, step: &ArmedStep) {
-        let mut steps = self.threads.values_mut().filter_map(|thread| thread.step.as_mut());
-        if let Some((_, said)) =
-            steps.find(|(from, said)| Some(from.key) == step.from && *said != step.waiting_for)
-        {
-            said.clone_from(&step.waiting_for);
-            self.editor.output("console", &format!("Waiting for {said}\n"));
+    /// Says what each slow step waits for, whenever that changes.
+    pub fn explain_waits(&mut self, session: &Session) {
+        let steps = self.threads.values_mut().filter_map(|thread| thread.step.as_mut());
+        for step in steps.filter(|step| step.since.elapsed() > EXPLAIN_AFTER) {
+            let armed = session.armed_steps().into_iter().find(|armed| armed.from == Some(step.from.key));
+            if let Some(armed) = armed.filter(|armed| armed.waiting_for != step.said) {
+                self.editor.output("console", &format!("Waiting for {}\n", armed.waiting_for));
+                step.said = armed.waiting_for;
+            }
         }
     }
 
     /// Gives the stop that the step began at.
     pub fn end_step(&mut self, from: StopKey) -> Option<Arc<Stop>> {
         let mut threads = self.threads.values_mut();
-        threads.find_map(|thread| thread.step.take_if(|(stop, _)| stop.key == from)).map(|(stop, _)| stop)
+        threads.find_map(|thread| thread.step.take_if(|step| step.from.key == from)).map(|step| step.from)
+    }
+
+    fn thread(&self, id: u32) -> Result<&Thread> {
+        self.threads.get(&id).with_context(|| format!("there is no thread {id}"))
     }
 
     pub fn task(&self, id: u32) -> Result<TaskId> {
-        Ok(self.threads.get(&id).with_context(|| format!("there is no thread {id}"))?.task)
+        self.thread(id)?.task.context("the script has not started yet")
     }
 
     pub fn stop(&self, id: u32) -> Result<Arc<Stop>> {
-        self.task(id)?;
-        self.threads[&id].stop.clone().with_context(|| format!("thread {id} is not paused"))
+        self.thread(id)?.stop.clone().with_context(|| format!("thread {id} is not paused"))
     }
 
     pub fn stops(&self) -> Vec<Arc<Stop>> {
@@ -146,16 +166,14 @@ impl Threads {
                 it.is_script
                     || it.stop.is_some()
                     || it.step.is_some()
-                    || live.iter().any(|task| task.task == it.task)
+                    || live.iter().any(|task| Some(task.task) == it.task)
             };
-            for (id, _) in self.threads.extract_if(.., |_, thread| !stays(thread)) {
-                self.editor.event("thread", json!({"reason": "exited", "threadId": id}));
-            }
+            self.threads.retain(|_, thread| stays(thread));
             for task in live {
                 if let Some(node) = &task.node
-                    && !self.threads.values().any(|thread| thread.task == task.task)
+                    && !self.threads.values().any(|thread| thread.task == Some(task.task))
                 {
-                    self.add(task.task, name(&task.function, node, task.task), false);
+                    self.add(Some(task.task), name(&task.function, node, task.task), false);
                 }
             }
         }

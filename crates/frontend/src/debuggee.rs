@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use crate::script::Process;
 use crate::{Script, in_script};
 
+/// A wait that lasts this long says what it is for.
+pub const EXPLAIN_AFTER: Duration = Duration::from_millis(600);
 /// How often a watched job's owner is asked whether it has ended.
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const WATCH_AT_LEAST_EVERY: Duration = Duration::from_secs(5);

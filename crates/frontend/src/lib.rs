@@ -5,6 +5,6 @@ pub mod python;
 mod script;
 mod words;
 
-pub use debuggee::{Debuggee, Happening};
+pub use debuggee::{Debuggee, EXPLAIN_AFTER, Happening};
 pub use script::{Script, Streams};
 pub use words::{call, catch_spec, in_script, into_target, is_at, printable, values};

@@ -1,16 +1,13 @@
 //! Commands that let tasks run, the waits that follow them, and what happens meanwhile.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use hopstep_frontend::{Happening, Script};
+use hopstep_frontend::{EXPLAIN_AFTER, Happening, Script};
 use hopstep_session::{Error, Event, EventKind, JobId, Motion, Update};
 
 use super::{Debugger, ScriptState, TICK, answer, interrupted};
 use crate::screen::{FAINT, PLAIN, Text};
-
-/// A wait that lasts this long says what it is for.
-const EXPLAIN_AFTER: Duration = Duration::from_millis(600);
 
 impl Debugger {
     pub(super) fn start(&mut self, script: &Script) -> Result<()> {
