@@ -4,6 +4,7 @@ import asyncio
 import difflib
 import functools
 import os
+import pathlib
 import sys
 import threading
 import time
@@ -172,6 +173,15 @@ def polls(started, flag):
     while not os.path.exists(flag):
         seconds = 0.01  # @polls-1
         time.sleep(seconds)  # @polls-2
+    return "done"
+
+
+@hopstep.remote
+def spins(started, flag):
+    with open(started, "w") as file:
+        file.write(hopstep.current().task_id)
+    while not pathlib.Path(flag).exists():
+        pass
     return "done"
 
 

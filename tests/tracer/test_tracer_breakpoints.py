@@ -5,11 +5,11 @@ import sys
 import time
 
 import pytest
+import stepped
+from tracing import launch, marker_of, place, stop_at
 
 import hopstep
-import stepped
 from support import eventually
-from tracing import launch, marker_of, place, stop_at
 
 
 def check_stops(session, ref, expected, expression="None"):
@@ -177,7 +177,8 @@ def test_time_spent_on_conditions_fires_no_timeout(session, passes, condition):
     undebugged = hopstep.get(stepped.times_burning.remote(passes), timeout=60)
     session.break_at(place(stepped.burns, "burns"), condition)
     task = stepped.burns.options(timeout=max(0.5, 5 * undebugged))
-    assert hopstep.get(launch(session, task, passes), timeout=100) == sum(i % 3 for i in range(passes))
+    total = hopstep.get(launch(session, task, passes), timeout=100)
+    assert total == sum(i % 3 for i in range(passes))
 
 
 @pytest.mark.parametrize(
@@ -204,3 +205,14 @@ def test_a_catch_binds_parameters_as_the_call_would(session, condition, caught):
     assert len(hopstep.get(others, timeout=20)) == len(others)
     stop.resume()
     assert hopstep.get(refs, timeout=20) == [2, 2, 2, 3, 4]
+
+
+def test_a_task_with_no_source_file_stops_and_steps(session):
+    namespace = {"__name__": "__main__"}
+    exec("def made(x):\n    y = x + 1\n    return y\n", namespace)
+    session.break_at("made")
+    ref = launch(session, hopstep.remote(namespace["made"]), 1)
+    stop = session.wait(20).next()
+    assert (stop.file, stop.line, stop.eval("y")) == ("<string>", 3, "2")
+    stop.resume()
+    assert hopstep.get(ref, timeout=20) == 2

@@ -4,12 +4,12 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import stepped
+from tracing import launch, marker_of, place, stop_at
 
 import hopstep
-import stepped
 from hopstep.debug import AmbiguousTarget
 from support import eventually
-from tracing import launch, marker_of, place, stop_at
 
 # Each: the task, its argument, where it first stops, the steps, and its result.
 WALKS = {
@@ -185,3 +185,15 @@ def test_tasks_that_share_a_process_step_independently(session):
     with ThreadPoolExecutor() as threads:
         assert list(threads.map(walk, stops)) == [alone] * 3
     assert hopstep.get(refs, timeout=20) == [hopstep.get(task.remote(100), timeout=20)] * 4
+
+
+def test_a_pause_lands_in_the_users_code_not_the_standard_library(session, tmp_path):
+    started, flag = tmp_path / "started", tmp_path / "flag"
+    ref = stepped.spins.remote(str(started), str(flag))
+    task_id = eventually(lambda: started.exists() and started.read_text())
+    for _ in range(10):
+        stop = session.pause(task_id)
+        assert stop.function == "spins"
+        stop.resume()
+    flag.touch()
+    assert hopstep.get(ref, timeout=20) == "done"

@@ -1,11 +1,11 @@
 """Expressions and displays: the engineer sees the value, and the job never notices."""
 
+import inspected
 import pytest
+from tracing import stop_at
 
 import hopstep
-import inspected
 from hopstep.debug import EvaluationError
-from tracing import stop_at
 
 SEEN = {
     "items.pop()": "3",
@@ -21,6 +21,7 @@ SEEN = {
     "keyed.get('key')": "None",
     "dice.random() < 1": "True",
     "lock.acquire()": "True",
+    "__import__('colorsys').rgb_to_hsv(0, 0, 0)": "(0.0, 0.0, 0)",
     "print('unseen')": "None",
     "sum(i * len(items) for i in items)": "18",
     "open(path).read()": "'text'",

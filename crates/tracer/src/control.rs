@@ -99,7 +99,7 @@ fn halt_in_place(py: Python<'_>, thread: ThreadHandle, wanted: StepId) -> PyResu
     if state::with(reason).is_none() {
         return Ok(false);
     }
-    let Some(scene) = Scene::of_thread(py, thread)? else { return Ok(true) };
+    let Some(scene) = Scene::of_running(py, thread)? else { return Ok(true) };
     state::with(|state| match reason(state) {
         Some(reason) => state.pause(thread, scene, reason, Some(wanted), Held::default()),
         None => state.discard(scene),

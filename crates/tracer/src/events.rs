@@ -7,7 +7,7 @@ use hopstep_protocol::debug::Reason;
 use pyo3::prelude::*;
 
 use crate::breakpoints::{self, Points, Visit};
-use crate::frames::{Live, address, stack_from};
+use crate::frames::{Live, Origin, address, stack_from};
 use crate::guard::{contained, is_active, is_unseen};
 use crate::mode::{Anchor, Mode, Position, Stride};
 use crate::search::{self, Reached};
@@ -99,6 +99,11 @@ pub(crate) fn dispatch(py: Python<'_>, code: usize, event: Event) -> PyResult<()
 }
 
 fn attend(py: Python<'_>, frame: &Live<'_>, event: Event) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    // A thread that was paused from outside first leaves the standard library, whose locks its neighbours need.
+    if state::with(|state| state.stop_mut(me).is_some()) && frame.code().origin()? == Origin::Library {
+        return Ok(());
+    }
     stop::park(py)?;
     match event {
         Event::Start => on_start(py, frame),
@@ -133,6 +138,7 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
         code: address(&code.0),
         line,
         in_comprehension: code.is_comprehension()?,
+        in_library: code.origin()? == Origin::Library,
     };
     let (entering, search_ends) = state::with(|state| {
         let entering =

@@ -104,7 +104,7 @@ impl<'py> Code<'py> {
             || file == "<frozen runpy>"
         {
             Origin::Machinery
-        } else if file.starts_with("<frozen ") || file == "<string>" {
+        } else if file.starts_with("<frozen ") {
             Origin::Library
         } else {
             match file.strip_prefix(library) {

@@ -44,7 +44,7 @@ pub(crate) enum Mode {
         step: Option<StepId>,
         reason: Reason,
     },
-    /// To the next line anywhere, or as a wait returns.
+    /// To the next line of the user's own, or as a wait returns.
     Halt {
         step: StepId,
         reason: Reason,
@@ -65,6 +65,7 @@ pub(crate) struct Position {
     pub code: usize,
     pub line: u32,
     pub in_comprehension: bool,
+    pub in_library: bool,
 }
 
 impl Mode {
@@ -102,6 +103,7 @@ impl Mode {
     /// Why the thread stops here, if this is where it was going.
     pub fn lands_at(&self, here: &Position) -> Option<Reason> {
         match self {
+            Self::Halt { .. } if here.in_library => None,
             Self::Entry { reason, .. } | Self::Halt { reason, .. } => {
                 self.watches(here.code).then(|| reason.clone())
             }

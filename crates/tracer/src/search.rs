@@ -135,7 +135,7 @@ fn time_out(thread: ThreadHandle) {
     };
     let Some(must_pause_now) = state::with(must_pause) else { return };
     alarm::attached(|py| {
-        if must_pause_now && let Some(scene) = Scene::of_thread(py, thread)? {
+        if must_pause_now && let Some(scene) = Scene::of_running(py, thread)? {
             state::with(|state| match must_pause(state) {
                 Some(true) => state.pause_ambiguous(thread, scene),
                 _ => state.discard(scene),

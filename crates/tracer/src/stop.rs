@@ -9,7 +9,7 @@ use hopstep_protocol::debug::{Candidate, FromTracer, Paused, Reason, StepError, 
 use hopstep_protocol::{TaskId, Ticket};
 use pyo3::prelude::*;
 
-use crate::frames::{Live, View, stack_from};
+use crate::frames::{Live, Origin, View, stack_from};
 use crate::host::{host, send};
 use crate::mode::Mode;
 use crate::search::Held;
@@ -61,6 +61,13 @@ impl Scene {
 
     pub fn of_thread(py: Python<'_>, thread: ThreadHandle) -> PyResult<Option<Self>> {
         Self::new(py, stack_from(Live::of_thread(py, thread))?, Standing::InLine)
+    }
+
+    /// For a thread that is paused from outside. A call into the standard library counts as part of its line.
+    pub fn of_running(py: Python<'_>, thread: ThreadHandle) -> PyResult<Option<Self>> {
+        let is_users = |frame: &Live<'_>| frame.code().origin().is_ok_and(|origin| origin == Origin::User);
+        let innermost = Live::of_thread(py, thread).and_then(|frame| frame.outwards().find(is_users));
+        Self::new(py, stack_from(innermost)?, Standing::InLine)
     }
 
     pub fn show_line(&mut self, line: u32) {
