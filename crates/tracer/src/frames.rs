@@ -98,11 +98,7 @@ impl<'py> Code<'py> {
         let (library, hopstep) = roots(self.0.py())?;
         Ok(if let Some(module) = file.strip_prefix(hopstep) {
             if module.starts_with("kestrel/") { Origin::User } else { Origin::Machinery }
-        } else if file.contains("/cloudpickle/")
-            || file.ends_with("/bin/hopstep")
-            || file.starts_with("<frozen importlib")
-            || file == "<frozen runpy>"
-        {
+        } else if is_loader(&file) || file.ends_with("/bin/hopstep") || file == "<frozen runpy>" {
             Origin::Machinery
         } else if file.starts_with("<frozen ") {
             Origin::Library
@@ -114,6 +110,10 @@ impl<'py> Code<'py> {
             }
         })
     }
+}
+
+fn is_loader(file: &str) -> bool {
+    file.starts_with("<frozen importlib") || file.contains("/cloudpickle/")
 }
 
 pub(crate) struct Parameters {
@@ -204,6 +204,16 @@ impl<'py> Live<'py> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether this runs for an import or an unpickling that no user code asked for: the task has not begun.
+    pub fn is_loading(&self) -> PyResult<bool> {
+        let mut is_loading = false;
+        for frame in self.outwards() {
+            let code = frame.code();
+            is_loading = is_loader(&code.file()?) || (is_loading && code.origin()? != Origin::User);
+        }
+        Ok(is_loading)
     }
 
     pub fn globals(&self) -> PyResult<Bound<'py, PyDict>> {

@@ -27,7 +27,7 @@ pub fn enter(
     stop: Option<(Option<StepId>, Reason)>,
     function: &Bound<'_, PyAny>,
 ) {
-    let code = stop.as_ref().and_then(|_| Code::of_function(function)).map(|code| share(&code.0));
+    let code = Code::of_function(function).map(|code| share(&code.0));
     begin(function.py(), ticket, session, stop, code);
 }
 
@@ -55,7 +55,9 @@ fn begin(
             return;
         }
         state.trace(ticket, Some(session), &[me]);
-        if let Some((step, reason)) = stop {
+        // A pause that came while the task was loading lands where an `into` would.
+        let halt = state.halt_of(me).map(|(step, reason)| (Some(step), reason));
+        if let Some((step, reason)) = halt.or(stop) {
             state.abandon_step(me, step, StepError::Invalid, "another step stopped the task first");
             state.set_mode(me, Mode::Entry { code, step, reason });
         }
@@ -247,11 +249,7 @@ fn waited(py: Python<'_>, ticket: Ticket, landed: Option<StepId>) -> PyResult<()
         });
         (step, Reason::Follow)
     } else {
-        let halt = state::with(|state| match &state.threads.get(&me)?.mode {
-            Mode::Halt { step, reason } => Some((*step, reason.clone())),
-            _ => None,
-        });
-        let Some(halt) = halt else { return Ok(()) };
+        let Some(halt) = state::with(|state| state.halt_of(me)) else { return Ok(()) };
         halt
     };
     match Scene::of_thread(py, me)? {

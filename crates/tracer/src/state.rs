@@ -8,7 +8,7 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{FromTracer, Pace, Progress, StepError, StepId};
+use hopstep_protocol::debug::{FromTracer, Pace, Progress, Reason, StepError, StepId};
 use hopstep_protocol::{PeerId, Ticket};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -147,6 +147,14 @@ impl State {
 
     pub fn threads_of(&self, ticket: Ticket) -> Vec<ThreadHandle> {
         self.threads.iter().filter(|(_, thread)| thread.ticket == ticket).map(|(handle, _)| *handle).collect()
+    }
+
+    /// The pause that the thread has been asked for, if it has not yet landed.
+    pub fn halt_of(&self, thread: ThreadHandle) -> Option<(StepId, Reason)> {
+        match &self.threads.get(&thread)?.mode {
+            Mode::Halt { step, reason } => Some((*step, reason.clone())),
+            _ => None,
+        }
     }
 
     /// Whether breakpoints pass this thread by.
