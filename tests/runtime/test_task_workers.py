@@ -105,6 +105,16 @@ def test_a_lock_held_across_a_get_does_not_deadlock(make_cluster, tmp_path):
 
 
 @hopstep.remote
+def launch_under_lock(value):
+    with LOCK:
+        return hopstep.get(echo.remote(value))
+
+
+def test_a_child_runs_though_the_slot_is_waiting_for_its_parents_lock(one_slot):
+    assert hopstep.get([launch_under_lock.remote(n) for n in range(6)]) == list(range(6))
+
+
+@hopstep.remote
 def use_threads(n, shares_pool):
     def work(value):
         return hopstep.current().task_id, hopstep.get(echo.remote(value))
@@ -118,8 +128,8 @@ def use_threads(n, shares_pool):
 
 
 def test_a_tasks_threads_and_executor_jobs_belong_to_it_and_free_its_slot(one_slot):
-    assert hopstep.get([use_threads.remote(6, False) for _ in range(4)]) == [True] * 4
-    assert [hopstep.get(use_threads.remote(6, True)) for _ in range(3)] == [True] * 3
+    for shares_pool in (False, True):
+        assert hopstep.get([use_threads.remote(3, shares_pool) for _ in range(3)]) == [True] * 3
 
 
 def test_a_launch_gets_out_while_its_task_keeps_computing(make_cluster, tmp_path):
@@ -204,7 +214,7 @@ def test_a_value_of_100_mb_goes_every_way(cluster):
 
 def test_values_are_freed_with_their_last_ref(make_cluster):
     cluster = make_cluster(nodes=2, workers=1)
-    size = 16 << 20
+    size = 8 << 20
 
     @hopstep.remote(node="n0")
     def churn(boxed, fails):

@@ -84,7 +84,7 @@ mod _core {
         launch::{Job, job, submit},
         main,
         refs::{_ref, ObjectRef},
-        waits::{cancel, get, nodes, put, wait, when_ready, withdraw},
+        waits::{cancel, cluster_resources, get, nodes, put, wait, when_ready, withdraw},
         worker::output::print_for_task,
         worker::owner::{TaskContext, current, owned, unowned},
         worker::serve,

@@ -1,4 +1,4 @@
-//! The calls that take refs: `get`, `wait`, `cancel`; and `put` and `nodes`.
+//! The calls that take refs: `get`, `wait`, `cancel`; and `put`, and questions about the cluster.
 
 use std::time::Duration;
 
@@ -6,10 +6,10 @@ use hopstep_protocol::worker::{FromWorker, Reply, RequestId, Waiting};
 use hopstep_protocol::{ObjectId, Outcome};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyList, PyTuple};
+use pyo3::types::{IntoPyDict, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashSet;
 
-use crate::link::{Caller, Link, Port, Slot};
+use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Received};
 use crate::refs::ObjectRef;
 use crate::worker::owner;
@@ -209,10 +209,23 @@ pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<
 /// The names of the live nodes.
 #[pyfunction]
 pub fn nodes(py: Python<'_>) -> PyResult<Vec<String>> {
-    let caller = Caller::on(Link::ensure(py)?)?;
-    let request = caller.new_request();
-    match caller.ask(py, request, FromWorker::Nodes(request), Slot::Kept)? {
+    match enquire(py, FromWorker::Nodes)? {
         Reply::Nodes(names) => Ok(names),
         other => Err(errors::unexpected(&other)),
     }
+}
+
+/// `{"CPU": slots}`, over the live nodes.
+#[pyfunction]
+pub fn cluster_resources(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
+    match enquire(py, FromWorker::Slots)? {
+        Reply::Slots(slots) => [("CPU", slots as f64)].into_py_dict(py),
+        other => Err(errors::unexpected(&other)),
+    }
+}
+
+fn enquire(py: Python<'_>, question: fn(RequestId) -> FromWorker) -> PyResult<Reply> {
+    let caller = Caller::here(py)?;
+    let request = caller.new_request();
+    caller.ask(py, request, question(request), Slot::Kept)
 }
