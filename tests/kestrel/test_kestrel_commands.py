@@ -5,11 +5,13 @@ import re
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pexpect
 import psutil
 import pytest
 
+from hopstep.kestrel import demo
 from support import HOPSTEP, environment, eventually, run_hopstep
 
 LIGHT = ["--size", "short", "--warmup", 0.5, "--json"]
@@ -140,11 +142,20 @@ def demo_on_a_terminal(folder):
 
 @pytest.mark.debugger
 def test_ctrl_c_ends_the_demo_and_its_cluster(tmp_path):
-    with demo_on_a_terminal(tmp_path) as demo:
-        demo.expect("Stopped in quote")
+    with demo_on_a_terminal(tmp_path) as terminal:
+        terminal.expect("Stopped in quote")
         assert processes_under(tmp_path)
-        demo.sendintr()
-        demo.expect(pexpect.EOF)
-        assert "Traceback" not in demo.before
-        assert demo.wait() == 130
+        terminal.sendintr()
+        terminal.expect(pexpect.EOF)
+        assert "Traceback" not in terminal.before
+        assert terminal.wait() == 130
     eventually(lambda: not processes_under(tmp_path))
+
+
+@pytest.mark.debugger
+def test_the_commands_that_the_demo_suggests_reach_the_reader(shared_cluster):
+    suggested = re.search(r"Try:\n(.*)", demo.INVITATION)[1].strip().split("    ")
+    script = Path(demo.__file__).with_name("one_order.py")
+    done = run_hopstep("debug", script, input="\n".join(suggested), cluster=shared_cluster)
+    assert "***" not in done.stdout + done.stderr
+    assert re.search(r"(?s)in price_leg.*in quote.*in pick_carrier.*\n3\n.*EUR", done.stdout)

@@ -22,7 +22,7 @@ from .options import add_cluster_options, connect, has_debugger
 TASKS_PER_S = 1000
 INVITATION = """
 Your turn. Production keeps running while you debug a script that prices one order. Try:
-    break price_leg    continue    next    next    into 1    where    follow    p cheapest
+    break price_leg    continue    next    next    into 1    where    follow    p len(quotes)
 `help` lists the commands, and `quit` ends the demo.
 """
 

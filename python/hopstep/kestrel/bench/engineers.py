@@ -68,7 +68,7 @@ class Engineer:
 
     def _session(self) -> None:
         """Plays rounds until the time is up or a command fails. Detaching frees the last job."""
-        from hopstep.debug import Session
+        from hopstep.debug import MachineLost, Session, TaskFinished
 
         probe = None
         try:
@@ -80,7 +80,9 @@ class Engineer:
         except TimeIsUp:
             raise
         except Exception as error:
-            self._tally.problem("failed_commands", f"{self._doing}: {error!r}")
+            # During an outage these two are the right answers, though still misses.
+            if not (self._plan.harms_nodes and isinstance(error, MachineLost | TaskFinished)):
+                self._tally.problem("failed_commands", f"{self._doing}: {error!r}")
             self._think()
         finally:
             if probe is not None and probe.ref is not None:

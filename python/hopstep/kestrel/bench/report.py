@@ -56,17 +56,10 @@ def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
         "plan": plan,
         "shards": shards,
     }
-    report["correct"] = _is_correct(report)
+    report["correct"] = not any(counts[name] for name in ERRORS)
     report["shortfalls"] = _shortfalls(report, counts["unmeasured_nodes"])
     report["counts"] = not report["shortfalls"]
     return report | {"tally": raw}
-
-
-def _is_correct(report: Report) -> bool:
-    """A command may fail when its machine is taken out. It is still a miss."""
-    outages = any(fault["kind"] != "attach" for fault in report["plan"]["faults"])
-    errors = [name for name in ERRORS if not (outages and name == "failed_commands")]
-    return not any(report["checks"][name] for name in errors)
 
 
 def _shortfalls(report: Report, unmeasured_nodes: int) -> list[str]:

@@ -16,7 +16,7 @@ def forward(docket: Docket) -> Docket:
 
 def document(cents: int, size: int) -> bytes:
     """Stands for a quotation or a waybill. Its reader can tell whether it came whole."""
-    return cents.to_bytes(8) * (size // 8)
+    return b"%09d;" % cents * (size // 10)
 
 
 def is_intact(price: Price) -> bool:
