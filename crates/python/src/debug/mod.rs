@@ -79,7 +79,8 @@ impl tracer::Host for Host {
 pub struct Threads {
     running: SmallVec<[ThreadHandle; 1]>,
     has_begun: bool,
-    /// What came for it after its seat was won, and before its thread had Python's lock.
+    /// What came for it after its seat was won, and before its function and arguments were loaded.
+    /// A stop must not land in a module that is being imported.
     early: Vec<ToTracer>,
 }
 

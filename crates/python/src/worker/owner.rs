@@ -114,9 +114,13 @@ fn this_thread() -> u64 {
     unsafe { ffi::PyThread_get_thread_ident() }
 }
 
-fn drop_pending_interrupt(_py: Python<'_>) {
-    // SAFETY: Python's lock is held, and null clears an exception that has not been raised yet.
-    unsafe { ffi::PyThreadState_SetAsyncExc(this_thread() as c_long, std::ptr::null_mut()) };
+/// Clearing it with null would leave the interpreter's "exception pending" flag set for good, and on 3.11 the
+/// next traced call then spins for ever. Only raising it resets the flag, so it is raised in empty code.
+fn drop_pending_interrupt(py: Python<'_>) {
+    let exception = py.get_type::<PyKeyboardInterrupt>();
+    // SAFETY: Python's lock is held, and `exception` is a live exception type.
+    unsafe { ffi::PyThreadState_SetAsyncExc(this_thread() as c_long, exception.as_ptr()) };
+    drop(py.eval(c"None", Some(&PyDict::new(py)), None));
 }
 
 /// While this lives, the thread works for an attempt.

@@ -69,8 +69,6 @@ struct Task<'py> {
 pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket {
     let attempt = started.attempt.clone();
     let _working = Working::on(&attempt, false);
-    #[cfg(feature = "debugger")]
-    crate::debug::begin(py, &attempt);
     let mut task = Task { py, worker, started, inputs: SmallVec::new() };
     let loaded = task.load();
     #[cfg(feature = "debugger")]
@@ -79,6 +77,8 @@ pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket 
         worker.post(&matched);
         return attempt.ticket;
     }
+    #[cfg(feature = "debugger")]
+    crate::debug::begin(py, &attempt);
     let value = loaded.and_then(|loaded| attempt.interruptibly(py, || task.call(loaded)));
     if !worker.link().is_open() {
         die("a process that a task forked has returned from the task");
