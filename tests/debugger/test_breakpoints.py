@@ -201,13 +201,12 @@ def test_hits_past_the_limit_are_counted_reported_and_run_on(s):
     assert result(ref) == 1_019 * 1_020
 
 
-def test_a_backtrace_crosses_machines_up_to_the_client(s):
+def test_a_backtrace_crosses_machines(s):
     _, stop = stop_in(s, "double", parent.options(node="n1"), 1, "n2")
-    child, launcher, *client = stop.backtrace()
+    child, launcher = stop.backtrace()
     assert (child.function, child.node, child.task_id) == ("double", "n2", stop.task_id)
     assert (launcher.function, launcher.node) == ("parent", "n1")
     assert (launcher.file, launcher.line) == (debuggees.__file__, line("parent_launch"))
-    assert {frame.node for frame in client} == {"client"}
 
 
 @pytest.mark.parametrize(("wait", "stage"), [(True, "'waiting'"), (False, "'launching'")])
