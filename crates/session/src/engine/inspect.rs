@@ -40,7 +40,7 @@ impl Engine {
         Ok(())
     }
 
-    fn ask(&mut self, at: AttemptAt, query: Query) -> u64 {
+    pub(super) fn ask(&mut self, at: AttemptAt, query: Query) -> u64 {
         let id = self.next_serial();
         self.command(at.peer, Command::Ask { id, ticket: at.ticket, query });
         id

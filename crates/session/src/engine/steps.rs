@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AttemptAt, Candidate, Command, Motion, Progress, Reason, StepError, StepId, Target,
+    AttemptAt, Candidate, Command, Motion, Progress, Query, Reason, StepError, StepId, Target,
 };
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
+use super::errands::Expect;
+use crate::limits::ACK_WITHIN;
 use crate::{ArmedStep, CallId, Error, EventKind, Reply, Result, Stop, StopKey, Update};
 
 /// An error names at most this many candidates.
@@ -139,12 +141,22 @@ impl Engine {
             ids = all().collect();
         }
         let involved: Vec<_> = ids.iter().flat_map(|id| &self.steps[id].involved).copied().collect();
+        let origins = ids.iter().filter_map(|id| Some(self.steps[id].stop()?.at())).collect();
         for id in ids {
             self.fail_step(id, Error::Cancelled);
         }
         let landings: Vec<_> = ended.into_iter().flatten().collect();
         self.resume_these(&landings, move |engine| {
-            engine.probe(involved, move |engine, _| engine.reply(call, Ok(Reply::Done)));
+            engine.probe(involved, move |engine, _| engine.reply_after_tracers(call, origins));
+        });
+    }
+
+    /// A `Move` may still be on its way to a tracer, and until that has answered, its stop only looks usable.
+    fn reply_after_tracers(&mut self, call: CallId, mut attempts: Vec<AttemptAt>) {
+        let Some(at) = attempts.pop() else { return self.reply(call, Ok(Reply::Done)) };
+        let id = self.ask(at, Query::Source(String::new()));
+        self.gather([at.peer], Expect::Answer(id, None), ACK_WITHIN, move |engine, _| {
+            engine.reply_after_tracers(call, attempts)
         });
     }
 
