@@ -1,5 +1,6 @@
 """Finding a task, and looking around in it."""
 
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,7 +21,7 @@ from debugging import (
 )
 
 import hopstep
-from hopstep.debug import EvaluationError, NotPaused, SessionClosed, StillWaiting
+from hopstep.debug import EvaluationError, NotPaused, Session, SessionClosed, StillWaiting
 from support import eventually
 
 
@@ -277,3 +278,21 @@ def test_detaching_ends_another_threads_wait(s):
     threading.Timer(0.1, s.detach).start()
     with pytest.raises(SessionClosed):
         s.wait(None)
+
+
+def test_ctrl_c_ends_a_wait_and_leaves_the_step_armed(s, gate):
+    _, stop = stop_in(s, "gated", gated, gate, 1)
+    threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
+    with pytest.raises(KeyboardInterrupt):
+        stop.next(timeout=None)
+    gate.touch()
+    assert s.wait().line == line("gated_return")
+
+
+def test_two_sessions_see_only_their_own_work(s):
+    with Session() as other:
+        for session, x in ((s, 1), (other, 2)):
+            session.break_at("double")
+            launch(session, parent.options(node="n1"), x, "n2")
+        assert [session.wait(PATIENCE).eval("x") for session in (s, other)] == ["1", "2"]
+    assert len(s.stops()) == 1

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from debuggees import await_file, descend, double, fail, gated, parent, triple
+from debuggees import await_file, descend, double, fail, gated, parent, relay, triple
 from debugging import PATIENCE, assert_no_stop, at, event, line, result, stop_in
 
 import hopstep
@@ -84,6 +84,35 @@ def unwraps():
 @hopstep.remote
 def late_reader(gate):
     return hopstep.get(read.options(node="n3").remote([double.remote(1)], gate))
+
+
+@hopstep.remote(num_returns=2)
+def two_results():
+    return 1, 2
+
+
+@hopstep.remote
+def reads_the_second():
+    second = two_results.remote()[1]
+    return hopstep.get(second)
+
+
+@hopstep.remote
+def reads_with_another(gate):
+    ref = double.remote(1)
+    eager = read.options(node="n3").remote([ref], f"{gate}.eager")
+    return hopstep.get([ref, gated.remote(gate, 7), eager])
+
+
+@hopstep.remote
+def puts():
+    ref = hopstep.put(2)
+    return hopstep.get(triple.remote(ref))  # @puts
+
+
+@hopstep.remote(retry_exceptions=True)
+def fails_once():
+    return 1 / (hopstep.current().attempt - 1)
 
 
 def mark(name):
@@ -257,3 +286,42 @@ def test_ten_hops_down_a_recursion_and_back_up(s, cluster):
         assert (stop.task_id, stop.line) == (expected.task_id, line("descend_get"))
     stop.resume()
     assert result(ref) == 10
+
+
+def test_one_of_several_results_is_dropped_and_another_read(s):
+    _, stop = stop_in(s, "two_results", reads_the_second)
+    assert stop.follow().function == "reads_the_second"
+
+
+def test_a_get_that_still_waits_for_another_ref_has_not_read(s, gate):
+    _, stop = stop_in(s, "double", reads_with_another, gate)
+    with pytest.raises(StillWaiting):
+        stop.follow(timeout=0.3)
+    gate.with_suffix(".eager").touch()
+    assert s.wait(PATIENCE).function == "read"
+
+
+def test_follows_a_value_that_was_put(s):
+    _, stop = stop_in(s, at("puts", __file__), puts)
+    assert stop.follow("ref").function == "triple"
+
+
+def test_follows_through_a_retry_after_an_exception(s):
+    ref, stop = stop_in(s, "fails_once", relay, ["n1"], fails_once)
+    reader = stop.follow()
+    assert reader.function == "relay"
+    reader.resume()
+    assert result(ref) == 1
+
+
+def test_the_client_has_dropped_the_ref(s):
+    _, stop = stop_in(s, "double", double, 1)
+    del _
+    with pytest.raises(TaskFinished, match="dropped"):
+        stop.follow()
+
+
+@pytest.mark.parametrize("step", ["next", "step", "finish"])
+def test_stepping_off_the_end_of_a_task_follows_its_result(s, step):
+    _, stop = stop_in(s, at("double_return"), parent, 1)
+    assert getattr(stop, step)().line == line("parent_get")

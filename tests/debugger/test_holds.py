@@ -128,3 +128,13 @@ def test_a_step_goes_ahead_of_a_race_that_it_would_be_stuck_behind(s):
     assert stops["'slow'"].follow(timeout=PATIENCE).function == "race"
     s.detach()
     result(ref)
+
+
+def test_cancelling_a_caller_does_not_take_its_paused_child_down(s, log):
+    ref, stop = stop_in(s, at("noted"), relay.options(node="n1"), ["n2"], noted, log, 4)
+    hopstep.cancel(ref)
+    time.sleep(1)
+    assert stop.eval("x") == "4"
+    stop.resume()
+    with pytest.raises(TaskCancelledError):
+        result(ref)

@@ -72,6 +72,23 @@ def lingers(gate):
     return hopstep.get(refs[::2])
 
 
+@hopstep.remote
+def slow_pair(gate):
+    return hopstep.get([await_file(gate), double.remote(1), double.remote(2)][1:])  # @slow_pair
+
+
+@hopstep.remote
+def chains(gate):
+    later = double.remote(gated.remote(gate, 7))
+    return hopstep.get(later)  # @chains
+
+
+@hopstep.remote(timeout=1.5, max_retries=0)
+def hurried_pair():
+    refs = [double.options(timeout=1.5, max_retries=0).remote(x) for x in (1, 2)]  # @hurried_pair
+    return hopstep.get(refs, timeout=1.5)
+
+
 def here(mark):
     return at(mark, __file__)
 
@@ -242,3 +259,41 @@ def test_returns_its_own_landing_while_other_stops_wait(s):
     eventually(lambda: len(s.stops()) == 2)
     assert stop.into().function == "double"
     assert s.wait().function == "triple"
+
+
+def test_an_ambiguity_that_comes_by_wait_moves_the_same_stop(s, gate):
+    _, stop = stop_in(s, here("slow_pair"), slow_pair, gate)
+    with pytest.raises(StillWaiting):
+        stop.into(timeout=0.1)
+    gate.touch()
+    with pytest.raises(AmbiguousTarget):
+        s.wait()
+    assert stop.into(1).locals() == {"x": "2"}
+
+
+@pytest.mark.parametrize("by", ["variable", "task id"])
+def test_an_earlier_child_that_waits_for_its_arguments(s, gate, by):
+    _, stop = stop_in(s, here("chains"), chains, gate)
+    with pytest.raises(StillWaiting, match="arguments"):
+        stop.into("later" if by == "variable" else stop.describe("later").id, timeout=0.3)
+    gate.touch()
+    child = s.wait()
+    assert (child.line, child.locals()) == (line("double"), {"x": "7"})
+
+
+def test_held_candidates_do_not_time_out(s):
+    ref, stop = stop_in(s, here("hurried_pair"), hurried_pair)
+    with pytest.raises(AmbiguousTarget):
+        stop.into()
+    time.sleep(2)
+    child = stop.into(0)
+    time.sleep(2)
+    child.resume()
+    assert result(ref) == [2, 4]
+
+
+def test_a_breakpoint_in_the_child_does_not_stop_it_twice(s):
+    ref, stop = stop_in(s, at("parent_launch"), parent, 21)
+    s.break_at("double")
+    stop.into().resume()
+    assert result(ref) == 43

@@ -1,4 +1,4 @@
-"""Crashes are reported within 5 seconds, and a paused task outlives its callers' machines."""
+"""Crashes are reported within 5 seconds."""
 
 import os
 import signal
@@ -6,12 +6,11 @@ import threading
 import time
 
 import pytest
-from debuggees import double, gated, gated_noted, noted, notes, parent, relay
+from debuggees import double, gated, noted, notes, parent, relay
 from debugging import PATIENCE, assert_no_stop, at, event, kinds, launch, result, stop_in, within
 
 import hopstep
-from hopstep.debug import MachineLost, Session, StillWaiting
-from support import eventually
+from hopstep.debug import MachineLost, StillWaiting
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
 
@@ -19,11 +18,6 @@ both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
 @pytest.fixture
 def cluster(make_cluster):
     return make_cluster(nodes=5, node="n0")
-
-
-@hopstep.remote
-def changes_its_mind(log):
-    return hopstep.get(noted.options(node="n2").remote(log, hopstep.current().attempt))
 
 
 @hopstep.remote
@@ -139,71 +133,38 @@ def test_stepping_goes_on_without_a_control_group(s, cluster):
     assert result(ref) == 43
 
 
-@both_ways
-@pytest.mark.parametrize("victims", [["n2"], ["n1"], ["n0"], ["n1", "n2"]], ids="+".join)
-def test_a_paused_task_outlives_its_parent_grandparent_and_gateway(s, cluster, log, harm, victims):
-    top = relay.options(node="n1", timeout=6)
-    s.break_at(at("noted"))
-    ref = launch(s, top, ["n2", "n3"], noted, log, 4, timeout=6)
-    stop = s.wait(PATIENCE)
-    getattr(cluster, harm)(*victims)
-    if victims == ["n0"]:
-        cluster.wait_for_state("n0", "lost")
-    else:
-        assert event(s, "adopted").task_id == stop.task_id
-    assert_no_stop(s, 7)
-
-    assert stop.eval("x") == "4"
-    reader = stop.follow()
-    assert reader.function == "relay"
-    reader.resume()
-    assert (result(ref), notes(log)) == (8, ["began", "ended"])
-    assert "machine_lost" not in kinds(s)
-
-
-def test_a_task_that_resumes_before_its_parents_retry_still_runs_once(s, cluster, log):
-    ref, stop = stop_in(s, at("noted"), relay.options(node="n1"), ["n2"], noted, log, 4)
-    cluster.freeze("n1")
-    stop.resume()
-    assert (result(ref), notes(log)) == (8, ["began", "ended"])
-
-
-def test_a_task_whose_retried_parent_launches_something_else_is_an_orphan(s, cluster, log):
-    ref, stop = stop_in(s, at("noted"), changes_its_mind.options(node="n1"), log)
-    cluster.kill("n1")
-    assert event(s, "orphaned").task_id == stop.task_id
-    assert result(ref) == 4
-    assert stop.next().eval("doubled") == "2"
-
-
-def test_work_that_a_retry_replaces_is_never_shown(s, cluster, gate, log):
-    s.break_at(at("gated_noted"))
-    ref = launch(s, relay.options(node="n1"), ["n2"], gated_noted, gate, log, 4)
-    eventually(lambda: notes(log))
-    cluster.kill("n1")
-    event(s, "retrying")
-    gate.touch()
-    stop = s.wait(PATIENCE)
-    assert_no_stop(s, 1)
-    stop.resume()
-    assert (result(ref), notes(log).count("ended")) == (8, 1)
-
-
-def test_a_saved_job_keeps_its_session_when_its_owner_dies(cluster, log):
-    with Session(node="n3") as s:
-        s.break_at(at("noted"))
-        with s.marking():
-            job = hopstep.submit(relay.options(node="n0"), ["n2"], noted, log, 4)
-        stop = s.wait(PATIENCE)
-        cluster.kill("n0")
-        event(s, "adopted")
-        stop.follow().resume()
-        assert (job.result(PATIENCE), notes(log)) == (8, ["began", "ended"])
-
-
 def test_detach_does_not_wait_for_a_silent_machine(s, cluster):
     ref, _ = stop_in(s, "double", double.options(node="n2"), 1)
     cluster.freeze("n2")
     with within(5):
         s.detach()
     assert result(ref) == 2
+
+
+@both_ways
+def test_the_sessions_own_node_is_the_paused_tasks(s, cluster, harm):
+    s.break_at("double")
+    ref = launch(s, parent.options(node="n1"), 21, "n0")
+    stop = s.wait(PATIENCE)
+    with within(5), pytest.raises(MachineLost):
+        getattr(cluster, harm)("n0")
+        stop.next()
+    s.wait(PATIENCE).follow().resume()
+    assert result(ref) == 43
+
+
+@both_ways
+def test_a_step_survives_the_loss_of_the_sessions_own_node(s, cluster, harm):
+    ref, stop = stop_in(s, at("parent_launch"), parent.options(node="n1"), 21, "n2")
+    getattr(cluster, harm)("n0")
+    stop.into().follow().resume()
+    assert (result(ref), s.events()) == (43, [])
+
+
+def test_a_task_with_no_retries_left_drops_its_breakpoints(s, cluster):
+    ref, _ = stop_in(s, "double", double.options(node="n2", max_retries=0), 1)
+    cluster.kill("n2")
+    event(s, "breakpoints_dropped")
+    assert kinds(s) == ["machine_lost", "breakpoints_dropped"]
+    with pytest.raises(hopstep.exceptions.WorkerCrashedError):
+        result(ref)

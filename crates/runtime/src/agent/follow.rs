@@ -17,10 +17,9 @@ impl<H: Host> Runtime<H> {
             return self.take_armed(token, Some("the script has no result to follow".into()));
         }
         if self.attempt_state(ticket).is_some_and(|state| state.orphan) {
-            return self.take_armed(
-                token,
-                Some("the task's parent was lost, and nothing waits for its result yet".into()),
-            );
+            let why = "the task's parent was lost, and no retry of it has taken the task over";
+            self.fail_step(token, StepError::MachineLost, why);
+            return self.tell_armed(token.route.session, step, false);
         }
         let objects =
             (0..attempt.spec.call.options.returns).map(|index| attempt.known_as.0.result(index)).collect();
@@ -71,7 +70,7 @@ impl<H: Host> Runtime<H> {
 
     fn set_tokens(&mut self, objects: Vec<ObjectId>, token: Token) {
         self.report(token, Progress::Following(objects.len() as u32));
-        self.report_waiting(token, None, "the result is ready, and nobody has read it yet".into());
+        self.report_waiting(token, None, "a reader: the result is ready, and none has come".into());
         let mut producer = None;
         for &id in &objects {
             let Some(object) = self.objects.get_mut(&id) else { continue };

@@ -1,0 +1,204 @@
+"""A paused task outlives its callers, and is never run twice."""
+
+import os
+import signal
+
+import pytest
+from debuggees import await_file, gated, gated_noted, note, noted, notes, relay
+from debugging import PATIENCE, assert_no_stop, at, event, kinds, launch, line, result, stop_in
+
+import hopstep
+from hopstep.debug import MachineLost, Session, StillWaiting
+from support import eventually
+
+both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=5, node="n0")
+
+
+@hopstep.remote
+def changes_its_mind(log):
+    return hopstep.get(noted.options(node="n2").remote(log, hopstep.current().attempt))
+
+
+@hopstep.remote(timeout=3)
+def slow_to_relaunch(gate, log):
+    if hopstep.current().attempt > 1:
+        await_file(gate)
+    return hopstep.get(noted.options(node="n2").remote(log, 4))
+
+
+@hopstep.remote
+def twins(log):
+    return hopstep.get([noted.options(node="n2").remote(log, 4) for _ in range(2)])
+
+
+@hopstep.remote
+def reads_a_sibling(log, boxed):
+    note(log, "began")
+    return hopstep.get(boxed[0])  # @reads_a_sibling
+
+
+@hopstep.remote
+def passes_a_ref(gate, log):
+    sibling = gated.options(node="n3").remote(gate, 7)
+    return hopstep.get(reads_a_sibling.options(node="n2").remote(log, [sibling]))
+
+
+@hopstep.remote
+def tells_its_pid(log):
+    pid = os.getpid()
+    return hopstep.get(noted.options(node="n2").remote(log, 4))  # @tells_its_pid
+
+
+@both_ways
+@pytest.mark.parametrize("victims", [["n2"], ["n1"], ["n0"], ["n1", "n2"]], ids="+".join)
+def test_a_paused_task_outlives_its_parent_grandparent_and_gateway(s, cluster, log, harm, victims):
+    top = relay.options(node="n1", timeout=6)
+    s.break_at(at("noted"))
+    ref = launch(s, top, ["n2", "n3"], noted, log, 4, timeout=6)
+    stop = s.wait(PATIENCE)
+    getattr(cluster, harm)(*victims)
+    if victims == ["n0"]:
+        cluster.wait_for_state("n0", "lost")
+    else:
+        assert event(s, "adopted").task_id == stop.task_id
+    assert_no_stop(s, 7)
+
+    assert stop.eval("x") == "4"
+    reader = stop.follow()
+    assert reader.function == "relay"
+    reader.resume()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+    assert "machine_lost" not in kinds(s)
+
+
+def test_a_task_that_resumes_before_its_parents_retry_still_runs_once(s, cluster, log):
+    ref, stop = stop_in(s, at("noted"), relay.options(node="n1"), ["n2"], noted, log, 4)
+    cluster.freeze("n1")
+    stop.resume()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+
+
+def test_a_task_whose_retried_parent_launches_something_else_is_an_orphan(s, cluster, log):
+    ref, stop = stop_in(s, at("noted"), changes_its_mind.options(node="n1"), log)
+    cluster.kill("n1")
+    assert event(s, "orphaned").task_id == stop.task_id
+    assert result(ref) == 4
+    assert stop.next().eval("doubled") == "2"
+
+
+def test_work_that_a_retry_replaces_is_never_shown(s, cluster, gate, log):
+    s.break_at(at("gated_noted"))
+    ref = launch(s, relay.options(node="n1"), ["n2"], gated_noted, gate, log, 4)
+    eventually(lambda: notes(log))
+    cluster.kill("n1")
+    event(s, "retrying")
+    gate.touch()
+    stop = s.wait(PATIENCE)
+    assert_no_stop(s, 1)
+    stop.resume()
+    assert (result(ref), notes(log).count("ended")) == (8, 1)
+
+
+def test_a_saved_job_keeps_its_session_when_its_owner_dies(cluster, log):
+    with Session(node="n3") as s:
+        s.break_at(at("noted"))
+        with s.marking():
+            job = hopstep.submit(relay.options(node="n0"), ["n2"], noted, log, 4)
+        stop = s.wait(PATIENCE)
+        cluster.kill("n0")
+        event(s, "adopted")
+        stop.follow().resume()
+        assert (job.result(PATIENCE), notes(log)) == (8, ["began", "ended"])
+
+
+def test_when_only_the_parents_worker_dies(s, log):
+    ref, stop = stop_in(s, at("noted"), tells_its_pid.options(node="n1"), log)
+    os.kill(int(stop.eval("pid", frame=1)), signal.SIGKILL)
+    event(s, "adopted")
+    stop.follow().resume()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+
+
+def test_when_the_retried_parent_is_lost_too(s, log):
+    s.break_at(at("tells_its_pid", __file__), log="{pid}")
+    ref, stop = stop_in(s, at("noted"), tells_its_pid.options(node="n1"), log)
+    for losses in (1, 2):
+        os.kill([int(each.detail) for each in s.events() if each.kind == "log"][-1], signal.SIGKILL)
+        eventually(lambda n=losses: kinds(s).count("adopted") == n == kinds(s).count("log") - 1)
+    stop.resume()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+
+
+def test_equal_calls_are_each_adopted(s, cluster, log):
+    s.break_at(at("noted"))
+    ref = launch(s, twins.options(node="n1"), log)
+    eventually(lambda: len(s.stops()) == 2)
+    cluster.kill("n1")
+    eventually(lambda: kinds(s).count("adopted") == 2)
+    assert s.resume_all() == 2
+    assert (result(ref), notes(log).count("began")) == ([8, 8], 2)
+
+
+def test_the_refs_that_a_paused_task_holds_still_resolve(s, cluster, gate, log):
+    top = passes_a_ref.options(node="n1")
+    ref, stop = stop_in(s, at("reads_a_sibling", __file__), top, gate, log)
+    cluster.kill("n1")
+    event(s, "adopted")
+    gate.touch()
+    stop.resume()
+    assert (result(ref), notes(log)) == (7, ["began"])
+
+
+def test_before_the_adoption_a_task_can_be_stepped_but_not_followed(s, cluster, gate, log):
+    ref, stop = stop_in(s, at("noted"), slow_to_relaunch.options(node="n1"), gate, log)
+    cluster.kill("n1")
+    event(s, "retrying")
+    assert_no_stop(s, 4)
+    with pytest.raises(MachineLost):
+        stop.follow()
+    stop = stop.next()
+    gate.touch()
+    event(s, "adopted")
+    assert stop.follow().attempt == 2
+    s.detach()
+    assert (result(ref), notes(log)) == (8, ["began", "ended"])
+
+
+def test_a_step_within_a_task_does_not_depend_on_its_parent(s, cluster, gate):
+    ref, stop = stop_in(s, "gated", relay.options(node="n1"), ["n2"], gated, gate, 7)
+    with pytest.raises(StillWaiting):
+        stop.next(timeout=0.1)
+    cluster.kill("n1")
+    event(s, "retrying")
+    gate.touch()
+    assert s.wait(PATIENCE).line == line("gated_return")
+    s.detach()
+    assert result(ref) == 7
+
+
+@pytest.mark.parametrize("when", ["at once", "retrying"])
+def test_detaching_before_the_adoption(s, cluster, gate, log, when):
+    ref, _ = stop_in(s, at("noted"), slow_to_relaunch.options(node="n1"), gate, log)
+    cluster.kill("n1")
+    if when == "retrying":
+        event(s, "retrying")
+    s.detach()
+    gate.touch()
+    assert result(ref) == 8
+
+
+def test_a_saved_jobs_own_paused_task_outlives_the_jobs_owner(cluster, log):
+    with Session(node="n3") as s:
+        s.break_at(at("noted"))
+        with s.marking():
+            job = hopstep.submit(noted.options(node="n2"), log, 4)
+        stop = s.wait(PATIENCE)
+        cluster.kill("n0")
+        event(s, "adopted")
+        stop.next().resume()
+        assert (job.result(PATIENCE), notes(log)) == (8, ["began", "ended"])
