@@ -61,3 +61,6 @@ finds a dead guest. The price is that a gateway keeps a link to every node that 
 A stale marker can name a guest that left long ago, and marked work waits for its answer. Fifteen seconds was too long
 for that. A gateway now remembers goodbyes and answers for those guests at once, and a guest that has never answered
 and is in no directory is lost after 2.5 s.
+
+On 48 real nodes (one host), the median node had 12 sockets at rest, 49 after 3,000 jobs of nine tasks, and 12 again
+128 s after the client had left. The next jobs then ran on the sleeping channels.
