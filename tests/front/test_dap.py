@@ -3,11 +3,12 @@
 import contextlib
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from front_support import LEGS, PATIENCE, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job
 
-from support import eventually, is_running, line_of
+from support import eventually, is_running, line_of, run_script
 
 
 @pytest.fixture
@@ -94,6 +95,37 @@ def test_breakpoints_may_come_before_launch_and_threads_resume_singly(editor):
     assert editor.evaluate(second, "km > 10") == "True"
     assert editor.ask("continue", threadId=second["threadId"]) == {"allThreadsContinued": True}
     editor.ends_with("total 201")
+
+
+def test_helix_is_told_of_its_first_stop_twice(editor):
+    editor.ask("initialize", adapterID="hopstep", clientID="hx")
+    editor.ask("launch", program=str(ROUTES), stopOnEntry=True)
+    editor.ask("configurationDone")
+    assert editor.event("stopped") == editor.event("stopped")
+
+
+def test_a_running_script_and_its_tasks_can_be_paused(editor, tmp_path):
+    editor.launch(TROUBLE, args=["gated"], cwd=str(tmp_path))
+    threads = eventually(lambda: (names := editor.thread_names()) and len(names) == 2 and names)
+    script, task = threads
+    assert threads[script] == "script on client"
+    editor.ask("pause", threadId=task)
+    editor.stopped("pause", TROUBLE)
+    editor.ask("pause", threadId=script)
+    (tmp_path / "open").touch()
+    editor.ask("continue", threadId=task)
+    assert editor.stopped("pause", TROUBLE)["threadId"] == script
+
+
+def test_attach_can_catch_a_task_of_live_traffic(editor, shared_cluster):
+    editor.start("attach", catch="tiny if number == 31")
+    with ThreadPoolExecutor() as pool:
+        traffic = pool.submit(run_script, TROUBLE, "crowd", cluster=shared_cluster)
+        stop = editor.stopped("breakpoint", TROUBLE, "tiny")
+        assert editor.evaluate(stop, "number") == "31"
+        editor.ask("continue", threadId=stop["threadId"])
+        assert "result 780" in traffic.result().stdout
+    editor.event("terminated")
 
 
 def test_a_breakpoint_on_the_first_statement_stops(editor):

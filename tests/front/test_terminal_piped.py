@@ -22,12 +22,16 @@ from support import is_running, line_of, run_hopstep
 TOTAL = "^total 201$"
 
 
+def steady(transcript: str) -> list[str]:
+    """Without ids, and without the explanations of steps that a busy machine made slow."""
+    lines = re.sub(TASK_ID, "ID", transcript).splitlines()
+    return [line for line in lines if not line.startswith("Waiting for")]
+
+
 def test_the_story_has_this_transcript(shared_cluster):
     commands = f"break {at(ROUTES, 'launch')}\ncontinue\ninto\np km * 2\nfollow\nnext\nprice\n"
     transcript = debug(shared_cluster, commands, "routes.py")
-    # A busy machine may make a step slow enough to explain itself.
-    lines = [line for line in transcript.splitlines() if not re.match(r"Waiting| +\d+ ", line)]
-    assert re.sub(TASK_ID, "ID", "\n".join(lines)).splitlines() == [
+    assert [line for line in steady(transcript) if not line.startswith(" ")] == [
         f"Starting in <module> at {at(ROUTES, 'entry')} on client (the script)",
         f"(hopstep) break {at(ROUTES, 'launch')}",
         f"Breakpoint 1 at {at(ROUTES, 'launch')}",
@@ -46,6 +50,13 @@ def test_the_story_has_this_transcript(shared_cluster):
         "total 201",
         "The script exited with code 0.",
     ]
+
+
+def test_the_manuals_session_is_real(shared_cluster):
+    manual = (PROGRAMS.parents[2] / "docs" / "terminal.md").read_text()
+    shown = manual.split("$ hopstep debug routes.py\n")[1].split("```")[0]
+    commands = "\n".join(re.findall(r"^\(hopstep\) (.*)", shown, re.MULTILINE))
+    assert steady(debug(shared_cluster, commands, "routes.py")) == steady(shown)
 
 
 def test_into_works_from_the_script_and_follow_lands_in_it(shared_cluster):

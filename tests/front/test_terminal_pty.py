@@ -1,7 +1,9 @@
 """`hopstep debug` as a person meets it: on a terminal."""
 
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from subprocess import PIPE
 
 import pexpect
 import pytest
@@ -126,6 +128,26 @@ def test_a_script_that_would_never_end_can_be_ended(terminal, how):
         debugger.sendintr()
     debugger.exits_with(143)
     assert not is_running(pid)
+
+
+@pytest.mark.parametrize("embedded", [False, True])
+def test_a_killed_debugger_leaves_nothing_paused(shared_cluster, write_script, tmp_path, embedded):
+    script = write_script("""
+        import os, pathlib, hopstep
+        @hopstep.remote
+        def double(x):
+            return x * 2
+        hopstep.init()
+        pathlib.Path("pid").write_text(str(os.getpid()))
+        pathlib.Path("answer").write_text(str(hopstep.get(double.remote(21))))
+    """)
+    command = [*HOPSTEP, "debug", "-c", "break double", "-c", "continue", script]
+    env = environment(None if embedded else shared_cluster)
+    with subprocess.Popen(command, env=env, cwd=tmp_path, stdin=PIPE, stdout=PIPE) as debugger:
+        assert any(b"Breakpoint 1 in double" in line for line in debugger.stdout)
+        debugger.kill()
+    eventually(lambda: not is_running(int((tmp_path / "pid").read_text())), PATIENCE)
+    assert embedded or (tmp_path / "answer").read_text() == "42"
 
 
 def test_the_script_can_read_the_terminal(terminal, write_script):

@@ -46,6 +46,8 @@ pub struct Adapter {
     pub sources: Arc<Sources>,
     pub breakpoints: Breakpoints,
     pub stop_on_entry: bool,
+    /// Helix 25.07 starts to heed an adapter only after its first stop, and so does not move to that one.
+    pub repeat_first_stop: bool,
     debuggee: Option<Debuggee>,
     program: Program,
     configured: bool,
@@ -67,6 +69,7 @@ impl Adapter {
             sources: Arc::default(),
             breakpoints: Breakpoints::default(),
             stop_on_entry: false,
+            repeat_first_stop: false,
             debuggee: None,
             program: Program::None,
             configured: false,
@@ -147,13 +150,15 @@ impl Adapter {
     }
 
     fn initialize(&mut self, request: &Request) -> Result<Value> {
-        let Initialize { lines_start_at1, columns_start_at1, path_format } = request.arguments()?;
+        let Initialize { client_id, lines_start_at1, columns_start_at1, path_format } =
+            request.arguments()?;
         ensure!(
             path_format.is_none_or(|format| format == "path"),
             "hopstep supports only the pathFormat \"path\""
         );
         self.sources =
             Arc::new(Sources::new(lines_start_at1.unwrap_or(true), columns_start_at1.unwrap_or(true)));
+        self.repeat_first_stop = client_id.as_deref() == Some("hx");
         Ok(arguments::capabilities())
     }
 

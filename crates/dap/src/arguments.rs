@@ -21,6 +21,8 @@ impl Request {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Initialize {
+    #[serde(rename = "clientID")]
+    pub client_id: Option<String>,
     pub lines_start_at1: Option<bool>,
     pub columns_start_at1: Option<bool>,
     pub path_format: Option<String>,

@@ -158,7 +158,7 @@ impl Adapter {
         self.show_stop(stop, reason, description);
     }
 
-    fn show_stop(&self, stop: Arc<Stop>, reason: &str, description: Option<String>) {
+    fn show_stop(&mut self, stop: Arc<Stop>, reason: &str, description: Option<String>) {
         let asked_for = stop.step.is_some() || reason == "step";
         let hit = if let Reason::Breakpoint(points) = &stop.reason {
             self.breakpoints.ids(points)
@@ -171,8 +171,11 @@ impl Adapter {
             "preserveFocusHint": busy && !asked_for,
         });
         if let Some(description) = description {
-            body["description"] = printable(&description).into();
-            body["text"] = body["description"].clone();
+            // An editor shows an exception's text beside its line, and a description beside the thread.
+            body[if reason == "exception" { "text" } else { "description" }] = printable(&description).into();
+        }
+        if std::mem::take(&mut self.repeat_first_stop) {
+            self.editor.event("stopped", body.clone());
         }
         self.editor.event("stopped", body);
     }

@@ -162,10 +162,13 @@ impl Debugger {
     /// A line that is no command may be a mistyped one.
     pub(super) fn expression(&self, text: &str) -> Result<()> {
         self.print(text, str::to_owned).map_err(|error| {
-            let unparsed = ["NameError", "SyntaxError"].iter().any(|kind| error.to_string().contains(kind));
-            match unparsed || self.focus.is_none() {
-                true => anyhow!("{error}\nThat is not a command either: see `help`."),
-                false => error,
+            let is = |kind| error.to_string().starts_with(kind);
+            if is("SyntaxError") && text.contains('=') {
+                anyhow!("{error}\nOnly expressions work here: nothing in the debugger can change the job.")
+            } else if is("SyntaxError") || is("NameError") || self.focus.is_none() {
+                anyhow!("{error}\nThat is not a command either: see `help`.")
+            } else {
+                error
             }
         })
     }
