@@ -24,23 +24,31 @@ class Sample(NamedTuple):
     cpu_s: float
 
 
-def _tree_ticks(pid: int) -> int:
-    """User and system time of a process and its descendants, those that have ended too."""
-    ticks = 0
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+def _cpu_clock(pid: int) -> int:
+    """What Linux's `clock_getcpuclockid` returns, which Python does not wrap."""
+    return ~pid << 3 | 2
+
+
+def _tree_seconds(pid: int) -> float:
+    """CPU time of a process and its descendants, those that have ended too."""
+    seconds = 0.0
+    # Any process or thread may end while it is being read.
+    with contextlib.suppress(OSError):
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        ticks = sum(map(int, fields[11:15]))
+        reaped_ticks = int(fields[13]) + int(fields[14])
+        # The process's own ticks are rounded down, which adds up over hundreds of debug workers.
+        seconds = time.clock_gettime(_cpu_clock(pid)) + reaped_ticks / TICKS_PER_S
         for thread in os.listdir(f"/proc/{pid}/task"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            with contextlib.suppress(OSError):
                 children = Path(f"/proc/{pid}/task/{thread}/children").read_text().split()
-                ticks += sum(_tree_ticks(int(child)) for child in children)
-    return ticks
+                seconds += sum(_tree_seconds(int(child)) for child in children)
+    return seconds
 
 
 def sample(name: str, pid: int) -> Sample:
     boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     host = f"{socket.gethostname()} {boot}"
-    return Sample(name, pid, host, time.monotonic(), _tree_ticks(pid) / TICKS_PER_S)
+    return Sample(name, pid, host, time.monotonic(), _tree_seconds(pid))
 
 
 @hopstep.remote(num_cpus=0)
