@@ -4,7 +4,7 @@ import io
 from collections import ChainMap
 from collections.abc import Callable
 from types import CodeType
-from typing import Any
+from typing import Any, ClassVar
 
 import cloudpickle
 
@@ -19,7 +19,9 @@ def _restore_code(make: type[CodeType], args: tuple[Any, ...], filename: str) ->
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    dispatch_table = ChainMap({CodeType: _reduce_code}, *cloudpickle.Pickler.dispatch_table.maps)
+    dispatch_table: ClassVar = ChainMap(
+        {CodeType: _reduce_code}, *cloudpickle.Pickler.dispatch_table.maps
+    )
 
 
 def dumps(value: object, protocol: int = 5) -> bytes:

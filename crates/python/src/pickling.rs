@@ -7,7 +7,9 @@ use bytes::Bytes;
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::{ObjectId, Payload};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTypeError, PyValueError};
+use pyo3::ffi;
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use rustc_hash::FxHashMap;
 
@@ -18,6 +20,9 @@ use crate::refs::ObjectRef;
 const PROTOCOL: u8 = 5;
 /// Past this many objects, looking for plain data costs more than setting up cloudpickle does.
 const PLAIN_OBJECTS: u32 = 256;
+
+/// A pickle of this size or more is shared between Python and Rust, not copied.
+const SHARED_BYTES: usize = 64 << 10;
 
 enum Loading {
     /// A payload, whose refs have been granted.
@@ -59,13 +64,15 @@ pub fn dump(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pic
     let pickle = dumps.call1((value, PROTOCOL));
     let refs = DUMPING.replace(outer).unwrap_or_default();
     let pickle = pickle.map_err(|error| explain(py, error, &what()))?;
-    let bytes = pickle.cast::<PyBytes>()?.as_bytes();
+    let bytes = PyBackedBytes::from(pickle.cast_into::<PyBytes>()?);
     if bytes.len() > MAX_VALUE_BYTES {
         let (size, limit) = (bytes.len() >> 20, MAX_VALUE_BYTES >> 20);
         let problem = format!("{} would take {size} MiB, and the limit is {limit} MiB", what());
         return Err(PyValueError::new_err(problem));
     }
-    Ok(Pickled { bytes: Bytes::copy_from_slice(bytes), refs })
+    let bytes =
+        if bytes.len() < SHARED_BYTES { Bytes::copy_from_slice(&bytes) } else { Bytes::from_owner(bytes) };
+    Ok(Pickled { bytes, refs })
 }
 
 fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {
@@ -136,11 +143,25 @@ pub fn load_functions<'py>(
 }
 
 fn load_in(py: Python<'_>, bytes: Bytes, scope: Loading) -> (PyResult<Bound<'_, PyAny>>, Option<Loading>) {
-    let pickle = PyBytes::new(py, &bytes);
-    drop(bytes);
     let outer = LOADING.replace(Some(scope));
-    let value = imported!(py, "_pickle", "loads").and_then(|loads| loads.call1((pickle,)));
+    let value = unpickle(py, &bytes);
     (value, LOADING.replace(outer))
+}
+
+fn unpickle<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    let loads = imported!(py, "_pickle", "loads")?;
+    if bytes.len() < SHARED_BYTES {
+        return loads.call1((PyBytes::new(py, bytes),));
+    }
+    // SAFETY: the view is read-only and ends with this call, as `loads` copies all that it keeps.
+    let view = unsafe {
+        let start = bytes.as_ptr().cast_mut().cast();
+        Bound::from_owned_ptr_or_err(
+            py,
+            ffi::PyMemoryView_FromMemory(start, bytes.len() as isize, ffi::PyBUF_READ),
+        )?
+    };
+    loads.call1((view,))
 }
 
 pub fn record_ref(found: &Bound<'_, ObjectRef>) -> PyResult<()> {
