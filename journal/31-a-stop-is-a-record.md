@@ -13,11 +13,18 @@ Frames can be read from another thread, under Python's lock. So there is one way
 is applied wholly by the thread that receives it: `Resumed` and `Free` leave before the task wakes. With the tracer alone,
 a `next` takes 0.1 to 0.4 ms.
 
-The price: the C call that is in progress ends by itself, and so do further C calls on the same line. No new line, Python
-call, launch or wait begins. A test pauses a sleeping task, lets the sleep end, and checks that its next line has not run.
+The price: the C call that is in progress ends by itself, and so do further C calls on the same line. No new line or function
+of the user's, launch or wait begins. A test pauses a sleeping task, lets the sleep end, and checks that its next line has not run.
 
 When exactly one launch matches, `into` needs no frames, so that timer never takes Python's lock. A C call that holds the
 lock cannot delay the child.
+
+## Where a pause lands
+
+The first version stopped at the very next line of any shown frame. On a real cluster that went wrong twice. A task that polls
+for a file was paused inside `os.path.exists`, and a child on a cold worker was paused inside an import hook, holding a module's
+lock that its neighbours need. A pause now counts a call into the standard library as part of the user's line, and waits
+for a task that is still loading. `step` still enters the library, as pdb does.
 
 ## Stopping at an exception
 

@@ -27,6 +27,9 @@ The parked thread does the forking, so expressions see its thread-locals and con
 OpenBLAS showed why its handler must be skipped. The test that expected `os.fork()` *inside* the copy to be refused
 timed out instead, and passed with `OPENBLAS_NUM_THREADS=1`. The time limit contained it.
 
+The first allow-list had `newfstatat` but not the old `stat`. Our 3.11 build never calls that, and the 3.12 to 3.14 builds do, so there
+`import` in an expression found no module. It only showed in real workers, which have imported less than the test process.
+
 The confinement is against mistakes, not against an engineer with `ctypes`, who may already run any code as a task.
 Files can be opened for reading, as lazy imports need that. So reading a named pipe would take its data.
 

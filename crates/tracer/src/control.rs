@@ -71,7 +71,7 @@ pub(crate) fn trace(py: Python<'_>, ticket: Ticket, session: Option<PeerId>) {
 
 /// Pauses an attempt at its next line, or where it is if that does not come soon.
 pub(crate) fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason) {
-    // The attempt may still be loading its arguments.
+    // The attempt may not have reached `enter` yet.
     trace(py, ticket, None);
     state::with(|state| {
         if let Some((_, stop)) = state.find_stop(|stop| stop.paused.stop.ticket == ticket) {

@@ -174,8 +174,9 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
     let Launching { task, function, args, kwargs, marking } = *launching;
     let py = args.py();
     let me = ThreadHandle::current(py);
-    if marking.is_none() && !state::with(|state| state.threads.contains_key(&me)) {
-        return Ok(None);
+    if !state::with(|state| state.threads.contains_key(&me)) {
+        // A backtrace ends at the job's top task, so a client's own frames stay in the client.
+        return Ok(marking.map(|_| Box::new(LaunchDebug { marking, frames: Vec::new(), held: false })));
     }
     let frames = contained(py, || inspect::snapshot(py, &stack_from(Live::current(py))?))?;
     let held = contained(py, || {

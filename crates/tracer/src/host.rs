@@ -23,7 +23,7 @@ pub trait Host: Send + Sync {
     /// The id of `value`, if it is a ref. Neither this nor a ref's `repr` may run user code or take a lock.
     fn object_id(&self, value: &Bound<'_, PyAny>) -> Option<ObjectId>;
 
-    /// The threads of an attempt, its own first: from when its seat is won until just before `leave`.
+    /// The threads of an attempt, its own first: from when it has loaded until just before `leave`.
     /// Threads that it started count until just before `thread_ended`. Empty for any other ticket.
     fn threads(&self, py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle>;
 }
