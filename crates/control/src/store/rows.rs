@@ -16,6 +16,15 @@ pub const STATE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("state");
 /// Applying stops while the buffer is written out, so more would show in job latency.
 const BUFFER_BYTES: usize = 2 << 20;
 
+/// A longer value goes on in rows whose keys add a number to its own. redb reads a whole leaf to find that
+/// a key is absent, so one 100 MB row would slow every key that sorts beside it.
+pub const PIECE_BYTES: usize = 60 << 10;
+
+fn piece_key(key: &Key, piece: usize) -> Vec<u8> {
+    let number = (piece as u32).to_be_bytes();
+    [&key[..], if piece == 0 { &[] } else { &number }].concat()
+}
+
 pub struct Rows {
     /// `None` hides a row of `written`.
     buffer: BTreeMap<Key, Option<Vec<u8>>>,
@@ -32,8 +41,25 @@ impl Rows {
     pub fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> Fallible<T>) -> Fallible<Option<T>> {
         match self.buffer.get(key) {
             Some(value) => value.as_deref().map(read).transpose(),
-            None => self.written.get(&key[..])?.map(|value| read(value.value())).transpose(),
+            None => {
+                let mut value = Vec::new();
+                self.read_pieces(key, |piece| value.extend_from_slice(piece))?
+                    .map(|_| read(&value))
+                    .transpose()
+            }
         }
+    }
+
+    /// Returns the size of the written value.
+    fn read_pieces(&self, key: &Key, mut take: impl FnMut(&[u8])) -> Fallible<Option<usize>> {
+        let mut size = None;
+        while size.unwrap_or(0) % PIECE_BYTES == 0
+            && let Some(piece) = self.written.get(&piece_key(key, size.unwrap_or(0) / PIECE_BYTES)[..])?
+        {
+            take(piece.value());
+            *size.get_or_insert(0) += piece.value().len();
+        }
+        Ok(size)
     }
 
     /// The least key from `start` to `end` inclusive.
@@ -41,14 +67,16 @@ impl Rows {
         let buffered =
             self.buffer.range(*start..=*end).find(|(_, value)| value.is_some()).map(|(key, _)| key);
         for row in self.written.range(&start[..]..=&buffered.unwrap_or(end)[..])? {
-            let key: Key = row?.0.value().try_into()?;
-            if !self.buffer.contains_key(&key) {
+            if let Ok(key) = Key::try_from(row?.0.value())
+                && !self.buffer.contains_key(&key)
+            {
                 return Ok(Some(key));
             }
         }
         Ok(buffered.copied())
     }
 
+    /// No value is empty, as every encoding has a byte.
     pub fn put(&mut self, key: Key, value: Vec<u8>) {
         self.buffered_bytes += key.len() + value.len();
         self.buffer.insert(key, Some(value));
@@ -56,7 +84,7 @@ impl Rows {
 
     /// Returns the size of the value that was there.
     pub fn remove(&mut self, key: Key) -> Fallible<usize> {
-        let written = self.written.get(&key[..])?.map(|value| value.value().len());
+        let written = self.read_pieces(&key, |_| {})?;
         self.buffered_bytes += key.len() + written.unwrap_or(0);
         let buffered = match written {
             Some(_) => self.buffer.insert(key, None),
@@ -80,10 +108,19 @@ impl Rows {
         writing.set_durability(Durability::None)?;
         let mut table = writing.open_table(STATE)?;
         for (key, value) in changes {
-            match value {
-                Some(value) => table.insert(&key[..], &value[..])?,
-                None => table.remove(&key[..])?,
-            };
+            let mut pieces = value.iter().flat_map(|value| value.chunks(PIECE_BYTES));
+            // It goes on past the new value's end for as long as the old value did.
+            for number in 0.. {
+                let (key, piece) = (piece_key(key, number), pieces.next());
+                let old = match piece {
+                    Some(piece) => table.insert(&key[..], piece)?,
+                    None => table.remove(&key[..])?,
+                };
+                let is_whole = |piece: &[u8]| piece.len() == PIECE_BYTES;
+                if !piece.is_some_and(is_whole) && !old.is_some_and(|old| is_whole(old.value())) {
+                    break;
+                }
+            }
         }
         drop(table);
         writing.commit()?;

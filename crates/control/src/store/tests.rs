@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
 use rand::prelude::*;
@@ -48,7 +49,7 @@ fn a_damaged_store_is_an_error_and_not_an_empty_one() {
 
 #[test]
 fn buffered_rows_behave_as_one_sorted_map() {
-    const SHELF: shelf::Shelf<Vec<u8>> = shelf::Shelf::tagged(b't');
+    const SHELF: shelf::Shelf<Bytes> = shelf::Shelf::tagged(b't');
     let folder = TempDir::new().unwrap();
     let file = Database::create(folder.path().join("rows")).unwrap();
     let (mut rows, mut model) = (rows::Rows::open(&file).unwrap(), BTreeMap::new());
@@ -58,7 +59,13 @@ fn buffered_rows_behave_as_one_sorted_map() {
         match random.random_range(0..20) {
             0 => rows.flush(&file).unwrap(),
             1..10 => {
-                let value = vec![random.random(); random.random_range(0..9)];
+                // With its length, a value falls just short of whole pieces, fills them, or spills over.
+                let pieces: usize = if random.random_bool(0.1) { random.random_range(1..4) } else { 0 };
+                let value = Bytes::from(vec![
+                    random.random();
+                    (pieces * rows::PIECE_BYTES + random.random_range(0..9))
+                        .saturating_sub(5)
+                ]);
                 SHELF.put(&mut rows, key, &value).unwrap();
                 model.insert(key, value);
             }
