@@ -9,7 +9,7 @@ from debuggees import await_file, double, fan, gated, noted, notes, parent, trip
 from debugging import PATIENCE, assert_no_stop, at, launch, line, result, stop_in
 
 import hopstep
-from hopstep.debug import AmbiguousTarget, StillWaiting, TaskFinished
+from hopstep.debug import AmbiguousTarget, Session, StillWaiting, TaskFinished
 from support import eventually
 
 
@@ -297,3 +297,16 @@ def test_a_breakpoint_in_the_child_does_not_stop_it_twice(s):
     s.break_at("double")
     stop.into().resume()
     assert result(ref) == 43
+
+
+def test_an_earlier_child_that_has_just_been_offered_to_a_cold_worker(cluster, tmp_path):
+    for attempt in range(30):
+        gate = tmp_path / f"gate{attempt}"
+        with Session() as s:
+            launcher = has_earlier_child.options(node="n1")
+            ref, stop = stop_in(s, here("has_earlier_child"), launcher, gate, "n3")
+            try:
+                assert stop.into("earlier").node == "n3"
+            finally:
+                gate.touch()
+        assert result(ref) == [7, 2]
