@@ -152,8 +152,10 @@ impl Engine {
                 due.push((waiter.call, waiter.step, waiter.timeout == Some(Duration::ZERO)));
             }
         }
-        for (call, ..) in due {
-            self.time_out(call);
+        for (call, step, is_poll) in due {
+            let steps = self.steps.iter().filter(|(id, _)| !is_poll && step.is_none_or(|step| step == **id));
+            let depends: Vec<_> = steps.flat_map(|(_, step)| &step.depends).copied().collect();
+            self.probe(depends, move |engine, _| engine.time_out(call));
         }
     }
 
