@@ -7,10 +7,13 @@ The engine's `into` runs the whole line, and cannot be taken back when the line 
 |---|---|
 | Always `into`, and fall back to `step` | The local call is over by the time we know. |
 | Always `step`, and turn into `into` at the first launch | `f.remote(g(x))` would enter `g`, and it needs a new motion in the tracer. |
-| Read the statement's tokens for `.remote(` or `hopstep.submit(` | Chosen. It is also the only way to answer `stepInTargets` before the line runs. |
+| Read the statement's tokens for `.remote(` | Chosen. It is also the only way to answer `stepInTargets` before the line runs. |
 
 It misses a launch through an alias (`go = f.remote`). `stepInTargets` therefore always offers "a task that this line
 launches", and `:into` in the console does the same for editors that have no such menu.
+
+`hopstep.submit(` counted as a launch at first. But `into` did not land in a saved job when this was written: the script
+ran on and the step failed. So Step Into is an ordinary step there.
 
 A comprehension has one launch site and many launches. Its first Step Into ends ambiguous, with the launches held, and
 from then on `stepInTargets` lists them with their arguments.

@@ -12,7 +12,7 @@ tmux, entered the remote child and did not show it: the variables were the child
 | No `thread` events, and the first `stopped` sent twice | shown | shown |
 
 My first guess was half right. Helix selects any thread that is announced, and moves to a stop only if none is
-selected. But dropping the events made it worse, which that did not explain. Later versions of its source do: they mark
+selected. But dropping the events made it worse, which that did not explain. Public copies of its source do: they mark
 an adapter as the active one at the end of handling a stop, so the first stop finds none to act on. The `thread` event had
 hidden that. So the adapter sends no `thread` events, and repeats its first stop for a client that calls itself `hx`.
 

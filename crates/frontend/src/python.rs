@@ -138,26 +138,21 @@ fn parameters(head: &Statement) -> Vec<String> {
     names
 }
 
-/// The functions that the statement at `line` names in `f.remote(`, `f.options(...).remote(` or `submit(f`,
+/// The functions that the statement at `line` names in `f.remote(` or `f.options(...).remote(`,
 /// in the order of their launches.
 pub fn launches(source: &str, line: u32) -> Vec<String> {
     let Some(statement) = statements(source).into_iter().find(|it| it.lines.contains(&line)) else {
         return Vec::new();
     };
     let (mut words, mut open, mut launched) = (Vec::new(), Vec::new(), Vec::new());
-    for (index, &(token, text)) in statement.tokens.iter().enumerate() {
+    for &(token, text) in &statement.tokens {
         match token {
-            Token::Open => open.push((std::mem::take(&mut words), index)),
+            Token::Open => open.push(std::mem::take(&mut words)),
             // What stood between the brackets is dropped, so `f.options(...).remote` reads as a dotted name.
             Token::Close => {
-                let Some((before, opening)) = open.pop() else { continue };
-                words = before;
-                match words[..] {
-                    [.., name, ".", "options", ".", "remote"] | [.., name, ".", "remote"] => {
-                        launched.push(name)
-                    }
-                    [.., "hopstep" | "ray", ".", "submit"] => launched.push(statement.tokens[opening + 1].1),
-                    _ => {}
+                words = open.pop().unwrap_or_default();
+                if let [.., name, ".", "options", ".", "remote"] | [.., name, ".", "remote"] = words[..] {
+                    launched.push(name);
                 }
             }
             _ => words.push(text),
@@ -242,7 +237,6 @@ def price(other): return other
         let source = "x = total.remote(\n  legs.price.options(node=pick()).remote(a))\nlocal('f.remote(1)')  # g.remote()";
         assert_eq!(launches(source, 1), ["price", "total"]);
         assert_eq!(launches(source, 3), [""; 0]);
-        assert_eq!(launches("hopstep.submit(route, order)", 1), ["route"]);
     }
 
     #[test]
@@ -255,7 +249,7 @@ def price(other): return other
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
         #[test]
-        fn tokens_cover_any_text(source in "(def f|hopstep.submit|[(\\[{}\\]),'\"#\\\\\n @:]|\\PC){0,60}") {
+        fn tokens_cover_any_text(source in "(def f|f.remote|[(\\[{}\\]),'\"#\\\\\n @:]|\\PC){0,60}") {
             prop_assert_eq!(&tokens(&source).map(|(_, span)| &source[span]).collect::<String>(), &source);
             definition(&source, "f", 1);
             launches(&source, 1);
