@@ -158,4 +158,4 @@ def test_the_commands_that_the_demo_suggests_reach_the_reader(shared_cluster):
     script = Path(demo.__file__).with_name("one_order.py")
     done = run_hopstep("debug", script, input="\n".join(suggested), cluster=shared_cluster)
     assert "***" not in done.stdout + done.stderr
-    assert re.search(r"(?s)in price_leg.*in quote.*in pick_carrier.*\n3\n.*EUR", done.stdout)
+    assert re.search(r"(?s)in price_leg.*into quote.*to pick_carrier.*\n3\n.*EUR", done.stdout)
