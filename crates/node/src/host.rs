@@ -4,7 +4,7 @@ use hopstep_control::Control;
 use hopstep_net::Net;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::worker::ToWorker;
+use hopstep_protocol::worker::{Seat, ToWorker};
 use hopstep_protocol::{Identity, PeerId, Ticket, WorkerId};
 use hopstep_runtime::Host;
 
@@ -52,9 +52,9 @@ impl Host for NodeHost {
         self.workers.kill(worker);
     }
 
-    fn take_back(&mut self, worker: WorkerId, seat: u8, ticket: Ticket) -> bool {
+    fn take_back(&mut self, worker: WorkerId, seat: Seat) -> bool {
         // A worker that never got a ring has started nothing.
-        self.workers.link(worker).is_none_or(|link| link.take_back(seat, ticket))
+        self.workers.link(worker).is_none_or(|link| link.take_back(seat))
     }
 
     fn running(&self, worker: WorkerId) -> Option<Ticket> {

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 #[cfg(feature = "debugger")]
 use crate::debug;
+use crate::limits::SEATS;
 use crate::{Blob, BlobId, Call, JobId, Mint, ObjectId, Outcome, Payload, Printed, Spec, Stream, Ticket};
 
 /// Pairs a reply with its request. Chosen by the process that asks.
@@ -50,10 +51,26 @@ impl ToWorker {
     }
 }
 
+/// One of a worker's `SEATS` words, and what it holds for one offer. No two offers have the same, so one that
+/// was taken back cannot win the seat of a later offer of the same attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat(pub u64);
+
+impl Seat {
+    /// `offer` counts the worker's offers, from 1.
+    pub fn new(offer: u64, index: usize) -> Self {
+        Self(offer * SEATS as u64 + index as u64)
+    }
+
+    pub fn index(self) -> usize {
+        (self.0 % SEATS as u64) as usize
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub ticket: Ticket,
-    pub seat: u8,
+    pub seat: Seat,
     pub spec: Spec,
     /// From 1.
     pub attempt: u32,

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::worker::{FromWorker, ToWorker};
+use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::frames::Frames;
@@ -64,7 +64,7 @@ impl NodeEnd {
     /// Queues a message until `flush`. An offer also fills its seat.
     pub fn tell(&mut self, message: &ToWorker) {
         if let ToWorker::Run(offer) = message {
-            self.segment.header().seats[usize::from(offer.seat)].store(offer.ticket.0, SeqCst);
+            self.segment.header().seats[offer.seat.index()].store(offer.seat.0, SeqCst);
         }
         self.has_urgent |= message.is_urgent();
         // One reply may carry many values of the largest size, so this direction has no limit.
@@ -118,9 +118,9 @@ impl NodeEnd {
     }
 
     /// Withdraws an offer. False if the worker has claimed it.
-    pub fn take_back(&self, seat: u8, ticket: Ticket) -> bool {
+    pub fn take_back(&self, seat: Seat) -> bool {
         let header = self.segment.header();
-        let won = header.win_seat(seat, ticket);
+        let won = header.win_seat(seat);
         if won {
             // The worker may have written lazily because of this offer, so read once more before sleeping.
             header.node.0.store(NODE_CALLED, SeqCst);

@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use hopstep_protocol::Ticket;
 use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::worker::Seat;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::futex;
@@ -64,10 +64,9 @@ impl Header {
         &self.cursors[direction as usize]
     }
 
-    /// Empties a seat if it holds `ticket`. Of two callers, exactly one succeeds.
-    pub fn win_seat(&self, seat: u8, ticket: Ticket) -> bool {
-        let seat = self.seats.get(usize::from(seat));
-        seat.is_some_and(|seat| seat.compare_exchange(ticket.0, 0, SeqCst, SeqCst).is_ok())
+    /// Empties a seat if it still holds this offer. Of two callers, exactly one succeeds.
+    pub fn win_seat(&self, seat: Seat) -> bool {
+        self.seats[seat.index()].compare_exchange(seat.0, 0, SeqCst, SeqCst).is_ok()
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::worker::{FromWorker, ToWorker};
+use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
@@ -113,8 +113,8 @@ pub struct Signals {
 
 impl Signals {
     /// Wins an offer's seat. False if the node has taken the offer back: forget it.
-    pub fn claim(&self, seat: u8, ticket: Ticket) -> bool {
-        let won = self.segment.header().win_seat(seat, ticket);
+    pub fn claim(&self, seat: Seat) -> bool {
+        let won = self.segment.header().win_seat(seat);
         // With the last offer gone, the node may stop looking for lazy writes.
         if won && self.unannounced.load(SeqCst) && !self.has_offers() {
             self.wake_node();

@@ -4,7 +4,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::thread;
 
 use bytes::Bytes;
-use hopstep_protocol::worker::{FromWorker, Offer, ToWorker};
+use hopstep_protocol::worker::{FromWorker, Offer, Seat, ToWorker};
 use hopstep_protocol::{Blob, BlobId, Call, Function, JobId, Options, Payload, Spec, TaskId, Ticket};
 use hopstep_ring::{Doorbell, NodeEnd, WorkerEnd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -40,7 +40,7 @@ fn blob(size: usize) -> Blob {
     Blob { id: BlobId::of(&bytes), functions: Vec::new(), bytes }
 }
 
-fn offer(seat: u8, ticket: Ticket) -> ToWorker {
+fn offer(seat: Seat) -> ToWorker {
     let (task, code) = (TaskId { origin: 1, serial: 1 }, BlobId([0; 16]));
     let function = Function { group: code, index: 0 };
     let call =
@@ -48,7 +48,7 @@ fn offer(seat: u8, ticket: Ticket) -> ToWorker {
     let spec = Spec { call, job: JobId(task), depth: 0 };
     // The marker's field exists only in some builds, and zeros decode as its absence.
     let mut bytes = Vec::new();
-    hopstep_protocol::wire::encode(&(ticket, seat, spec, 1u32, [0u8; 2]), &mut bytes);
+    hopstep_protocol::wire::encode(&(Ticket(2), seat, spec, 1u32, [0u8; 2]), &mut bytes);
     ToWorker::Run(hopstep_protocol::wire::decode::<Offer>(&bytes).next().unwrap().unwrap())
 }
 
@@ -122,12 +122,12 @@ fn what_a_worker_wrote_outlives_it() {
 fn exactly_one_side_wins_each_seat() {
     let (_doorbell, mut node, WorkerEnd { signals, .. }) = link();
     for round in 0..200 {
-        let seats = || (0..64).map(|seat| (seat, Ticket(2 + round * 64 + u64::from(seat))));
-        seats().for_each(|(seat, ticket)| node.tell(&offer(seat, ticket)));
-        assert!(!signals.claim(0, Ticket(1)), "a stale offer won a seat");
+        let seats = || (0..64).map(|index| Seat::new(round + 2, index));
+        seats().for_each(|seat| node.tell(&offer(seat)));
+        assert!(!signals.claim(Seat::new(round + 1, 0)), "a stale offer won a seat");
         let (claimed, taken) = thread::scope(|scope| {
-            let worker = scope.spawn(|| seats().map(|(seat, ticket)| signals.claim(seat, ticket)).collect());
-            let taken: Vec<bool> = seats().map(|(seat, ticket)| node.take_back(seat, ticket)).collect();
+            let worker = scope.spawn(|| seats().map(|seat| signals.claim(seat)).collect());
+            let taken: Vec<bool> = seats().map(|seat| node.take_back(seat)).collect();
             let claimed: Vec<bool> = worker.join().unwrap();
             (claimed, taken)
         });
@@ -139,10 +139,14 @@ fn exactly_one_side_wins_each_seat() {
 fn a_lazy_write_is_read_whichever_side_empties_the_last_seat() {
     for worker_wins in [true, false] {
         let (_doorbell, mut node, mut worker) = link();
-        node.tell(&offer(3, Ticket(5)));
+        node.tell(&offer(Seat::new(1, 3)));
         worker.sender.send(&FromWorker::Nodes(1)).unwrap();
         assert!(worker.signals.has_offers() && node.may_sleep());
-        assert!(if worker_wins { worker.signals.claim(3, Ticket(5)) } else { node.take_back(3, Ticket(5)) });
+        assert!(if worker_wins {
+            worker.signals.claim(Seat::new(1, 3))
+        } else {
+            node.take_back(Seat::new(1, 3))
+        });
         assert!(!worker.signals.has_offers() && !node.may_sleep());
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Abort, Dep, Estate, Message, Resolved, Run, Verdict};
-use hopstep_protocol::worker::Ending;
+use hopstep_protocol::worker::{Ending, Seat};
 use hopstep_protocol::{
     BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId,
     Ticket, WorkerId,
@@ -46,7 +46,7 @@ pub enum AttemptState {
     },
     Offered {
         worker: WorkerId,
-        seat: u8,
+        seat: Seat,
     },
     Running(WorkerId),
 }

@@ -2,7 +2,7 @@
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::worker::ToWorker;
+use hopstep_protocol::worker::{Seat, ToWorker};
 use hopstep_protocol::{Identity, PeerId, Ticket, WorkerId};
 
 /// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
@@ -35,7 +35,7 @@ pub trait Host {
     fn kill_worker(&mut self, _worker: WorkerId) {}
 
     /// Withdraws an offer. False if the worker has already started it. It works during `on_worker_exit` too.
-    fn take_back(&mut self, _worker: WorkerId, _seat: u8, _ticket: Ticket) -> bool {
+    fn take_back(&mut self, _worker: WorkerId, _seat: Seat) -> bool {
         false
     }
 

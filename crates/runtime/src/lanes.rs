@@ -39,7 +39,7 @@ struct Usage {
     started: u32,
 }
 
-enum Seat {
+enum Spot {
     Idle(WorkerId),
     Behind(WorkerId),
     NewWorker,
@@ -73,7 +73,7 @@ impl<H: Host> Runtime<H> {
             AttemptState::Preparing(_) => return true,
             AttemptState::Running(_) => return false,
             AttemptState::Queued { lane } => self.lane_mut(lane).queue.remove(ticket),
-            AttemptState::Offered { worker, seat } if self.host.take_back(worker, seat, ticket) => {
+            AttemptState::Offered { worker, seat } if self.host.take_back(worker, seat) => {
                 self.leave_worker(ticket)
             }
             AttemptState::Offered { .. } => {
@@ -122,18 +122,18 @@ impl<H: Host> Runtime<H> {
             };
             let usage = self.usage(lane);
             let attempt = &self.attempts[&ticket];
-            let mut seat = self.find_seat(lane, attempt, &usage, attempt.debug.is_awaited());
-            if seat.is_none() && self.may_be_deadlocked(lane, attempt.spec.depth) {
-                seat = self.find_seat(lane, &self.attempts[&ticket], &usage, true);
+            let mut spot = self.find_spot(lane, attempt, &usage, attempt.debug.is_awaited());
+            if spot.is_none() && self.may_be_deadlocked(lane, attempt.spec.depth) {
+                spot = self.find_spot(lane, &self.attempts[&ticket], &usage, true);
             }
-            let Some(seat) = seat else { return };
+            let Some(spot) = spot else { return };
             self.lanes[lane].queue.pop();
             if self.must_claim_arguments(ticket) {
                 continue;
             }
-            let worker = match seat {
-                Seat::Idle(worker) | Seat::Behind(worker) => worker,
-                Seat::NewWorker => self.start_worker(lane, self.attempts[&ticket].spec.call.code),
+            let worker = match spot {
+                Spot::Idle(worker) | Spot::Behind(worker) => worker,
+                Spot::NewWorker => self.start_worker(lane, self.attempts[&ticket].spec.call.code),
             };
             let exclusive = self.attempts[&ticket].solo
                 && self.workers[&worker].alive == 0
@@ -193,7 +193,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// With `awaited`, the attempt starts even if there is no free slot.
-    fn find_seat(&self, lane: usize, attempt: &Attempt, usage: &Usage, awaited: bool) -> Option<Seat> {
+    fn find_spot(&self, lane: usize, attempt: &Attempt, usage: &Usage, awaited: bool) -> Option<Spot> {
         let call = &attempt.spec.call;
         if attempt.spec.depth == 0 && usage.started >= MAX_STARTED && !awaited {
             return None;
@@ -211,14 +211,14 @@ impl<H: Host> Runtime<H> {
                 !alone && (awaited || open.count() >= self.slots as usize)
             };
             let idle = idle.filter(|(_, worker)| worker.alive == 0 || shares());
-            return Some(idle.map_or(Seat::NewWorker, |(id, _)| Seat::Idle(id)));
+            return Some(idle.map_or(Spot::NewWorker, |(id, _)| Spot::Idle(id)));
         }
         let oversubscribed = usage.milli_cpus > u64::from(self.slots) * 1000;
         if attempt.solo || oversubscribed || reads_marked_result(attempt) {
             return None;
         }
         let busy = open.filter(|(_, worker)| worker.takes_offer_behind(call.options.milli_cpus));
-        busy.min_by_key(|(_, worker)| worker.runnable).map(|(id, _)| Seat::Behind(id))
+        busy.min_by_key(|(_, worker)| worker.runnable).map(|(id, _)| Spot::Behind(id))
     }
 
     /// With a slot free and nothing queued, takes back half of what waits behind the busiest worker.

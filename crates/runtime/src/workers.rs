@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::limits::SEATS;
 use hopstep_protocol::peer::Verdict;
-use hopstep_protocol::worker::ToWorker;
+use hopstep_protocol::worker::{Seat, ToWorker};
 use hopstep_protocol::{BlobId, Failure, Mint, ObjectId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -30,6 +30,7 @@ pub struct Worker {
     /// Attempts that it has been offered and is not known to have started, oldest first.
     pub offers: Vec<Ticket>,
     taken_seats: u64,
+    offers_made: u64,
     /// Its attempts; those that want the slot; and those that were interrupted and have yet to end.
     pub alive: u32,
     pub runnable: u32,
@@ -68,9 +69,10 @@ impl Worker {
         self.runnable > 1 && (self.has_woken_tasks || !self.offers.is_empty())
     }
 
-    pub fn seat(&mut self, ticket: Ticket, milli_cpus: u32, exclusive: bool, now: Duration) -> u8 {
-        let seat = self.taken_seats.trailing_ones() as u8;
-        self.taken_seats |= 1 << seat;
+    pub fn seat(&mut self, ticket: Ticket, milli_cpus: u32, exclusive: bool, now: Duration) -> Seat {
+        self.offers_made += 1;
+        let seat = Seat::new(self.offers_made, self.taken_seats.trailing_ones() as usize);
+        self.taken_seats |= 1 << seat.index();
         self.offers.push(ticket);
         if self.runnable == 0 {
             (self.still_ticks, self.turn_began) = (0, now);
@@ -81,8 +83,8 @@ impl Worker {
         seat
     }
 
-    fn vacate(&mut self, ticket: Ticket, seat: u8) {
-        self.taken_seats &= !(1 << seat);
+    fn vacate(&mut self, ticket: Ticket, seat: Seat) {
+        self.taken_seats &= !(1 << seat.index());
         if let Some(index) = self.offers.iter().position(|offer| *offer == ticket) {
             self.offers.remove(index);
         }

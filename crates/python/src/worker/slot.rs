@@ -102,7 +102,7 @@ impl Schedule {
             return false;
         };
         self.return_grants(&offer);
-        signals.claim(offer.seat, ticket)
+        signals.claim(offer.seat)
     }
 
     fn return_grants(&mut self, offer: &Offer) {
@@ -247,7 +247,7 @@ impl Schedule {
     }
 
     fn start(&mut self, Queued { offer, functions }: Queued, signals: &Signals) {
-        if !signals.claim(offer.seat, offer.ticket) {
+        if !signals.claim(offer.seat) {
             return self.return_grants(&offer);
         }
         let attempt = Arc::new(Attempt::new(&offer));
