@@ -17,9 +17,9 @@ module. A pause now waits until the function is loaded.
 
 **`into` an earlier child never landed (9 runs of 104).** It failed once in the suite. Sweeping the delay before the step
 from 0 to 22 ms put every failure at 0 or 2 ms. The node took the child's offer back, added the step, and offered it again
-in the same seat. The cold worker then read the old offer, and won the seat with it. With a new seat for each offer of
-an attempt, 240 runs at 0 to 3 ms all landed. The other fix, a serial number in the seat's word, is exact even after 64
-offers of one attempt, but changes the ring and the message; it was not built.
+in the same seat. The cold worker then read the old offer, and won the seat with it. A trial fix, a new seat for each offer of
+an attempt, landed 240 runs of 240 at 0 to 3 ms. It would fail again after 64 offers of one attempt, so the fix that was
+kept gives each offer its own value in the seat's word.
 
 **A stop looked usable after `cancel_step` (6 seeds of 6).** A random walk of steps with timeouts of 0 to 2 ms cancelled
 steps whose `Move` had reached the node but not the tracer. I had used the node's answer as the barrier. `cancel_step` now

@@ -3,6 +3,8 @@
 import signal
 import subprocess
 import sys
+import time
+from contextlib import contextmanager
 
 import pytest
 from debuggees import double, fan, gated, parent, relay
@@ -74,32 +76,48 @@ DEBUGGER = """
     stop = session.pause(sys.argv[2], timeout=30)
     print("paused", flush=True)
     input()
+    print(stop.eval("1 + 1"), *(event.kind for event in session.events()))
 """
+
+
+@contextmanager
+def debugger_process(script, cluster, job_id):
+    """Another process, which has paused the job's top-level task."""
+    command = [sys.executable, script, cluster.file, job_id]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, env=environment(), **pipes) as debugger:
+        try:
+            assert debugger.stdout.readline() == "paused\n"
+            yield debugger
+        finally:
+            debugger.kill()
 
 
 @pytest.mark.parametrize("ending", ["exit", "kill", "freeze"])
 def test_a_debugger_that_ends_without_detaching(s, cluster, gate, write_script, ending):
     ref = gated.remote(gate, 7)
-    command = [
-        sys.executable,
-        write_script(DEBUGGER),
-        cluster.file,
-        running_task(s, "gated").job_id,
-    ]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen(command, env=environment(), **pipes) as debugger:
-        try:
-            assert debugger.stdout.readline() == "paused\n"
-            gate.touch()
-            assert hopstep.wait([ref], timeout=0) == ([], [ref])
-            if ending == "exit":
-                debugger.communicate("\n", PATIENCE)
-            else:
-                debugger.send_signal(signal.SIGKILL if ending == "kill" else signal.SIGSTOP)
-            with within(5 if ending == "exit" else 25):
-                assert result(ref) == 7
-        finally:
-            debugger.kill()
+    job_id = running_task(s, "gated").job_id
+    with debugger_process(write_script(DEBUGGER), cluster, job_id) as debugger:
+        gate.touch()
+        assert hopstep.wait([ref], timeout=0) == ([], [ref])
+        if ending == "exit":
+            debugger.communicate("\n", PATIENCE)
+        else:
+            debugger.send_signal(signal.SIGKILL if ending == "kill" else signal.SIGSTOP)
+        with within(5 if ending == "exit" else 25):
+            assert result(ref) == 7
+
+
+def test_a_debugger_that_is_back_within_the_grace_time_keeps_its_stop(
+    s, cluster, gate, write_script
+):
+    gated.remote(gate, 7)
+    job_id = running_task(s, "gated").job_id
+    with debugger_process(write_script(DEBUGGER), cluster, job_id) as debugger:
+        debugger.send_signal(signal.SIGSTOP)
+        time.sleep(8)
+        debugger.send_signal(signal.SIGCONT)
+        assert debugger.communicate("\n", PATIENCE)[0] == "2 attached\n"
 
 
 def test_an_operator_sees_and_releases_a_session(s):
