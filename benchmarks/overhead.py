@@ -85,6 +85,15 @@ def compare(size: str, rounds: int, shared: list[object]) -> list[dict[str, Any]
     return [row(size, "saturation, tasks/s", rates, -1), row(size, "p99 at 70%, ms", p99s, 1)]
 
 
+def verdict(debugger: dict[str, float], control: dict[str, float]) -> str:
+    """Nothing is shown by a comparison in which a build differs from itself."""
+    if not control["low"] <= 0 <= control["high"]:
+        return "too noisy"
+    if debugger["high"] <= PROMISE:
+        return "yes"
+    return "no" if debugger["low"] > PROMISE else "unclear"
+
+
 def render(rows: list[dict[str, Any]]) -> str:
     def interval(ends: dict[str, float]) -> str:
         return "{mean:+.1%} ({low:+.1%} to {high:+.1%})".format(**ends)
@@ -97,10 +106,9 @@ def render(rows: list[dict[str, Any]]) -> str:
         medians = (
             f"{statistics.median(each['runs'][name]):,.1f}" for name in ("plain", "debugger")
         )
-        ends = each["debugger"]
-        verdict = "yes" if ends["high"] <= PROMISE else "no" if ends["low"] > PROMISE else "unclear"
-        cells = (each["size"], each["measure"], *medians, interval(ends), interval(each["control"]))
-        lines.append(f"| {' | '.join(cells)} | {verdict} |")
+        costs = each["debugger"], each["control"]
+        cells = (each["size"], each["measure"], *medians, *map(interval, costs))
+        lines.append(f"| {' | '.join(cells)} | {verdict(*costs)} |")
     return "\n".join(lines)
 
 
