@@ -31,7 +31,8 @@ The first allow-list had `newfstatat` but not the old `stat`. Our 3.11 build nev
 `import` in an expression found no module. It only showed in real workers, which have imported less than the test process.
 
 The confinement is against mistakes, not against an engineer with `ctypes`, who may already run any code as a task.
-Files can be opened for reading, as lazy imports need that. So reading a named pipe would take its data.
+Files can be opened for reading, as lazy imports need that. An audit hook refuses pipes and devices
+([75](75-assumptions.md)).
 
 ## `f_locals` is not harmless
 

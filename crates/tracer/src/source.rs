@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use pyo3::exceptions::PyWarning;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -24,7 +25,15 @@ pub(crate) fn text(py: Python<'_>, file: &str, globals: Option<&Bound<'_, PyDict
 
 /// The syntax tree of `text`. `mode` is as for Python's `compile`.
 pub(crate) fn parse<'py>(py: Python<'py>, text: &str, mode: &str) -> PyResult<Bound<'py, PyAny>> {
-    py.import("builtins")?.call_method1("compile", (text, "<expression>", mode, PYCF_ONLY_AST, true))
+    const NAME: &str = "<expression>";
+    // Parsing warns, as of `'\d'`, and the job may be recording warnings. This filter matches only ours.
+    let filters = py.import("warnings")?.getattr("filters")?;
+    let silence = ("ignore", py.None(), py.get_type::<PyWarning>(), NAME, 0).into_pyobject(py)?;
+    filters.call_method1("insert", (0, &silence))?;
+    let tree = py.import("builtins")?.call_method1("compile", (text, NAME, mode, PYCF_ONLY_AST, true));
+    // It fails only if another thread has reset the filters meanwhile.
+    let _ = filters.call_method1("remove", (silence,));
+    tree
 }
 
 /// What the engineer calls "the line": simple statements that share lines, or a compound statement's header.

@@ -5,10 +5,11 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use hopstep_protocol::wire;
-use pyo3::exceptions::PyKeyboardInterrupt;
+use pyo3::exceptions::{PyKeyboardInterrupt, PyPermissionError};
 use pyo3::ffi;
 use pyo3::prelude::*;
 use seccompiler::{
@@ -70,7 +71,11 @@ const HARMLESS_CALLS: &[libc::c_long] = &[
     libc::SYS_access,
 ];
 
+const HARMLESS_DEVICES: [&str; 3] = ["/dev/null", "/dev/zero", "/dev/urandom"];
+
 type Answer<T> = Result<T, String>;
+/// The global generator of `random`, and its state.
+type Dice<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>);
 
 /// What `work` gives in the copy, or why it gave nothing. Other threads run meanwhile.
 pub(crate) fn run<T>(py: Python<'_>, work: impl FnOnce() -> Answer<T>) -> Answer<T>
@@ -78,12 +83,13 @@ where
     T: Serialize + DeserializeOwned,
 {
     let cannot = |error: &dyn std::fmt::Display| format!("cannot fork a copy to evaluate in: {error}");
+    let dice = random_state(py).ok();
     // The copy's `PyOS_AfterFork_Child` expects to hold this lock. Taking it may let other threads run,
     // so the socket comes after it: no other fork must inherit the copy's end.
     let imports = py.import("_imp").map_err(|error| cannot(&error))?;
     imports.call_method0("acquire_lock").map_err(|error| cannot(&error))?;
     let forked = UnixStream::pair().and_then(|(ours, theirs)| match fork()? {
-        0 => serve(py, theirs, work),
+        0 => serve(py, theirs, dice, work),
         child => Ok((child, ours)),
     });
     imports.call_method0("release_lock").map_err(|error| cannot(&error))?;
@@ -136,11 +142,16 @@ fn reap(child: libc::pid_t) {
 }
 
 /// The whole life of the copy.
-fn serve<T: Serialize>(py: Python<'_>, socket: UnixStream, work: impl FnOnce() -> Answer<T>) -> ! {
+fn serve<T: Serialize>(
+    py: Python<'_>,
+    socket: UnixStream,
+    dice: Option<Dice<'_>>,
+    work: impl FnOnce() -> Answer<T>,
+) -> ! {
     guard::become_sandbox();
     let mut socket = std::fs::File::from(std::os::fd::OwnedFd::from(socket));
     let _ = catch_unwind(AssertUnwindSafe(|| {
-        let ready = confine(socket.as_raw_fd()).and_then(|()| Ok(revive_python(py)?));
+        let ready = confine(socket.as_raw_fd()).and_then(|()| Ok(revive_python(py, dice)?));
         let answer =
             ready.map_err(|error| format!("cannot evaluate safely here: {error}")).and_then(|()| work());
         let mut bytes = Vec::new();
@@ -203,10 +214,15 @@ fn filter(answer: RawFd) -> Result<BpfProgram, seccompiler::BackendError> {
 }
 
 /// Makes this the interpreter's only thread. At-fork hooks run here, already confined.
-fn revive_python(py: Python<'_>) -> PyResult<()> {
+fn revive_python(py: Python<'_>, dice: Option<Dice<'_>>) -> PyResult<()> {
     // SAFETY: this is a fresh child whose forking thread held Python's lock and the import lock.
     unsafe { ffi::PyOS_AfterFork_Child() };
+    // `random` has just reseeded itself, but an expression should draw what the task would.
+    if let Some((generator, state)) = dice {
+        py.import("_random")?.getattr("Random")?.call_method1("setstate", (generator, state))?;
+    }
     let (sys, signal) = (py.import("sys")?, py.import("_signal")?);
+    sys.call_method1("addaudithook", (wrap_pyfunction!(refuse_streams, py)?,))?;
     let discarded = py.import("_io")?.call_method0("StringIO")?;
     for stream in ["stdin", "stdout", "stderr"] {
         // Dropping the old stream would flush or close it.
@@ -216,6 +232,28 @@ fn revive_python(py: Python<'_>) -> PyResult<()> {
     signal.call_method1("signal", (libc::SIGALRM, signal.getattr("default_int_handler")?))?;
     signal.call_method1("pthread_sigmask", (libc::SIG_UNBLOCK, (libc::SIGALRM,)))?;
     Ok(())
+}
+
+/// An audit hook. Reading a pipe or a terminal takes data from the job, and seccomp cannot tell one from a file.
+#[pyfunction]
+fn refuse_streams(event: &str, arguments: &Bound<'_, PyAny>) -> PyResult<()> {
+    if event != "open" {
+        return Ok(());
+    }
+    let path = arguments.py().import("os")?.call_method1("fsdecode", (arguments.get_item(0)?,));
+    let Ok(path) = path.and_then(|path| path.extract::<PathBuf>()) else { return Ok(()) };
+    let is_stream = path.metadata().is_ok_and(|found| !found.is_file() && !found.is_dir());
+    if is_stream && !HARMLESS_DEVICES.map(Path::new).contains(&path.as_path()) {
+        return Err(PyPermissionError::new_err(format!("{} is a pipe or a device", path.display())));
+    }
+    Ok(())
+}
+
+/// An error if the job has not imported `random`.
+fn random_state(py: Python<'_>) -> PyResult<Dice<'_>> {
+    let generator = py.import("sys")?.getattr("modules")?.get_item("random")?.getattr("_inst")?;
+    let state = py.import("_random")?.getattr("Random")?.call_method1("getstate", (&generator,))?;
+    Ok((generator, state))
 }
 
 /// In the copy: interrupts `work` after `limit`, and then gives `None`, so that one value cannot hide the rest.
