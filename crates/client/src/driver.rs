@@ -1,16 +1,25 @@
-//! The client's thread: it turns the runtime between the mailbox and the network.
+//! Turns the runtime between the mailbox and the network, on the client's thread or on a caller's.
 
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use hopstep_net::{Event, Net};
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::worker::ToWorker;
+use hopstep_protocol::worker::{FromWorker, ToWorker};
 use hopstep_protocol::{Identity, PeerId, WorkerId, wire};
 use hopstep_runtime::{Host, Runtime, Settings};
-use tokio::time::{Instant, sleep_until};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::mailbox::Mailbox;
 use crate::{Delivery, GIVE_UP_AFTER};
+
+/// The longest that a note waits in the mailbox.
+const LINGER: Duration = Duration::from_millis(10);
 
 struct ClientHost {
     net: Net,
@@ -43,66 +52,136 @@ impl Host for ClientHost {
     }
 }
 
-struct Driver {
+/// Empty before the client has connected, and after its end.
+pub(crate) type Shared = Mutex<Option<Driver>>;
+
+pub(crate) struct Driver {
     runtime: Runtime<ClientHost>,
+    mailbox: Arc<Mailbox>,
+    deliver: Box<dyn FnMut(Delivery) + Send>,
+    /// The client's thread, which is woken for all that a turn leaves unfinished.
+    thread: Waker,
+    tokio: Handle,
+    born: Instant,
+    alarm: Pin<Box<Sleep>>,
+    /// Kept between turns for its capacity.
+    messages: Vec<FromWorker>,
+    /// Until then, another turn is sure to follow.
+    lingers_until: Instant,
     /// When the client fails unless a node answers first, and why.
     failure: Option<(Instant, String)>,
+    is_open: bool,
 }
 
-pub(crate) async fn run(net: Net, user: &str, mailbox: &Mailbox, mut deliver: impl FnMut(Delivery)) {
-    let settings =
-        Settings { me: net.me(), name: "client".into(), slots: 0, user: user.into(), seed: rand::random() };
-    let runtime = Runtime::new(settings, ClientHost { net, told: Vec::new() });
-    let mut driver = Driver { runtime, failure: None };
-    let start = Instant::now();
-    let mut alarm = pin!(sleep_until(start));
-    let mut messages = Vec::new();
-    let mut woken_by = None;
-    loop {
-        let now = Instant::now();
-        driver.runtime.set_time(now - start);
-        while let Some(event) = woken_by.take().or_else(|| driver.runtime.host.net.try_next()) {
-            driver.on_event(event, now);
-        }
-        let open = mailbox.take(&mut messages);
-        let runtime = &mut driver.runtime;
-        for message in messages.drain(..) {
-            runtime.on_worker(WorkerId::CLIENT, message);
-        }
-        runtime.settle();
-        runtime.host.net.flush();
-        mailbox.set_overloaded(runtime.is_overloaded());
-        if !runtime.host.told.is_empty() {
-            deliver(Delivery::Messages(std::mem::take(&mut runtime.host.told)));
-        }
-        if !open {
-            return runtime.host.net.close().await;
-        }
-        if let Some((_, why)) = driver.failure.take_if(|(at, _)| *at <= now) {
-            mailbox.close();
-            return deliver(Delivery::Failed(why));
-        }
-
-        // Waking too early is harmless, and cheaper than moving the timer on every turn.
-        let timer = runtime.next_wake().and_then(|wake| start.checked_add(wake));
-        let failure = driver.failure.as_ref().map(|(at, _)| *at);
-        let due = timer.into_iter().chain(failure).fold(now + GIVE_UP_AFTER, Instant::min);
-        if alarm.is_elapsed() || due < alarm.deadline() {
-            alarm.as_mut().reset(due);
-        }
-        tokio::select! {
-            event = runtime.host.net.next() => woken_by = Some(event),
-            () = mailbox.filled() => {}
-            () = &mut alarm => {}
-        }
+/// The whole life of the client's thread.
+pub(crate) async fn run(shared: &Shared, driver: Driver) {
+    *shared.lock() = Some(driver);
+    let mut driver = poll_fn(|_| {
+        let mut shared = shared.lock();
+        shared.iter_mut().for_each(Driver::turn);
+        shared.take_if(|driver| !driver.is_open).map_or(Poll::Pending, Poll::Ready)
+    })
+    .await;
+    match driver.failure.take_if(|(at, _)| *at <= Instant::now()) {
+        Some((_, why)) => (driver.deliver)(Delivery::Failed(why)),
+        None => driver.runtime.host.net.close().await,
     }
 }
 
 impl Driver {
+    pub async fn new(
+        net: Net,
+        user: &str,
+        mailbox: Arc<Mailbox>,
+        deliver: Box<dyn FnMut(Delivery) + Send>,
+    ) -> Self {
+        let settings = Settings {
+            me: net.me(),
+            name: "client".into(),
+            slots: 0,
+            user: user.into(),
+            seed: rand::random(),
+        };
+        let thread = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        mailbox.set_reader(thread.clone());
+        let born = Instant::now();
+        Self {
+            runtime: Runtime::new(settings, ClientHost { net, told: Vec::new() }),
+            mailbox,
+            deliver,
+            thread,
+            tokio: Handle::current(),
+            born,
+            alarm: Box::pin(sleep_until(born)),
+            messages: Vec::new(),
+            lingers_until: born,
+            failure: None,
+            is_open: true,
+        }
+    }
+
+    /// A turn on the thread of a caller that would otherwise wait for the client's.
+    pub fn turn_here(&mut self) {
+        let tokio = self.tokio.clone();
+        let _inside = tokio.enter();
+        self.turn();
+    }
+
+    fn turn(&mut self) {
+        let now = Instant::now();
+        self.runtime.set_time(now - self.born);
+        self.drain_net(now);
+        self.is_open = self.mailbox.take(&mut self.messages, now < self.lingers_until);
+        if !self.messages.is_empty() {
+            self.lingers_until = now + LINGER;
+        }
+        for message in self.messages.drain(..) {
+            self.runtime.on_worker(WorkerId::CLIENT, message);
+        }
+        self.runtime.settle();
+        self.runtime.host.net.flush();
+        self.mailbox.set_overloaded(self.runtime.is_overloaded());
+        if !self.runtime.host.told.is_empty() {
+            (self.deliver)(Delivery::Messages(std::mem::take(&mut self.runtime.host.told)));
+        }
+        if self.failure.as_ref().is_some_and(|(at, _)| *at <= now) {
+            self.mailbox.close();
+        }
+        // The net must be polled after a flush, to finish its writes and set its timers.
+        if self.drain_net(now) || self.set_alarm(now).is_ready() {
+            self.thread.wake_by_ref();
+        }
+    }
+
+    /// Does one round of IO and handles what it brought. False if that was nothing.
+    fn drain_net(&mut self, now: Instant) -> bool {
+        let context = &mut Context::from_waker(&self.thread);
+        let Poll::Ready(first) = self.runtime.host.net.poll_next(context) else { return false };
+        self.on_event(first, now);
+        while let Some(event) = self.runtime.host.net.try_next() {
+            self.on_event(event, now);
+        }
+        true
+    }
+
+    /// Waking too early is harmless, and cheaper than moving the timer on every turn.
+    fn set_alarm(&mut self, now: Instant) -> Poll<()> {
+        let wanted = [
+            self.runtime.next_wake().and_then(|wake| self.born.checked_add(wake)),
+            self.failure.as_ref().map(|(at, _)| *at),
+            Some(self.lingers_until).filter(|until| *until > now),
+        ];
+        let due = wanted.into_iter().flatten().fold(now + GIVE_UP_AFTER, Instant::min);
+        if self.alarm.is_elapsed() || due < self.alarm.deadline() {
+            self.alarm.as_mut().reset(due);
+        }
+        self.alarm.as_mut().poll(&mut Context::from_waker(&self.thread))
+    }
+
     fn on_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Batch { from, bytes } => {
-                for message in wire::decode(&bytes) {
+                for message in wire::decode_shared(&bytes) {
                     match message {
                         Ok(message) => self.runtime.on_message(from, message),
                         Err(error) => {

@@ -10,11 +10,12 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use driver::Driver;
 pub use embedded::Embedded;
 use hopstep_net::{Cluster, Net};
 use hopstep_protocol::worker::{FromWorker, ToWorker};
 use hopstep_protocol::{GuestKind, Identity, Mint, PeerId, WorkerId};
-use mailbox::Mailbox;
+use mailbox::{Due, Mailbox};
 use parking_lot::Mutex;
 
 /// A client that reaches no node for this long has failed.
@@ -30,7 +31,7 @@ pub enum Error {
     Embedded(String),
 }
 
-/// What a client tells its process, on the client's thread.
+/// What a client tells its process, on the thread that takes the turn.
 #[derive(Debug)]
 pub enum Delivery {
     /// All that one turn has to say, in order.
@@ -44,6 +45,7 @@ pub struct Client {
     peer: PeerId,
     identity: Identity,
     mailbox: Arc<Mailbox>,
+    driver: Arc<driver::Shared>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
@@ -62,12 +64,15 @@ impl Client {
         let mailbox = Arc::new(Mailbox::default());
         let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (connected, outcome) = mpsc::channel();
-        let shared = mailbox.clone();
+        let driver = Arc::new(driver::Shared::default());
+        let (its_mailbox, shared) = (mailbox.clone(), driver.clone());
         let run = async move {
             match Net::guest(&cluster, &credential, GuestKind::Client, preferred.as_deref()).await {
                 Ok(net) => {
-                    let _ = connected.send(Ok(net.me()));
-                    driver::run(net, &credential.identity().user, &shared, deliver).await;
+                    let (me, user) = (net.me(), &credential.identity().user);
+                    let driver = Driver::new(net, user, its_mailbox, Box::new(deliver)).await;
+                    let _ = connected.send(Ok(me));
+                    driver::run(&shared, driver).await;
                 }
                 Err(error) => drop(connected.send(Err(error))),
             }
@@ -78,7 +83,7 @@ impl Client {
             tokio.shutdown_background();
         })?;
         let peer = outcome.recv().map_err(io::Error::other)??;
-        Ok(Self { peer, identity, mailbox, thread: Mutex::new(Some(thread)) })
+        Ok(Self { peer, identity, mailbox, driver, thread: Mutex::new(Some(thread)) })
     }
 
     pub fn peer(&self) -> PeerId {
@@ -96,7 +101,19 @@ impl Client {
 
     /// Never blocks. A burst wakes the client's thread once. After the end, it does nothing.
     pub fn send(&self, message: FromWorker) {
-        self.mailbox.push(message);
+        self.mailbox.push(message, Due::Now);
+    }
+
+    /// `send`, for a message that can wait a few milliseconds for the next one.
+    pub fn note(&self, message: FromWorker) {
+        self.mailbox.push(message, Due::Soon);
+    }
+
+    /// `send`, for a caller that will wait for the reply. It does the client's work itself, which saves two
+    /// wake-ups, so a reply that is ready has been delivered when this returns. `deliver` must not call it.
+    pub fn ask(&self, message: FromWorker) {
+        self.mailbox.push(message, Due::OwnTurn);
+        self.driver.lock().iter_mut().for_each(Driver::turn_here);
     }
 
     /// Whether a launch should wait for room. It costs one atomic load.

@@ -1,11 +1,12 @@
 //! The hand-over from the process's threads to the client's, and the push-back the other way.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
 use std::time::Duration;
 
 use hopstep_protocol::worker::FromWorker;
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::Notify;
 
 /// Launches wait once the client's thread is this many messages behind.
 const MAX_BACKLOG: usize = 16_384;
@@ -13,7 +14,7 @@ const MAX_BACKLOG: usize = 16_384;
 #[derive(Default)]
 pub(crate) struct Mailbox {
     state: Mutex<State>,
-    filled: Notify,
+    reader: OnceLock<Waker>,
     room: Condvar,
     /// Written only under the lock.
     full: AtomicBool,
@@ -22,34 +23,57 @@ pub(crate) struct Mailbox {
 #[derive(Default)]
 struct State {
     messages: Vec<FromWorker>,
+    reader_is_woken: bool,
+    reader_lingers: bool,
     closed: bool,
 }
 
+/// When a message must be read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Due {
+    Now,
+    /// Within a few milliseconds.
+    Soon,
+    /// In the turn that the caller is about to take.
+    OwnTurn,
+}
+
 impl Mailbox {
-    pub fn push(&self, message: FromWorker) {
+    pub fn set_reader(&self, reader: Waker) {
+        self.reader.get_or_init(|| reader);
+    }
+
+    fn wake_reader(&self) {
+        self.reader.get().inspect(|reader| reader.wake_by_ref());
+    }
+
+    pub fn push(&self, message: FromWorker, due: Due) {
         let mut state = self.state.lock();
         if state.closed {
             return;
         }
         state.messages.push(message);
-        let backlog = state.messages.len();
-        if backlog == MAX_BACKLOG {
+        if state.messages.len() == MAX_BACKLOG {
             self.full.store(true, Ordering::Relaxed);
         }
-        drop(state);
-        if backlog == 1 {
-            self.filled.notify_one();
+        let is_needed = match due {
+            Due::Now => true,
+            Due::Soon => !state.reader_lingers || self.is_full(),
+            Due::OwnTurn => false,
+        };
+        if is_needed && !std::mem::replace(&mut state.reader_is_woken, true) {
+            drop(state);
+            self.wake_reader();
         }
-    }
-
-    pub async fn filled(&self) {
-        self.filled.notified().await;
     }
 
     /// Swaps the messages for the `empty` buffer. False if they are the last.
-    pub fn take(&self, empty: &mut Vec<FromWorker>) -> bool {
+    /// The reader must come again soon if it `lingers`, or if it gets any.
+    pub fn take(&self, empty: &mut Vec<FromWorker>, lingers: bool) -> bool {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.messages, empty);
+        state.reader_is_woken = false;
+        state.reader_lingers = lingers || !empty.is_empty();
         !state.closed
     }
 
@@ -76,6 +100,6 @@ impl Mailbox {
     pub fn close(&self) {
         self.state.lock().closed = true;
         self.set_overloaded(false);
-        self.filled.notify_one();
+        self.wake_reader();
     }
 }

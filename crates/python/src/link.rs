@@ -82,7 +82,7 @@ impl Link {
     pub fn note(&self, message: FromWorker) {
         match &self.port {
             _ if !self.is_open() => {}
-            Port::Client(client) => client.send(message),
+            Port::Client(client) => client.note(message),
             Port::Worker(worker) => worker.post(&message),
         }
     }
@@ -98,7 +98,7 @@ impl Link {
     /// Sends a message that must not wait even for a poll.
     #[cfg(feature = "debugger")]
     pub fn send_now(&self, message: FromWorker) {
-        self.note(message);
+        self.send(message);
         if let Port::Worker(worker) = &self.port {
             worker.announce();
         }

@@ -38,6 +38,10 @@ impl ClientPort {
         self.client.send(message);
     }
 
+    pub fn note(&self, message: FromWorker) {
+        self.client.note(message);
+    }
+
     pub fn wait_for_room(&self, py: Python<'_>) -> PyResult<()> {
         while self.client.is_overloaded() {
             py.detach(|| self.client.wait_for_room(SIGNAL_POLL));
@@ -57,9 +61,15 @@ impl ClientPort {
     pub fn ask(&self, py: Python<'_>, request: RequestId, message: FromWorker) -> PyResult<Reply> {
         let inbox = Inbox::new();
         self.replies.expect(request, Asker::Thread(inbox.clone()));
-        self.send(message);
+        let mut unsent = Some(message);
         loop {
             let answer = py.detach(|| {
+                match unsent.take() {
+                    // Many threads submit at once, and the client's thread sends theirs as one batch.
+                    Some(message @ FromWorker::Submit { .. }) => self.client.send(message),
+                    Some(message) => self.client.ask(message),
+                    None => {}
+                }
                 inbox.take().or_else(|| {
                     thread::park_timeout(SIGNAL_POLL);
                     inbox.take()
