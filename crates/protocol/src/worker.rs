@@ -87,7 +87,7 @@ pub enum Reply {
     /// `Got`, for the first reader of a followed result.
     #[cfg(feature = "debugger")]
     Landed(Vec<Outcome>, debug::StepId),
-    /// For `Wait`: ascending indices into its `objects`.
+    /// For `Wait`: ascending indices into its `objects`. Any past the first `count` are ready too.
     Ready(Vec<u32>),
     /// For `Get`.
     TimedOut,

@@ -1,6 +1,7 @@
 //! `ObjectRef`.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{ObjectId, TaskId};
@@ -18,16 +19,18 @@ pub struct ObjectRef {
     pub link: Arc<Link>,
     /// False for a ref that a shipped function captured: each call of the function holds that one.
     granted: bool,
+    /// An earlier `wait` has found it ready.
+    pub is_ready: AtomicBool,
 }
 
 impl ObjectRef {
     /// Takes over one of this process's grants.
     pub fn granted(link: &Arc<Link>, id: ObjectId) -> Self {
-        Self { id, link: link.clone(), granted: true }
+        Self { id, link: link.clone(), granted: true, is_ready: AtomicBool::new(false) }
     }
 
     pub fn captured(link: &Arc<Link>, id: ObjectId) -> Self {
-        Self { id, link: link.clone(), granted: false }
+        Self { id, link: link.clone(), granted: false, is_ready: AtomicBool::new(false) }
     }
 
     /// The id, if the ref can still be used.

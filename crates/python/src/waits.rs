@@ -1,5 +1,6 @@
 //! The calls that take refs: `get`, `wait`, `cancel`; and `put`, and questions about the cluster.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, Waiting};
@@ -15,7 +16,11 @@ use crate::refs::ObjectRef;
 use crate::worker::owner;
 use crate::{errors, options};
 
+/// A `wait` for more refs than this is answered, if it can be, from what earlier ones have found.
+const LONG_LIST: usize = 64;
+
 type Refs<'py> = Vec<Bound<'py, ObjectRef>>;
+type Parted<'py> = (Bound<'py, PyList>, Bound<'py, PyList>);
 
 /// The refs in a list or tuple, or `None` if it is neither.
 fn listed<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Option<Refs<'py>>> {
@@ -123,15 +128,18 @@ pub fn wait<'py>(
     num_returns: i64,
     timeout: Option<f64>,
     fetch_local: bool,
-) -> PyResult<(Refs<'py>, Refs<'py>)> {
+) -> PyResult<Parted<'py>> {
     // Ray's keyword. Values are fetched by `get`.
     let _ = fetch_local;
-    let timeout = options::seconds(timeout)?;
+    let (py, timeout) = (object_refs.py(), options::seconds(timeout)?);
+    if let Some(parted) = already_found(object_refs, num_returns)? {
+        return Ok(parted);
+    }
     let refs = listed(object_refs, "wait")?.ok_or_else(|| {
         PyTypeError::new_err(format!("wait() takes a list of ObjectRefs, not a {}", object_refs.get_type()))
     })?;
     if refs.is_empty() {
-        return Ok((Vec::new(), refs));
+        return Ok((PyList::empty(py), PyList::empty(py)));
     }
     if !(1..=refs.len() as i64).contains(&num_returns) {
         let problem = format!("num_returns must be from 1 to the number of refs, {}", refs.len());
@@ -148,12 +156,46 @@ pub fn wait<'py>(
     };
     #[cfg(feature = "debugger")]
     hopstep_tracer::after_wait(object_refs.py(), caller.ticket(), None)?;
-    let mut indices = indices.into_iter().take(count as usize).peekable();
-    let (mut ready, mut rest) = (Vec::new(), Vec::with_capacity(refs.len()));
-    for (one, index) in refs.into_iter().zip(0..) {
-        if indices.next_if_eq(&index).is_some() { &mut ready } else { &mut rest }.push(one);
+    let mut indices: Vec<_> = indices.into_iter().map(|index| index as usize).collect();
+    indices.iter().for_each(|index| refs[*index].get().is_ready.store(true, Relaxed));
+    indices.truncate(count as usize);
+    part(PyList::new(py, refs)?, &indices)
+}
+
+/// So a loop that takes refs from a long list one at a time costs a copy of the list, and no message.
+fn already_found<'py>(refs: &Bound<'py, PyAny>, count: i64) -> PyResult<Option<Parted<'py>>> {
+    let long = refs.cast::<PyList>().ok().filter(|list| list.len() > LONG_LIST);
+    let Some((list, count @ 1..)) = long.zip(usize::try_from(count).ok()) else { return Ok(None) };
+    let mut indices = Vec::new();
+    for (index, item) in list.iter().enumerate() {
+        let Ok(one) = item.cast_exact::<ObjectRef>().map(Bound::get) else { break };
+        if one.is_ready.load(Relaxed) && one.link.is_open() {
+            indices.push(index);
+        }
+        if indices.len() == count {
+            let parted = part(list.get_slice(0, list.len()), &indices)?;
+            #[cfg(feature = "debugger")]
+            {
+                hopstep_tracer::before_wait(refs.py(), &[])?;
+                hopstep_tracer::after_wait(refs.py(), Caller::on(one.link.clone())?.ticket(), None)?;
+            }
+            return Ok(Some(parted));
+        }
     }
-    Ok((ready, rest))
+    Ok(None)
+}
+
+/// Moves the items at the ascending `indices` out of `rest`.
+fn part<'py>(rest: Bound<'py, PyList>, indices: &[usize]) -> PyResult<Parted<'py>> {
+    let py = rest.py();
+    let ready = indices.iter().map(|index| rest.get_item(*index)).collect::<PyResult<Vec<_>>>()?;
+    let ready = PyList::new(py, ready)?;
+    if let [only] = indices {
+        return rest.del_item(*only).map(|()| (ready, rest));
+    }
+    let mut indices = indices.iter().peekable();
+    let others = rest.iter().enumerate().filter(|(index, _)| indices.next_if_eq(&index).is_none());
+    Ok((ready, PyList::new(py, others.map(|(_, one)| one).collect::<Vec<_>>())?))
 }
 
 /// Has `callback` called on another thread once `get` would not block. Returns an id for `withdraw`.

@@ -109,12 +109,10 @@ impl<H: Host> Runtime<H> {
     }
 
     fn reply_ready(&mut self, key: u64) {
-        let Some(request @ Request { goal: Goal::Ready { count, .. }, .. }) = self.requests.get(&key) else {
-            return;
-        };
+        let Some(request) = self.requests.get(&key) else { return };
         let ready =
             (0..).zip(&request.objects).filter(|(_, id)| !self.is_pending(**id)).map(|(index, _)| index);
-        self.reply(key, Reply::Ready(ready.take(*count as usize).collect()));
+        self.reply(key, Reply::Ready(ready.collect()));
     }
 
     /// Hands values, or one error, to user code.
