@@ -18,13 +18,13 @@ def _restore_code(make: type[CodeType], args: tuple[Any, ...], filename: str) ->
     return make(*args).replace(co_filename=filename)
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     dispatch_table: ClassVar = ChainMap(
         {CodeType: _reduce_code}, *cloudpickle.Pickler.dispatch_table.maps
     )
 
 
-def dumps(value: object, protocol: int = 5) -> bytes:
+def dumps(value: object) -> bytes:
     file = io.BytesIO()
-    _Pickler(file, protocol).dump(value)
+    Pickler(file, protocol=5).dump(value)
     return file.getvalue()

@@ -140,6 +140,30 @@ def test_wait_keeps_the_given_order_and_returns_no_more_than_asked(tmp_path):
     assert hopstep.wait([slow]) == ([slow], [])
 
 
+def test_a_long_list_is_waited_for_piece_by_piece(tmp_path):
+    slow = gated.remote(tmp_path / "go")
+    quick = [hopstep.put(n) for n in range(300)]
+    rest, taken = [slow, *quick], []
+    while len(rest) > 2:
+        given = rest.copy()
+        ready, left = hopstep.wait(rest, num_returns=1 + len(taken) % 3 // 2)
+        assert rest == given and left == [ref for ref in given if ref not in ready]
+        rest, taken = left, taken + ready
+    assert taken == quick[: len(taken)] and rest[0] == slow
+    assert hopstep.wait([slow, *quick], num_returns=301, timeout=0) == (quick, [slow])
+    (tmp_path / "go").touch()
+
+
+@pytest.mark.parametrize("size", [60_000, 300_000, 5_000_000])
+def test_large_values_of_each_kind_arrive_whole(size):
+    noise = numpy.random.default_rng(size).bytes(size)
+    columns = numpy.asfortranarray(numpy.frombuffer(noise, "u1").reshape(100, -1))
+    mixed = [noise, bytearray(noise), noise.hex(), 7]
+    assert hopstep.get([echo.remote(noise), echo.remote(hopstep.put(mixed))]) == [noise, mixed]
+    for array in columns, columns[::2, ::3]:
+        assert numpy.array_equal(hopstep.get(echo.remote(array)), array)
+
+
 def test_bad_arguments_to_get_wait_and_put():
     ref = hopstep.put(1)
     for kind, words, call in [

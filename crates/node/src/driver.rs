@@ -146,8 +146,8 @@ impl Driver {
         }
     }
 
-    fn on_batch(&mut self, from: PeerId, batch: &[u8]) {
-        for message in wire::decode(batch) {
+    fn on_batch(&mut self, from: PeerId, batch: &Bytes) {
+        for message in wire::decode_shared(batch) {
             match message {
                 Ok(message) => self.runtime.on_message(from, message),
                 Err(error) => {

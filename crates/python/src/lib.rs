@@ -11,7 +11,9 @@ mod group;
 mod inbox;
 mod launch;
 mod link;
+mod memory;
 mod options;
+mod pickle_files;
 mod pickling;
 mod refs;
 #[cfg(feature = "debugger")]

@@ -7,22 +7,22 @@ use bytes::Bytes;
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::{ObjectId, Payload};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTypeError, PyValueError};
-use pyo3::ffi;
+use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use rustc_hash::FxHashMap;
 
 use crate::imported;
 use crate::link::Link;
+use crate::pickle_files::{Sink, Source};
 use crate::refs::ObjectRef;
 
 const PROTOCOL: u8 = 5;
 /// Past this many objects, looking for plain data costs more than setting up cloudpickle does.
 const PLAIN_OBJECTS: u32 = 256;
 
-/// A pickle of this size or more is shared between Python and Rust, not copied.
-const SHARED_BYTES: usize = 64 << 10;
+/// A pickle or a `bytes` of this size goes through `pickle_files`, which saves a copy.
+const LONG_BYTES: usize = 64 << 10;
 
 enum Loading {
     /// A payload, whose refs have been granted.
@@ -55,24 +55,28 @@ pub fn ids(refs: &[Py<ObjectRef>]) -> impl Iterator<Item = ObjectId> + '_ {
 /// Pickles `value`. Errors call it `what`.
 pub fn dump(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pickled> {
     let py = value.py();
-    let dumps = if is_plain(value, &mut { PLAIN_OBJECTS }) {
-        imported!(py, "_pickle", "dumps")?
-    } else {
-        imported!(py, "hopstep._pickler", "dumps")?
-    };
     let outer = DUMPING.replace(Some(Vec::new()));
-    let pickle = dumps.call1((value, PROTOCOL));
+    let bytes = pickle(value);
     let refs = DUMPING.replace(outer).unwrap_or_default();
-    let pickle = pickle.map_err(|error| explain(py, error, &what()))?;
-    let bytes = PyBackedBytes::from(pickle.cast_into::<PyBytes>()?);
+    let bytes = bytes.map_err(|error| explain(py, error, &what()))?;
     if bytes.len() > MAX_VALUE_BYTES {
         let (size, limit) = (bytes.len() >> 20, MAX_VALUE_BYTES >> 20);
         let problem = format!("{} would take {size} MiB, and the limit is {limit} MiB", what());
         return Err(PyValueError::new_err(problem));
     }
-    let bytes =
-        if bytes.len() < SHARED_BYTES { Bytes::copy_from_slice(&bytes) } else { Bytes::from_owner(bytes) };
     Ok(Pickled { bytes, refs })
+}
+
+fn pickle(value: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+    let py = value.py();
+    if is_plain(value, &mut { PLAIN_OBJECTS }) {
+        let pickle = imported!(py, "_pickle", "dumps")?.call1((value, PROTOCOL))?;
+        return Ok(Bytes::copy_from_slice(pickle.cast::<PyBytes>()?.as_bytes()));
+    }
+    let sink = Bound::new(py, Sink::default())?;
+    let pickler = imported!(py, "hopstep._pickler", "Pickler")?.call1((&sink, PROTOCOL))?;
+    pickler.call_method1(intern!(py, "dump"), (value,))?;
+    Ok(std::mem::take(&mut sink.borrow_mut().0).into_boxed_slice().into())
 }
 
 fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {
@@ -100,10 +104,10 @@ fn is_plain(value: &Bound<'_, PyAny>, budget: &mut u32) -> bool {
         dict.iter().all(|(key, item)| is_plain(&key, budget) && is_plain(&item, budget))
     } else if let Ok(list) = value.cast_exact::<PyList>() {
         list.iter().all(|item| is_plain(&item, budget))
+    } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
+        bytes.as_bytes().len() < LONG_BYTES
     } else {
-        value.is_exact_instance_of::<PyBytes>()
-            || value.is_exact_instance_of::<PyBool>()
-            || value.is_exact_instance_of::<ObjectRef>()
+        value.is_exact_instance_of::<PyBool>() || value.is_exact_instance_of::<ObjectRef>()
     }
 }
 
@@ -144,24 +148,16 @@ pub fn load_functions<'py>(
 
 fn load_in(py: Python<'_>, bytes: Bytes, scope: Loading) -> (PyResult<Bound<'_, PyAny>>, Option<Loading>) {
     let outer = LOADING.replace(Some(scope));
-    let value = unpickle(py, &bytes);
+    let value = unpickle(py, bytes);
     (value, LOADING.replace(outer))
 }
 
-fn unpickle<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    let loads = imported!(py, "_pickle", "loads")?;
-    if bytes.len() < SHARED_BYTES {
-        return loads.call1((PyBytes::new(py, bytes),));
+fn unpickle(py: Python<'_>, bytes: Bytes) -> PyResult<Bound<'_, PyAny>> {
+    if bytes.len() < LONG_BYTES {
+        imported!(py, "_pickle", "loads")?.call1((PyBytes::new(py, &bytes),))
+    } else {
+        imported!(py, "_pickle", "load")?.call1((Source(bytes),))
     }
-    // SAFETY: the view is read-only and ends with this call, as `loads` copies all that it keeps.
-    let view = unsafe {
-        let start = bytes.as_ptr().cast_mut().cast();
-        Bound::from_owned_ptr_or_err(
-            py,
-            ffi::PyMemoryView_FromMemory(start, bytes.len() as isize, ffi::PyBUF_READ),
-        )?
-    };
-    loads.call1((view,))
 }
 
 pub fn record_ref(found: &Bound<'_, ObjectRef>) -> PyResult<()> {

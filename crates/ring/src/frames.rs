@@ -1,5 +1,6 @@
 //! Messages in a stream of bytes: each is its length, then its encoding.
 
+use bytes::Bytes;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::wire;
 use serde::Serialize;
@@ -52,9 +53,20 @@ impl Frames {
             return Err(RingError::TooLarge(length));
         }
         let Some(body) = rest.get(..length as usize) else { return Ok(None) };
+        if body.len() > KEPT_BYTES {
+            return self.pop_large(body.len()).map(Some);
+        }
         let message = wire::decode(body).next().ok_or(RingError::Corrupt)??;
         self.consume(PREFIX_BYTES + body.len());
         Ok(Some(message))
+    }
+
+    /// Gives the buffer itself to the message, so that its value is not copied.
+    fn pop_large<T: DeserializeOwned>(&mut self, length: usize) -> Result<T, RingError> {
+        let start = std::mem::take(&mut self.consumed) + PREFIX_BYTES;
+        let rest = self.bytes.split_off(start + length);
+        let body = Bytes::from(std::mem::replace(&mut self.bytes, rest)).slice(start..);
+        Ok(wire::decode_shared(&body).next().ok_or(RingError::Corrupt)??)
     }
 
     pub fn unread(&self) -> &[u8] {

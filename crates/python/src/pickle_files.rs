@@ -1,0 +1,62 @@
+//! The files that pickles are written to and read from. A large buffer is copied once, into huge pages.
+
+use bytes::{Buf, Bytes};
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::exceptions::PyBufferError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::memory;
+
+#[pyclass(module = "hopstep._core")]
+#[derive(Default)]
+pub struct Sink(pub Vec<u8>);
+
+#[pymethods]
+impl Sink {
+    fn write(&mut self, data: &Bound<'_, PyAny>) -> PyResult<()> {
+        if let Ok(bytes) = data.cast::<PyBytes>() {
+            self.0.extend_from_slice(bytes.as_bytes());
+            return Ok(());
+        }
+        let buffer = PyUntypedBuffer::get(data)?;
+        if !buffer.is_c_contiguous() && !buffer.is_fortran_contiguous() {
+            return Err(PyBufferError::new_err("a pickled buffer must be contiguous"));
+        }
+        // SAFETY: a contiguous buffer is this many bytes, which stay in place while it is held.
+        self.0.extend_from_slice(unsafe {
+            std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes())
+        });
+        Ok(())
+    }
+}
+
+#[pyclass(module = "hopstep._core")]
+pub struct Source(pub Bytes);
+
+#[pymethods]
+impl Source {
+    fn read<'py>(&mut self, py: Python<'py>, count: usize) -> Bound<'py, PyBytes> {
+        PyBytes::new(py, &self.0.split_to(count.min(self.0.len())))
+    }
+
+    fn readline<'py>(&mut self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        self.read(py, self.0.iter().position(|byte| *byte == b'\n').map_or(usize::MAX, |end| end + 1))
+    }
+
+    /// The unpickler gives it the memory of a new `bytes` or `bytearray`, still untouched.
+    fn readinto(&mut self, target: &Bound<'_, PyAny>) -> PyResult<usize> {
+        let buffer = PyUntypedBuffer::get(target)?;
+        if buffer.readonly() || !buffer.is_c_contiguous() {
+            return Err(PyBufferError::new_err("readinto needs a writable, contiguous buffer"));
+        }
+        let (start, count) = (buffer.buf_ptr().cast(), buffer.len_bytes().min(self.0.len()));
+        if count >= memory::LARGE_BYTES {
+            memory::use_huge_pages(start, count);
+        }
+        // SAFETY: the buffer is writable, holds at least `count` bytes, and is no part of the pickle.
+        unsafe { std::ptr::copy_nonoverlapping(self.0.as_ptr(), start, count) };
+        self.0.advance(count);
+        Ok(count)
+    }
+}
