@@ -84,6 +84,7 @@ def _add_engineer_options(parser: argparse.ArgumentParser) -> None:
         metavar="KIND[:NODE]@SECOND",
         help="kill or freeze a local node, or attach to a running job; may be repeated",
     )
+    add("--outside-faults", action="store_true", help="expect nodes to be lost by other means")
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -137,6 +138,7 @@ def _plan(args: argparse.Namespace) -> Plan:
         faults=tuple(args.fault),
         shards=shards,
         generators=generators,
+        outside_faults=args.outside_faults,
     )
 
 

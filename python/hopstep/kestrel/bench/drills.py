@@ -19,11 +19,12 @@ CALLERS_TIMEOUT_S = 2.0
 ATTACH_WITHIN_MS = 1500
 
 
-def long_pause(plan: Plan) -> Tally:
+def long_pause(seconds: float, seed: int, may_retry: bool, node: str | None = None) -> Tally:
     """Pauses a quote while it, its callers and their `get`s all have 2 s timeouts."""
-    timed = {name: {"timeout": CALLERS_TIMEOUT_S} for name in ("price_route", "price_leg", "quote")}
+    timeout: dict[str, object] = {"timeout": CALLERS_TIMEOUT_S}
+    timed = {"price_route": timeout, "price_leg": timeout, "quote": timeout | {"node": node}}
     probe = Probe(
-        OrderBook(f"pause {plan.seed}", median_steps=0).order(legs=1, quotes=1),
+        OrderBook(f"pause {seed}", median_steps=0).order(legs=1, quotes=1),
         docket(1, traced=True, options=timed, patience=CALLERS_TIMEOUT_S),
     )
     tally = Tally()
@@ -35,7 +36,7 @@ def long_pause(plan: Plan) -> Tally:
         waiting = client.submit(lambda: hopstep.get(probe.ref, timeout=CALLERS_TIMEOUT_S))
         # The breakpoint stays, so a second run of the quote would stop on it too.
         try:
-            again = session.wait(timeout=plan.pause)
+            again = session.wait(timeout=seconds)
             tally.problem("failed_drills", f"the paused task ran again, on {again.node}")
             return tally
         except StillWaiting:
@@ -43,11 +44,11 @@ def long_pause(plan: Plan) -> Tally:
         price = waiting.result(PATIENCE_S)
     probe.check(price, tally)
     retried = [role for role, (*_, attempt) in price["sightings"].items() if attempt > 1]
-    if retried and not plan.harms_nodes:
+    if retried and not may_retry:
         tally.problem("failed_drills", f"retried during the pause: {', '.join(retried)}")
     else:
         tally.events.append(
-            f"a quote on {stop.node} was paused for {plan.pause:g} s"
+            f"a quote on {stop.node} was paused for {seconds:g} s"
             f" under {CALLERS_TIMEOUT_S:g} s timeouts, and ran once"
         )
     return tally

@@ -34,13 +34,15 @@ class Plan:
     shards: int
     generators: int
     """Processes in each shard."""
+    outside_faults: bool = False
+    """Whether something else takes nodes out during the run."""
 
     def median_steps(self, steps_per_ms: int) -> float:
         return MEDIAN_TASK_MS[self.size] * steps_per_ms
 
     @property
     def harms_nodes(self) -> bool:
-        return any(fault.kind != "attach" for fault in self.faults)
+        return self.outside_faults or any(fault.kind != "attach" for fault in self.faults)
 
 
 @dataclass(frozen=True)

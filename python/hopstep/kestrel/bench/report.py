@@ -28,6 +28,10 @@ def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
     raw, counts, duration = tally.to_json(), tally.counts, plan["duration"]
     cpu_s = (counts["node_cpu_us"] + counts["client_cpu_us"]) / 1e6
     seconds = [tally.times[f"second {second}"] for second in range(math.ceil(duration))]
+    spared = [
+        jobs.without(tally.times[f"retried in second {second}"])
+        for second, jobs in enumerate(seconds)
+    ]
     report = {
         "tasks_per_s_per_core": _ratio(counts["tasks"], cpu_s),
         "tasks_per_s": _ratio(counts["tasks"], duration),
@@ -36,6 +40,9 @@ def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
         "remote_child_share": _ratio(counts["hops"], counts["tasks"] - counts["jobs"]),
         "job": _spread(tally.times["job"]),
         "job_p99_ms_by_second": [second.quantile_ms(0.99) for second in seconds],
+        "retried_job": _spread(tally.times["retried job"]),
+        "unretried_job": _spread(tally.times["job"].without(tally.times["retried job"])),
+        "unretried_job_p99_ms_by_second": [second.quantile_ms(0.99) for second in spared],
         "cores_used": _ratio(cpu_s, duration),
         "client_cpu_share": _ratio(counts["client_cpu_us"] / 1e6, cpu_s),
         "task_code_cpu_share": _ratio(counts["work_ns"] / 1e9, cpu_s),

@@ -60,7 +60,7 @@ class Drill:
         sleep_until(window.opens + self._at)
         try:
             if self._kind == "pause":
-                return drills.long_pause(self._plan)
+                return drills.long_pause(self._plan.pause, self._plan.seed, self._plan.harms_nodes)
             return drills.attach(self._plan, self._at)
         except Exception as error:
             tally = Tally()

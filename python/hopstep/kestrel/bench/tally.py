@@ -22,6 +22,11 @@ class Histogram:
     def __len__(self) -> int:
         return self.buckets.total()
 
+    def without(self, part: "Histogram") -> "Histogram":
+        rest = Histogram()
+        rest.buckets = self.buckets - part.buckets
+        return rest
+
     def quantile_ms(self, share: float) -> float | None:
         """The upper edge of the bucket that holds that quantile. None if nothing was added."""
         rank = math.ceil(share * len(self))

@@ -42,6 +42,12 @@ def _production(report: Report) -> Iterator[str]:
         "Job ms", f"p50 {_ms(job['p50_ms'])}, p99 {_ms(job['p99_ms'])}, max {_ms(job['max_ms'])}"
     )
     yield _row("p99 by sec", " ".join(map(_ms, report["job_p99_ms_by_second"])))
+    if (retried := report["retried_job"])["count"]:
+        yield _row(
+            "Retries",
+            f"{retried['count']:,} jobs had one, with p99 {_ms(retried['p99_ms'])} ms;"
+            f" the others' p99 is {_ms(report['unretried_job']['p99_ms'])} ms",
+        )
     yield _row(
         "CPU",
         f"{report['cores_used']:.2f} cores: {report['task_code_cpu_share']:.1%} in task code,"

@@ -77,4 +77,8 @@ class Traffic:
                 counts["work_ns"] += price["work_ns"]
             if job.due in window:
                 tally.times["job"].add(now - job.due)
-                tally.times[f"second {int(job.due - window.opens)}"].add(now - job.due)
+                second = f"second {int(job.due - window.opens)}"
+                tally.times[second].add(now - job.due)
+                if price["retries"]:
+                    tally.times["retried job"].add(now - job.due)
+                    tally.times[f"retried in {second}"].add(now - job.due)

@@ -36,6 +36,7 @@ def settle(role: str, cents: int, work: Work, docket: Docket, parts: Sequence[Pr
     me = hopstep.current()
     audit, tasks = docket["number"] * (state + size), 1
     hops = int(docket["sent_from"] not in (None, me.node))
+    retries = me.attempt - 1
     sightings = {role: (me.task_id, me.job_id, me.node, me.attempt)} if docket["traced"] else {}
     for part in parts:
         if not is_intact(part):
@@ -43,6 +44,7 @@ def settle(role: str, cents: int, work: Work, docket: Docket, parts: Sequence[Pr
         audit += part["audit"]
         tasks += part["tasks"]
         hops += part["hops"]
+        retries += part["retries"]
         work_ns += part["work_ns"]
         sightings |= part["sightings"]
     return {
@@ -51,6 +53,7 @@ def settle(role: str, cents: int, work: Work, docket: Docket, parts: Sequence[Pr
         "document": document(cents, size),
         "tasks": tasks,
         "hops": hops,
+        "retries": retries,
         "work_ns": work_ns,
         "sightings": sightings,
     }

@@ -57,5 +57,7 @@ class Price(TypedDict):
     tasks: int
     hops: int
     """How many of those tasks ran on another node than their parent."""
+    retries: int
+    """How many of their attempts were lost."""
     work_ns: int
     sightings: dict[str, Sighting]
