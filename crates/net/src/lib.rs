@@ -23,6 +23,7 @@
 //! and may lose or reorder them. A `channel` makes that reliable from end to end, and `peers` keeps every
 //! channel's life and timers. A `node` relays for its guests, and a `guest` keeps itself connected.
 
+mod backbone;
 mod channel;
 mod cluster;
 mod credential;

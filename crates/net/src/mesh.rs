@@ -1,17 +1,19 @@
 //! Carries packets between nodes: on a link that opens on demand, or through a third node while that is cut.
+//! In a large cluster the backbone carries them until that link is open, and a guest's trickle opens none.
 
 use std::io;
 use std::time::Duration;
 
-use hopstep_protocol::PeerId;
+use hopstep_protocol::{Member, PeerId};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
+use crate::backbone::Backbone;
 use crate::credential::Credential;
 use crate::error::Error;
 use crate::frame::{Frame, Packet, Place, Signal};
 use crate::handshake::Hello;
-use crate::link::{LinkId, Links};
+use crate::link::{Link, LinkId, Links};
 use crate::members::Members;
 use crate::peers::PROBE_EVERY;
 
@@ -20,7 +22,14 @@ const STALLED_AFTER: Duration = Duration::from_millis(600);
 /// A stalled link is then dialled afresh, as TCP itself retries ever more rarely.
 const REDIAL_STALLED_AFTER: Duration = Duration::from_secs(5);
 const REDIAL_FAILED_AFTER: Duration = Duration::from_millis(500);
-const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(60);
+/// Overlay networks and NATs may forget a path after half a minute, so no link stays idle for that long.
+const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(25);
+const KEEP_WARM_AFTER: Duration = Duration::from_secs(20);
+/// The backbone follows the membership this much later, so that a crowd of joins rebuilds it only once.
+const REBUILD_AFTER: Duration = Duration::from_secs(3);
+const BACKBONE_DIALS_PER_TICK: usize = 2;
+/// Guests get a link of their own to a node once they send it this much within `FORGET_AFTER`.
+const TRICKLE_BYTES: usize = 64 << 10;
 /// A relay through which no echo returns for this long is replaced.
 const CHANGE_RELAY_AFTER: Duration = Duration::from_millis(700);
 /// A detour that carries nothing for this long is given up.
@@ -58,6 +67,11 @@ pub(crate) struct Mesh {
     credential: Credential,
     paths: FxHashMap<PeerId, Path>,
     far_ends: FxHashMap<LinkId, PeerId>,
+    backbone: Backbone,
+    rebuild_at: Option<Duration>,
+    /// The bytes that have gone towards each node by the backbone, and since when they are counted.
+    trickled: FxHashMap<PeerId, usize>,
+    trickled_since: Duration,
 }
 
 impl Path {
@@ -94,7 +108,26 @@ fn is_sound(links: &Links, id: LinkId) -> bool {
 
 impl Mesh {
     pub fn new(me: PeerId, credential: Credential) -> Self {
-        Self { detours: 0, me, credential, paths: FxHashMap::default(), far_ends: FxHashMap::default() }
+        Self {
+            detours: 0,
+            me,
+            credential,
+            paths: FxHashMap::default(),
+            far_ends: FxHashMap::default(),
+            backbone: Backbone::default(),
+            rebuild_at: None,
+            trickled: FxHashMap::default(),
+            trickled_since: Duration::ZERO,
+        }
+    }
+
+    pub fn on_member(&mut self, member: &Member, links: &mut Links) {
+        self.rebuild_at.get_or_insert(links.now + REBUILD_AFTER);
+        if !member.up {
+            for (link, _) in self.paths.remove(&member.peer).into_iter().flat_map(|path| path.links) {
+                self.close(link, links);
+            }
+        }
     }
 
     pub fn far_end(&self, link: LinkId) -> Option<PeerId> {
@@ -105,6 +138,15 @@ impl Mesh {
     pub fn send(&mut self, links: &mut Links, members: &Members, mut packet: Packet, body: &[u8]) -> bool {
         let node = packet.to.node;
         if members.address(node).is_none() && !self.paths.contains_key(&node) {
+            return true;
+        }
+        if let Some(link) = self.warm_way_to(node, links).filter(|_| !packet.detoured) {
+            let trickled = self.trickled.entry(node).or_default();
+            *trickled += body.len();
+            if *trickled > TRICKLE_BYTES || packet.from.peer == self.me && packet.to.peer == node {
+                self.link_to(node, links, members);
+            }
+            links.send(link, &Frame::Packet(packet), body);
             return true;
         }
         let path = self.paths.entry(node).or_default();
@@ -120,6 +162,14 @@ impl Mesh {
             links.send(link, &Frame::Packet(packet), body);
         }
         !gone
+    }
+
+    /// The backbone's link towards a node that has no open link here. Its far end mends the rest of the way.
+    fn warm_way_to(&self, node: PeerId, links: &Links) -> Option<LinkId> {
+        let contact = self.backbone.towards(node)?;
+        let best = |node| self.paths.get(&node)?.best(links);
+        let is_linked = best(node).and_then(|id| links.get(id)).is_some_and(Link::is_open);
+        if is_linked { None } else { best(contact).filter(|id| is_sound(links, *id)) }
     }
 
     fn link_to(&mut self, node: PeerId, links: &mut Links, members: &Members) -> Option<LinkId> {
@@ -168,12 +218,6 @@ impl Mesh {
         let node = self.far_ends.remove(&link)?;
         self.paths.get_mut(&node)?.links.retain(|(id, _)| *id != link);
         Some(node)
-    }
-
-    pub fn forget(&mut self, node: PeerId, links: &mut Links) {
-        for (link, _) in self.paths.remove(&node).into_iter().flat_map(|path| path.links) {
-            self.close(link, links);
-        }
     }
 
     /// `node` cannot reach us directly, so our own packets had better take the same way back.
@@ -225,6 +269,33 @@ impl Mesh {
         let troubled = self.paths.iter().filter(|(_, path)| path.detour.is_some() || path.is_cut(links));
         for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
             self.mend(node, links, members);
+        }
+        self.tend_backbone(links, members);
+    }
+
+    fn tend_backbone(&mut self, links: &mut Links, members: &Members) {
+        let now = links.now;
+        if self.rebuild_at.take_if(|at| now >= *at).is_some() {
+            let live: Vec<_> = members.iter().filter(|it| it.up).map(|it| it.peer).collect();
+            self.backbone = Backbone::new(self.me, &live);
+        }
+        if now - self.trickled_since >= FORGET_AFTER {
+            self.trickled.clear();
+            self.trickled_since = now;
+        }
+        let mut missing = Vec::new();
+        for node in self.backbone.nodes().filter(|node| members.address(*node).is_some()) {
+            match self.paths.get(&node).map(|path| path.best(links)) {
+                Some(Some(id)) if links.get(id).is_some_and(|it| now - it.used >= KEEP_WARM_AFTER) => {
+                    links.ping(id);
+                }
+                // A path with no link has failed lately, and is tried again once that is forgotten.
+                Some(_) => {}
+                None => missing.push(node),
+            }
+        }
+        for node in missing.into_iter().sample(&mut rand::rng(), BACKBONE_DIALS_PER_TICK) {
+            self.link_to(node, links, members).inspect(|id| links.ping(*id));
         }
     }
 

@@ -261,9 +261,7 @@ impl Node {
             for link in self.visits.keys() {
                 shared.links.send(*link, &frame, &[]);
             }
-            if !news.up {
-                self.mesh.forget(news.peer, &mut shared.links);
-            }
+            self.mesh.on_member(news, &mut shared.links);
         });
     }
 

@@ -22,6 +22,8 @@ const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
 const HINT_LIFE: Duration = Duration::from_secs(600);
 /// While a node has been silent for this long, the fault may lie with our own gateway.
 const TRY_ELSEWHERE: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(5);
+/// It is not blamed if more than this many nodes have been heard meanwhile for each that is silent.
+const HEARD_PER_SILENT: usize = 8;
 
 /// What a tick found.
 #[derive(Default)]
@@ -42,6 +44,7 @@ impl Peers {
         let suspect_after = if steady { SUSPECT_AFTER } else { SUSPECT_AFTER + BENEFIT_OF_DOUBT };
         let mut findings = Findings::default();
         let (mut lost, mut strayed) = (Vec::new(), Vec::new());
+        let (mut heard, mut silent, mut is_news) = (0, 0, false);
         for (&id, peer) in &mut self.table {
             let waited = peer.channel.waited(now);
             if waited >= Some(GRACE) || id.is_guest() && now - peer.channel.heard >= GRACE {
@@ -61,12 +64,18 @@ impl Peers {
                 peer.suspect(id, &mut self.events);
             }
             findings.busy |= waited.is_some() || peer.watched_since.is_some();
+            heard += usize::from(!id.is_guest() && now - peer.channel.heard < QUIET_AFTER);
             let Some(waited) = waited else { continue };
             if id.is_guest() {
                 findings.needs_directory |= peer.via.is_none() || waited >= 2 * DOUBT_ROUTE_AFTER;
                 continue;
             }
-            findings.try_elsewhere |= !peer.gone && TRY_ELSEWHERE.contains(&waited);
+            silent += usize::from(waited >= TRY_ELSEWHERE.start);
+            if !peer.gone && TRY_ELSEWHERE.contains(&waited) {
+                is_news = true;
+                // A move costs less than a false report of this node's loss.
+                findings.try_elsewhere |= peer.watched_since.is_some();
+            }
             if waited >= QUIET_AFTER
                 && peer.channel.has_unacked()
                 && !std::mem::replace(&mut peer.quiet, true)
@@ -74,6 +83,7 @@ impl Peers {
                 self.events.push_back(Event::Quiet(id, true));
             }
         }
+        findings.try_elsewhere |= is_news && heard <= silent * HEARD_PER_SILENT;
         strayed.into_iter().for_each(|guest| self.ask_around(guest));
         for id in lost {
             tracing::info!("{id} has been silent for {GRACE:?}");

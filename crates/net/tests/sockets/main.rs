@@ -1,6 +1,7 @@
 //! The whole crate on loopback sockets.
 
 mod access;
+mod backbone;
 mod crowd;
 mod guests;
 mod nodes;

@@ -148,9 +148,12 @@ impl World {
 
     /// No node is told of it.
     pub fn add_node(&mut self) -> Peer {
+        self.add_node_as(PeerId::node(rand::random()))
+    }
+
+    pub fn add_node_as(&mut self, peer: PeerId) -> Peer {
         let (listener, _) = Listener::bind("127.0.0.1:0", &self.credential("node", Role::Node)).unwrap();
         let (name, address) = (format!("n{}", self.members.len()), listener.local_addr().to_string());
-        let peer = PeerId::node(rand::random());
         self.cluster.nodes.push(NodeAddress { name: name.clone(), address: address.clone() });
         let data_dir = String::new();
         self.members.push(Member {

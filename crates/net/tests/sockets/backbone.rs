@@ -1,0 +1,89 @@
+//! What only a large cluster does.
+
+use std::time::Duration;
+
+use hopstep_net::Event;
+use hopstep_protocol::{Member, PeerId};
+use tokio::time::{sleep, timeout};
+
+use crate::world::{PATIENCE, Peer, World, exchange};
+
+/// A gateway and its mate, its contact in another group and that one's mate, and a guest of the gateway.
+///
+/// The members that make the cluster large are all in a third group, and never answer as themselves.
+async fn large_cluster() -> [Peer; 5] {
+    let (mut world, []) = World::start(&[]).await;
+    // These ids pair the two groups off, so each node has a link to just one of the other group.
+    let [gateway, mate, mut a, mut b] = [0x100, 0x200, 0x101, 0x201].map(|id| world.add_node_as(PeerId(id)));
+    let absent = (1..70).map(|n| Member {
+        name: format!("absent {n}"),
+        peer: PeerId(n << 8 | 2),
+        ..world.members[0].clone()
+    });
+    for member in world.members.iter().cloned().chain(absent) {
+        for node in [&gateway, &mate, &a, &b] {
+            let member = member.clone();
+            node.tell(move |net| net.set_member(&member));
+        }
+    }
+    let mut guest = world.guest("ada", "n0").await;
+    // The backbone is built 3 s after a change, at two links a second or more.
+    sleep(Duration::from_secs(6)).await;
+    exchange(&mut guest, &mut a, 0..1).await;
+    exchange(&mut guest, &mut b, 0..1).await;
+    if relayed(&a).await > relayed(&b).await {
+        [gateway, mate, a, b, guest]
+    } else {
+        [gateway, mate, b, a, guest]
+    }
+}
+
+async fn relayed(node: &Peer) -> u64 {
+    node.ask(|net| net.counters().packets_relayed).await
+}
+
+#[tokio::test]
+async fn a_trickle_takes_the_backbone_and_a_flood_gets_its_own_link() {
+    let [_gateway, _mate, contact, mut far, mut guest] = large_cluster().await;
+    let before = relayed(&contact).await;
+    exchange(&mut guest, &mut far, 1..10).await;
+    assert!(relayed(&contact).await > before);
+
+    let flood = async {
+        loop {
+            let before = relayed(&contact).await;
+            exchange(&mut guest, &mut far, 0..20_000).await;
+            if relayed(&contact).await == before {
+                break;
+            }
+        }
+    };
+    timeout(PATIENCE, flood).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_frozen_contact_casts_no_suspicion_on_the_node_behind_it() {
+    let [_gateway, _mate, contact, mut far, mut guest] = large_cluster().await;
+    let watched = far.id;
+    guest.tell(move |net| net.watch(watched, true));
+    contact.freeze(60.0);
+    let suspected = guest.next(Duration::from_secs(4), |event| *event == Event::Suspected(watched));
+    assert_eq!(suspected.await, None);
+    exchange(&mut guest, &mut far, 1..100).await;
+}
+
+#[tokio::test]
+async fn one_silent_node_among_many_does_not_move_a_client() {
+    let (world, mut nodes) = World::start::<16>(&[]).await;
+    let mut guest = world.guest("ada", "n0").await;
+    let [others @ .., silent] = &mut nodes;
+    silent.freeze(60.0);
+    guest.send(silent.id, 0..1);
+    for round in 0..15 {
+        for node in others.iter_mut() {
+            exchange(&mut guest, node, round..round + 1).await;
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+    assert_eq!(guest.ask(|net| net.gateway()).await, others[0].id);
+}
