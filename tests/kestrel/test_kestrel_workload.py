@@ -31,7 +31,7 @@ def serially(monkeypatch):
 
     monkeypatch.setattr(pricing, "launch", call)
     monkeypatch.setattr(hopstep, "get", lambda value, timeout: value)
-    monkeypatch.setattr(hopstep, "current", lambda: SimpleNamespace(node="here"))
+    monkeypatch.setattr(hopstep, "current", lambda: SimpleNamespace(node="here", attempt=1))
     return lambda order, number: call(pricing.price_route, docket(number), order)
 
 
