@@ -214,7 +214,7 @@ impl<H: Host> Runtime<H> {
             return Some(idle.map_or(Spot::NewWorker, |(id, _)| Spot::Idle(id)));
         }
         let oversubscribed = usage.milli_cpus > u64::from(self.slots) * 1000;
-        if attempt.solo || oversubscribed || reads_marked_result(attempt) {
+        if attempt.solo || oversubscribed || reads_marked_result(attempt) || has_large_inputs(attempt) {
             return None;
         }
         let busy = open.filter(|(_, worker)| worker.takes_offer_behind(call.options.milli_cpus));
@@ -294,4 +294,11 @@ impl Worker {
 /// Such an attempt is not offered early, because its claim must come at the moment when it starts.
 fn reads_marked_result(attempt: &Attempt) -> bool {
     attempt.deps.iter().flatten().any(crate::agent::needs_claim)
+}
+
+/// Such an attempt is not offered early, because every offer copies its inputs, and one that is taken back is
+/// copied again.
+fn has_large_inputs(attempt: &Attempt) -> bool {
+    let deps = attempt.deps.iter().flatten().map(|value| value.outcome.size());
+    attempt.spec.call.args.bytes.len() + deps.sum::<usize>() > crate::objects::INLINE_BYTES
 }
