@@ -201,10 +201,14 @@ impl<H: Host> Runtime<H> {
         let workers = self.lanes[lane].workers.iter().map(|id| (*id, &self.workers[id]));
         let open = workers.filter(|(_, worker)| worker.code == Some(call.code) && worker.takes_offers());
         if awaited || self.has_slot(usage, call.options.milli_cpus) {
+            let may_spread = (self.lanes[lane].workers.len() as u32) < self.spare_processes();
+            let holds_pause = |worker: &Worker| {
+                worker.paused.iter().any(|it| self.attempts.get(it).is_some_and(|it| it.debug.is_protected()))
+            };
             let idle = open
                 .clone()
-                .filter(|(_, worker)| worker.runnable == 0)
-                .min_by_key(|(_, worker)| worker.alive);
+                .filter(|(_, worker)| worker.runnable == 0 && !(may_spread && holds_pause(worker)));
+            let idle = idle.min_by_key(|(_, worker)| worker.alive);
             // Sharing with blocked tasks delays them when they wake, so it is for when there are enough processes.
             let shares = || {
                 let alone = attempt.solo && self.allows_exclusive(usage);
@@ -214,7 +218,10 @@ impl<H: Host> Runtime<H> {
             return Some(idle.map_or(Spot::NewWorker, |(id, _)| Spot::Idle(id)));
         }
         let oversubscribed = usage.milli_cpus > u64::from(self.slots) * 1000;
-        if attempt.solo || oversubscribed || reads_marked_result(attempt) || has_large_inputs(attempt) {
+        // In a session's lane, the task in front may pause at any moment.
+        let waits_for_idle =
+            attempt.solo || lane > 0 || reads_marked_result(attempt) || has_large_inputs(attempt);
+        if oversubscribed || waits_for_idle {
             return None;
         }
         let busy = open.filter(|(_, worker)| worker.takes_offer_behind(call.options.milli_cpus));

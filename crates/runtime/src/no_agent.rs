@@ -79,8 +79,10 @@ impl<H: Host> Runtime<H> {
         debugger_sent_value(ObjectId, PeerId);
         debugger_started(Ticket);
         debugger_stored(ObjectId, &Resolved);
+        debugger_watching_job(JobId, Option<PeerId>);
         defers_abort(Ticket, Abort) -> bool;
         finish_in_order(u64) -> bool;
+        is_too_early(&Request, ObjectId) -> bool;
         must_claim_arguments(Ticket) -> bool;
         sessions_and_pauses() -> (u64, u64);
         spares_children(Ticket) -> bool;

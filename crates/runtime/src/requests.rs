@@ -96,6 +96,10 @@ impl<H: Host> Runtime<H> {
                     Some(&failed) => vec![failed],
                     None => request.objects.clone(),
                 };
+                let request = &self.requests[&key];
+                if request.debug.keeps_order() && read.iter().any(|id| self.is_too_early(request, *id)) {
+                    return false;
+                }
                 self.read(key, read);
                 true
             }
@@ -110,8 +114,8 @@ impl<H: Host> Runtime<H> {
 
     fn reply_ready(&mut self, key: u64) {
         let Some(request) = self.requests.get(&key) else { return };
-        let ready =
-            (0..).zip(&request.objects).filter(|(_, id)| !self.is_pending(**id)).map(|(index, _)| index);
+        let is_ready = |id| !self.is_pending(id) && !self.is_too_early(request, id);
+        let ready = (0..).zip(&request.objects).filter(|(_, id)| is_ready(**id)).map(|(index, _)| index);
         self.reply(key, Reply::Ready(ready.collect()));
     }
 

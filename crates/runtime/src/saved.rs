@@ -140,6 +140,7 @@ impl<H: Host> Runtime<H> {
         if let Some(node) = node {
             self.send(node, Message::WatchJob(job));
         }
+        self.debugger_watching_job(job, node);
     }
 
     pub(crate) fn take_save_answer(&mut self, job: JobId, saved: Result<(), String>) {

@@ -38,6 +38,8 @@ pub struct Worker {
     pub milli_cpus: u32,
     /// Its one attempt must stay alone.
     pub exclusive: bool,
+    /// Attempts that have been paused in it. Some may have resumed since.
+    pub paused: Vec<Ticket>,
     /// It takes no more work, and ends with its last attempt.
     pub draining: bool,
     killed: bool,
@@ -234,6 +236,15 @@ impl<H: Host> Runtime<H> {
         } else {
             self.timers.set(Alarm::Stuck(id), self.now + INTERRUPT_PATIENCE);
         }
+    }
+
+    /// No other task starts beside a paused one if that can be helped, as it could keep Python's lock for ever.
+    #[cfg(feature = "debugger")]
+    pub(crate) fn make_way_for_pause(&mut self, id: WorkerId, ticket: Ticket) {
+        let Some(worker) = self.workers.get_mut(&id) else { return };
+        worker.paused.retain(|other| *other != ticket && self.attempts.contains_key(other));
+        worker.paused.push(ticket);
+        self.take_offers_back(id, SEATS);
     }
 
     /// The worker finishes what it has started, and takes nothing more.

@@ -57,6 +57,8 @@ pub enum AgentMessage {
         object: ObjectId,
         pace: Pace,
     },
+    /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
+    AskPace(JobId),
     /// Owner to executor, in case the marker got there after the session had gone.
     Ended(PeerId),
     /// Towards the owner of the task behind a ref.

@@ -140,9 +140,11 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(crate) fn marker_to_save(&self, launch: &Launch) -> Option<Bytes> {
+    pub(crate) fn marker_to_save(&mut self, launch: &Launch) -> Option<Bytes> {
         let route = launch.debug.as_ref().and_then(|debug| debug.marking).or(self.route_of(launch.by));
-        route.map(|route| encode(&(route, false)))
+        let route = route.filter(|route| self.subscribe(*route))?;
+        self.agent.sessions.get_mut(&route.session)?.submitted.insert(JobId(launch.call.task));
+        Some(encode(&(route, false)))
     }
 
     pub(crate) fn mark_saved_job(&mut self, task: TaskId, saved: Option<Bytes>) {

@@ -192,10 +192,24 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn debugger_new_job_watcher(&mut self, job: JobId, watcher: PeerId) {
-        let Some(pace) = self.saved.running_mut(job).map(|running| running.pace) else { return };
-        // After a takeover, the watcher still goes by the old owner's last word.
-        if pace != Pace::Normal || self.owned.get(&job.0).is_some_and(|owned| owned.attempt > 1) {
+        if self.saved.running_mut(job).is_some_and(|running| running.pace != Pace::Normal) {
+            self.tell_job_pace(job, watcher);
+        }
+    }
+
+    pub(super) fn tell_job_pace(&mut self, job: JobId, watcher: PeerId) {
+        if let Some(pace) = self.saved.running_mut(job).map(|running| running.pace) {
             self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace });
+        }
+    }
+
+    /// A job that was submitted as marked work counts as held until its owner, who may be silent, says otherwise.
+    pub(crate) fn debugger_watching_job(&mut self, job: JobId, node: Option<PeerId>) {
+        if self.agent.sessions.values().any(|subscription| subscription.submitted.contains(&job)) {
+            self.set_object_pace(job.result(), self.object_pace(job.result()).max(Pace::Stopped));
+        }
+        if let Some(node) = node.filter(|_| self.object_pace(job.result()) != Pace::Normal) {
+            self.tell_agent(node, AgentMessage::AskPace(job));
         }
     }
 
@@ -213,6 +227,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn debugger_closed_request(&mut self, request: &Request) {
+        self.catch_up(request);
         let pace = request.debug.0.as_ref().map_or(Pace::Normal, |state| state.timer.pace);
         if pace != Pace::Normal && request.by != Ticket::CLIENT {
             self.change_attempt(request.by, |state| state.waits.shift(pace, Pace::Normal));

@@ -1,14 +1,12 @@
 //! The marker on the call path: from a launch to its owner, to its executor, to a worker's tracer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hopstep_protocol::debug::{
     AttemptAt, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Place, Reason, SessionRoute, ToTracer, Who,
 };
 use hopstep_protocol::{BlobId, Call, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
-use super::pace::Lag;
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
@@ -47,6 +45,7 @@ impl<H: Host> Runtime<H> {
         if launch.is_none() && self.attempt_state(by).is_none() {
             return;
         }
+        self.inherit_lag(by, task);
         let (marking, frames, held) =
             launch.map(|launch| (launch.marking, launch.frames, launch.held)).unwrap_or_default();
         let marker = marking.map(Marker::new).or_else(|| self.child_marker(by, frames));
@@ -66,19 +65,11 @@ impl<H: Host> Runtime<H> {
             marker.place = top_place(owned.spec.job);
         }
         let key = self.call_key(call);
-        let lag = owned
-            .launcher
-            .and_then(|launcher| self.attempt_state(launcher))
-            .map(|state| state.lag.at(self.now));
         for (index, id) in call.results().enumerate() {
             let Some(object) = self.objects.get_mut(&id) else { continue };
-            let new = !object.debug.is_watched();
             let watch = object.debug.watch_mut();
             watch.arbiter = Some(self.me);
             watch.name = Some(BlobId::of(&[&key[..], &index.to_le_bytes()].concat()).0);
-            if new {
-                watch.lag = Lag::starting_from(lag.unwrap_or(Duration::ZERO));
-            }
         }
         self.change_task(task, |state| (state.marker, state.placed) = (Some(marker), top));
     }

@@ -95,6 +95,7 @@ impl<H: Host> Runtime<H> {
         match message {
             AgentMessage::Hold { task, attempt, hold } => self.take_hold(from, task, attempt, hold),
             AgentMessage::Pace { object, pace } => self.take_pace(object, pace),
+            AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::Ended(session) => self.take_word_of_end(session),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),

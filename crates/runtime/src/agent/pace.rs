@@ -76,6 +76,10 @@ impl Lag {
         self.before + real - counted(self.pace, real)
     }
 
+    pub fn limit(&mut self, most: Duration, now: Duration) {
+        (self.before, self.since) = (self.at(now).min(most), now);
+    }
+
     pub fn set_pace(&mut self, pace: Pace, now: Duration) {
         *self = Self { pace, since: now, before: self.at(now) };
     }

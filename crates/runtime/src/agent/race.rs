@@ -1,20 +1,25 @@
 //! A pause must not decide which refs a `wait` returns.
 //!
 //! In marked work, results are ordered by when they would have come with no debugger. A wait goes on for as long
-//! as a pending result could still turn out to be among the first.
+//! as a pending result could still turn out to be among the first. A result that came during the waiter's pause,
+//! but would have come after its timeout, does not count.
 
 use std::time::Duration;
 
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::{Reply, Waiting};
+use hopstep_protocol::{ObjectId, TaskId, Ticket};
 
 use super::Alarm;
+use super::pace::Lag;
 use super::state::{RequestDebug, RequestState};
-use crate::requests::Goal;
+use crate::requests::{Goal, Request};
 use crate::{Host, Runtime};
 
 /// How often a wait looks at a result that is catching up.
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
+/// Marked work is a little slower in ways that are not measured, which must not cause a timeout.
+const TOLERANCE: Duration = Duration::from_millis(100);
 
 impl<H: Host> Runtime<H> {
     pub(crate) fn debug_request(&self, waiting: &Waiting) -> RequestDebug {
@@ -22,8 +27,53 @@ impl<H: Host> Runtime<H> {
         let blocks = waiting.timeout.is_none_or(|timeout| !timeout.is_zero());
         RequestDebug(((state.is_some() || waiting.marking) && blocks).then(|| {
             let lag = state.map_or(Duration::ZERO, |state| state.lag.at(self.now));
-            Box::new(RequestState { ordered_from: Some(self.now.saturating_sub(lag)), ..Default::default() })
+            let began = self.now.saturating_sub(lag);
+            let ordered_until = waiting.timeout.map(|timeout| began.saturating_add(timeout));
+            Box::new(RequestState { ordered_from: Some(began), ordered_until, ..Default::default() })
         }))
+    }
+
+    /// A launch after a pause is late by as much, even if the session has detached since.
+    pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
+        let Some(lag) = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| state.lag)
+        else {
+            return;
+        };
+        for id in self.owned[&task].spec.call.results() {
+            let lag = Lag::starting_from(lag.at(self.now));
+            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().lag = lag);
+        }
+    }
+
+    /// When a result would have come with no debugger. Only its owner has seen all that held it up.
+    fn undebugged_arrival(&self, id: ObjectId) -> Option<Duration> {
+        let watch = self.objects.get(&id).filter(|object| object.task.is_some())?.debug.watch.as_ref()?;
+        Some(watch.resolved_at?.saturating_sub(watch.lag.at(self.now)))
+    }
+
+    /// Whether a result is here only because the request's task was paused for longer than its timeout.
+    pub(crate) fn is_too_early(&self, request: &Request, id: ObjectId) -> bool {
+        let until = request.debug.0.as_ref().and_then(|state| state.ordered_until);
+        until.is_some_and(|until| {
+            self.undebugged_arrival(id).is_some_and(|arrival| arrival > until + TOLERANCE)
+        })
+    }
+
+    /// With no debugger the task would have waited for these results, so it is now that much less late.
+    pub(super) fn catch_up(&mut self, request: &Request) {
+        if !request.debug.keeps_order() {
+            return;
+        }
+        let awaited = request.objects.iter().filter(|id| !self.is_too_early(request, **id));
+        let mut arrivals: Vec<_> = awaited.filter_map(|id| self.undebugged_arrival(*id)).collect();
+        arrivals.sort_unstable();
+        if let Goal::Ready { count, .. } = request.goal {
+            arrivals.truncate(count as usize);
+        }
+        let now = self.now;
+        if let Some(&last) = arrivals.last() {
+            self.change_attempt(request.by, |state| state.lag.limit(now.saturating_sub(last), now));
+        }
     }
 
     /// For a wait that has enough results. Replies and returns true, unless a pending one may be ahead of them.
@@ -34,7 +84,8 @@ impl<H: Host> Runtime<H> {
         // A step that leads through this wait would be stuck behind the pause, so it goes first.
         let mut hurried = self.attempt_state(request.by).is_some_and(|state| state.step.is_some());
         let mut order = Vec::with_capacity(request.objects.len());
-        for (index, id) in (0u32..).zip(&request.objects) {
+        for (index, id) in (0u32..).zip(&request.objects).filter(|(_, id)| !self.is_too_early(request, **id))
+        {
             let watch = self.objects.get(id).and_then(|object| object.debug.watch.as_deref());
             let pending = self.is_pending(*id);
             let lag = watch.map(|watch| watch.lag).unwrap_or_default();
@@ -45,6 +96,9 @@ impl<H: Host> Runtime<H> {
             order.push((time.max(began), pending && time >= began, index, pending.then_some(lag.pace)));
         }
         order.retain(|(.., pending)| !hurried || pending.is_none());
+        if order.len() < request.objects.len().min(count as usize) {
+            return false;
+        }
         order.sort_unstable();
         order.truncate(count as usize);
         let Some(fastest) = order.iter().filter_map(|(.., pending)| *pending).min() else {

@@ -193,6 +193,8 @@ pub struct RequestState {
     pub timer: PacedTimer,
     /// For a wait in marked work: when it would have begun with no debugger.
     pub ordered_from: Option<Duration>,
+    /// And when it would have run out.
+    pub ordered_until: Option<Duration>,
     pub claiming: bool,
 }
 

@@ -27,7 +27,7 @@ impl<H: Host> Runtime<H> {
             (state.entry, state.setting_up) = (None, false);
         });
         // A thread that was paused in a sleep still has the worker's slot.
-        self.take_offers_back(worker, usize::MAX);
+        self.make_way_for_pause(worker, ticket);
         let attempt = self.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
         let (Some(attempt), Some(who)) = (attempt, self.who(ticket)) else {
             return self

@@ -1,8 +1,8 @@
 //! The sessions that have work here: their breakpoints, and what happens when they end.
 
 use hopstep_protocol::debug::{AgentMessage, Answer, Config, Notice, Pace, SessionRoute, ToTracer};
-use hopstep_protocol::{PeerId, Ticket, WorkerId};
-use rustc_hash::FxHashMap;
+use hopstep_protocol::{JobId, PeerId, Ticket, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::fence::{Fence, Release};
 use crate::executor::AttemptState;
@@ -21,6 +21,8 @@ pub struct Subscription {
     pub tracers: FxHashMap<WorkerId, Option<u64>>,
     /// Queries that tracers have yet to answer, by our id: the session's id, and the worker.
     pub queries: FxHashMap<u64, (u64, WorkerId)>,
+    /// The saved jobs that were submitted here under its marker.
+    pub submitted: FxHashSet<JobId>,
     pub fence: Fence,
 }
 

@@ -26,8 +26,8 @@ pub(super) struct Retries {
     /// The last attempt of each task that a retry has replaced.
     superseded: BTreeMap<TaskId, u32>,
     adopted: BTreeSet<AttemptAt>,
-    /// By the attempt that is or was paused.
-    survivors: BTreeMap<AttemptAt, Surviving>,
+    /// By the attempt that is or was paused, and the retried place: two of its ancestors can fail together.
+    survivors: BTreeMap<(AttemptAt, Place), Surviving>,
     /// Stops that have resumed, and when, oldest first.
     lately: VecDeque<(Duration, Arc<Stop>)>,
     /// Stops have come or gone since the survivors were last brought up to date.
@@ -41,6 +41,8 @@ struct Surviving {
     survivor: Survivor,
     /// Whether the user saw it paused while it had no parent, and so cares what becomes of it.
     noticed: bool,
+    /// Part of its path has been adopted.
+    is_adopted: bool,
 }
 
 impl Retries {
@@ -99,18 +101,20 @@ impl Engine {
             let is_below = path.len() > usize::from(attempt > 0);
             if is_below && self.retries.superseded.get(&stop.task) < Some(&stop.attempt) {
                 let survivor = Survivor { path, paused };
-                spared.push(Surviving { stop: stop.clone(), retried: task, survivor, noticed: paused });
+                spared.push(Surviving {
+                    stop: stop.clone(),
+                    retried: task,
+                    survivor,
+                    noticed: paused,
+                    is_adopted: false,
+                });
             }
         }
         if spared.is_empty() {
             return self.command(owner, Command::Retry(task));
         }
         for surviving in spared {
-            // When several ancestors fail together, the path from the outermost covers the others'.
-            let known = self.retries.survivors.get(&surviving.stop.at());
-            if known.is_none_or(|known| known.survivor.path.len() <= surviving.survivor.path.len()) {
-                self.retries.survivors.insert(surviving.stop.at(), surviving);
-            }
+            self.retries.survivors.insert((surviving.stop.at(), place), surviving);
         }
         self.retries.note_change();
         self.push_config(move |engine| engine.command(owner, Command::Retry(task)));
@@ -147,14 +151,24 @@ impl Engine {
     pub(super) fn on_adopted(&mut self, from: PeerId, ticket: Ticket) {
         let at = AttemptAt { peer: from, ticket };
         self.retries.adopted.insert(at);
-        let safe =
-            self.retries.drop_survivors(|surviving| surviving.survivor.path.iter().any(|hop| hop.1 == at));
+        // A live attempt above the adopted one has yet to be adopted itself, for a retry further up.
+        let is_done = |surviving: &Surviving| {
+            let path = &surviving.survivor.path;
+            let index = path.iter().position(|hop| hop.1 == at);
+            index.is_some_and(|index| {
+                path[..index].iter().skip(1).all(|hop| self.peers.is_evicted(hop.1.peer))
+            })
+        };
+        let safe = self.retries.drop_survivors(is_done);
+        for surviving in self.retries.survivors.values_mut() {
+            surviving.is_adopted |= surviving.survivor.path.iter().any(|hop| hop.1 == at);
+        }
         self.report_fates(safe, EventKind::Adopted, "was taken over by its retried caller");
     }
 
     pub(super) fn on_not_adopted(&mut self, place: Place) {
-        let orphans =
-            self.retries.drop_survivors(|surviving| surviving.survivor.path.iter().any(|hop| hop.0 == place));
+        let mut orphans = self.retries.drop_survivors(|surviving| surviving.survivor.path[0].0 == place);
+        orphans.iter_mut().for_each(|orphan| orphan.noticed &= !orphan.is_adopted);
         // The user may go on stepping an orphan, so its next pauses must still be shown.
         self.retries
             .adopted
@@ -183,7 +197,7 @@ impl Engine {
         let holding: BTreeSet<_> =
             self.stops.held().flat_map(|stop| stop.chain()).map(|who| who.at).collect();
         let mut edited = false;
-        for (at, surviving) in &mut self.retries.survivors {
+        for ((at, _), surviving) in &mut self.retries.survivors {
             let paused = holding.contains(at);
             edited |= std::mem::replace(&mut surviving.survivor.paused, paused) != paused;
             surviving.noticed |= paused;
