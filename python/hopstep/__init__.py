@@ -5,6 +5,7 @@ import atexit
 import os
 
 from hopstep import _core, exceptions
+from hopstep._context import get_runtime_context
 from hopstep._core import (
     Connection,
     Job,
@@ -41,6 +42,7 @@ __all__ = [
     "current",
     "exceptions",
     "get",
+    "get_runtime_context",
     "init",
     "is_initialized",
     "job",

@@ -66,7 +66,8 @@ def test_revocation_binds_a_user_or_one_credential_and_survives_a_restart(make_c
     kept, _ = issue(cluster, "ada", tmp_path / "new laptop")
     assert not refusal(leaver) and not refusal(lost)
     for name in ("leaver", fingerprint):
-        run_hopstep("credentials", "revoke", name, cluster=cluster)
+        assert "spelling" not in run_hopstep("credentials", "revoke", name, cluster=cluster).stdout
+    assert "spelling" in run_hopstep("credentials", "revoke", "adda", cluster=cluster).stdout
     eventually(lambda: "revoked" in refusal(leaver) and "revoked" in refusal(lost))
     cluster.down()
     cluster.up()

@@ -15,7 +15,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import WorkerCrashedError
-from support import HOPSTEP, environment, eventually, is_running, run_hopstep
+from support import HOPSTEP, environment, eventually, examples, is_running, run_hopstep
 
 
 @hopstep.remote
@@ -196,8 +196,7 @@ def test_a_worker_that_ruins_its_ring_harms_only_itself(make_cluster):
 
 
 def test_the_documented_systemd_unit_is_valid_and_its_command_serves(machines, tmp_path):
-    docs = (Path(__file__).parents[2] / "docs" / "cluster.md").read_text()
-    unit = re.search(r"```ini\n(.*?)```", docs, re.DOTALL)[1]
+    [unit] = examples("docs/cluster.md", "ini")
     port = str(machines.ports["alpha"].getsockname()[1])
     for theirs, ours in {
         "/opt/hopstep/bin/hopstep": " ".join(HOPSTEP),

@@ -178,3 +178,10 @@ def test_lists_a_jobs_tree(s, gate):
     gate.touch()
     result(ref)
     assert s.tasks(leaf.job_id) == []
+
+
+def test_a_session_is_listed_with_a_marked_job_that_has_not_stopped(s, gate):
+    with s.marking():
+        _ref = gated.remote(gate, 1)
+    job = running_task(s, "gated").job_id
+    assert [each.job_ids for each in s.sessions() if each.id == s.id] == [[job]]

@@ -296,3 +296,17 @@ def test_two_sessions_see_only_their_own_work(s):
             launch(session, parent.options(node="n1"), x, "n2")
         assert [session.wait(PATIENCE).eval("x") for session in (s, other)] == ["1", "2"]
     assert len(s.stops()) == 1
+
+
+@pytest.mark.parametrize(
+    ("place", "condition", "kind", "words"),
+    [
+        ("duoble", None, "breakpoint_unmatched", "matches no function"),
+        ("debuggees.py:9999", None, "breakpoint_unmatched", "past that file's last statement"),
+        ("double", "x = 2", "bad_condition", "SyntaxError"),
+    ],
+)
+def test_a_typing_mistake_is_told_before_anything_runs(s, place, condition, kind, words):
+    s.break_at(place, condition)
+    [notice] = s.events()
+    assert notice.kind == kind and words in notice.detail

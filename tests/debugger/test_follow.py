@@ -1,6 +1,7 @@
 """Each rule of `follow`."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from debuggees import await_file, descend, double, fail, gated, parent, relay, triple
@@ -325,3 +326,25 @@ def test_the_client_has_dropped_the_ref(s):
 def test_stepping_off_the_end_of_a_task_follows_its_result(s, step):
     _, stop = stop_in(s, at("double_return"), parent, 1)
     assert getattr(stop, step)().line == line("parent_get")
+
+
+@hopstep.remote
+def reads_a_future():
+    return double.remote(2).future().result()  # @future
+
+
+@hopstep.remote
+def reads_in_a_pool():
+    with ThreadPoolExecutor(1) as pool:
+        value = pool.submit(hopstep.get, double.remote(2)).result()  # @pool
+    return value
+
+
+@pytest.mark.parametrize(("task", "mark"), [(reads_a_future, "future"), (reads_in_a_pool, "pool")])
+def test_a_read_through_a_future_lands_on_the_line_that_waits_for_it(s, task, mark):
+    ref, child = stop_in(s, "double", task)
+    reader = child.follow()
+    assert (reader.reason, reader.line) == ("follow", line(mark, __file__))
+    assert hopstep.wait([ref], timeout=0)[0] == []
+    reader.resume()
+    assert result(ref) == 4

@@ -1,9 +1,13 @@
 """Each rule of `into`."""
 
+import asyncio
 import os
 import time
+from dataclasses import dataclass
+from typing import NamedTuple
 
 import debuggees
+import numpy as np
 import pytest
 from debuggees import await_file, double, fan, gated, noted, notes, parent, triple
 from debugging import PATIENCE, assert_no_stop, at, launch, line, result, stop_in
@@ -310,3 +314,71 @@ def test_an_earlier_child_that_has_just_been_offered_to_a_cold_worker(cluster, t
             finally:
                 gate.touch()
         assert result(ref) == [7, 2]
+
+
+@hopstep.remote
+async def gathers():
+    values = await asyncio.gather(double.remote(1), triple.remote(2))  # @gathers
+    return values
+
+
+@hopstep.remote
+async def sleeps_on_its_launches():
+    refs = await asyncio.sleep(1.5, [double.remote(1), triple.remote(2)])  # @sleeps
+    return hopstep.get(refs)
+
+
+@pytest.mark.parametrize(
+    ("task", "mark"), [(gathers, "gathers"), (sleeps_on_its_launches, "sleeps")]
+)
+def test_a_coroutine_that_awaits_is_paused_with_its_launches_held(s, task, mark):
+    ref, stop = stop_in(s, at(mark, __file__), task)
+    with pytest.raises(AmbiguousTarget) as raised:
+        stop.into()
+    assert [each.function for each in raised.value.candidates] == ["double", "triple"]
+    assert stop.line == line(mark, __file__)
+    child = stop.into(1)
+    assert child.function == "triple"
+    child.resume()
+    assert result(ref) == [2, 6]
+
+
+@dataclass
+class Leg:
+    km: object
+    _secret: int = 0
+
+    def __repr__(self):
+        raise AssertionError("user code ran")
+
+
+class Hub(NamedTuple):
+    name: str
+    docks: int
+
+
+@hopstep.remote
+def take(value):
+    return None
+
+
+@hopstep.remote
+def fan_objects():
+    loop = Leg(None)
+    loop.km = loop
+    values = [Leg(np.int64(7)), Hub("Leeds", 3), np.float32(0.5), loop, object()]
+    return hopstep.get([take.remote(value) for value in values])  # @fan_objects
+
+
+def test_candidates_and_stops_are_told_apart_by_their_objects_fields(s):
+    _, stop = stop_in(s, at("fan_objects", __file__), fan_objects)
+    with pytest.raises(AmbiguousTarget) as raised:
+        stop.into()
+    assert [each.args for each in raised.value.candidates] == [
+        "Leg(km=7)",
+        "Hub('Leeds', 3)",
+        "0.5",
+        "Leg(km=Leg(km=Leg(km=<Leg object>)))",
+        "<object object>",
+    ]
+    assert stop.into(0).args == "value=Leg(km=7)"

@@ -1,6 +1,7 @@
 """`hopstep dap`, driven over its standard streams."""
 
 import contextlib
+import json
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from front_support import LEGS, PATIENCE, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job
 
-from support import eventually, is_running, line_of, run_script
+from support import eventually, examples, is_running, line_of, run_script
 
 
 @pytest.fixture
@@ -256,3 +257,34 @@ def test_an_oversized_message_ends_the_adapter_with_a_reason(editor):
     editor.write(b"Content-Length: 99999999999\r\n\r\n")
     assert "over the limit" in editor.event("output")["output"]
     assert editor.process.wait(PATIENCE) == 1
+
+
+def test_step_in_enters_a_launch_that_the_line_does_not_spell_out(editor, write_script):
+    script = write_script("""
+        import functools, hopstep
+
+        @hopstep.remote
+        def add(a, b):
+            return a + b  # @add
+
+        def wrapper(b):
+            return launch(b)  # @wrapper
+
+        launch = functools.partial(add.remote, 1)
+        print("sum", hopstep.get(wrapper(2)))  # @call
+    """)
+    editor.launch(script, (script, "call"))
+    editor.ask("stepIn", threadId=editor.stopped("breakpoint", script, "call")["threadId"])
+    editor.ask("stepIn", threadId=editor.stopped("step", script, "wrapper")["threadId"])
+    child = editor.stopped("step", script, "add")
+    assert editor.evaluate(child, "(a, b)") == "(1, 2)"
+    editor.ask("continue", threadId=child["threadId"])
+    editor.ends_with("sum 3\n")
+
+
+def test_the_manuals_launch_settings_work(editor):
+    [settings] = examples("docs/editors.md", "json")
+    launch, _attach = json.loads(settings.replace("${file}", str(ROUTES)))["configurations"]
+    editor.start(launch.pop("request"), **launch)
+    editor.ask("configurationDone")
+    editor.ends_with("total 201\n")

@@ -17,7 +17,7 @@ from front_support import (
     listed,
 )
 
-from support import is_running, line_of, run_hopstep
+from support import examples, is_running, line_of, run_hopstep
 
 TOTAL = "^total 201$"
 
@@ -52,11 +52,37 @@ def test_the_story_has_this_transcript(shared_cluster):
     ]
 
 
-def test_the_manuals_session_is_real(shared_cluster):
-    manual = (PROGRAMS.parents[2] / "docs" / "terminal.md").read_text()
-    shown = manual.split("$ hopstep debug routes.py\n")[1].split("```")[0]
+@pytest.mark.parametrize("page", ["README.md", "docs/terminal.md"])
+def test_the_manuals_session_is_real(shared_cluster, page):
+    [example] = examples(page, "", "$ hopstep debug routes.py\n")
+    shown = example.split("\n", 1)[1]
     commands = "\n".join(re.findall(r"^\(hopstep\) (.*)", shown, re.MULTILINE))
     assert steady(debug(shared_cluster, commands, "routes.py")) == steady(shown)
+
+
+def test_a_module_runs_as_with_python_dash_m(shared_cluster, write_script, tmp_path):
+    write_script("RATE = 2\n", "freight/__init__.py")
+    source = """
+        import sys, hopstep
+        from . import RATE
+
+        @hopstep.remote
+        def price(km):
+            return km * RATE
+
+        print("total", hopstep.get(price.remote(int(sys.argv[2]))), __name__)
+    """
+    write_script(source, "freight/__main__.py")
+    transcript = debug(
+        shared_cluster, "b price\nc\nfollow\nc\n", "-m", "freight", "-m", 21, cwd=tmp_path
+    )
+    assert_in_order(
+        transcript,
+        "Starting in <module> at freight/__main__.py:1 ",
+        "Breakpoint 1 in price at freight/__main__.py:6 ",
+        "Followed the result to <module> at freight/__main__.py:8 ",
+        "^total 42 __main__$",
+    )
 
 
 def test_into_works_from_the_script_and_follow_lands_in_it(shared_cluster):

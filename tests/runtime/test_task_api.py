@@ -278,3 +278,15 @@ def test_misuse_of_a_remote_function_raises_at_once():
     with pytest.raises(NotImplementedError, match="no actors"):
         hopstep.remote(type("Counter", (), {}))
     assert (add.__name__, add.__wrapped__(1, 2)) == ("add", 3)
+
+
+def test_rays_runtime_context_names_the_task(cluster):
+    @hopstep.remote
+    def ids():
+        rays, me = hopstep.get_runtime_context(), hopstep.current()
+        given = rays.get_task_id(), rays.get_job_id(), rays.get_node_id()
+        return given, (me.task_id, me.job_id, me.node)
+
+    given, expected = hopstep.get(ids.remote())
+    assert given == expected
+    assert hopstep.get_runtime_context().get_task_id() is None

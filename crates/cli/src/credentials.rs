@@ -1,5 +1,7 @@
 //! `hopstep credentials`.
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -13,6 +15,8 @@ use crate::folder::{self, AUTHORITY_FILE, CLUSTER_FILE, NODE_CREDENTIAL};
 use crate::{printable, say};
 
 const USER_CREDENTIAL: &str = "credential.pem";
+/// Beside the authority: the user and fingerprint of each credential that it has issued.
+const ISSUED_FILE: &str = "issued.txt";
 
 pub async fn credentials(action: CredentialsAction, cluster: Option<&Path>) -> Result<()> {
     match action {
@@ -49,6 +53,8 @@ fn issue(file: &Path, user: String, role: UserRole, out: Option<PathBuf>) -> Res
     let credential = authority.issue(&Identity { user: user.clone(), role })?;
     let out = make_unused(out.as_deref().unwrap_or(Path::new(&user)))?;
     credential.save(&out.join(USER_CREDENTIAL))?;
+    let mut issued = File::options().append(true).create(true).open(file.with_file_name(ISSUED_FILE))?;
+    writeln!(issued, "{user} {}", credential.fingerprint())?;
     Cluster { nodes, credential: USER_CREDENTIAL.into() }.save(&out.join(CLUSTER_FILE))?;
     say(format_args!("Give {user} the folder {}, and have them use its {CLUSTER_FILE}.", out.display()));
     say(format_args!("Fingerprint: {}", credential.fingerprint()));
@@ -64,5 +70,9 @@ async fn revoke(file: &Path, name: &str) -> Result<()> {
     );
     visit(&cluster, &credential, async |net| admin::revoke(net, name).await).await?;
     say(format_args!("Revoked {}.", printable(name)));
+    let list = file.with_file_name(ISSUED_FILE);
+    if fs::read_to_string(&list).is_ok_and(|issued| !issued.split_whitespace().any(|word| word == name)) {
+        say(format_args!("Check the spelling: {} lists no such credential.", list.display()));
+    }
     Ok(())
 }

@@ -41,7 +41,10 @@ impl Inspector {
             )
         };
         match &launches[..] {
-            [] => vec![local, any("a task that this line launches".into())],
+            [] => vec![
+                ("the first call or launch".into(), Motion::StepOrInto),
+                any("a task that this line launches".into()),
+            ],
             [name] => vec![any(format!("{name} (remote)")), local],
             several => several.iter().zip(0..).map(named).chain([local]).collect(),
         }

@@ -40,6 +40,8 @@ pub enum Streams {
 pub struct Script {
     /// Relative to `cwd`.
     pub program: PathBuf,
+    /// Whether `program` is a module's name, as for `python -m`.
+    pub is_module: bool,
     pub args: Vec<OsString>,
     pub cwd: Option<PathBuf>,
     /// `None` unsets the variable.
@@ -50,7 +52,11 @@ pub struct Script {
 impl Script {
     /// The folder that its modules are in. It fails if there is no such script.
     pub(crate) fn folder(&self) -> Result<PathBuf> {
-        let path = self.cwd.clone().unwrap_or_default().join(&self.program);
+        let cwd = self.cwd.clone().unwrap_or_default();
+        if self.is_module {
+            return Ok(std::env::current_dir()?.join(cwd));
+        }
+        let path = cwd.join(&self.program);
         let mut path = path.canonicalize().with_context(|| format!("cannot open {}", path.display()))?;
         ensure!(path.is_file(), "{} is not a file", path.display());
         path.pop();
@@ -71,7 +77,11 @@ impl Script {
             command.args(["-m", "hopstep._script"]);
             command.env("HOPSTEP_DEBUG_SESSION", format!("{session}:{via}")).env("HOPSTEP_DEBUG_STOP", "1");
         }
-        command.arg(&self.program).args(&self.args).env("HOPSTEP_CLUSTER", cluster);
+        command
+            .args(self.is_module.then_some("-m"))
+            .arg(&self.program)
+            .args(&self.args)
+            .env("HOPSTEP_CLUSTER", cluster);
         if let Some(cwd) = &self.cwd {
             command.current_dir(cwd);
         }

@@ -5,15 +5,15 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Location, Motion, SessionRoute, StepId};
+use hopstep_protocol::debug::{Motion, SessionRoute, StepId};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 use parking_lot::Mutex;
 
 use crate::shared::Shared;
-use crate::sources::is_missing;
+use crate::sources::mismatch;
 use crate::{
-    ArmedStep, CatchPoint, CatchSpec, Engine, Error, Event, Inspection, Pending, Point, PointSpec, RefInfo,
-    Reply, Request, Result, Scope, SessionInfo, Stop, StopGroup, StopKey, TaskInfo, Update, driver,
+    ArmedStep, CatchPoint, CatchSpec, Doubts, Engine, Error, Event, Inspection, Pending, Point, PointSpec,
+    RefInfo, Reply, Request, Result, Scope, SessionInfo, Stop, StopGroup, StopKey, TaskInfo, Update, driver,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -28,14 +28,18 @@ pub struct Options {
     pub sources: Vec<PathBuf>,
 }
 
-/// Says why no task could ever meet a catch's condition.
-pub type ConditionCheck = fn(&str) -> std::result::Result<(), String>;
+/// Each says why a condition could never be met.
+pub struct ConditionChecks {
+    pub syntax: fn(&str) -> std::result::Result<(), String>,
+    /// A catch's condition may only look at plain data, too.
+    pub catch: fn(&str) -> std::result::Result<(), String>,
+}
 
-static CONDITION_CHECK: OnceLock<ConditionCheck> = OnceLock::new();
+static CHECKS: OnceLock<ConditionChecks> = OnceLock::new();
 
 /// Conditions are Python, which this crate cannot parse. The process that hosts it says how, once.
-pub fn check_catch_conditions_with(check: ConditionCheck) {
-    CONDITION_CHECK.get_or_init(|| check);
+pub fn check_conditions_with(checks: ConditionChecks) {
+    CHECKS.get_or_init(|| checks);
 }
 
 /// A debugging session. Clones share it, and dropping the last one detaches.
@@ -128,7 +132,7 @@ impl Session {
     }
 
     pub fn catch(&self, spec: CatchSpec) -> Pending<CatchPoint> {
-        let checked = CONDITION_CHECK.get().zip(spec.condition.as_ref()).map(|(check, text)| check(text));
+        let checked = CHECKS.get().zip(spec.condition.as_ref()).map(|(it, text)| (it.catch)(text));
         match checked {
             Some(Err(why)) => Pending::failed(self.0.shared.clone(), Error::Invalid(why)),
             _ => self.call(Request::Catch(spec), expect!(Catch)),
@@ -257,9 +261,14 @@ impl Session {
     }
 
     fn set_point(&self, id: Option<u32>, spec: PointSpec) -> Pending<Point> {
-        let unmatched =
-            matches!(&spec.location, Location::Line { file, .. } if is_missing(&self.0.sources, file));
-        self.call(Request::SetPoint { id, spec, unmatched }, expect!(Point))
+        let doubts = Doubts {
+            place: mismatch(&self.0.sources, &spec.location),
+            condition: CHECKS
+                .get()
+                .zip(spec.condition.as_ref())
+                .and_then(|(it, text)| (it.syntax)(text).err()),
+        };
+        self.call(Request::SetPoint { id, spec, doubts }, expect!(Point))
     }
 
     fn inspect(&self, stop: StopKey, frame: usize, what: Inspection) -> Pending<Scope> {

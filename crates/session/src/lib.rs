@@ -19,13 +19,13 @@ mod view;
 
 pub use engine::Engine;
 pub use error::{Error, Result};
-pub use handle::{ConditionCheck, Options, Session, check_catch_conditions_with};
+pub use handle::{ConditionChecks, Options, Session, check_conditions_with};
 pub use hopstep_protocol::debug::{
     Candidate, Location, Motion, Reason, SessionRoute, StepId, Target, TaskState, Variable,
 };
 pub use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 pub use pending::Pending;
-pub use point::{CatchPoint, CatchSpec, Hits, Point, PointSpec};
+pub use point::{CatchPoint, CatchSpec, Doubts, Hits, Point, PointSpec};
 pub use request::{CallId, Inspection, Output, Reply, Request};
 pub use stop::{Frame, Stop, StopGroup, StopKey};
 pub use view::{ArmedStep, Event, EventKind, RefInfo, Scope, SessionInfo, TaskInfo, Update};

@@ -108,6 +108,15 @@ impl fmt::Display for Hits {
     }
 }
 
+/// What already looks wrong with a breakpoint. It is set all the same, and the user is told.
+#[derive(Clone, Debug, Default)]
+pub struct Doubts {
+    /// Why the source here has no such place.
+    pub place: Option<&'static str>,
+    /// Why its condition does not parse.
+    pub condition: Option<String>,
+}
+
 /// A breakpoint as it stands now.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Point {
@@ -116,7 +125,7 @@ pub struct Point {
     pub spec: PointSpec,
     /// The file and line where it really is, once a worker has loaded that code.
     pub bound: Option<(String, u32)>,
-    /// No source file here matches. It stays set, in case the cluster has one.
+    /// The source here has no such place. It stays set, in case the cluster has one.
     pub unmatched: bool,
     pub hit_count: u64,
     /// Hits that ran on, as too many tasks were paused.

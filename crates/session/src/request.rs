@@ -9,8 +9,8 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 
 use crate::{
-    CatchPoint, CatchSpec, Point, PointSpec, RefInfo, Result, Scope, SessionInfo, Stop, StopKey, TaskInfo,
-    Update,
+    CatchPoint, CatchSpec, Doubts, Point, PointSpec, RefInfo, Result, Scope, SessionInfo, Stop, StopKey,
+    TaskInfo, Update,
 };
 
 /// Pairs a reply with its request. Chosen by the caller.
@@ -20,11 +20,11 @@ pub struct CallId(pub u64);
 /// Each is described at the method of [`Session`](crate::Session) that has its name.
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// `unmatched` says that no source file here matches. Without an `id`, it adds a breakpoint.
+    /// Without an `id`, it adds a breakpoint.
     SetPoint {
         id: Option<u32>,
         spec: PointSpec,
-        unmatched: bool,
+        doubts: Doubts,
     },
     RemovePoint(u32),
     StopOnRaise(bool),

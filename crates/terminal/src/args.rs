@@ -15,6 +15,9 @@ pub struct DebugArgs {
     /// Run this debugger command first, after any files
     #[arg(short = 'c', long, value_name = "COMMAND")]
     pub ex: Vec<String>,
+    /// SCRIPT is the name of a module, as for `python -m`
+    #[arg(short = 'm', requires = "script")]
+    pub module: bool,
     /// The script and its arguments. With no script and no job, you get a prompt for `catch` and `attach`
     #[arg(trailing_var_arg = true, value_name = "SCRIPT [ARGS]")]
     pub script: Vec<OsString>,

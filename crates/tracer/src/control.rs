@@ -91,7 +91,7 @@ pub(crate) fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason)
 }
 
 /// Pauses a thread that is asleep or blocked. True if it is not yet in the user's code.
-fn halt_in_place(py: Python<'_>, thread: ThreadHandle, wanted: StepId) -> PyResult<bool> {
+pub(crate) fn halt_in_place(py: Python<'_>, thread: ThreadHandle, wanted: StepId) -> PyResult<bool> {
     let reason = |state: &mut State| {
         state.halt_of(thread).filter(|(step, _)| *step == wanted).map(|(_, reason)| reason)
     };

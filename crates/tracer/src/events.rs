@@ -192,7 +192,7 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
             return stop::pause_here(py, scene, Reason::Step, Some(step)).map(|()| true);
         }
         Some(caller) => {
-            let stride = if stride == Stride::Step { stride } else { Stride::Next };
+            let stride = if matches!(stride, Stride::Step { .. }) { stride } else { Stride::Next };
             Mode::Stepping { step, stride, anchor: Anchor::new(py, caller) }
         }
     };

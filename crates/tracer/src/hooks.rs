@@ -181,6 +181,7 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
     let frames = contained(py, || inspect::snapshot(py, &stack_from(Live::current(py))?))?;
     let held = contained(py, || {
         stop::park(py)?;
+        state::with(|state| state.search_if_stepping_in(me));
         if state::with(|state| state.search_mut(me).is_none()) {
             return Ok(false);
         }
@@ -256,8 +257,12 @@ fn waited(py: Python<'_>, ticket: Ticket, landed: Option<StepId>) -> PyResult<()
     match Scene::of_thread(py, me)? {
         Some(scene) => stop::pause_here(py, scene, reason, Some(step)),
         // No frame here is the user's, as when an executor's thread calls `get`. The task's own thread stands in.
+        // It is paused at once, as the value that it waits for is about to wake it.
         None => {
             control::halt(py, ticket, step, reason);
+            if let Some(main) = state::with(|state| Some(state.attempts.get(&ticket)?.main)) {
+                control::halt_in_place(py, main, step)?;
+            }
             backend::sync(py)
         }
     }

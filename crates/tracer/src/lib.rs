@@ -36,4 +36,4 @@ pub use hooks::{
     thread_started,
 };
 pub use host::{Host, ThreadHandle, install};
-pub use inspect::catch::{check_catch_condition, test_catches};
+pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};

@@ -3,7 +3,7 @@
 use hopstep_protocol::debug::{Reason, StepId};
 use pyo3::prelude::*;
 
-use crate::frames::{Shared, View, address};
+use crate::frames::{Live, Shared, View, address};
 use crate::search::Search;
 
 /// The frame that a step is measured from.
@@ -19,6 +19,10 @@ impl Anchor {
         Self { frame: view.frame.clone(), code: address(&view.live(py).code().0), line: view.shown.line }
     }
 
+    pub fn live<'py>(&self, py: Python<'py>) -> Live<'py> {
+        Live(self.frame.bind(py).clone())
+    }
+
     pub fn is(&self, frame: usize) -> bool {
         self.frame.as_ptr() as usize == frame
     }
@@ -26,8 +30,8 @@ impl Anchor {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stride {
-    /// To the next line anywhere.
-    Step,
+    /// To the next line anywhere, or perhaps into a task that is launched before that.
+    Step { enters_launch: bool },
     /// To the frame's next line.
     Next,
     /// To the frame's return.
@@ -90,7 +94,7 @@ impl Mode {
             Self::Entry { code: wanted, .. } => {
                 wanted.as_ref().is_none_or(|wanted| wanted.as_ptr() as usize == code)
             }
-            Self::Halt { .. } | Self::Stepping { stride: Stride::Step, .. } => true,
+            Self::Halt { .. } | Self::Stepping { stride: Stride::Step { .. }, .. } => true,
             Self::Stepping { anchor, .. } => anchor.code == code,
             Self::Searching(search) => search.anchor.code == code,
         }
@@ -111,7 +115,9 @@ impl Mode {
             Self::Stepping { anchor, .. } if anchor.is(here.frame) => {
                 (here.line != anchor.line).then_some(Reason::Step)
             }
-            Self::Stepping { stride: Stride::Step, .. } => (!here.in_comprehension).then_some(Reason::Step),
+            Self::Stepping { stride: Stride::Step { .. }, .. } => {
+                (!here.in_comprehension).then_some(Reason::Step)
+            }
             _ => None,
         }
     }

@@ -41,7 +41,8 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
     };
     match motion {
         Motion::Continue => departure.resume(Mode::Run, None),
-        Motion::Step => departure.stride(py, Stride::Step),
+        Motion::Step => departure.stride(py, Stride::Step { enters_launch: false }),
+        Motion::StepOrInto => departure.stride(py, Stride::Step { enters_launch: true }),
         Motion::Next => departure.stride(py, Stride::Next),
         Motion::Finish => departure.stride(py, Stride::Finish),
         Motion::Into(target) => departure.step_into(py, target)?,

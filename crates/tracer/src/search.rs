@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 
 use crate::frames::{Live, View, stack_from};
 use crate::host::send;
-use crate::mode::{Anchor, Mode};
+use crate::mode::{Anchor, Mode, Stride};
 use crate::state::{self, State};
 use crate::stop::{self, Scene, Standing};
 use crate::{ThreadHandle, alarm, backend};
@@ -135,7 +135,7 @@ fn time_out(thread: ThreadHandle) {
     };
     let Some(must_pause_now) = state::with(must_pause) else { return };
     alarm::attached(|py| {
-        if must_pause_now && let Some(scene) = Scene::of_running(py, thread)? {
+        if must_pause_now && let Some(scene) = or_awaiting(py, thread, Scene::of_running(py, thread)?)? {
             state::with(|state| match must_pause(state) {
                 Some(true) => state.pause_ambiguous(thread, scene),
                 _ => state.discard(scene),
@@ -145,7 +145,26 @@ fn time_out(thread: ThreadHandle) {
     });
 }
 
+/// `scene`, or else the searched frame: while a coroutine awaits, it is on no thread's stack.
+fn or_awaiting(py: Python<'_>, thread: ThreadHandle, scene: Option<Scene>) -> PyResult<Option<Scene>> {
+    if scene.is_some() {
+        return Ok(scene);
+    }
+    let anchor = state::with(|state| Some(state.search_mut(thread)?.anchor.clone()));
+    Scene::new(py, stack_from(anchor.map(|anchor| anchor.live(py)))?, Standing::InLine)
+}
+
 impl State {
+    /// Before a launch: turns a step that would enter one into a search for it.
+    pub fn search_if_stepping_in(&mut self, thread: ThreadHandle) {
+        if let Some(Mode::Stepping { step, stride: Stride::Step { enters_launch: true }, anchor }) =
+            self.threads.get(&thread).map(|thread| &thread.mode)
+        {
+            let search = Search::begin(thread, *step, anchor.clone(), 0..=u32::MAX, Target::Index(0), None);
+            self.set_mode(thread, search);
+        }
+    }
+
     pub fn search_mut(&mut self, thread: ThreadHandle) -> Option<&mut Search> {
         match &mut self.threads.get_mut(&thread)?.mode {
             Mode::Searching(search) => Some(search),
@@ -205,7 +224,7 @@ pub(crate) fn settle(py: Python<'_>, reached: Reached<'_, '_>) -> PyResult<bool>
         stack = stack_from(Live::current(py))?;
     }
     let standing = if line_is_over { Standing::AfterLine } else { Standing::InLine };
-    if let Some(scene) = Scene::new(py, stack, standing)? {
+    if let Some(scene) = or_awaiting(py, me, Scene::new(py, stack, standing)?)? {
         state::with(|state| state.pause_ambiguous(me, scene));
     }
     stop::park(py)?;

@@ -56,10 +56,12 @@ class Breakpoint:
 
 
 def _sources() -> list[str]:
-    """The files that are imported, and the script's folder."""
+    """The files that are imported and the script's folder, the likeliest to be debugged first."""
     # A plain getattr would load lazy modules.
     files = (inspect.getattr_static(each, "__file__", None) for each in list(sys.modules.values()))
-    return [file for file in files if isinstance(file, str)] + [os.path.abspath(sys.path[0])]
+    newest_first = [file for file in files if isinstance(file, str)][::-1]
+    newest_first.sort(key=lambda file: file.startswith((sys.prefix, sys.base_prefix)))
+    return [*newest_first, os.path.abspath(sys.path[0])]
 
 
 class Session:

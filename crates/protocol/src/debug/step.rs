@@ -66,6 +66,8 @@ pub enum Motion {
     Into(Target),
     /// The ref that this expression names, or else the task's own result.
     Follow(Option<String>),
+    /// `Step`, unless the line launches a task before it gets to another line. Then it enters that task.
+    StepOrInto,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

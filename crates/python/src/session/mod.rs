@@ -18,8 +18,9 @@ use self::stop::StopHandle;
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<SessionHandle>()?;
-    hopstep_session::check_catch_conditions_with(|text| {
-        Python::attach(|py| hopstep_tracer::check_catch_condition(py, text))
+    hopstep_session::check_conditions_with(hopstep_session::ConditionChecks {
+        syntax: |text| Python::attach(|py| hopstep_tracer::check_syntax(py, text)),
+        catch: |text| Python::attach(|py| hopstep_tracer::check_catch_condition(py, text)),
     });
     module.py().import("atexit")?.call_method1("register", (wrap_pyfunction!(detach_all, module)?,)).map(drop)
 }

@@ -9,7 +9,7 @@ use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
 use super::Engine;
 use super::errands::{Expect, Gathered, Heard};
 use crate::limits::{ACK_WITHIN, DETACH_WITHIN};
-use crate::{CallId, Error, EventKind, Reply, Result, SessionInfo, Update};
+use crate::{CallId, Error, EventKind, Reply, Result, SessionInfo, TaskInfo, Update};
 
 impl Engine {
     /// Resumes everything. `Update::Closed` follows, and nothing after it matters.
@@ -93,7 +93,9 @@ impl Engine {
             engine.gather(others, Expect::Description, ACK_WITHIN, move |engine, mut gathered| {
                 gathered.answers.push((engine.me, Heard::Admin(engine.description())));
                 let rows = sessions.into_iter().map(|guest| engine.session_info(guest, &gathered)).collect();
-                engine.reply(call, Ok(Reply::Sessions(rows)));
+                engine.with_jobs(move |engine, jobs| {
+                    engine.reply(call, Ok(Reply::Sessions(with_marked_jobs(rows, &jobs))));
+                });
             });
         });
     }
@@ -136,4 +138,14 @@ impl Engine {
         });
         Ok(())
     }
+}
+
+/// A session hears of a job that it has marked only when that stops, but the job's owner knows.
+fn with_marked_jobs(mut sessions: Vec<SessionInfo>, jobs: &[TaskInfo]) -> Vec<SessionInfo> {
+    for session in &mut sessions {
+        session.jobs.extend(jobs.iter().filter(|top| top.session == Some(session.id)).map(|top| top.job));
+        session.jobs.sort();
+        session.jobs.dedup();
+    }
+    sessions
 }

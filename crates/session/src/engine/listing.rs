@@ -44,13 +44,17 @@ impl Rows {
 
 impl Engine {
     pub(super) fn list_jobs(&mut self, call: CallId) {
+        self.with_jobs(move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
+    }
+
+    pub(super) fn with_jobs(&mut self, then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static) {
         self.with_guests(move |engine, guests| {
             let clients = guests.into_iter().flatten().filter(|guest| guest.kind == GuestKind::Client);
             let owners = clients.map(|client| client.peer).chain(engine.peers.live_nodes());
             engine.list(owners.map(|owner| (owner, None)).collect(), move |engine, gathered| {
                 let mut rows = Rows::default();
                 rows.add_all(gathered, |_, _| true);
-                engine.refine_rows(rows, move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
+                engine.refine_rows(rows, then);
             });
         });
     }

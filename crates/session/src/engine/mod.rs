@@ -131,7 +131,7 @@ impl Engine {
             return Err(Error::Closed(why.clone()));
         }
         match request {
-            Request::SetPoint { id, spec, unmatched } => self.set_point(call, id, spec, unmatched)?,
+            Request::SetPoint { id, spec, doubts } => self.set_point(call, id, spec, doubts)?,
             Request::RemovePoint(id) if self.catches.has(id) => self.remove_catch(call, id),
             Request::RemovePoint(id) => self.remove_point(call, id)?,
             Request::StopOnRaise(on) => self.stop_on_raise(call, on),

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Breakpoint, Breakpoints, Command, Config, Location, Remark, Who};
+use hopstep_protocol::{PeerId, TaskId};
 
 use super::errands::Expect;
 use super::{Engine, check_length};
 use crate::limits::{ACK_WITHIN, MAX_BREAKPOINTS};
-use crate::{CallId, Error, EventKind, Point, PointSpec, Reply, Result, Update};
+use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Update};
 
 #[derive(Default)]
 pub(super) struct Points {
@@ -54,8 +54,9 @@ impl Engine {
         call: CallId,
         id: Option<u32>,
         spec: PointSpec,
-        unmatched: bool,
+        doubts: Doubts,
     ) -> Result<()> {
+        let unmatched = doubts.place.is_some();
         let (Location::Line { file: place, .. } | Location::Function(place)) = &spec.location;
         spec.condition.iter().chain(&spec.log).chain([place]).try_for_each(|text| check_length(text))?;
         let mut point = match id {
@@ -77,13 +78,16 @@ impl Engine {
         self.points.all.insert(point.id, point.clone());
         self.push_config(move |engine| {
             let point = engine.points.all.get(&point.id).cloned().unwrap_or(point);
-            if is_new_place && point.unmatched {
+            if let Some(why) = doubts.place.filter(|_| is_new_place && point.unmatched) {
                 let detail = format!(
-                    "breakpoint {} at {} matches no file here; it stays set, in case the cluster has one",
+                    "breakpoint {} at {} {why}; it stays set, in case the cluster's code has it",
                     point.id,
                     point.location()
                 );
                 engine.event(EventKind::BreakpointUnmatched, None, None, detail);
+            }
+            if let Some(error) = doubts.condition {
+                engine.on_bad_condition(point.id, error, None, None);
             }
             engine.reply(call, Ok(Reply::Point(point)));
         });
@@ -155,13 +159,21 @@ impl Engine {
                 }
             }
             Remark::Bound { point, file, line } => self.on_bound(point, file, line),
-            Remark::BadCondition { point, error } => {
-                if self.points.errors.insert(point, error.clone()).as_ref() != Some(&error) {
-                    let what = if self.catches.has(point) { "catch" } else { "breakpoint" };
-                    let detail = format!("the condition of {what} {point} failed: {error}");
-                    self.event(EventKind::BadCondition, task, node, detail);
-                }
-            }
+            Remark::BadCondition { point, error } => self.on_bad_condition(point, error, task, node),
+        }
+    }
+
+    pub(super) fn on_bad_condition(
+        &mut self,
+        id: u32,
+        error: String,
+        task: Option<TaskId>,
+        node: Option<String>,
+    ) {
+        if self.points.errors.insert(id, error.clone()).as_ref() != Some(&error) {
+            let what = if self.catches.has(id) { "catch" } else { "breakpoint" };
+            let detail = format!("the condition of {what} {id} failed: {error}");
+            self.event(EventKind::BadCondition, task, node, detail);
         }
     }
 

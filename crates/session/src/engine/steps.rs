@@ -81,7 +81,7 @@ impl Engine {
             Motion::Continue => {
                 return Err(Error::Invalid("continuing has no landing: resume instead".into()));
             }
-            Motion::Next | Motion::Step => "to finish its line",
+            Motion::Next | Motion::Step | Motion::StepOrInto => "to finish its line",
             Motion::Finish => "to return",
             Motion::Into(Target::Only | Target::Index(_)) => "to launch the child",
             Motion::Into(Target::Name(name)) => super::check_length(name).map(|()| "to launch the child")?,

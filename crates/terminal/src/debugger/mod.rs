@@ -95,9 +95,10 @@ struct Debugger {
 pub fn run(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8> {
     let queued = first_commands(&args)?;
     let interactive = io::stdin().is_terminal();
-    let script = args.script.split_first().map(|(program, args)| Script {
+    let script = args.script.split_first().map(|(program, rest)| Script {
         program: program.into(),
-        args: args.into(),
+        is_module: args.module,
+        args: rest.into(),
         streams: if interactive { Streams::Shared } else { Streams::OutputOnly },
         ..Script::default()
     });

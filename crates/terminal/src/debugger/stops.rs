@@ -197,13 +197,16 @@ fn paused_row(stops: &[Arc<Stop>]) -> Vec<String> {
     let (number, at) = (first.key.0.to_string(), position(&first.file, first.line));
     if stops.len() == 1 {
         let parent = first.parent.map_or("-".into(), |parent| parent.to_string());
+        // The arguments are those of the thread's outermost frame, which in a task's other threads is not the task's.
+        let outermost = first.backtrace().into_iter().rfind(|frame| frame.hops == 0);
+        let function = outermost.as_ref().map_or(&first.task_function, |frame| &frame.function);
         return vec![
             number,
             first.task.to_string(),
             first.node.clone(),
             parent,
             at,
-            call(&first.task_function, &first.args),
+            call(function, &first.args),
         ];
     }
     let mut nodes: Vec<_> = stops.iter().map(|stop| &stop.node).collect();

@@ -37,6 +37,11 @@ pub fn test_catches(
     contained(py, test).unwrap_or(None)
 }
 
+/// Refuses a condition that is not an expression.
+pub fn check_syntax(py: Python<'_>, text: &str) -> Result<(), String> {
+    Expression::parse(py, text).is_simple(py).map(drop).map_err(|error| exception(py, &error))
+}
+
 /// Refuses a condition that could never match, as it is not one that can be tested in place.
 pub fn check_catch_condition(py: Python<'_>, text: &str) -> Result<(), String> {
     match Expression::parse(py, text).is_simple(py) {

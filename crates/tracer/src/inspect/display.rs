@@ -5,13 +5,16 @@ use std::time::{Duration, Instant};
 use hopstep_protocol::debug::Variable;
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PySlice, PyString, PyTuple};
+use pyo3::types::{PyDict, PySlice, PyString, PyTuple, PyType};
 
-use super::plain::{Shape, shape};
+use super::plain::{Shape, numpy_number, shape};
 use super::{members, sandbox};
 use crate::host::object_id;
 
 const MAX_DEPTH: usize = 50;
+/// How deep in a value an object's stored fields are shown, and how many.
+const MAX_FIELD_DEPTH: usize = 3;
+const MAX_FIELDS: usize = 40;
 /// Python refuses to print an integer of much more than this.
 const MAX_INT_BITS: u64 = 14_000;
 
@@ -33,8 +36,8 @@ impl Width {
 pub(crate) enum Reprs {
     /// Give up, so that the caller can try in the sandbox.
     Refuse,
-    /// Show its type.
-    Name,
+    /// Show its type and the fields that it stores.
+    Stored,
     /// In the sandbox: call its `__repr__`, for this long in all.
     Call(Duration),
 }
@@ -119,7 +122,7 @@ impl Writer {
         let name = type_name(value);
         let left = match self.reprs {
             Reprs::Refuse => return Err(Halt::Refused),
-            Reprs::Name => Duration::ZERO,
+            Reprs::Stored => return self.stored(value, &name),
             Reprs::Call(limit) => limit.saturating_sub(self.started.elapsed()),
         };
         if left.is_zero() {
@@ -133,6 +136,31 @@ impl Writer {
             }
             None => self.put(&format!("<{name} object, whose repr takes too long>")),
         }
+    }
+
+    /// Enough of an object to tell it from others of its class, as fifty children differ only in that.
+    fn stored(&mut self, value: &Bound<'_, PyAny>, name: &str) -> Result<(), Halt> {
+        if let Some(number) = numpy_number(value) {
+            return self.value(&number);
+        }
+        let is_namespace = value.is_instance_of::<PyModule>() || value.is_instance_of::<PyType>();
+        let is_skipped = is_namespace || self.open.len() >= MAX_FIELD_DEPTH;
+        let mut fields = if is_skipped { Vec::new() } else { members::page(value, 0, MAX_FIELDS)? };
+        fields.retain(|(field, _)| !field.starts_with('_'));
+        if fields.is_empty() {
+            return self.put(&format!("<{name} object>"));
+        }
+        self.put(&format!("{name}("))?;
+        self.open.push(value.as_ptr() as usize);
+        for (index, (field, item)) in fields.iter().enumerate() {
+            self.put(if index == 0 { "" } else { ", " })?;
+            if *field != index.to_string() {
+                self.put(&format!("{field}="))?;
+            }
+            self.value(item)?;
+        }
+        self.open.pop();
+        self.put(")")
     }
 }
 
@@ -160,7 +188,7 @@ pub(crate) fn display(value: &Bound<'_, PyAny>, width: Width, reprs: Reprs) -> O
 
 /// A few words about a value. No user code runs.
 pub(crate) fn brief(value: &Bound<'_, PyAny>) -> String {
-    display(value, Width::BRIEF, Reprs::Name).unwrap_or_default()
+    display(value, Width::BRIEF, Reprs::Stored).unwrap_or_default()
 }
 
 /// `None` only for `Reprs::Refuse`.

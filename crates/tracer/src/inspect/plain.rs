@@ -54,9 +54,20 @@ pub(crate) fn shape(value: &Bound<'_, PyAny>) -> Shape {
 /// Whether the value's type is one of CPython's own, with one of these names.
 fn is_builtin(value: &Bound<'_, PyAny>, names: &[&str]) -> bool {
     let class = value.get_type();
+    is_static(&class) && class.name().is_ok_and(|name| names.iter().any(|known| name == *known))
+}
+
+/// Whether the class is compiled code, which nobody can patch.
+fn is_static(class: &Bound<'_, PyType>) -> bool {
     // SAFETY: `class` is a live type.
-    let is_static = unsafe { ffi::PyType_GetFlags(class.as_type_ptr()) } & ffi::Py_TPFLAGS_HEAPTYPE == 0;
-    is_static && class.name().is_ok_and(|name| names.iter().any(|known| name == *known))
+    unsafe { ffi::PyType_GetFlags(class.as_type_ptr()) & ffi::Py_TPFLAGS_HEAPTYPE == 0 }
+}
+
+/// One of numpy's scalars, as the plain number that it stands for.
+pub(crate) fn numpy_number<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    let name = Some(value.get_type()).filter(is_static)?.fully_qualified_name().ok()?;
+    let kind = name.to_str().ok()?.strip_prefix("numpy.")?.trim_end_matches(char::is_numeric);
+    ["int", "uint", "float", "bool"].contains(&kind).then(|| value.call_method0("item").ok())?
 }
 
 /// Whether comparing or hashing `value` runs no user code, and is quick.

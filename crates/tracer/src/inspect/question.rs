@@ -46,7 +46,8 @@ impl Question {
         };
         sandbox::run(py, in_copy).unwrap_or_else(|why| {
             // A repr that wrecks the copy must not hide the values that can be read in place.
-            let named = self.answer(py, scope, |expression| expression.in_place(py, scope), |_| Reprs::Name);
+            let named =
+                self.answer(py, scope, |expression| expression.in_place(py, scope), |_| Reprs::Stored);
             named.unwrap_or(Answer::Error(why))
         })
     }

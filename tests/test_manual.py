@@ -1,0 +1,71 @@
+"""The examples in the README and the manual run as they are written.
+
+Those that need more are run beside their subjects: the transcripts and the editor's settings in
+`front`, and the systemd unit in `cluster`.
+"""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from support import PAGES, environment, examples, run_hopstep, run_script
+
+
+@pytest.fixture
+def shell(tmp_path):
+    """Runs a shell example in the test's folder, which stands in for /tmp."""
+
+    def run(example, cluster=None):
+        path = os.path.dirname(sys.executable) + os.pathsep + os.environ["PATH"]
+        done = subprocess.run(
+            ["sh", "-e", "-c", example.replace("/tmp/", f"{tmp_path}/")],
+            env=environment(cluster, PATH=path),
+            cwd=tmp_path,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=90,
+            check=False,
+        )
+        assert (done.returncode, done.stderr) == (0, ""), done.stdout
+        return done.stdout
+
+    return run
+
+
+def python_of(page):
+    source = "\n".join(examples(page, "python"))
+    marks = [pytest.mark.debugger] if "hopstep.debug" in source else []
+    return pytest.param(source, id=page, marks=marks)
+
+
+@pytest.mark.parametrize("source", [python_of(page) for page in PAGES if examples(page, "python")])
+def test_a_pages_python_runs_as_one_script(source, write_script):
+    assert run_script(write_script(source)).stderr == ""
+
+
+def test_a_local_cluster_goes_up_and_down_and_takes_credentials(shell, tmp_path):
+    [up_and_down] = examples("docs/cluster.md", "sh", "hopstep up")
+    [credentials] = examples("docs/security.md", "sh")
+    up, down = up_and_down.rstrip().rsplit("\n", 1)
+    try:
+        assert shell(up).count(" up ") == 4
+        assert shell(credentials).endswith("Revoked ada.\n")
+        assert "4 nodes stopped" in shell(down)
+    finally:
+        run_hopstep("down", "--dir", tmp_path / "kestrel", check=False)
+
+
+def test_credentials_for_real_machines_are_made_without_them(shell, tmp_path):
+    shell(*examples("docs/cluster.md", "sh", "hopstep credentials create"))
+    assert {"cluster.json", "node.pem"} <= set(os.listdir(tmp_path / "kestrel"))
+
+
+@pytest.mark.debugger
+def test_the_debugger_takes_commands_from_a_file_and_a_pipe(shell, shared_cluster, write_script):
+    write_script(*examples("README.md", "python"))
+    write_script("break price_route\n", "commands.txt")
+    output = shell(*examples("docs/terminal.md", "", "hopstep debug -x"), shared_cluster)
+    assert "Breakpoint 1 in price_route" in output and "\nkm = " in output
