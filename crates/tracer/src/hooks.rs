@@ -227,7 +227,7 @@ fn about_to_wait(py: Python<'_>, objects: &[ObjectId]) -> PyResult<()> {
         state::waiting(
             ticket,
             step,
-            format!("{function} waits on line {line} for the result of task {first}{others}"),
+            format!("the result of task {first}{others}: {function} waits for it on line {line}"),
         );
     }
     Ok(())

@@ -125,11 +125,7 @@ fn time_out(thread: ThreadHandle) {
         let ticket = state.threads.get(&thread)?.ticket;
         let search = state.search_mut(thread).filter(|search| search.is_due())?;
         if search.held.matching(&search.target).is_empty() {
-            state::waiting(
-                ticket,
-                search.step,
-                "the line is still running, and has launched no match".to_owned(),
-            );
+            state::waiting(ticket, search.step, "a matching launch: the line is still running".to_owned());
         }
         Some(state.decide(thread, false))
     };
