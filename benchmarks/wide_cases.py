@@ -3,7 +3,7 @@
 import argparse
 import contextlib
 import dataclasses
-import io
+import fractions
 import itertools
 import json
 import multiprocessing
@@ -11,6 +11,7 @@ import os
 import random
 import subprocess
 import sys
+import tempfile
 import time
 import zlib
 from collections.abc import Callable, Iterator
@@ -205,9 +206,11 @@ def printing() -> None:
             print("line", line)
 
     lines = scaled(200_000)
-    with contextlib.redirect_stdout(io.StringIO()) as shown, timed("printed lines", lines):
-        hopstep.get(call.remote(chatter, lines))
-    assert shown.getvalue() == "".join(f"line {line}\n" for line in range(lines))
+    with tempfile.TemporaryFile("w+") as shown:
+        with contextlib.redirect_stdout(shown), timed("printed lines", lines):
+            hopstep.get(call.remote(chatter, lines))
+        shown.seek(0)
+        assert shown.read() == "".join(f"line {line}\n" for line in range(lines))
 
 
 @dataclasses.dataclass
@@ -218,10 +221,13 @@ class Parcel:
         return 3 * self.grams
 
 
-def script_classes() -> None:
+def classes() -> None:
     parcels = [Parcel(grams) for grams in numbers(scaled(5_000))]
     with timed("instances of the script's class, echoed", len(parcels)):
         fan_out(parcels)
+    shares = [fractions.Fraction(part, 7) for part in numbers(scaled(100_000))]
+    with timed("a list of 100,000 instances of a module's class, echoed"):
+        fan_out([shares])
 
 
 def submit_from_threads(values: list[int], threads: int = 64) -> tuple[float, float]:
@@ -329,7 +335,7 @@ def main() -> None:
     cases = {
         case.__name__: case
         for case in (
-            *(start_up, small_tasks, waits, chains, sleepers, printing, script_classes),
+            *(start_up, small_tasks, waits, chains, sleepers, printing, classes),
             *(long_run, overload, large_values, debugging, saved_jobs),
         )
     }

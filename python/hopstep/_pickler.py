@@ -1,10 +1,10 @@
 """cloudpickle, but code keeps its file's name, which tracebacks and breakpoints need."""
 
+import copyreg
 import io
-from collections import ChainMap
 from collections.abc import Callable
 from types import CodeType
-from typing import Any, ClassVar
+from typing import Any
 
 import cloudpickle
 
@@ -18,10 +18,14 @@ def _restore_code(make: type[CodeType], args: tuple[Any, ...], filename: str) ->
     return make(*args).replace(co_filename=filename)
 
 
+_REDUCERS = {**cloudpickle.Pickler.dispatch_table.maps[0], CodeType: _reduce_code}
+
+
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    dispatch_table: ClassVar = ChainMap(
-        {CodeType: _reduce_code}, *cloudpickle.Pickler.dispatch_table.maps
-    )
+    def __init__(self, file: object, protocol: int) -> None:
+        # It is asked about every object, and cloudpickle's own ChainMap answers in Python.
+        self.dispatch_table = copyreg.dispatch_table | _REDUCERS
+        super().__init__(file, protocol)
 
 
 def dumps(value: object) -> bytes:

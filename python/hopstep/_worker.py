@@ -1,6 +1,7 @@
 """The fork server, which a node starts. All that is imported here is shared by its workers."""
 
 import gc
+import os
 import sys
 import threading
 from collections.abc import Callable
@@ -38,6 +39,8 @@ def _prepare_worker() -> None:
 
 
 def main() -> None:
+    # A task has one slot, and numeric libraries would start a thread for each core in each worker.
+    os.environ.setdefault("OMP_NUM_THREADS", "1")
     _importer.install()
     sys.breakpointhook = _core.breakpoint
     threading.Thread.start = _start_for_task  # type: ignore[method-assign]

@@ -75,10 +75,18 @@ impl Replies {
         self.batches_behind.fetch_add(1, SeqCst);
         let this = self.clone();
         self.in_order.run(move |py| {
-            for message in messages {
+            let mut messages = messages.into_iter().peekable();
+            while let Some(message) = messages.next() {
                 match message {
-                    // A closed or broken stream loses the text, and nothing else.
-                    ToWorker::Print(printed) => drop(print(py, printed)),
+                    ToWorker::Print(mut printed) => {
+                        let stream = printed.stream;
+                        let goes_on = |next: &_| matches!(next, ToWorker::Print(it) if it.stream == stream);
+                        while let Some(ToWorker::Print(next)) = messages.next_if(goes_on) {
+                            printed.text.push_str(&next.text);
+                        }
+                        // A closed or broken stream loses the text, and nothing else.
+                        drop(print(py, printed));
+                    }
                     #[cfg(feature = "debugger")]
                     ToWorker::Debug(message) => hopstep_tracer::handle(py, *message),
                     other => this.answer(other),
