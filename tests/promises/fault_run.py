@@ -1,0 +1,81 @@
+"""Harms a real cluster while it is used and debugged, then holds the record against the promises.
+
+    python tests/promises/fault_run.py --seeds 1 2 3 --episodes 17
+    python tests/promises/fault_run.py --judge FOLDER
+
+As root, each machine gets a network namespace, and is cut off too. Seventeen episodes hold every
+kind of fault. A seed fixes the faults and the jobs, but not their timing.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from faultrun import record, verdict
+from faultrun.conductor import Conductor
+from faultrun.history import History
+from faultrun.machines import Machines, can_make_namespaces
+from faultrun.schedule import draw_episodes
+
+SHOWN_OF_A_RULE = 5
+
+
+def report(folder: Path) -> bool:
+    """Prints what a run did and what it broke, and returns whether it kept every promise."""
+    rows = record.read(folder)
+    history, broken = History(rows), verdict.judge(rows)
+    loads = history.rows["load"]
+    print(f"{folder}: {rows[-1].at - rows[0].at:.0f} s, {len(history.rows['task'])} task rows")
+    print(f"  load average up to {max(row.load for row in loads):.0f} on {os.cpu_count()} cores;")
+    print(f"  a sleeping thread woke at most {max(row.late for row in loads):.2f} s late")
+    print("  faults:", dict(Counter(fault.how for fault in history.faults)))
+    print("  calls:", dict(Counter(call.op for call in history.calls)))
+    print("  errors:", dict(Counter(call.error for call in history.calls if call.error)))
+    print("  events:", dict(Counter(row.event for row in history.rows["event"])))
+    for name, cases in broken.items():
+        print(f"  BROKEN {len(cases)} times: {name}")
+        for case in cases[:SHOWN_OF_A_RULE]:
+            print("    ", case)
+    return not broken
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
+    parser.add_argument("--episodes", type=int, default=17)
+    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--engineers", type=int, default=8)
+    parser.add_argument("--loopback", action="store_true", help="use no namespaces, even as root")
+    parser.add_argument("--dir", type=Path, help="where each seed's record and logs are kept")
+    parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge an earlier run")
+    parser.add_argument("--play", type=Path, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.judge:
+        return report(options.judge)
+    routed = not options.loopback and can_make_namespaces()
+    if options.play:
+        (seed,) = options.seeds
+        machines = Machines(options.play, options.nodes, routed)
+        episodes = draw_episodes(seed, options.episodes, machines.names, routed)
+        Conductor(machines, seed).play(episodes, options.engineers)
+        return True
+    kept = True
+    for seed in options.seeds:
+        folder = Path(tempfile.mkdtemp(prefix=f"faults-{seed}-", dir=options.dir))
+        again = [sys.executable, *sys.argv, "--seeds", str(seed), "--play", folder]
+        prefix = ["setpriv", "--pdeathsig", "KILL", *(["unshare", "--net"] if routed else [])]
+        played = subprocess.run([*prefix, *again], check=False).returncode == 0
+        kept &= report(folder) and played
+    return kept
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

@@ -1,0 +1,194 @@
+"""An engineer, who debugs one job after another and detaches at a point that the seed picks."""
+
+import contextlib
+import os
+import random
+import threading
+import time
+
+import hopstep
+from hopstep.debug import AmbiguousTarget, Session, StillWaiting
+from hopstep.exceptions import GetTimeoutError
+from support import line_of, location_of
+
+from . import record, workload
+from .workload import Job
+
+SIDE_EFFECTS = {
+    "items.pop()": "3",
+    "next(numbers)": "0",
+    "noisy": "Noisy",
+    "items.clear() or items": "[]",
+}
+STORIES = ("steps", "steps", "steps", "candidates", "sit", "sit", "race", "armed", "uncollected")
+
+
+class Visit:
+    """One session on one job."""
+
+    def __init__(self, caller: record.Caller, draw: random.Random, job: Job) -> None:
+        self.caller, self.draw, self.job = caller, draw, job
+        self.waiter = None
+        self.events_seen = 0
+
+    def call(self, op, action, show=lambda got: None, **sent):
+        return self.caller.call(op, action, show, label=self.job.label, **sent)
+
+    def play(self, story: str, saved: bool) -> None:
+        # Whatever went wrong is in the record, where the verdict finds it.
+        with contextlib.suppress(Exception):
+            self.session = self.call("open", Session, story=story)
+            try:
+                self.saved = saved
+                getattr(self, story)()
+            finally:
+                self.note_events()
+                self.call("detach", lambda: self.session.__exit__(None, None, None))
+        self.open_gate()
+        if self.waiter:
+            self.waiter.join()
+
+    def open_gate(self):
+        (self.caller.folder / self.job.label).touch()
+
+    def launch(self, function, answer, marker, condition=None):
+        job, session = self.job, self.session
+        place = location_of(workload, marker)
+        self.point = self.call("break", lambda: session.break_at(place, condition))
+        timed = workload.placed(function, job, 0) if function is workload.route else function
+        with session.marking() if job.mode == "marked" else contextlib.nullcontext():
+            if self.saved:
+                handle = self.call(
+                    "submit", lambda: hopstep.submit(timed, job), lambda got: got.id, answer=answer
+                )
+            else:
+                ref = timed.remote(job)
+
+        def read():
+            while True:
+                try:
+                    if self.saved:
+                        return handle.result(timeout=workload.GET_TIMEOUT)
+                    return hopstep.get(ref, timeout=workload.GET_TIMEOUT)
+                except GetTimeoutError:
+                    self.caller.write("timeout", label=job.label, role="client")
+
+        sent = {"job": handle.id} if self.saved else {"ref": job.label}
+        op = "result" if self.saved else "get"
+        self.waiter = threading.Thread(
+            target=lambda: self.call(op, read, lambda got: got, answer=answer, **sent)
+        )
+        self.waiter.start()
+        if job.mode == "attached":
+            self.call("attach", lambda: session.attach(handle.id))
+            self.open_gate()
+
+    def land(self, op, action, function, marker, role):
+        """Runs a command that should end at that place, and waits a little more if told to."""
+        want = {"function": function, "line": line_of(workload, marker), "role": role}
+
+        def show(stop):
+            where = {"function": stop.function, "line": stop.line, "node": stop.node}
+            return where | {"task": stop.task_id, "attempt": stop.attempt}
+
+        try:
+            stop = self.call(op, action, show, want=want)
+        except StillWaiting:
+            stop = self.call("wait", self.session.wait, show, want=want)
+        self.look(stop, "job.label", repr(self.job.label))
+        return stop
+
+    def look(self, stop, expression, shows):
+        self.call("eval", lambda: stop.eval(expression), str, expression=expression, shows=shows)
+
+    def hold(self, seconds):
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            time.sleep(0.05)
+            self.note_events()
+
+    def dwell(self):
+        """Now and then, outlasts every timeout of the job."""
+        self.hold(self.draw.choice((0, 0, 3, 6)))
+
+    def note_events(self):
+        for event in self.session.events()[self.events_seen :]:
+            self.events_seen += 1
+            seen = {"event": event.kind, "node": event.node, "task": event.task_id}
+            self.caller.write("event", label=self.job.label, detail=event.detail, **seen)
+
+    def reach_leg(self):
+        self.launch(workload.route, workload.ROUTE_ANSWER, "launch")
+        stop = self.land("wait", self.session.wait, "leg", "launch", "leg")
+        self.call("remove", self.point.remove)
+        self.call("locals", stop.locals)
+        for expression, shows in SIDE_EFFECTS.items():
+            self.look(stop, expression, shows)
+        return stop
+
+    def go_into(self, stop):
+        index = self.draw.randrange(3)
+        child = self.land("into", lambda: stop.into(index), "rate", "rate", f"rate{index}")
+        self.look(child, "index", str(index))
+        return child
+
+    def steps(self):
+        stop = self.reach_leg()
+        self.dwell()
+        child = self.go_into(stop)
+        self.call("backtrace", child.backtrace)
+        self.dwell()
+        place = ("add", "add", "add") if self.job.reader == "argument" else ("read", "read", "leg")
+        self.land("follow", child.follow, *place)
+        self.dwell()
+
+    def candidates(self):
+        stop = self.reach_leg()
+
+        def count():
+            try:
+                stop.into()
+            except AmbiguousTarget as several:
+                return len(several.candidates)
+
+        self.call("candidates", count, lambda got: got, shows=3)
+        self.dwell()
+        if self.draw.random() < 0.5:
+            self.go_into(stop)
+
+    def armed(self):
+        child = self.go_into(self.reach_leg())
+        self.call("arm", lambda: child.follow(timeout=0))
+
+    def uncollected(self):
+        self.launch(workload.route, workload.ROUTE_ANSWER, "priced")
+        self.hold(1)
+
+    def sit(self):
+        """Stays at a leaf for long enough to see a whole fault, with the breakpoint still set."""
+        self.launch(workload.route, workload.ROUTE_ANSWER, "priced", "index == 1")
+        stop = self.land("wait", self.session.wait, "rate", "priced", "rate1")
+        self.hold(9)
+        self.call("resume", stop.resume)
+
+    def race(self):
+        self.launch(workload.race, 0.05, "nap", "seconds < 1")
+        self.land("wait", self.session.wait, "nap", "nap", "nap")
+        self.hold(3)
+
+
+def engineer(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) -> None:
+    number = 0
+    while caller.running():
+        number += 1
+        story = draw.choice(STORIES)
+        attached = story != "race" and draw.random() < 0.2
+        job = Job(
+            str(caller.folder),
+            f"{caller.actor}-{os.getpid()}-{number}",
+            tuple(draw.choices(nodes, k=6)),
+            "attached" if attached else "marked",
+            draw.choice(("get", "argument")),
+        )
+        Visit(caller, draw, job).play(story, saved=attached or draw.random() < 0.3)
+        time.sleep(0.1)

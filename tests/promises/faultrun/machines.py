@@ -1,0 +1,169 @@
+"""Nodes as machines: each a process group, and with privileges a network namespace too."""
+
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import urllib.request
+from pathlib import Path
+
+from support import HOPSTEP, environment, eventually, run_hopstep
+
+DESK = "desk"
+"""The engineers' machine. The other clients are on `OFFICE`."""
+OFFICE = "office"
+
+
+def spawn(command: list, log: Path, **options) -> subprocess.Popen:
+    """Starts a process group whose leader dies with this process."""
+    with log.open("ab") as output:
+        return subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", *map(str, command)],
+            stdout=output,
+            stderr=output,
+            stdin=subprocess.DEVNULL,
+            start_new_session=True,
+            **options,
+        )
+
+
+def send(process: subprocess.Popen, number: signal.Signals) -> None:
+    if process.returncode is None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, number)
+        if number == signal.SIGKILL:
+            process.wait()
+
+
+def can_make_namespaces() -> bool:
+    if os.geteuid() or not shutil.which("ip"):
+        return False
+    probe = ["unshare", "--net", "ip", "link", "add", "type", "veth"]
+    return subprocess.run(probe, capture_output=True, check=False).returncode == 0
+
+
+class Loopback:
+    """All machines on 127.0.0.1, where none can be cut off."""
+
+    def __init__(self) -> None:
+        self._held = []
+
+    def address(self, name: str, port: int) -> str:
+        # Bound but not listening, the socket keeps the port for its node through restarts.
+        holder = socket.socket()
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        self._held.append(holder)
+        return f"127.0.0.1:{holder.getsockname()[1]}"
+
+    def enter(self, name: str) -> list[str]:
+        return []
+
+
+class Routed:
+    """One namespace a machine, with this process's own fresh namespace as the router."""
+
+    def __init__(self, names: list[str], log: Path) -> None:
+        links = {name for _, name in socket.if_nameindex()}
+        assert not any(name.startswith(("eth", "en")) for name in links), "not a fresh namespace"
+        self._hosts = {name: f"10.77.{index}.2" for index, name in enumerate(names)}
+        self._holders = {}
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        self._ip([], "link set lo up")
+        for index, name in enumerate(names):
+            holder = self._holders[name] = spawn(["unshare", "--net", "sleep", "inf"], log)
+            inside = f"/proc/{holder.pid}/ns/net"
+            eventually(lambda: not os.path.samefile(inside, "/proc/self/ns/net"))  # noqa: B023
+            self._ip(
+                [],
+                f"link add name to-{name} type veth peer name uplink netns {holder.pid}",
+                f"address add 10.77.{index}.1/24 dev to-{name}",
+                f"link set to-{name} up",
+            )
+            self._ip(
+                self.enter(name),
+                "link set lo up",
+                f"address add {self._hosts[name]}/24 dev uplink",
+                "link set uplink up",
+                f"route add default via 10.77.{index}.1",
+            )
+
+    def _ip(self, prefix: list[str], *commands: str) -> None:
+        subprocess.run(
+            [*prefix, "ip", "-batch", "-"], input="\n".join(commands).encode(), check=True
+        )
+
+    def address(self, name: str, port: int) -> str:
+        return f"{self._hosts[name]}:{port}"
+
+    def enter(self, name: str) -> list[str]:
+        return ["nsenter", f"--net=/proc/{self._holders[name].pid}/ns/net"]
+
+    def drop(self, verb: str, source: str | None, target: str | None) -> None:
+        """Adds or deletes a silent drop at the router. None stands for every machine."""
+        ends = [self._hosts.get(name, "all") for name in (source, target)]
+        self._ip([], "rule {} from {} to {} blackhole".format(verb, *ends))
+
+
+class Machines:
+    def __init__(self, folder: Path, count: int, routed: bool) -> None:
+        self.folder = folder
+        self.names = [f"n{index}" for index in range(count)]
+        machines = [*self.names, DESK, OFFICE]
+        self.network = Routed(machines, folder / "network.log") if routed else Loopback()
+        self.file = folder / "cluster" / "cluster.json"
+        self.processes: dict[str, subprocess.Popen] = {}
+        self._metrics = {name: self.network.address(name, 9411) for name in self.names}
+        nodes = [("--node", f"{name}={self.network.address(name, 7411)}") for name in self.names]
+        run_hopstep("credentials", "create", "--dir", self.file.parent, *itertools.chain(*nodes))
+
+    def start(self, name: str, *options: str) -> None:
+        command = ["node", "--name", name, "--data-dir", self.folder / name, "--workers", 2]
+        self.processes[name] = spawn(
+            [
+                *self.network.enter(name),
+                *HOPSTEP,
+                *command,
+                "--metrics",
+                self._metrics[name],
+                *options,
+            ],
+            self.folder / f"{name}.log",
+            env=environment(self.file),
+        )
+
+    def signal(self, names: list[str], number: signal.Signals) -> None:
+        for name in names:
+            send(self.processes[name], number)
+
+    def back_up(self, name: str) -> None:
+        shutil.rmtree(self.folder / f"{name}.old", ignore_errors=True)
+        shutil.copytree(self.folder / name, self.folder / f"{name}.old")
+
+    def swap_disk(self, name: str, disk: str) -> None:
+        if disk != "same":
+            shutil.rmtree(self.folder / name)
+        if disk == "old":
+            shutil.copytree(self.folder / f"{name}.old", self.folder / name)
+
+    def leader(self) -> str | None:
+        done = run_hopstep("status", "--json", cluster=self.file, check=False)
+        return json.loads(done.stdout)["leader"] if done.returncode == 0 else None
+
+    def whole(self) -> bool:
+        """Whether every node has a lease, sees all the others, and has a full set of voters."""
+        wanted = {"nodes_up": len(self.names), "control_complete": 1, "control_lease": 1}
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for address in self._metrics.values():
+            try:
+                with opener.open(f"http://{address}/metrics", timeout=2) as page:
+                    lines = page.read().decode().splitlines()
+            except OSError:
+                return False
+            if any(f"hopstep_{name} {value}" not in lines for name, value in wanted.items()):
+                return False
+        return True

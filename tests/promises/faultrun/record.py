@@ -1,0 +1,54 @@
+"""The record of a run: rows of JSON, timed by the host's monotonic clock."""
+
+import itertools
+import json
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from types import SimpleNamespace
+
+_serial = itertools.count()
+
+
+class Row(SimpleNamespace):
+    """One row. A field that it lacks reads as None."""
+
+    def __getattr__(self, name: str) -> None:
+        if name.startswith("__"):
+            raise AttributeError(name)
+
+
+def write(folder: str | Path, kind: str, **fields: object) -> None:
+    row = {"kind": kind, "at": time.monotonic(), "pid": os.getpid(), **fields}
+    with open(f"{folder}/record.jsonl", "ab", buffering=0) as file:
+        file.write(json.dumps(row).encode() + b"\n")
+
+
+def read(folder: Path) -> list[Row]:
+    lines = (folder / "record.jsonl").read_text().splitlines()
+    return sorted((Row(**json.loads(line)) for line in lines), key=lambda row: row.at)
+
+
+class Caller:
+    """Makes calls, and records what each sent and what came back."""
+
+    def __init__(self, folder: Path, actor: str) -> None:
+        self.folder, self.actor = folder, actor
+
+    def write(self, kind: str, **fields: object) -> None:
+        write(self.folder, kind, actor=self.actor, **fields)
+
+    def running(self) -> bool:
+        return not (self.folder / "stop").exists()
+
+    def call(self, op: str, action: Callable, show: Callable = lambda got: got, **sent: object):
+        call = f"{self.actor}/{os.getpid()}/{next(_serial)}"
+        self.write("sent", call=call, op=op, **sent)
+        try:
+            got = action()
+        except Exception as error:
+            self.write("back", call=call, error=type(error).__name__, text=str(error)[-400:])
+            raise
+        self.write("back", call=call, got=show(got))
+        return got

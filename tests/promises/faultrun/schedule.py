@@ -1,0 +1,65 @@
+"""Which faults strike, as drawn from a seed."""
+
+import random
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Fault:
+    how: str
+    whom: str
+    """A node's name, `leader`, `gateway`, `all`, or for faults of engineers, `engineer`."""
+    disk: str = "same"
+
+
+@dataclass(frozen=True)
+class Episode:
+    """Faults that strike together, and are undone together."""
+
+    faults: tuple[Fault, ...]
+    seconds: float
+
+
+CUTS = ("cut", "deaf", "mute")
+STALL = 0.5
+
+
+def draw_episodes(seed: int, count: int, nodes: list[str], routed: bool) -> list[Episode]:
+    """Deals from a shuffled deck, so that a long run has every kind of episode."""
+    draw = random.Random(seed)
+    harms = ["kill", "freeze", *(CUTS if routed else ())]
+
+    def someone():
+        return draw.choice([*nodes, "leader", "leader", "gateway", "gateway"])
+
+    def disk():
+        return draw.choice(("same", "old", "empty"))
+
+    def outage():
+        return draw.choice((2, 5.5, 5.5, 8))
+
+    def deck():
+        cards = [Episode((Fault(how, someone(), disk()),), outage()) for how in harms]
+        for _ in range(3):
+            pair = (Fault(draw.choice(harms), someone(), disk()) for _ in range(2))
+            cards.append(Episode(tuple(pair), outage()))
+        disks = (Fault("kill", who, draw.choice(("old", "empty"))) for who in ("leader", someone()))
+        cards += [
+            Episode(tuple(disks), draw.choice((0, 5.5))),
+            Episode((Fault("kill", someone(), disk()),), 0),
+            Episode((Fault("kill", "all"),), draw.choice((0, 2))),
+            Episode((Fault("freeze", "all"),), outage()),
+            Episode((Fault("stall", draw.choice((someone(), "all"))),), STALL),
+            Episode((Fault("kill", "engineer"),), 0),
+            Episode((Fault("freeze", "engineer"),), draw.choice((4, 18))),
+        ]
+        if routed:
+            cards.append(Episode((Fault("link", someone()),), outage()))
+            cards.append(Episode((Fault("cut", "engineer"),), outage()))
+        draw.shuffle(cards)
+        return cards
+
+    episodes = []
+    while len(episodes) < count:
+        episodes += deck()
+    return episodes[:count]

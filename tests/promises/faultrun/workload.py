@@ -1,0 +1,204 @@
+"""The jobs of a fault run. Each task writes its own progress to the record."""
+
+import os
+import random
+import time
+import uuid
+from dataclasses import dataclass
+
+import hopstep
+from hopstep.exceptions import GetTimeoutError, TaskTimeoutError, WorkerCrashedError
+
+from . import record
+
+TASK_TIMEOUT = 2.0
+GET_TIMEOUT = 1.5
+SHAPES = ("get", "argument", "nested", "returned", "put", "flaky", "raises", "wait", "stuck")
+IMPORTED = uuid.uuid4().hex[:8]
+
+# With no limit on retries, a fault can never excuse a failed job.
+task = hopstep.remote(max_retries=-1)
+
+
+@dataclass(frozen=True)
+class Job:
+    folder: str
+    label: str
+    nodes: tuple[str, ...]
+    mode: str = "production"
+    reader: str = "get"
+
+
+def note(job: Job, role: str, mark: str) -> None:
+    me = hopstep.current()
+    record.write(
+        job.folder,
+        "task",
+        label=job.label,
+        mode=job.mode,
+        role=role,
+        mark=mark,
+        task=me.task_id,
+        attempt=me.attempt,
+        node=me.node,
+        process=f"{os.getpid()}-{IMPORTED}",
+    )
+
+
+def stamped(answer: object) -> list:
+    """Differs on every execution, so that a value which was made again shows."""
+    return [answer, uuid.uuid4().hex]
+
+
+def plan(job: Job, path: str) -> tuple[int, list[tuple[str, str, str]]]:
+    """A tree node's own number, and the shape, path and machine of each child."""
+    draw = random.Random(job.label + path)
+    count = 0 if len(path) == 2 else draw.randint(1, 3)
+    shapes = draw.choices(SHAPES, [9] * (len(SHAPES) - 1) + [1], k=count)
+    children = [(shape, f"{path}{i}", draw.choice(job.nodes)) for i, shape in enumerate(shapes)]
+    return draw.randrange(10**9), children
+
+
+def serial(job: Job, path: str = "") -> int:
+    own, children = plan(job, path)
+    return own + sum(3 * serial(job, child) for _, child, _ in children)
+
+
+@task
+def tree(job, path=""):
+    note(job, "tree", "start")
+    own, children = plan(job, path)
+    time.sleep(0.02)
+    return stamped(own + sum(3 * solve(job, *child)[0] for child in children))
+
+
+def solve(job, shape, path, node):
+    launch = tree.options(node=node).remote
+    match shape:
+        case "argument":
+            return hopstep.get(same.remote(launch(job, path)))
+        case "nested":
+            return hopstep.get(
+                unbox.options(scheduling_strategy="SPREAD").remote([launch(job, path)])
+            )
+        case "returned":
+            return hopstep.get(hopstep.get(bequeath.options(node=node).remote(job, path))[0])
+        case "put":
+            padded = hopstep.put([*hopstep.get(launch(job, path)), bytes(200_000)])
+            return hopstep.get(unbox.options(node=node).remote([padded]))
+        case "flaky":
+            return hopstep.get(flaky.options(retry_exceptions=True).remote(launch(job, path)))
+        case "raises":
+            try:
+                hopstep.get(same.remote(fail.remote(launch(job, path))))
+            except LookupError as error:
+                return error.args[0]
+        case "wait":
+            return hopstep.get(hopstep.wait([launch(job, path)])[0])[0]
+        case "stuck":
+            try:
+                return hopstep.get(nap.options(timeout=0.2, max_retries=0).remote(job, 600))
+            except (TaskTimeoutError, WorkerCrashedError):
+                pass
+    return hopstep.get(launch(job, path))
+
+
+@task
+def same(value):
+    return value
+
+
+@task
+def unbox(box):
+    return hopstep.get(box[0])
+
+
+@task
+def bequeath(job, path=""):
+    """Returns refs that must outlive this task's machine."""
+    return tree.options(node=job.nodes[-1]).remote(job, path), hopstep.put(stamped(job.label))
+
+
+@task
+def flaky(value):
+    if hopstep.current().attempt == 1:
+        raise OSError("the first attempt always fails")
+    return value
+
+
+@task
+def fail(value):
+    raise LookupError(value)
+
+
+@task
+def nap(job, seconds):
+    end = time.monotonic() + seconds  # @nap
+    while time.monotonic() < end:
+        time.sleep(0.01)
+    return seconds
+
+
+# The debugged job: route -> leg -> three rates, which `leg` or `add` reads.
+ROUTE_ANSWER = 1 + (10 + 20 + 30) + (1 + 2 + 3)
+
+
+class Noisy:
+    looks = 0
+
+    def __repr__(self):
+        self.looks += 1
+        return "Noisy"
+
+
+def placed(function, job, index):
+    return function.options(node=job.nodes[index], timeout=TASK_TIMEOUT)
+
+
+def read(job, role, refs):
+    while True:
+        try:
+            return hopstep.get(refs, timeout=GET_TIMEOUT)  # @read
+        except GetTimeoutError:
+            note(job, role, "timeout")
+
+
+@task
+def route(job):
+    note(job, "route", "start")
+    return stamped(1 + read(job, "route", placed(leg, job, 1).remote(job)))
+
+
+@task
+def leg(job):
+    note(job, "leg", "start")
+    items, numbers, noisy = [1, 2, 3], iter(range(9)), Noisy()
+    while job.mode == "attached" and not os.path.exists(f"{job.folder}/{job.label}"):
+        time.sleep(0.01)
+    rates = [placed(rate, job, 2 + index).remote(job, index) for index in range(3)]  # @launch
+    note(job, "leg", "line")
+    if job.reader == "argument":
+        rates = [placed(add, job, 5).remote(job, *rates)]
+    total = sum(read(job, "leg", rates))
+    return total + sum(items) + next(numbers) + noisy.looks
+
+
+@task
+def rate(job, index):
+    note(job, f"rate{index}", "start")  # @rate
+    value = 10 * (index + 1)  # @priced
+    note(job, f"rate{index}", "line")
+    return value
+
+
+@task
+def add(job, *rates):
+    note(job, "add", "start")  # @add
+    return sum(rates)
+
+
+@task
+def race(job):
+    note(job, "race", "start")
+    refs = [nap.options(node=job.nodes[1]).remote(job, seconds) for seconds in (2, 0.05)]
+    return stamped(hopstep.get(hopstep.wait(refs)[0][0]))
