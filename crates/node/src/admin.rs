@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use hopstep_control::{Control, Group};
 use hopstep_net::Net;
@@ -43,14 +43,12 @@ pub async fn revoke(net: &mut Net, name: &str) -> Result<()> {
 
 async fn ask<T: DeserializeOwned>(net: &mut Net, request: &Request) -> Result<T> {
     let reply = net.ask(encode(request)).await;
-    let answer: Result<T, String> = wire::decode(&reply).next().context("the node's answer is empty")??;
+    let answer: Result<T, String> = wire::decode_one(&reply)?;
     answer.map_err(|why| anyhow!(why))
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
-    let mut bytes = Vec::new();
-    wire::encode(message, &mut bytes);
-    bytes.into()
+    wire::encode_one(message).into()
 }
 
 /// The node's side: the body of the reply to a guest's request.
@@ -60,23 +58,23 @@ pub(crate) fn answer(
     body: &[u8],
 ) -> Pin<Box<dyn Future<Output = Bytes> + Send>> {
     let refusal = |why: &str| encode(&Err::<(), _>(why));
-    let reply = match wire::decode(body).next() {
-        Some(Ok(Request::Standing)) => {
+    let reply = match wire::decode_one(body) {
+        Ok(Request::Standing) => {
             let Group { leader, voters, complete } = control.group();
             encode(&Ok::<_, String>(Standing { leader, voters, complete, has_lease: control.has_lease() }))
         }
-        Some(Ok(Request::Revoke(_))) if asker.role < Role::Operator => {
+        Ok(Request::Revoke(_)) if asker.role < Role::Operator => {
             refusal("only an operator can revoke a credential")
         }
-        Some(Ok(Request::Revoke(name))) if name.is_empty() || name.len() > MAX_REVOKED_BYTES => {
+        Ok(Request::Revoke(name)) if name.is_empty() || name.len() > MAX_REVOKED_BYTES => {
             refusal("that is neither a user's name nor a fingerprint")
         }
-        Some(Ok(Request::Revoke(name))) => {
+        Ok(Request::Revoke(name)) => {
             info!("{:?} revokes {name:?}", asker.user);
             let revoking = control.revoke(name);
             return Box::pin(async move { encode(&revoking.await.map_err(|error| error.to_string())) });
         }
-        Some(Err(_)) | None => refusal("the request is malformed"),
+        Err(_) => refusal("the request is malformed"),
     };
     Box::pin(std::future::ready(reply))
 }

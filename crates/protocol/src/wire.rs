@@ -26,6 +26,18 @@ pub fn encode<T: Serialize>(message: &T, batch: &mut Vec<u8>) {
     postcard::to_io(message, batch).expect("every message has an encoding");
 }
 
+/// A message that travels alone.
+pub fn encode_one<T: Serialize>(message: &T) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(message, &mut bytes);
+    bytes
+}
+
+/// The message that `encode_one` made.
+pub fn decode_one<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    Ok(postcard::from_bytes(bytes)?)
+}
+
 /// The messages of a batch. Nothing follows an error.
 pub fn decode<T: DeserializeOwned>(mut batch: &[u8]) -> impl Iterator<Item = Result<T, Malformed>> {
     std::iter::from_fn(move || {
