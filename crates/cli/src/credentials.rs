@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use hopstep_net::{Authority, Cluster, NodeAddress};
 use hopstep_node::admin;
-use hopstep_protocol::{Identity, Role};
+use hopstep_protocol::{Identity, Role, printable};
 
 use crate::args::{CredentialsAction, UserRole};
 use crate::connect::{cluster_file, visit};
 use crate::folder::{self, AUTHORITY_FILE, CLUSTER_FILE, NODE_CREDENTIAL};
-use crate::{printable, say};
+use crate::say;
 
 const USER_CREDENTIAL: &str = "credential.pem";
 /// Beside the authority: the user and fingerprint of each credential that it has issued.

@@ -17,6 +17,7 @@ use std::process;
 
 use anyhow::{Context, Result};
 use clap::Parser;
+use hopstep_protocol::printable;
 
 use crate::args::{Cli, Command};
 
@@ -73,14 +74,8 @@ fn report(error: anyhow::Error) -> i32 {
             text = format!("{text}: {cause}");
         }
     }
-    let lines: Vec<_> = text.lines().map(printable).collect();
-    let _ = writeln!(io::stderr(), "hopstep: {}", lines.join("\n"));
+    let _ = writeln!(io::stderr(), "hopstep: {}", printable(text.trim_end()));
     1
-}
-
-/// Text from outside, made safe for a terminal.
-fn printable(text: &str) -> String {
-    text.replace(char::is_control, "\u{fffd}")
 }
 
 /// Prints a line. A reader that has gone, as `head` does, is no error.

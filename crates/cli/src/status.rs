@@ -8,13 +8,13 @@ use anyhow::Result;
 use hopstep_net::{Cluster, Event, Net};
 use hopstep_node::admin;
 use hopstep_protocol::limits::SUSPECT_AFTER;
-use hopstep_protocol::{Member, PeerId};
+use hopstep_protocol::{Member, PeerId, printable};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 use crate::args::StatusArgs;
 use crate::connect::{cluster_file, visit};
-use crate::{printable, say};
+use crate::say;
 
 const PROBE_FOR: Duration = SUSPECT_AFTER.saturating_add(Duration::from_millis(500));
 

@@ -6,5 +6,6 @@ mod script;
 mod words;
 
 pub use debuggee::{Debuggee, EXPLAIN_AFTER, Happening};
+pub use hopstep_protocol::printable;
 pub use script::{Script, Streams};
-pub use words::{call, catch_spec, in_script, into_target, is_at, printable, values};
+pub use words::{call, catch_spec, in_script, into_target, is_at, values};

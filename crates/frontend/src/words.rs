@@ -4,25 +4,12 @@ use std::fmt::Write;
 use std::path::Path;
 
 use anyhow::{Result, bail};
+use hopstep_protocol::CLIENT_NAME;
 use hopstep_session::{CatchSpec, Location, Point, PointSpec, RefInfo, Session, StopKey, Target, Variable};
-
-/// Spells out, as Python would, each character that could drive a terminal or reorder text.
-pub fn printable(text: &str) -> String {
-    let mut safe = String::with_capacity(text.len());
-    for letter in text.chars() {
-        let _ = match letter {
-            '\n' | '\t' => safe.write_char(letter),
-            '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => write!(safe, "\\u{:04x}", letter as u32),
-            _ if letter.is_control() => write!(safe, "\\x{:02x}", letter as u32),
-            _ => safe.write_char(letter),
-        };
-    }
-    safe
-}
 
 /// Whether a stop or frame on this node is in a client's own code, and not in a task.
 pub fn in_script(node: &str) -> bool {
-    node == "client"
+    node == CLIENT_NAME
 }
 
 /// A task as a call, on one short line.
@@ -99,13 +86,6 @@ pub fn catch_spec(text: &str) -> Result<CatchSpec> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn no_control_code_is_printable() {
-        let everything: String = ('\0'..='\u{ffff}').collect();
-        assert!(printable(&everything).chars().all(|it| !it.is_control() || "\n\t".contains(it)));
-        assert_eq!(printable("é\x1b[2J\r\u{9b}\u{202e}"), r"é\x1b[2J\x0d\x9b\u202e");
-    }
 
     #[test]
     fn a_catch_has_a_count_and_a_condition() {

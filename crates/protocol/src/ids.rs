@@ -12,6 +12,9 @@ const SAVED: u64 = 1 << 62;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(#[serde(with = "postcard::fixint::le")] pub u64);
 
+/// What stands for a node's name when the peer is a client.
+pub const CLIENT_NAME: &str = "client";
+
 impl PeerId {
     pub fn node(random: u64) -> Self {
         Self(random & !(GUEST | SAVED))
@@ -129,8 +132,25 @@ impl Ticket {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not an id: ids look like 8c41f09be2d7a355-2a")]
-pub struct BadId(pub String);
+#[error("{text:?} is not an id: ids look like {example}")]
+pub struct BadId {
+    text: String,
+    example: &'static str,
+}
+
+impl BadId {
+    fn new(text: &str, example: &'static str) -> Self {
+        Self { text: text.chars().take(64).collect(), example }
+    }
+}
+
+impl FromStr for PeerId {
+    type Err = BadId;
+
+    fn from_str(text: &str) -> Result<Self, BadId> {
+        u64::from_str_radix(text, 16).map(Self).map_err(|_| BadId::new(text, "8c41f09be2d7a355"))
+    }
+}
 
 impl FromStr for TaskId {
     type Err = BadId;
@@ -140,7 +160,7 @@ impl FromStr for TaskId {
         let parts = text.split_once('-').filter(|(origin, _)| origin.len() == 16);
         parts
             .and_then(|(origin, serial)| Some(Self { origin: hex(origin)?, serial: hex(serial)? }))
-            .ok_or_else(|| BadId(text.chars().take(64).collect()))
+            .ok_or_else(|| BadId::new(text, "8c41f09be2d7a355-2a"))
     }
 }
 

@@ -8,9 +8,11 @@ mod membership;
 pub mod peer;
 pub mod saved;
 mod task;
+mod text;
 pub mod wire;
 pub mod worker;
 
 pub use ids::*;
 pub use membership::*;
 pub use task::*;
+pub use text::printable;

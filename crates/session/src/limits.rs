@@ -11,8 +11,6 @@ pub const MAX_CATCHES: usize = 16;
 /// The longest expression, condition, log text or location.
 pub const MAX_TEXT_BYTES: usize = 64 << 10;
 
-/// How long a step waits before it says what it waits for, unless the caller chooses.
-pub const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a catch stays set, unless the caller chooses.
 pub const CATCH_LASTS: Duration = Duration::from_secs(600);
 pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);

@@ -7,9 +7,8 @@ mod stop;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-use hopstep_session::{CatchSpec, Hits, Options, PeerId, PointSpec, Session, SessionRoute};
+use hopstep_session::{CatchSpec, Hits, Options, PointSpec, Session, SessionRoute};
 use parking_lot::Mutex;
-use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use self::calls::{Caller, parse, seconds};
@@ -184,8 +183,7 @@ impl SessionHandle {
     }
 
     fn release(&self, py: Python<'_>, id: &str) -> PyResult<()> {
-        let bad_id = |_| PyValueError::new_err("a session's id is 16 hexadecimal digits");
-        let id = PeerId(u64::from_str_radix(id, 16).map_err(bad_id)?);
+        let id = parse(id)?;
         self.0.call(py, |session| session.release(id))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopstep_protocol::{Member, PeerId};
+use hopstep_protocol::{CLIENT_NAME, Member, PeerId};
 
 use super::Engine;
 use crate::{EventKind, Output};
@@ -45,7 +45,7 @@ impl Peers {
     pub fn name(&self, peer: PeerId) -> String {
         match self.names.get(&peer) {
             Some(name) => name.clone(),
-            None if peer.is_guest() => "client".into(),
+            None if peer.is_guest() => CLIENT_NAME.into(),
             None => peer.to_string(),
         }
     }
