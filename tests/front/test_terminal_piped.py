@@ -219,6 +219,12 @@ def test_the_script_gets_its_options_and_none_of_the_commands(shared_cluster, wr
     assert "['-c', '--help'] ''" in transcript
 
 
+def test_the_working_folder_does_not_shadow_an_embedded_nodes_modules(write_script):
+    shadow = write_script("raise ImportError('a namesake')", "elsewhere/signal.py")
+    script = write_script("print('it ran')")
+    assert "it ran" in debug(None, "c\n", script, cwd=shadow.parent)
+
+
 def test_an_embedded_cluster_leaves_no_process(write_script):
     script = write_script("""
         import os, psutil, hopstep

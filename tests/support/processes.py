@@ -8,7 +8,8 @@ from pathlib import Path
 
 import psutil
 
-HOPSTEP = [sys.executable, "-m", "hopstep"]
+# As with the installed command, the working folder is not searched for modules.
+HOPSTEP = [sys.executable, "-P", "-m", "hopstep"]
 
 
 def environment(cluster: os.PathLike[str] | None = None, **extra: str) -> dict[str, str]:

@@ -64,8 +64,10 @@ impl Debuggee {
         let (cluster, embedded) = match (cluster, script) {
             (Some(file), _) => (std::path::absolute(file)?, None),
             (None, Some(_)) => {
-                let embedded =
-                    Embedded::start(&[python.as_os_str(), "-m".as_ref(), "hopstep".as_ref()], None)?;
+                let embedded = Embedded::start(
+                    &[python.as_os_str(), "-P".as_ref(), "-m".as_ref(), "hopstep".as_ref()],
+                    None,
+                )?;
                 (embedded.cluster_file(), Some(embedded))
             }
             (None, None) => {
