@@ -78,12 +78,19 @@ impl Driver {
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
 
+        let doze = hopstep_protocol::knob!("DOZE", 0);
+        let dozes = doze > 0 && self.runtime.is_saturated();
+        if dozes {
+            self.runtime.host.workers.doorbell().clear();
+        }
         // The net must be polled after a flush, to finish its writes and set its timers.
         let idle = !self.drain_net(context)
             && self.set_alarm(context, now).is_pending()
             && self.runtime.host.workers.may_sleep();
         if !idle {
             context.waker().wake_by_ref();
+        } else if dozes {
+            self.runtime.host.workers.doorbell().wait(Duration::from_micros(doze.into()));
         }
         Pending
     }

@@ -126,6 +126,10 @@ impl Workers {
             && self.all.values().all(|worker| worker.fault.is_some() || worker.link.may_sleep())
     }
 
+    pub fn doorbell(&self) -> &Doorbell {
+        self.doorbell.get_ref()
+    }
+
     fn use_rings(&mut self, mut action: impl FnMut(WorkerId, &mut NodeEnd) -> Result<(), RingError>) {
         for (&id, worker) in &mut self.all {
             if worker.breaks_on(|link| action(id, link))

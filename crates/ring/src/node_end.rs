@@ -5,11 +5,12 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
-use rustix::event::{EventfdFlags, eventfd};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
 use crate::frames::Frames;
 use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, Segment};
@@ -22,6 +23,16 @@ pub struct Doorbell(OwnedFd);
 impl Doorbell {
     pub fn new() -> io::Result<Self> {
         Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    /// Forgets earlier rings. Call it before the workers are asked to ring.
+    pub fn clear(&self) {
+        let _ = rustix::io::read(&self.0, &mut [0; 8]);
+    }
+
+    /// Blocks until it has rung since `clear`, or the time is up.
+    pub fn wait(&self, most: Duration) {
+        let _ = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], most.try_into().ok().as_ref());
     }
 }
 

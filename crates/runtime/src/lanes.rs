@@ -279,7 +279,7 @@ impl<H: Host> Runtime<H> {
             let running = self.host.running(id);
             let Some(worker) = self.workers.get_mut(&id) else { continue };
             let ticks = worker.note_tick(running);
-            if ticks > 0 && std::mem::take(&mut worker.has_woken_tasks) {
+            if ticks > hopstep_protocol::knob!("NUDGE", 0) && std::mem::take(&mut worker.has_woken_tasks) {
                 self.host.tell(id, ToWorker::Nudge);
             }
             if ticks >= LONG_TICKS {

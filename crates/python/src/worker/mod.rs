@@ -187,6 +187,7 @@ impl Worker {
             } else {
                 std::thread::park();
             }
+            me.unpin();
             if let Some(wake) = me.take() {
                 return wake;
             }
@@ -202,6 +203,7 @@ impl Worker {
             self.announce();
         }
         effects.callbacks.into_iter().for_each(|callback| self.callbacks.call(callback));
+        if *crate::inbox::MODE & 1 != 0 && me.is_some_and(|me| me.is_empty()) && effects.wake.len() == 1 { effects.wake[0].pull(); }
         if effects.ring {
             self.signals.ring();
         }
@@ -213,6 +215,7 @@ impl Worker {
     /// Starts a pool thread.
     fn spawn(&'static self, first: Option<Box<task::Started>>) {
         let pool_thread = move |py: Python<'_>| {
+            if *crate::inbox::MODE & 2 != 0 { unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param{sched_priority:0}); } }
             let me = Inbox::new();
             let mut started = first;
             loop {
