@@ -1,8 +1,6 @@
 //! The allocator. Large blocks get huge pages, as filling fresh memory 4 KiB at a time costs more than the copy.
 
-use std::alloc::{GlobalAlloc, Layout};
-
-use mimalloc::MiMalloc as System;
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr;
 
 const PAGE_BYTES: usize = 4 << 10;
