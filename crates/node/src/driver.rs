@@ -21,6 +21,8 @@ use crate::host::NodeHost;
 use crate::metrics::{self, Scrape};
 use crate::{Ending, admin};
 
+/// While every slot is busy, the network waits this long unless a worker calls, so that batches grow.
+const DOZE: Duration = Duration::from_micros(500);
 /// An idle node wakes this often, to notice that the control group has lost its majority.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
@@ -78,8 +80,7 @@ impl Driver {
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
 
-        let doze = hopstep_protocol::knob!("DOZE", 0);
-        let dozes = doze > 0 && self.runtime.is_saturated();
+        let dozes = self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();
         }
@@ -90,7 +91,7 @@ impl Driver {
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {
-            self.runtime.host.workers.doorbell().wait(Duration::from_micros(doze.into()));
+            self.runtime.host.workers.doorbell().wait(DOZE);
         }
         Pending
     }

@@ -16,12 +16,3 @@ pub const SEATS: usize = 64;
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// A channel that is silent for this long ends. So does a silent session, and its tasks resume.
 pub const GRACE: Duration = Duration::from_secs(15);
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static KNOB: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()));
-        *KNOB
-    }};
-}

@@ -10,6 +10,7 @@ mod function;
 mod group;
 mod inbox;
 mod launch;
+mod leash;
 mod link;
 mod memory;
 mod options;

@@ -17,7 +17,7 @@ use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, Segment};
 use crate::stream::{Reader, Writer};
 use crate::{Descriptors, RingError};
 
-/// How all of a node's workers wake it. Watch it edge-triggered: it is never read.
+/// How all of a node's workers wake it. Watch it edge-triggered.
 pub struct Doorbell(OwnedFd);
 
 impl Doorbell {

@@ -99,7 +99,7 @@ impl<H: Host> Runtime<H> {
     /// Whether every slot is busy, so that a task which arrived now could not start.
     pub fn is_saturated(&self) -> bool {
         let busy = self.lanes[0].workers.iter().filter(|worker| self.workers[worker].runnable > 0);
-        busy.count() >= self.slots as usize
+        self.slots > 0 && busy.count() >= self.slots as usize
     }
 
     pub(crate) fn refresh_own_load(&mut self) {

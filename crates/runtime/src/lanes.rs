@@ -17,7 +17,8 @@ use crate::workers::Worker;
 use crate::{Host, Runtime};
 
 const TICK: Duration = Duration::from_millis(1);
-/// A task that keeps its worker for this many ticks has nothing queued behind it.
+/// A task that keeps its worker for this many ticks has nothing queued behind it, and shares Python's lock with
+/// the tasks that have woken.
 const LONG_TICKS: u32 = 3;
 const DEADLOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// No new job starts on a node with this many tasks under way, as each blocked one keeps a thread.
@@ -278,14 +279,14 @@ impl<H: Host> Runtime<H> {
             self.keep_ticking();
             let running = self.host.running(id);
             let Some(worker) = self.workers.get_mut(&id) else { continue };
-            let ticks = worker.note_tick(running);
-            if ticks > hopstep_protocol::knob!("NUDGE", 0) && std::mem::take(&mut worker.has_woken_tasks) {
+            if worker.note_tick(running) < LONG_TICKS {
+                continue;
+            }
+            if std::mem::take(&mut worker.has_woken_tasks) {
                 self.host.tell(id, ToWorker::Nudge);
             }
-            if ticks >= LONG_TICKS {
-                self.take_offers_back(id, SEATS);
-                self.balance.note_input();
-            }
+            self.take_offers_back(id, SEATS);
+            self.balance.note_input();
         }
     }
 }

@@ -32,7 +32,6 @@ pub struct Peers {
     pub neighbours: Vec<PeerId>,
     /// Goes round the neighbours.
     pub turn: usize,
-    pub streak: Option<(PeerId, u32)>,
 }
 
 impl Peers {

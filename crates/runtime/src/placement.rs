@@ -30,7 +30,6 @@ impl<H: Host> Runtime<H> {
         }
         self.peers.choose_neighbours(self.me);
         self.refresh_own_load();
-        self.peers.streak = None;
         while let Some(task) = self.unblocked.pop_front() {
             self.place_unblocked(task);
         }
@@ -123,13 +122,6 @@ impl<H: Host> Runtime<H> {
         if stays && here < crate::balance::FULL {
             return Some(self.me);
         }
-        if let Some((node, left)) = &mut self.peers.streak && *left > 0 {
-            *left -= 1;
-            let node = *node;
-            if self.pressure(node) >= 2 * crate::balance::FULL && self.has_room(node, depth) {
-                return Some(node);
-            }
-        }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
         let pair =
             [self.peers.turn, self.random.random_range(0..neighbours.len())].map(|index| neighbours[index]);
@@ -139,9 +131,7 @@ impl<H: Host> Runtime<H> {
         };
         let (there, node) = best(&pair).or_else(|| best(neighbours))?;
         let worth_the_trip = there < crate::balance::FULL || there * 2 < here;
-        let node = if stays && !worth_the_trip { self.me } else { node };
-        self.peers.streak = Some((node, hopstep_protocol::knob!("STREAK", 0)));
-        Some(node)
+        Some(if stays && !worth_the_trip { self.me } else { node })
     }
 
     fn dispatch(&mut self, task: TaskId, node: PeerId) {

@@ -17,7 +17,7 @@ const INTERRUPT_PATIENCE: Duration = Duration::from_millis(500);
 /// After this many such waits with Python's lock never free, the neighbours cannot finish either.
 const DEAF_CHECKS: u32 = 6;
 const IDLE_LIFE: Duration = Duration::from_secs(60);
-const MAX_WINDOW: u32 = SEATS as u32 / 2;
+const MAX_WINDOW: u32 = SEATS as u32;
 
 #[derive(Default)]
 pub struct Worker {
@@ -101,7 +101,7 @@ impl Worker {
     pub fn note_tick(&mut self, running: Option<Ticket>) -> u32 {
         let turns = std::mem::take(&mut self.turns);
         // About two ticks' worth of work, as the node may not look in between.
-        self.window = ((self.window + 2 * turns + 3) / 2).clamp(2, hopstep_protocol::knob!("WINDOW", MAX_WINDOW));
+        self.window = ((self.window + 2 * turns + 3) / 2).clamp(2, MAX_WINDOW);
         let same = std::mem::replace(&mut self.last_running, running) == running && turns == 0;
         self.still_ticks = if same { self.still_ticks + 1 } else { 0 };
         self.still_ticks

@@ -182,12 +182,8 @@ impl Worker {
             if let Some(wake) = me.take() {
                 return wake;
             }
-            if watching {
-                self.signals.wait(seen, None);
-            } else {
-                std::thread::park();
-            }
-            me.unpin();
+            me.leash
+                .while_asleep(|| if watching { self.signals.wait(seen, None) } else { std::thread::park() });
             if let Some(wake) = me.take() {
                 return wake;
             }
@@ -203,7 +199,11 @@ impl Worker {
             self.announce();
         }
         effects.callbacks.into_iter().for_each(|callback| self.callbacks.call(callback));
-        if *crate::inbox::MODE & 1 != 0 && me.is_some_and(|me| me.is_empty()) && effects.wake.len() == 1 { effects.wake[0].pull(); }
+        if let [next] = &effects.wake[..]
+            && me.is_some_and(|me| me.is_empty())
+        {
+            next.leash.pull();
+        }
         if effects.ring {
             self.signals.ring();
         }
@@ -215,7 +215,6 @@ impl Worker {
     /// Starts a pool thread.
     fn spawn(&'static self, first: Option<Box<task::Started>>) {
         let pool_thread = move |py: Python<'_>| {
-            if *crate::inbox::MODE & 2 != 0 { unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param{sched_priority:0}); } }
             let me = Inbox::new();
             let mut started = first;
             loop {
