@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
-use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, WorkerId};
+use hopstep_protocol::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Spec, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::estate::{MAX_CARGO_BYTES, too_large};
@@ -29,6 +29,9 @@ pub struct Saved {
     /// Who waits for the control group's next word on a job.
     askers: FxHashMap<JobId, Vec<Asker>>,
     running: FxHashMap<JobId, Running>,
+    /// A job leaves out its code bundle if the last one on its channel had the same. These are the two ends of that.
+    code_sent: Option<(PeerId, BlobId)>,
+    code_received: FxHashMap<PeerId, Blob>,
 }
 
 struct Submitting {
@@ -114,8 +117,12 @@ impl<H: Host> Runtime<H> {
             return;
         };
         submitting.asked = Some(gateway);
-        let request = JobRequest::Save(submitting.job.clone());
-        self.send(gateway, Message::JobRequest(request));
+        let mut job = submitting.job.clone();
+        let code = job.call.code;
+        if gateway != self.me && self.saved.code_sent.replace((gateway, code)) == Some((gateway, code)) {
+            job.blobs.retain(|blob| blob.id != code);
+        }
+        self.send(gateway, Message::JobRequest(JobRequest::Save(job)));
     }
 
     fn live_gateway(&mut self) -> Option<PeerId> {
@@ -181,6 +188,8 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn jobs_lost_peer(&mut self, peer: PeerId) {
         let saved = &mut self.saved;
+        saved.code_sent.take_if(|(gateway, _)| *gateway == peer);
+        saved.code_received.remove(&peer);
         let asked = saved.submitting.values_mut().map(|it| &mut it.asked).chain(saved.opened.values_mut());
         if asked.filter_map(|asked| asked.take_if(|asked| *asked == peer)).count() > 0 {
             self.timers.set(Alarm::Jobs, self.now);
@@ -215,6 +224,11 @@ impl<H: Host> Runtime<H> {
             JobRequest::Save(job) => {
                 if let Some(identity) = self.host.identity(peer).filter(|_| peer.is_guest()) {
                     job.user = identity.user;
+                }
+                let (code, known) = (job.call.code, &mut self.saved.code_received);
+                match job.blobs.iter().find(|blob| blob.id == code) {
+                    Some(blob) => drop(known.insert(peer, blob.clone())),
+                    None => job.blobs.extend(known.get(&peer).filter(|blob| blob.id == code).cloned()),
                 }
                 true
             }
