@@ -24,7 +24,7 @@ impl Host for NodeHost {
 
     fn tell(&mut self, worker: WorkerId, message: ToWorker) {
         if let Some(link) = self.workers.link_mut(worker) {
-            link.tell(&message);
+            link.tell(message);
         }
     }
 

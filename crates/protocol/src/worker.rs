@@ -34,6 +34,8 @@ pub enum ToWorker {
     Interrupt(Ticket),
     /// One task has run for long: wake the tasks whose replies have come, though the slot is taken.
     Nudge,
+    /// The node has let go of the large values that it sent last. Only the ring reads this.
+    DropValues,
     /// For a client only.
     Print(Printed),
     #[cfg(feature = "debugger")]

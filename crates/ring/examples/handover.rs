@@ -57,7 +57,7 @@ fn through_rings(window: usize, task: Duration) {
     let (mut sleep, message) = (sleeper(&doorbell), ToWorker::Functions(blob()));
     let (mut sent, mut answered) = (0, 0);
     while answered < MESSAGES {
-        (sent..MESSAGES.min(answered + window)).for_each(|_| node.tell(&message));
+        (sent..MESSAGES.min(answered + window)).for_each(|_| node.tell(message.clone()));
         sent = MESSAGES.min(answered + window);
         node.flush().unwrap();
         if node.may_sleep() {

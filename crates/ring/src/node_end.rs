@@ -13,6 +13,7 @@ use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
 use crate::frames::Frames;
+use crate::recent::Recent;
 use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, Segment};
 use crate::stream::{Reader, Writer};
 use crate::{Descriptors, RingError};
@@ -49,6 +50,7 @@ pub struct NodeEnd {
     reader: Reader,
     outgoing: Frames,
     incoming: Frames,
+    recent: Recent,
     urgent_bell: UnixStream,
     has_urgent: bool,
 }
@@ -66,6 +68,7 @@ impl NodeEnd {
             segment,
             outgoing: Frames::default(),
             incoming: Frames::default(),
+            recent: Recent::default(),
             urgent_bell,
             has_urgent: false,
         };
@@ -73,17 +76,19 @@ impl NodeEnd {
     }
 
     /// Queues a message until `flush`. An offer also fills its seat.
-    pub fn tell(&mut self, message: &ToWorker) {
-        if let ToWorker::Run(offer) = message {
+    pub fn tell(&mut self, mut message: ToWorker) {
+        self.recent.shorten(&mut message);
+        if let ToWorker::Run(offer) = &message {
             self.segment.header().seats[offer.seat.index()].store(offer.seat.0, SeqCst);
         }
         self.has_urgent |= message.is_urgent();
         // One reply may carry many values of the largest size, so this direction has no limit.
-        self.outgoing.push(message, usize::MAX).expect("there is no limit");
+        self.outgoing.push(&message, usize::MAX).expect("there is no limit");
     }
 
     /// Writes what fits and rings the worker. If some is left, the worker calls when there is room.
     pub fn flush(&mut self) -> Result<(), RingError> {
+        self.recent.expire().into_iter().for_each(|message| self.tell(message));
         if self.outgoing.unread().is_empty() {
             return Ok(());
         }

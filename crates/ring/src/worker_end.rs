@@ -15,6 +15,7 @@ use rustix::io::Errno;
 
 use crate::RingError;
 use crate::frames::Frames;
+use crate::recent::Recent;
 use crate::segment::{Direction, NODE_ASLEEP, NODE_CALLED, Segment};
 use crate::stream::{Reader, Writer};
 
@@ -37,7 +38,12 @@ impl WorkerEnd {
             Arc::new(Signals { segment, urgent_bell, node_bell, unannounced: AtomicBool::new(false) });
         Ok(Self {
             sender: Sender { writer, outgoing: Frames::default(), signals: signals.clone() },
-            receiver: Receiver { reader, incoming: Frames::default(), signals: signals.clone() },
+            receiver: Receiver {
+                reader,
+                incoming: Frames::default(),
+                recent: Recent::default(),
+                signals: signals.clone(),
+            },
             signals,
         })
     }
@@ -81,6 +87,7 @@ impl Sender {
 pub struct Receiver {
     reader: Reader,
     incoming: Frames,
+    recent: Recent,
     signals: Arc<Signals>,
 }
 
@@ -88,7 +95,8 @@ impl Receiver {
     /// The next whole message. It never blocks. Call it until `None` before sleeping on either doorbell.
     pub fn try_recv(&mut self) -> Result<Option<ToWorker>, RingError> {
         loop {
-            if let Some(message) = self.incoming.pop(usize::MAX)? {
+            if let Some(mut message) = self.incoming.pop(usize::MAX)? {
+                self.recent.restore(&mut message)?;
                 return Ok(Some(message));
             }
             if !self.reader.read(self.incoming.tail())? {

@@ -73,7 +73,7 @@ fn messages_of_any_size_come_back_in_order_with_no_lost_wake_up() {
         }
     });
     for size in sizes {
-        node.tell(&ToWorker::Functions(blob(size)));
+        node.tell(ToWorker::Functions(blob(size)));
         assert!(matches!(receive(&doorbell, &mut node), FromWorker::Define(back) if back == blob(size)));
     }
     echo.join().unwrap();
@@ -89,7 +89,7 @@ fn a_full_ring_wakes_the_thread_on_the_urgent_doorbell() {
         sender.send(&FromWorker::Nodes(7)).unwrap();
         signals.wake_node();
     });
-    node.tell(&ToWorker::Functions(blob(3 << 20)));
+    node.tell(ToWorker::Functions(blob(3 << 20)));
     assert!(matches!(receive(&doorbell, &mut node), FromWorker::Nodes(7)));
     control.join().unwrap();
 }
@@ -123,7 +123,7 @@ fn exactly_one_side_wins_each_seat() {
     let (_doorbell, mut node, WorkerEnd { signals, .. }) = link();
     for round in 0..200 {
         let seats = || (0..64).map(|index| Seat::new(round + 2, index));
-        seats().for_each(|seat| node.tell(&offer(seat)));
+        seats().for_each(|seat| node.tell(offer(seat)));
         assert!(!signals.claim(Seat::new(round + 1, 0)), "a stale offer won a seat");
         let (claimed, taken) = thread::scope(|scope| {
             let worker = scope.spawn(|| seats().map(|seat| signals.claim(seat)).collect());
@@ -139,7 +139,7 @@ fn exactly_one_side_wins_each_seat() {
 fn a_lazy_write_is_read_whichever_side_empties_the_last_seat() {
     for worker_wins in [true, false] {
         let (_doorbell, mut node, mut worker) = link();
-        node.tell(&offer(Seat::new(1, 3)));
+        node.tell(offer(Seat::new(1, 3)));
         worker.sender.send(&FromWorker::Nodes(1)).unwrap();
         assert!(worker.signals.has_offers() && node.may_sleep());
         assert!(if worker_wins {

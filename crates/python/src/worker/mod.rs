@@ -254,7 +254,7 @@ impl Worker {
                 ToWorker::Interrupt(ticket) => Python::attach(|py| self.interrupt(py, ticket)),
                 #[cfg(feature = "debugger")]
                 ToWorker::Debug(message) => Python::attach(|py| crate::debug::handle(py, self, *message)),
-                ToWorker::Setup { .. } | ToWorker::Print(_) => {}
+                ToWorker::Setup { .. } | ToWorker::DropValues | ToWorker::Print(_) => {}
             }
         }
     }
