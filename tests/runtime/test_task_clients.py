@@ -124,3 +124,8 @@ def test_a_forked_child_is_a_new_client_and_harms_nothing(shared_cluster, write_
 
 def test_a_flood_of_launches_all_finish(cluster):
     assert sum(hopstep.get([echo.remote(n) for n in range(50_000)])) == sum(range(50_000))
+
+
+def test_an_embedded_cluster_has_no_more_slots_than_any_node():
+    with pytest.raises(ValueError, match="from 1 to 1024"):
+        hopstep.init(num_cpus=1025)

@@ -7,9 +7,10 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use hopstep_net::NodeAddress;
+use hopstep_protocol::Member;
 
 const MAX_LOCAL_NODES: i64 = 10_000;
-const MAX_SLOTS: i64 = 1024;
+const MAX_SLOTS: i64 = Member::MAX_SLOTS as i64;
 const MAX_NAME_BYTES: usize = 64;
 
 /// A debugger that steps across machines, and the task runtime under it

@@ -19,6 +19,10 @@ pub struct Member {
     pub up: bool,
 }
 
+impl Member {
+    pub const MAX_SLOTS: u32 = 1024;
+}
+
 /// Whose credential a connection presented.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hopstep_client::{Client, Embedded};
+use hopstep_protocol::Member;
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyConnectionError, PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -17,7 +18,7 @@ use crate::link::{Link, Port};
 use crate::{bundle, imported};
 
 const CLUSTER_VARIABLE: &str = "HOPSTEP_CLUSTER";
-const MAX_SLOTS: i64 = 4096;
+const MAX_SLOTS: i64 = Member::MAX_SLOTS as i64;
 /// How long `shutdown` waits for a blocked `sys.stdout` to take what tasks have printed.
 const LAST_PRINTING: Duration = Duration::from_secs(2);
 /// Keywords of Ray's `init` that change no result.
