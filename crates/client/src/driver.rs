@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopstep_net::{Event, Net};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::{FromWorker, ToWorker};
-use hopstep_protocol::{Identity, PeerId, WorkerId, wire};
+use hopstep_protocol::{CLIENT_NAME, Identity, PeerId, WorkerId, wire};
 use hopstep_runtime::{Host, Runtime, Settings};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -97,7 +97,7 @@ impl Driver {
     ) -> Self {
         let settings = Settings {
             me: net.me(),
-            name: "client".into(),
+            name: CLIENT_NAME.into(),
             slots: 0,
             user: user.into(),
             seed: rand::random(),
@@ -184,10 +184,7 @@ impl Driver {
                 for message in wire::decode_shared(&bytes) {
                     match message {
                         Ok(message) => self.runtime.on_message(from, message),
-                        Err(error) => {
-                            tracing::warn!("ending the channel to {from}: {error}");
-                            self.runtime.host.net.reset(from);
-                        }
+                        Err(error) => self.runtime.host.net.reject(from, error),
                     }
                 }
             }

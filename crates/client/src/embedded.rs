@@ -5,7 +5,7 @@ use std::fs::Permissions;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
@@ -26,9 +26,14 @@ pub struct Embedded {
 }
 
 impl Embedded {
-    /// `command` runs hopstep's command line, such as `[python, "-m", "hopstep"]`. Returns once the node
-    /// serves. It has a slot for each core unless `num_cpus` says otherwise.
-    pub fn start(command: &[impl AsRef<OsStr>], num_cpus: Option<u32>) -> Result<Self, Error> {
+    /// Returns once the node serves. It has a slot for each core unless `num_cpus` says otherwise.
+    pub fn start(python: &Path, num_cpus: Option<u32>) -> Result<Self, Error> {
+        // Without -P, files in the working folder could shadow the node's modules.
+        Self::start_with(&[python.as_os_str(), "-P".as_ref(), "-m".as_ref(), "hopstep".as_ref()], num_cpus)
+    }
+
+    /// `start`, with the words that run hopstep's command line.
+    pub fn start_with(command: &[impl AsRef<OsStr>], num_cpus: Option<u32>) -> Result<Self, Error> {
         let (program, arguments) = command.split_first().ok_or(Error::Embedded("no command".into()))?;
         let slots = match num_cpus {
             Some(slots) => slots as usize,

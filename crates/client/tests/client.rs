@@ -77,7 +77,7 @@ fn a_revoked_client_fails_instead_of_waiting() {
 #[test]
 fn an_embedded_node_ends_when_dropped_and_leaves_nothing() {
     let script = r#"echo "$$ $*" > "$6/cluster.json"; echo serving; cat"#;
-    let embedded = Embedded::start(&["sh", "-c", script, "sh"], Some(3)).unwrap();
+    let embedded = Embedded::start_with(&["sh", "-c", script, "sh"], Some(3)).unwrap();
     let file = embedded.cluster_file();
     let written = std::fs::read_to_string(&file).unwrap();
     let (pid, arguments) = written.split_once(' ').unwrap();
@@ -89,7 +89,7 @@ fn an_embedded_node_ends_when_dropped_and_leaves_nothing() {
 #[test]
 fn an_embedded_node_that_cannot_start_is_an_error() {
     for command in ["false", "/no/such/program"] {
-        let error = Embedded::start(&[command], None).err().unwrap();
+        let error = Embedded::start_with(&[command], None).err().unwrap();
         assert!(error.to_string().starts_with("cannot start the embedded cluster"));
     }
 }

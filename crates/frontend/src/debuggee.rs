@@ -64,10 +64,7 @@ impl Debuggee {
         let (cluster, embedded) = match (cluster, script) {
             (Some(file), _) => (std::path::absolute(file)?, None),
             (None, Some(_)) => {
-                let embedded = Embedded::start(
-                    &[python.as_os_str(), "-P".as_ref(), "-m".as_ref(), "hopstep".as_ref()],
-                    None,
-                )?;
+                let embedded = Embedded::start(python, None)?;
                 (embedded.cluster_file(), Some(embedded))
             }
             (None, None) => {

@@ -199,7 +199,13 @@ impl Net {
         self.as_guest(|guest, _| guest.stop());
     }
 
-    /// Ends a channel, as after a malformed message. Both sides get `Lost`.
+    /// Ends the channel of a peer that has sent a malformed message. Both sides get `Lost`.
+    pub fn reject(&mut self, peer: PeerId, error: wire::Malformed) {
+        tracing::warn!("ending the channel to {peer}: {error}");
+        self.reset(peer);
+    }
+
+    /// Ends a channel. Both sides get `Lost`.
     pub fn reset(&mut self, peer: PeerId) {
         self.shared.peers.reset(peer);
     }

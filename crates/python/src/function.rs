@@ -272,12 +272,9 @@ pub fn _with_options(function: Py<RemoteFunction>, options: &[u8]) -> PyResult<W
 }
 
 fn encode<'py>(py: Python<'py>, options: &Options) -> Bound<'py, PyBytes> {
-    let mut bytes = Vec::new();
-    wire::encode(options, &mut bytes);
-    PyBytes::new(py, &bytes)
+    PyBytes::new(py, &wire::encode_one(options))
 }
 
 fn decode(bytes: &[u8]) -> PyResult<Options> {
-    let options = wire::decode(bytes).next().and_then(Result::ok);
-    options.ok_or_else(|| PyValueError::new_err("a pickled remote function is damaged"))
+    wire::decode_one(bytes).map_err(|_| PyValueError::new_err("a pickled remote function is damaged"))
 }

@@ -96,10 +96,7 @@ fn on_event(state: &mut State, net: &mut Net, event: Event) {
             for message in wire::decode(&bytes) {
                 match message {
                     Ok(message) => engine.on_message(from, sender.as_ref(), message),
-                    Err(error) => {
-                        tracing::warn!("ending the channel to {from}: {error}");
-                        net.reset(from);
-                    }
+                    Err(error) => net.reject(from, error),
                 }
             }
         }

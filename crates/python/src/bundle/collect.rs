@@ -182,8 +182,7 @@ impl Collector {
         self.nearby.search(&self.roots, &self.imported, &self.libraries);
         let mut modules = self.nearby.modules.clone();
         modules.extend(self.imported.clone());
-        let mut bytes = Vec::new();
-        wire::encode(&Bundle { python, modules }, &mut bytes);
+        let bytes = wire::encode_one(&Bundle { python, modules });
         if bytes.len() > MAX_CODE_BYTES {
             return Err(PyValueError::new_err(format!(
                 "this program's own modules take {} MiB, and at most {} MiB is shipped: \

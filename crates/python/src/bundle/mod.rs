@@ -52,8 +52,8 @@ fn python_version(py: Python<'_>) -> (u8, u8) {
 
 /// Makes `code` this worker's bundle, or says why its tasks cannot run here.
 pub fn install(py: Python<'_>, code: &Blob, node: &str) -> Result<(), String> {
-    let bundle = wire::decode::<Bundle>(&code.bytes).next().and_then(Result::ok);
-    let Bundle { python: theirs, modules } = bundle.ok_or("the client's code bundle is malformed")?;
+    let Bundle { python: theirs, modules } =
+        wire::decode_one(&code.bytes).map_err(|_| "the client's code bundle is malformed")?;
     let ours = python_version(py);
     if theirs != ours {
         return Err(format!(

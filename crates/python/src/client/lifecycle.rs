@@ -144,14 +144,13 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
         ));
     }
     bundle::notice_imports(py)?;
-    let python: OsString = imported!(py, "sys", "executable")?.extract()?;
+    let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
     let replies = Arc::new(Replies::default());
     let connecting = || -> Result<_, hopstep_client::Error> {
         let (cluster_file, embedded) = match given {
             Some(file) => (file, None),
             None => {
-                let command = [python, "-P".into(), "-m".into(), "hopstep".into()];
-                Embedded::start(&command, wanted.num_cpus).map(|node| (node.cluster_file(), Some(node)))?
+                Embedded::start(&python, wanted.num_cpus).map(|node| (node.cluster_file(), Some(node)))?
             }
         };
         let replies = replies.clone();
