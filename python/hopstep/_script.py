@@ -44,13 +44,12 @@ def _module() -> Callable[[], object]:
 
 def main() -> None:
     route = os.environ.pop("HOPSTEP_DEBUG_SESSION", None)
-    stop_at_entry = os.environ.pop("HOPSTEP_DEBUG_STOP", None) == "1"
     del sys.argv[0]
     if route is None or not sys.argv:
         sys.exit("hopstep: run a script with `hopstep debug SCRIPT`")
     sys.breakpointhook = _core.breakpoint
     try:
-        _core.run_enlisted(route, stop_at_entry, _module() if sys.argv[0] == "-m" else _file())
+        _core.run_enlisted(route, _module() if sys.argv[0] == "-m" else _file())
     except SystemExit:
         raise
     except BaseException as error:

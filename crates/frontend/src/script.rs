@@ -75,7 +75,7 @@ impl Script {
         }
         if let Some(SessionRoute { session, via }) = session {
             command.args(["-m", "hopstep._script"]);
-            command.env("HOPSTEP_DEBUG_SESSION", format!("{session}:{via}")).env("HOPSTEP_DEBUG_STOP", "1");
+            command.env("HOPSTEP_DEBUG_SESSION", format!("{session}:{via}"));
         }
         command
             .args(self.is_module.then_some("-m"))

@@ -260,16 +260,6 @@ impl Net {
         self.as_guest(|guest, shared| guest.request(body, shared)).unwrap_or_default()
     }
 
-    /// `ask_guests`, and its answer. Other events stay queued. Put a timeout on it.
-    pub async fn list_guests(&mut self) -> Vec<hopstep_protocol::Guest> {
-        self.ask_guests();
-        self.run_until(|net| match net.shared.peers.take_event(|it| matches!(it, Event::Guests(_)))? {
-            Event::Guests(guests) => Some(guests),
-            _ => None,
-        })
-        .await
-    }
-
     /// `request`, and its answer. Other events stay queued. Put a timeout on it.
     pub async fn ask(&mut self, body: Bytes) -> Bytes {
         let ours = self.request(body);

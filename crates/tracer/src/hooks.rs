@@ -32,10 +32,10 @@ pub fn enter(
 }
 
 /// Makes the calling thread's code marked work, as `Ticket::CLIENT`: sends `Enlist` and waits for the answer.
-/// With `stop_at_entry`, the first line of user code pauses. `leave` undoes it.
-pub fn enlist(py: Python<'_>, route: SessionRoute, stop_at_entry: bool) {
+/// The first line of user code pauses. `leave` undoes it.
+pub fn enlist(py: Python<'_>, route: SessionRoute) {
     send(FromTracer::Enlist(route));
-    begin(py, Ticket::CLIENT, route.session, stop_at_entry.then_some((None, Reason::Entry)), None);
+    begin(py, Ticket::CLIENT, route.session, Some((None, Reason::Entry)), None);
 }
 
 fn begin(

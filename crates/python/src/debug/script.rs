@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::SessionRoute;
-use hopstep_protocol::{PeerId, Ticket};
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 
@@ -18,16 +18,17 @@ static INITIALISED: AtomicBool = AtomicBool::new(false);
 
 /// Calls `script` as marked work of the session that `route` names, as "session:via" in hex.
 #[pyfunction]
-pub fn run_enlisted(route: &str, stop_at_entry: bool, script: &Bound<'_, PyAny>) -> PyResult<()> {
+pub fn run_enlisted(route: &str, script: &Bound<'_, PyAny>) -> PyResult<()> {
     let py = script.py();
-    let peer = |hex| u64::from_str_radix(hex, 16).ok().map(PeerId);
     let route = route
         .split_once(':')
-        .and_then(|(session, via)| Some(SessionRoute { session: peer(session)?, via: peer(via)? }))
+        .and_then(|(session, via)| {
+            Some(SessionRoute { session: session.parse().ok()?, via: via.parse().ok()? })
+        })
         .ok_or_else(|| PyValueError::new_err(format!("{route:?} does not name a debug session")))?;
     Link::ensure(py)?;
     ENLISTED.store(true, Relaxed);
-    hopstep_tracer::enlist(py, route, stop_at_entry);
+    hopstep_tracer::enlist(py, route);
     let result = script.call0();
     let error =
         result.as_ref().err().filter(|error| !error.is_instance_of::<pyo3::exceptions::PySystemExit>(py));
