@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import inspect
 import pickle
 import traceback
 import types
@@ -147,16 +146,3 @@ def _also_task_error(kind: type[BaseException]) -> type[BaseException]:
     bases = (kind, TaskError) if not issubclass(TaskError, kind) else (TaskError,)
     members = {"__str__": show, "__reduce__": reduce, "__module__": kind.__module__}
     return type(kind.__name__, bases, members)
-
-
-def check_signature(
-    function: Callable[..., Any], name: str, args: tuple[Any, ...], kwargs: dict[str, Any] | None
-) -> None:
-    try:
-        signature = inspect.signature(function, follow_wrapped=False)
-    except (TypeError, ValueError):
-        return
-    try:
-        signature.bind(*args, **kwargs or {})
-    except TypeError as error:
-        raise TypeError(f"{name}(): {error}") from None

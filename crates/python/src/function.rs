@@ -7,7 +7,7 @@ use hopstep_protocol::{Options, wire};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyNotImplementedError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyString, PyTuple, PyType};
+use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyString, PyTuple, PyType};
 use pyo3::{PyTraverseError, PyVisit, intern};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -96,18 +96,34 @@ impl RemoteFunction {
         if self.good_shapes.lock().contains(&shape) {
             return Ok(());
         }
-        let py = args.py();
-        imported!(py, "hopstep._errors", "check_signature")?.call1((
-            self.function(py)?,
-            &self.name,
-            args,
-            kwargs,
-        ))?;
+        self.bind_arguments(args, kwargs)?;
         let mut good_shapes = self.good_shapes.lock();
         if good_shapes.len() < REMEMBERED_SHAPES {
             good_shapes.insert(shape);
         }
         Ok(())
+    }
+
+    fn bind_arguments(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
+        let py = args.py();
+        let outermost = [("follow_wrapped", false)].into_py_dict(py)?;
+        let signature = match imported!(py, "inspect", "signature")?
+            .call((self.function(py)?,), Some(&outermost))
+        {
+            // Some built-in functions have none.
+            Err(error)
+                if error.is_instance_of::<PyTypeError>(py) || error.is_instance_of::<PyValueError>(py) =>
+            {
+                return Ok(());
+            }
+            signature => signature?,
+        };
+        match signature.call_method("bind", args, kwargs) {
+            Err(error) if error.is_instance_of::<PyTypeError>(py) => {
+                Err(PyTypeError::new_err(format!("{}(): {}", self.name, error.value(py))))
+            }
+            bound => bound.map(drop),
+        }
     }
 
     /// The name under which a worker that imports the function's module finds this very object.
