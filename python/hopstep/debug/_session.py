@@ -5,7 +5,7 @@ import inspect
 import os
 import sys
 from collections.abc import Iterator
-from typing import Any, Self
+from typing import Self
 
 from hopstep import _core
 
@@ -16,7 +16,7 @@ from ._stop import Stop
 class Catch:
     """Takes tasks out of live traffic until it has enough, expires or is removed."""
 
-    def __init__(self, handle: Any, id: int) -> None:
+    def __init__(self, handle: _core.SessionHandle, id: int) -> None:
         self._handle = handle
         self.id = id
 
@@ -27,7 +27,7 @@ class Catch:
 class Breakpoint:
     """Each edit returns once the nodes that run the session's work have it."""
 
-    def __init__(self, handle: Any, options: dict[str, object]) -> None:
+    def __init__(self, handle: _core.SessionHandle, options: dict[str, object]) -> None:
         self._handle = handle
         self._options = options
         self.id: int = handle.set_point(None, options)
@@ -74,8 +74,7 @@ class Session:
     def __init__(
         self, address: str | os.PathLike[str] | None = None, node: str | None = None
     ) -> None:
-        core: Any = _core
-        self._handle = core.SessionHandle(address, node, _sources())
+        self._handle = _core.SessionHandle(address, node, _sources())
         self.id: str = self._handle.id
 
     def __enter__(self) -> Self:
@@ -168,7 +167,7 @@ class Session:
 
     def resume_all(self) -> int:
         """Resumes every paused task, and returns how many there were."""
-        return int(self._handle.resume_all())
+        return self._handle.resume_all()
 
     def events(self) -> list[Event]:
         """All notices so far."""

@@ -1,6 +1,8 @@
 """A paused task."""
 
-from typing import Any, Generic, TypeVar, cast
+from typing import Generic, TypeVar, cast
+
+from hopstep import _core
 
 from ._records import Frame, Locals, RefInfo, Variable
 
@@ -39,7 +41,7 @@ class Stop:
     exception = _Field[str | None]()
     """The exception in short, if that is the reason."""
 
-    def __init__(self, handle: Any) -> None:
+    def __init__(self, handle: "_core.StopHandle") -> None:
         self._handle = handle
 
     def __repr__(self) -> str:
@@ -78,7 +80,7 @@ class Stop:
 
     def eval(self, expr: str, frame: int = 0) -> str:
         """The repr of an expression. It runs in a copy of the task, which it cannot change."""
-        return str(self._handle.eval(expr, frame))
+        return self._handle.eval(expr, frame)
 
     def locals(self, frame: int = 0) -> Locals:
         """The frame's variables, as `{name: repr}`."""
@@ -103,4 +105,4 @@ class Stop:
 
     def source(self, file: str | None = None) -> str:
         """The text of this stop's file, or of another, as the task's code was loaded from it."""
-        return str(self._handle.source(file))
+        return self._handle.source(file)
