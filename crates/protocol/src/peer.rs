@@ -112,6 +112,8 @@ pub enum Verdict {
     Failed(Failure, String),
     /// Its process was lost through no fault of its own. This costs no retry.
     Bystander,
+    /// It needed a ref whose owner is lost. It must not see that as an answer, so it was given up.
+    LostRef,
     /// It never started, and this node has room for it.
     Bounced(Option<PeerId>),
 }
@@ -148,7 +150,7 @@ pub enum HeirloomState {
         spec: Box<Spec>,
         attempt: u32,
         #[cfg(feature = "debugger")]
-        marker: Option<Box<debug::Marker>>,
+        debug: (Option<Box<debug::Marker>>, debug::Pace),
     },
 }
 

@@ -8,7 +8,7 @@ use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message};
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
-use crate::objects::Waiter;
+use crate::objects::{Waiter, is_lost};
 use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
 
@@ -61,6 +61,23 @@ impl<H: Host> Runtime<H> {
         Ok(estate)
     }
 
+    /// Whether these refs, or any that they need, have lost their owner and have no value here.
+    pub(crate) fn leads_to_lost_ref(&self, refs: impl Iterator<Item = ObjectId>) -> bool {
+        let mut unvisited: Vec<_> = refs.collect();
+        let mut seen = FxHashSet::default();
+        while let Some(id) = unvisited.pop() {
+            let Some(object) = self.objects.get(&id).filter(|_| seen.insert(id)) else { continue };
+            match (&object.outcome, object.task.and_then(|task| self.owned.get(&task))) {
+                (Some(outcome), _) if is_lost(outcome) => return true,
+                (Some(outcome), _) => unvisited.extend(outcome.refs()),
+                (None, Some(owned)) => unvisited.extend(owned.spec.call.refs()),
+                (None, None) if object.stranded => return true,
+                (None, None) => {}
+            }
+        }
+        false
+    }
+
     fn add_heirloom(&mut self, heir: PeerId, id: ObjectId, estate: &mut Estate) {
         self.lend(heir, id);
         let task =
@@ -77,7 +94,7 @@ impl<H: Host> Runtime<H> {
                     spec: Box::new(owned.spec.clone()),
                     attempt: owned.attempt,
                     #[cfg(feature = "debugger")]
-                    marker: owned.debug.marker().cloned().map(Box::new),
+                    debug: (owned.debug.marker().cloned().map(Box::new), self.object_pace(id)),
                 };
                 if heir != self.me {
                     self.wait_for(id, Waiter::Heir(heir));
@@ -106,17 +123,16 @@ impl<H: Host> Runtime<H> {
         let object = self.object_or_new(id, from);
         let known = object.owner == me && !object.stranded;
         // Never take it from an attempt that is still running here: it would then not pass it on.
-        let (old_maker, task) = (object.maker, object.task);
+        let (old_maker, task, stranded) = (object.maker, object.task, object.stranded);
         let kept = known && old_maker.is_some_and(|old| self.is_working(old));
-        let object = self.object_or_new(id, from);
+        let object = if stranded { self.revive(id, me) } else { self.object_or_new(id, from) };
         if !kept {
             object.maker = maker;
         }
         let spare = if known {
             Some(from)
         } else {
-            object.outcome.take_if(|_| object.stranded);
-            (object.owner, object.stranded, object.asked) = (me, false, Some(from));
+            (object.owner, object.asked) = (me, Some(from));
             object.lender.replace(from)
         };
         if let Some(spare) = spare {
@@ -135,7 +151,7 @@ impl<H: Host> Runtime<H> {
                 spec,
                 attempt,
                 #[cfg(feature = "debugger")]
-                marker,
+                    debug: (marker, pace),
             } => {
                 let task = spec.call.task;
                 self.object_or_new(id, self.me).task = Some(task);
@@ -145,6 +161,8 @@ impl<H: Host> Runtime<H> {
                     #[cfg(feature = "debugger")]
                     self.mark_inherited(task, marker);
                 }
+                #[cfg(feature = "debugger")]
+                self.take_pace(id, pace);
                 self.prune_inherited(Some(task));
             }
         }

@@ -154,7 +154,7 @@ impl<H: Host> Runtime<H> {
             bytes += value.outcome.size();
             // The owner had a value, so this one was lost on the way.
             if !value.outcome.is_value() {
-                return self.give_up(ticket, Some(Verdict::Bystander));
+                return self.give_up(ticket, Some(Verdict::LostRef));
             }
         }
         if bytes > MAX_CARGO_BYTES {
@@ -237,6 +237,7 @@ impl<H: Host> Runtime<H> {
         by: Ticket,
         verdict: Verdict,
     ) {
+        let verdict = if self.leads_to_lost_ref(refs_in(&verdict)) { Verdict::LostRef } else { verdict };
         let (verdict, estate) = match self.bequeath(owner, Some(by), outcomes_of(&verdict)) {
             Ok(estate) => (verdict, estate),
             Err(why) => (Verdict::Failed(Failure::Refused, why), Estate::default()),
@@ -245,14 +246,9 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn abort_attempt(&mut self, owner: PeerId, task: TaskId, why: Abort) {
-        if let Some(&ticket) = self.tickets.get(&(owner, task)) {
-            self.abort(ticket, why);
-        }
-    }
-
-    pub(crate) fn abort(&mut self, ticket: Ticket, why: Abort) {
-        let Some(task) = self.attempts.get(&ticket).map(|attempt| attempt.known_as.0) else { return };
-        if !self.defers_abort(ticket, why) {
+        let Some(&ticket) = self.tickets.get(&(owner, task)) else { return };
+        let is_wanted = why == Abort::Abandoned && self.drops_owner(ticket, owner, task);
+        if !is_wanted && !self.defers_abort(ticket, why) {
             let verdict =
                 (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
             self.give_up(ticket, verdict);
@@ -261,9 +257,9 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn abandon_attempts_of(&mut self, owner: PeerId) {
         let listed = self.tickets.iter().filter(|((its_owner, _), _)| *its_owner == owner);
-        let mut orphans: Vec<_> = listed.map(|(_, ticket)| *ticket).collect();
+        let mut orphans: Vec<_> = listed.map(|((_, task), ticket)| (*ticket, *task)).collect();
         orphans.sort_unstable();
-        orphans.into_iter().for_each(|ticket| self.abort(ticket, Abort::Abandoned));
+        orphans.into_iter().for_each(|(_, task)| self.abort_attempt(owner, task, Abort::Abandoned));
     }
 
     /// Ends an attempt that has not finished, and its children with it.
@@ -296,10 +292,14 @@ impl<H: Host> Runtime<H> {
     }
 }
 
+pub fn refs_in(verdict: &Verdict) -> impl Iterator<Item = ObjectId> + '_ {
+    outcomes_of(verdict).iter().flat_map(Outcome::refs).copied()
+}
+
 pub fn outcomes_of(verdict: &Verdict) -> &[Outcome] {
     match verdict {
         Verdict::Returned(outcomes) => outcomes,
         Verdict::Raised { error, .. } => std::slice::from_ref(error),
-        Verdict::Failed(..) | Verdict::Bystander | Verdict::Bounced(_) => &[],
+        Verdict::Failed(..) | Verdict::Bystander | Verdict::LostRef | Verdict::Bounced(_) => &[],
     }
 }

@@ -15,6 +15,7 @@ mod executor;
 mod host;
 mod input;
 mod lanes;
+mod leftovers;
 mod loans;
 mod objects;
 mod output;

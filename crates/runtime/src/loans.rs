@@ -39,8 +39,7 @@ impl<H: Host> Runtime<H> {
         if known {
             return self.send(from, Message::Repay(id));
         }
-        let object = self.object_or_new(id, owner);
-        (object.owner, object.stranded, object.outcome, object.asked) = (owner, false, None, None);
+        let object = self.revive(id, owner);
         let (earlier, wanted) = (object.lender.replace(from), !object.waiters.is_empty());
         if let Some(earlier) = earlier {
             self.send(earlier, Message::Repay(id));
@@ -99,9 +98,8 @@ impl<H: Host> Runtime<H> {
     /// Goes on without the object's owner: with our copy, if we have one.
     fn strand(&mut self, id: ObjectId) {
         let Some(object) = self.objects.get_mut(&id) else { return };
-        object.owner = self.me;
-        object.stranded = object.outcome.is_none();
-        if object.stranded && !self.awaits_adoption(id) {
+        (object.owner, object.stranded) = (self.me, true);
+        if object.outcome.is_none() && !self.awaits_adoption(id) {
             self.resolve(id, lost(id));
         }
     }

@@ -75,18 +75,25 @@ impl<H: Host> Runtime<H> {
         debugger_new_job_watcher(JobId, PeerId);
         debugger_new_waiter(ObjectId, Waiter);
         debugger_put(Ticket, ObjectId);
+        debugger_reading(Ticket, &[ObjectId]);
         debugger_resolved(ObjectId, &[Waiter]);
+        debugger_revived(ObjectId);
         debugger_sent_value(ObjectId, PeerId);
         debugger_started(Ticket);
         debugger_stored(ObjectId, &Resolved);
         debugger_watching_job(JobId, Option<PeerId>);
         defers_abort(Ticket, Abort) -> bool;
+        drops_owner(Ticket, PeerId, TaskId) -> bool;
         finish_in_order(u64) -> bool;
         is_too_early(&Request, ObjectId) -> bool;
         must_claim_arguments(Ticket) -> bool;
         sessions_and_pauses() -> (u64, u64);
         spares_children(Ticket) -> bool;
         spread_holds();
+    }
+
+    pub(crate) fn agent_is_idle(&self) -> bool {
+        true
     }
 
     pub(crate) fn debugger_concluding(&self, _: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {

@@ -25,7 +25,7 @@ pub struct Object {
     pub lender: Option<PeerId>,
     /// Who is going to send the outcome.
     pub asked: Option<PeerId>,
-    /// Its owner was lost, so the next loan of it is taken up.
+    /// Its owner was lost. The next loan of it is taken up, as an heir may have made it again.
     pub stranded: bool,
     /// The attempt here that made it, and that passes it on by returning it.
     pub maker: Option<Ticket>,
@@ -85,6 +85,11 @@ pub fn lost(object: ObjectId) -> Outcome {
     )
 }
 
+/// Whether the outcome comes from `lost`, here or on another machine, and for this ref or for an argument.
+pub fn is_lost(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Failed(Failure::Lost, why) if why.starts_with("ref "))
+}
+
 impl<H: Host> Runtime<H> {
     /// The object, made if it is new. A new one lasts to the end of the turn unless something holds it.
     pub(crate) fn object_or_new(&mut self, id: ObjectId, owner: PeerId) -> &mut Object {
@@ -96,6 +101,16 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn outcome(&self, id: ObjectId) -> Option<&Outcome> {
         self.objects.get(&id)?.outcome.as_ref()
+    }
+
+    /// Makes a stranded object pending again, with a new owner.
+    pub(crate) fn revive(&mut self, id: ObjectId, owner: PeerId) -> &mut Object {
+        let stale = self.object_or_new(id, owner).outcome.take();
+        self.release_all(stale.iter().flat_map(Outcome::refs).copied());
+        self.debugger_revived(id);
+        let object = self.object_or_new(id, owner);
+        (object.owner, object.stranded, object.asked) = (owner, false, None);
+        object
     }
 
     pub(crate) fn is_pending(&self, id: ObjectId) -> bool {
@@ -267,6 +282,7 @@ impl<H: Host> Runtime<H> {
         // An heir has no more need of the old owner, unless reads are still claimed there.
         let paid_off = object.lender.take_if(|_| object.owner == self.me && !arbitrated);
         let task = object.task;
+        object.stranded |= task.is_none() && is_lost(&value.outcome);
         self.resolve(id, value.outcome);
         if let Some(lender) = paid_off {
             self.send(lender, Message::Repay(id));

@@ -5,7 +5,7 @@ use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 
 use crate::agent::OwnedDebug;
-use crate::objects::{Object, Waiter};
+use crate::objects::{Object, Waiter, lost};
 use crate::{Host, Runtime};
 
 pub struct Owned {
@@ -173,7 +173,9 @@ impl<H: Host> Runtime<H> {
                 self.retry_or_fail(task, Mishap::Crashed, failed(Failure::Crashed, &why))
             }
             Verdict::Failed(failure, why) => self.fail(task, Outcome::Failed(failure, why)),
-            Verdict::Bystander => {
+            // Only a retry of its parent can give it refs that work, and reading this brings one about.
+            Verdict::LostRef if self.was_given_lost_ref(task) => self.fail(task, lost(task.result(0))),
+            Verdict::Bystander | Verdict::LostRef => {
                 let why = format!(
                     "task {task} lost its worker, or a ref that it needed, on {}",
                     self.peers.name_of(from)
@@ -185,6 +187,10 @@ impl<H: Host> Runtime<H> {
             }
             Verdict::Bounced(idle) => self.place_bounced(task, idle),
         }
+    }
+
+    fn was_given_lost_ref(&self, task: TaskId) -> bool {
+        self.owned.get(&task).is_some_and(|owned| self.leads_to_lost_ref(owned.spec.call.refs()))
     }
 
     fn complete(&mut self, task: TaskId, outcomes: impl IntoIterator<Item = Outcome>) {

@@ -6,7 +6,7 @@ use hopstep_protocol::{Failure, ObjectId, Outcome, Ticket, WorkerId};
 
 use crate::agent::RequestDebug;
 use crate::estate::{MAX_CARGO_BYTES, too_large};
-use crate::objects::Waiter;
+use crate::objects::{Waiter, is_lost};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -122,11 +122,12 @@ impl<H: Host> Runtime<H> {
     /// Hands values, or one error, to user code.
     fn read(&mut self, key: u64, objects: Vec<ObjectId>) {
         let by = self.requests[&key].by;
-        let ownerless = |id| self.objects.get(id).is_some_and(|object| object.stranded);
+        let ownerless = |id: &ObjectId| self.outcome(*id).is_none_or(is_lost);
         if by != Ticket::CLIENT && self.is_working(by) && objects.iter().any(ownerless) {
             // Whoever retries the task gives it refs that work. It must not see this error as an answer.
-            return self.give_up(by, Some(Verdict::Bystander));
+            return self.give_up(by, Some(Verdict::LostRef));
         }
+        self.debugger_reading(by, &objects);
         let values: Vec<_> = objects.iter().map(|id| self.hand_out(*id)).collect();
         #[cfg(feature = "debugger")]
         if values.iter().any(crate::agent::needs_claim) {

@@ -59,6 +59,13 @@ pub struct Running {
 }
 
 impl Saved {
+    pub fn is_empty(&self) -> bool {
+        self.submitting.is_empty()
+            && self.opened.is_empty()
+            && self.askers.is_empty()
+            && self.running.is_empty()
+    }
+
     #[cfg(feature = "debugger")]
     pub fn running_mut(&mut self, job: JobId) -> Option<&mut Running> {
         self.running.get_mut(&job)

@@ -77,6 +77,10 @@ impl<H: Host> Runtime<H> {
     /// Makes gathered values into objects again. They last the turn unless something holds them.
     pub(crate) fn unseal(&mut self, objects: Vec<(ObjectId, Outcome)>) {
         objects.iter().for_each(|(id, _)| _ = self.object_or_new(*id, self.me));
-        objects.into_iter().for_each(|(id, outcome)| self.resolve(id, outcome));
+        for (id, outcome) in objects {
+            self.resolve(id, outcome);
+            // Going to the store was its first read.
+            self.hand_out(id);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{self, AttemptAt, Hop, Place, Reason, StepId, Stopped, Who};
+use hopstep_protocol::debug::{self, AttemptAt, Hop, Reason, StepId, Stopped, Who};
 use hopstep_protocol::{JobId, TaskId};
 
 /// Numbers a session's stops, from 1. Every pause gets a new one.
@@ -143,11 +143,6 @@ impl Stop {
     /// The attempts from the job's top down to this one.
     pub(crate) fn chain(&self) -> impl Iterator<Item = &Who> {
         self.raw.lineage.iter().map(|hop| &hop.who).chain([&self.raw.who])
-    }
-
-    /// The part of the chain from `place` down, if it passes there.
-    pub(crate) fn chain_from(&self, place: Place) -> Vec<&Who> {
-        self.chain().skip_while(|who| who.place != place).collect()
     }
 
     pub(crate) fn origin(&self, frame: usize) -> Option<Origin<'_>> {

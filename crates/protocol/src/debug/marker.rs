@@ -30,6 +30,8 @@ pub struct AttemptAt {
 pub struct Marker {
     pub route: SessionRoute,
     pub place: Place,
+    /// Until its ref arguments have values, `place` is unfinished, and this is what the parent calls them.
+    pub unplaced: Option<Vec<Place>>,
     /// The attempts that led here, outermost first.
     pub lineage: Vec<Arc<Hop>>,
     /// Set for the rest of a job in which one task was caught: never traced, but retries still ask.
@@ -49,6 +51,7 @@ impl Marker {
         Self {
             route,
             place: Place::default(),
+            unplaced: None,
             lineage: Vec::new(),
             passive: false,
             step: None,

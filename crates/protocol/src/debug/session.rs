@@ -39,7 +39,7 @@ pub enum Command {
         motion: Motion,
         step: StepId,
     },
-    /// End this paused attempt unseen: a retry has replaced one of its ancestors.
+    /// End this paused attempt: a retry has replaced it.
     Discard(Ticket),
     /// Sent to every peer that reported on the step, once it has landed, failed or been cancelled.
     Disarm(StepId),
@@ -95,6 +95,8 @@ pub enum Notice {
     Resumed(StopId),
     /// The attempt's worker died while it was paused.
     WorkerLost(Ticket),
+    /// The sender's channel to this peer has ended, and any step that was on its way between them is lost.
+    LostTouch(PeerId),
     Progress(StepId, Progress),
     Answer(u64, Answer),
     Remark(Who, Remark),
@@ -104,6 +106,7 @@ pub enum Notice {
         place: Place,
         failed: u32,
         on: Option<PeerId>,
+        fate: Fate,
         why: String,
     },
     /// A marked task has failed for good, its retries used up.
@@ -113,7 +116,7 @@ pub enum Notice {
     },
     /// A retried parent has taken over this attempt of the sender's.
     Adopted(Ticket),
-    /// A retried task has ended without launching the survivors below this place again.
+    /// A retried task has ended without launching the survivor at this place again.
     NotAdopted(Place),
     /// The attempt was cancelled, which waits until it resumes.
     CancelWaits(Who),
@@ -140,6 +143,17 @@ pub enum Notice {
     CatchRefused(String),
     Tasks(u64, Vec<TaskRow>),
     Object(u64, Option<ObjectRow>),
+}
+
+/// What an owner knows of an attempt that it is about to replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// Its node has said that it is over.
+    Ended,
+    /// Its node is lost, and it must never move again.
+    Lost,
+    /// Only its last owner is lost. If it still runs, it is to be adopted.
+    Ownerless,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

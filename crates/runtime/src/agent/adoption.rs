@@ -4,21 +4,24 @@
 //! the paths to those below the task. A launch at a place on such a path goes to the node of the old attempt,
 //! which answers to its new owner instead of starting again.
 
+use std::iter::zip;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Hold, Notice, Pace, Place, StepError, Survivor};
+use hopstep_protocol::debug::{AgentMessage, Fate, Hold, Notice, Pace, Place, StepError, Survivor};
 use hopstep_protocol::limits::GRACE;
-use hopstep_protocol::peer::{Abort, Loan, Run, Verdict};
+use hopstep_protocol::peer::{Abort, Dep, Loan, Run, Verdict};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::Alarm;
-use crate::executor::outcomes_of;
+use crate::executor::{Attempt, outcomes_of, refs_in};
 use crate::objects::{Waiter, lost};
 use crate::owner::{Mishap, OwnedState, cancelled};
 use crate::{Host, Runtime};
 
 /// How long an orphan that is no longer paused, or its result, waits to be adopted.
 const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a cancellation waits for a step to land, as the line may be the very thing that never ends.
+const STEP_PATIENCE: Duration = Duration::from_secs(2);
 /// A result that was probably delivered is kept only if it is this small.
 const KEPT_BYTES: usize = 1 << 20;
 
@@ -49,6 +52,11 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let (failed, on, child_step) = (owned.attempt, owned.peer(), owned.debug.token());
+        let fate = match (owned.state, mishap) {
+            (OwnedState::Inherited(_), _) => Fate::Ownerless,
+            (_, Mishap::MachineLost) => Fate::Lost,
+            _ => Fate::Ended,
+        };
         let loss = !matches!(mishap, Mishap::Raised | Mishap::TimedOut);
         let why = if let Outcome::Failed(_, why) = error {
             why.clone()
@@ -67,15 +75,25 @@ impl<H: Host> Runtime<H> {
             );
         }
         if retry {
-            self.ask_to_retry(task, failed, on, why);
+            self.ask_to_retry(task, failed, on, fate, why);
         } else if mishap != Mishap::Raised {
             self.notify(session, Notice::GaveUp { task, why });
         }
     }
 
-    pub(super) fn ask_to_retry(&mut self, task: TaskId, failed: u32, on: Option<PeerId>, why: String) {
+    pub(super) fn ask_to_retry(
+        &mut self,
+        task: TaskId,
+        failed: u32,
+        on: Option<PeerId>,
+        fate: Fate,
+        why: String,
+    ) {
         let Some(marker) = self.owned[&task].debug.marker() else { return };
-        self.notify(marker.route.session, Notice::Retrying { task, place: marker.place, failed, on, why });
+        self.notify(
+            marker.route.session,
+            Notice::Retrying { task, place: marker.place, failed, on, fate, why },
+        );
         self.change_task(task, |state| state.asking = true);
     }
 
@@ -133,11 +151,28 @@ impl<H: Host> Runtime<H> {
         debug.marker().is_some() && (debug.is_protected() || lately)
     }
 
+    /// For an owner that has no more use for an attempt. True if the attempt has another, and goes on for that.
+    pub(crate) fn drops_owner(&mut self, ticket: Ticket, owner: PeerId, task: TaskId) -> bool {
+        let Some(attempt) = self.attempts.get_mut(&ticket) else { return false };
+        let Some(state) = attempt.debug.0.as_mut().filter(|it| !it.earlier_owners.is_empty()) else {
+            return false;
+        };
+        state.earlier_owners.retain(|(earlier, known_as)| (*earlier, known_as.0) != (owner, task));
+        if let Some(earlier) =
+            state.earlier_owners.pop_if(|_| (attempt.owner, attempt.known_as.0) == (owner, task))
+        {
+            (attempt.owner, attempt.known_as) = earlier;
+        }
+        self.unlist(ticket, owner, task);
+        true
+    }
+
     pub(crate) fn defers_abort(&mut self, ticket: Ticket, why: Abort) -> bool {
         let attempt = &self.attempts[&ticket];
         match why {
             Abort::Cancelled if attempt.debug.is_paused() || self.is_stepping(ticket) => {
                 self.change_attempt(ticket, |state| state.cancelled = true);
+                self.cancel_if_free(ticket);
                 self.who(ticket).into_iter().for_each(|who| self.relay(ticket, Notice::CancelWaits(who)));
                 true
             }
@@ -161,10 +196,16 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn cancel_if_free(&mut self, ticket: Ticket) {
-        if self
-            .attempt_state(ticket)
-            .is_some_and(|state| state.cancelled && state.pauses.is_empty() && state.step.is_none())
-        {
+        let Some(state) = self.attempt_state(ticket).filter(|state| state.cancelled) else { return };
+        if state.step.is_none() {
+            return self.cancel_unless_paused(ticket);
+        }
+        self.cancel_alarm(Alarm::Cancel(ticket));
+        self.set_alarm(Alarm::Cancel(ticket), STEP_PATIENCE);
+    }
+
+    pub(super) fn cancel_unless_paused(&mut self, ticket: Ticket) {
+        if self.attempt_state(ticket).is_some_and(|state| state.pauses.is_empty()) {
             self.carry_out_abort(ticket);
         }
     }
@@ -198,9 +239,8 @@ impl<H: Host> Runtime<H> {
             return verdict;
         };
         let (owner, orphan) = (attempt.owner, state.orphan);
-        if state.cancelled {
-            return Some(Verdict::Failed(Failure::Cancelled, cancelled(attempt.known_as.0)));
-        }
+        let as_cancelled = || Verdict::Failed(Failure::Cancelled, cancelled(attempt.known_as.0));
+        let verdict = state.cancelled.then(as_cancelled).or(verdict);
         let marked = attempt.debug.marker().map(|marker| (marker.route.session, marker.place));
         if let (Some((session, place)), Some(ending @ (Verdict::Returned(_) | Verdict::Raised { .. }))) =
             (marked, &verdict)
@@ -209,26 +249,46 @@ impl<H: Host> Runtime<H> {
             let light =
                 outcomes.iter().all(|outcome| outcome.refs().is_empty() && outcome.size() <= KEPT_BYTES);
             if orphan || light && self.was_protected(ticket) {
-                outcomes.iter().flat_map(Outcome::refs).for_each(|id| self.hold(*id));
+                refs_in(ending).for_each(|id| self.hold(id));
                 self.agent.kept.insert(
                     ticket,
                     Kept { session, place, owner, undelivered: orphan, verdict: ending.clone() },
                 );
                 self.set_alarm(Alarm::Kept(ticket), ADOPTION_PATIENCE);
             }
-            let retried = matches!(ending, Verdict::Raised { retry: true, .. });
-            if !retried && self.survivors_below(ticket).any(|survivor| survivor.path[0].0 == place) {
-                self.notify(session, Notice::NotAdopted(place));
+            if !orphan && !matches!(ending, Verdict::Raised { retry: true, .. }) {
+                for place in self.not_launched_again(ticket, place) {
+                    self.notify(session, Notice::NotAdopted(place));
+                }
             }
         }
+        for (owner, known_as) in
+            self.attempt_state(ticket).map(|it| it.earlier_owners.clone()).unwrap_or_default()
+        {
+            self.unlist(ticket, owner, known_as.0);
+            self.send_verdict(owner, known_as, ticket, verdict.clone().unwrap_or(Verdict::Bystander));
+        }
         verdict.filter(|_| !orphan)
+    }
+
+    /// The places just below an attempt that lead to survivors, and that it has given to no child.
+    fn not_launched_again(&self, ticket: Ticket, place: Place) -> Vec<Place> {
+        let is_given =
+            |child: &Place| self.attempt_state(ticket).is_some_and(|it| it.places.given.contains(child));
+        let hops = self.survivors_below(ticket).flat_map(|survivor| survivor.path.windows(2));
+        let missing =
+            hops.filter(|hop| hop[0].0 == place).map(|hop| hop[1].0).filter(|child| !is_given(child));
+        // A child that still waits for its arguments may turn out to be any of them.
+        let mut children = self.attempts[&ticket].children.iter().filter_map(|child| self.owned.get(child));
+        let is_settled = children.all(|child| child.debug.marker().is_none_or(|it| it.unplaced.is_none()));
+        missing.filter(|_| is_settled).collect()
     }
 
     /// The verdict's refs last to the end of the turn.
     pub(super) fn take_kept(&mut self, ticket: Ticket) -> Option<Verdict> {
         let verdict = self.agent.kept.remove(&ticket)?.verdict;
         self.cancel_alarm(Alarm::Kept(ticket));
-        self.release_all(outcomes_of(&verdict).iter().flat_map(Outcome::refs).copied());
+        self.release_all(refs_in(&verdict));
         Some(verdict)
     }
 
@@ -240,7 +300,9 @@ impl<H: Host> Runtime<H> {
         };
         let known_as = (run.spec.call.task, run.attempt);
         let usable = |kept: &Kept| {
-            kept.place == marker.place && (kept.undelivered || marker.after_loss && run.attempt == 1)
+            kept.place == marker.place
+                && (kept.undelivered || marker.after_loss && run.attempt == 1)
+                && !self.leads_to_lost_ref(refs_in(&kept.verdict))
         };
         if self.agent.kept.get(&ticket).is_some_and(usable) {
             self.take_kept(ticket)
@@ -258,7 +320,7 @@ impl<H: Host> Runtime<H> {
             return false;
         }
         self.rebind(ticket, owner, known_as);
-        self.alias_refs(ticket, &run.spec.call.args.refs);
+        self.alias_refs(ticket, run);
         self.notify(marker.route.session, Notice::Adopted(ticket));
         if let Some(step) = marker.step {
             let token = hopstep_protocol::debug::Token { route: marker.route, step };
@@ -276,27 +338,31 @@ impl<H: Host> Runtime<H> {
         let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
         let old_owner = std::mem::replace(&mut attempt.owner, owner);
         let old_name = std::mem::replace(&mut attempt.known_as, known_as);
-        self.unlist(ticket, old_owner, old_name.0);
         self.tickets.insert((owner, known_as.0), ticket);
-        if self.attempt_state(ticket).is_some_and(|state| !state.orphan) {
-            let why = format!("task {} now belongs to a retry of its parent", old_name.0);
-            self.send_verdict(old_owner, old_name, ticket, Verdict::Failed(Failure::Cancelled, why));
-        }
         self.cancel_alarm(Alarm::Orphan(ticket));
-        self.change_attempt(ticket, |state| (state.orphan, state.unreported) = (false, true));
+        self.change_attempt(ticket, |state| {
+            state.earlier_owners.extend((!state.orphan).then_some((old_owner, old_name)));
+            (state.orphan, state.unreported) = (false, true);
+        });
     }
 
     /// The refs in an adopted task's arguments get the values of those in the new call.
-    fn alias_refs(&mut self, ticket: Ticket, new_refs: &[ObjectId]) {
+    fn alias_refs(&mut self, ticket: Ticket, run: &Run) {
+        let attempt = &self.attempts[&ticket];
+        let mut pairs: Vec<_> = zip(attempt.spec.call.args.refs.clone(), &run.spec.call.args.refs).collect();
+        for (old, new) in zip(&attempt.deps, &run.deps) {
+            if let (Some(old), Dep::Inline(new)) = (old, new) {
+                pairs.extend(zip(old.outcome.refs().to_vec(), new.outcome.refs()));
+            }
+        }
         let mut aliased = Vec::new();
-        for (old, &new) in self.attempts[&ticket].spec.call.args.refs.clone().into_iter().zip(new_refs) {
-            let Some(object) = self.objects.get_mut(&old).filter(|object| object.outcome.is_none()) else {
-                continue;
-            };
-            if old == new || object.task.is_some() {
+        for (old, &new) in pairs {
+            let is_local = self.objects.get(&old).is_none_or(|object| object.task.is_some());
+            let is_needed = self.is_pending(old) || self.leads_to_lost_ref([old].into_iter());
+            if old == new || is_local || !is_needed || aliased.contains(&old) {
                 continue;
             }
-            (object.owner, object.stranded, object.asked) = (self.me, false, None);
+            self.revive(old, self.me);
             aliased.push(old);
             self.hold(new);
             if !self.wait_for(new, Waiter::Alias(old)) {
@@ -344,12 +410,15 @@ impl<H: Host> Runtime<H> {
 
     /// Whether a ref whose owner is lost should stay pending, as an adoption may give it a value.
     pub(crate) fn awaits_adoption(&mut self, id: ObjectId) -> bool {
+        let holds_it = |attempt: &Attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id);
+        let awaits =
+            !self.agent.sessions.is_empty() && self.attempts.values().any(|attempt| holds_it(attempt));
+        self.set_object_pace(id, if awaits { Pace::Stopped } else { Pace::Normal });
+        awaits
+    }
+
+    pub(crate) fn debugger_revived(&mut self, id: ObjectId) {
         self.set_object_pace(id, Pace::Normal);
-        !self.agent.sessions.is_empty()
-            && self
-                .attempts
-                .values()
-                .any(|attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id))
     }
 
     pub(super) fn end_adoptions(&mut self, session: PeerId) {

@@ -1,7 +1,7 @@
 //! Attaching: sending the marker down the tree of a job that is already running.
 
 use bytes::Bytes;
-use hopstep_protocol::debug::{AgentMessage, Marker, Notice, Refusal, SessionRoute};
+use hopstep_protocol::debug::{AgentMessage, Fate, Marker, Notice, Refusal, SessionRoute};
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{JobId, PeerId, Role, TaskId, Ticket, wire};
@@ -150,11 +150,12 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn mark_saved_job(&mut self, task: TaskId, saved: Option<Bytes>) {
         let saved = saved.and_then(|bytes| wire::decode::<SavedMarker>(&bytes).next()?.ok());
         let Some((route, passive)) = saved.filter(|(route, _)| self.subscribe(*route)) else { return };
-        let taken_over = self.owned[&task].attempt > 1;
+        let earlier = self.owned[&task].attempt - 1;
+        let taken_over = earlier > 0;
         self.mark_task(task, Marker { passive, after_loss: taken_over, ..Marker::new(route) });
         if taken_over {
-            // No attempt has failed: the old one may be alive, and is then adopted.
-            self.ask_to_retry(task, 0, None, "the machine that owned the saved job was lost".into());
+            let why = "the machine that owned the saved job was lost".into();
+            self.ask_to_retry(task, earlier, None, Fate::Ownerless, why);
         }
     }
 }

@@ -171,7 +171,7 @@ impl<H: Host> Runtime<H> {
         if !self.take_attempt(ticket, route) {
             return Err("the result has been read, by a task that another session has");
         }
-        self.change_attempt(ticket, |state| (state.step, state.awaits_landing) = (Some(step), true));
+        self.await_landing(ticket, Token { route, step });
         Ok(())
     }
 

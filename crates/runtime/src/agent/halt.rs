@@ -127,8 +127,12 @@ impl<H: Host> Runtime<H> {
             None if self.subscribe(token.route) => {
                 self.mark_task(task, Marker { unattached: true, ..Marker::new(token.route) })
             }
-            _ => {}
+            None => {
+                return self.answer_halt(halt, Some(format!("{} has lost touch with the session", self.name)));
+            }
+            Some(_) => {}
         }
+        self.displace(self.owned[&task].debug.token(), token);
         if let Some(marker) = self.owned.get_mut(&task).and_then(|owned| owned.debug.marker_mut()) {
             (marker.step, marker.passive) = (Some(token.step), false);
         }
@@ -166,13 +170,26 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// A task that has not started can stop for one step only. After that, its tracer decides between them.
+    pub(super) fn await_landing(&mut self, ticket: Ticket, token: Token) {
+        let entry = self.attempt_state(ticket).and_then(|state| state.entry.as_ref()?.0);
+        self.displace(entry.map(|step| Token { step, ..token }), token);
+        self.change_attempt(ticket, |state| (state.step, state.awaits_landing) = (Some(token.step), true));
+    }
+
+    fn displace(&mut self, earlier: Option<Token>, by: Token) {
+        if let Some(earlier) = earlier.filter(|earlier| earlier.step != by.step) {
+            self.fail_step(earlier, StepError::Invalid, "a later step is to stop the same task");
+        }
+    }
+
     fn halt_here(&mut self, ticket: Ticket, halt: Halt) {
         let Token { route, step } = halt.token;
         if !self.take_attempt(ticket, route) {
             return self.answer_halt(halt, Some("another session has the task".into()));
         }
         let reason = halt.reason.clone();
-        self.change_attempt(ticket, |state| (state.step, state.awaits_landing) = (Some(step), true));
+        self.await_landing(ticket, halt.token);
         let scheduled = !matches!(self.attempts[&ticket].state, crate::executor::AttemptState::Preparing(_));
         if self.unschedule(ticket) {
             self.change_attempt(ticket, |state| state.entry = Some((Some(step), reason)));

@@ -41,7 +41,7 @@ impl<H: Host> Runtime<H> {
         };
         let Some(state) = &mut attempt.debug.0 else { return };
         let paused = pace_if(!state.pauses.is_empty() || state.replaying, Pace::Paused);
-        let own = paused.max(pace_if(state.setting_up, Pace::Stopped)).max(state.tracing);
+        let own = paused.max(pace_if(state.setting_up || state.cancelled, Pace::Stopped)).max(state.tracing);
         let hold = Hold { below: own.max(state.children.slowest()), result: own.max(state.waits.slowest()) };
         let old = std::mem::replace(&mut state.hold, hold);
         if old.below.max(hold.below) == Pace::Paused {
@@ -49,10 +49,11 @@ impl<H: Host> Runtime<H> {
         }
         state.lag.set_pace(hold.result, self.now);
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
-        if (std::mem::take(&mut state.unreported) || old != hold) && !state.orphan && ticket != Ticket::CLIENT
-        {
-            let (owner, (task, attempt)) = (attempt.owner, attempt.known_as);
-            self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold });
+        if (std::mem::take(&mut state.unreported) || old != hold) && ticket != Ticket::CLIENT {
+            let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
+            for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {
+                self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold });
+            }
         }
     }
 
@@ -109,15 +110,23 @@ impl<H: Host> Runtime<H> {
         self.shift_child(new, Pace::Normal, below);
     }
 
-    pub(super) fn take_pace(&mut self, id: ObjectId, pace: Pace) {
+    pub(crate) fn take_pace(&mut self, id: ObjectId, pace: Pace) {
         match self.objects.get(&id).and_then(|object| object.task) {
             // An inherited task: its maker's node speaks for it.
-            Some(task) => self.change_task(task, |state| state.reported = Hold { below: pace, result: pace }),
+            Some(task)
+                if self
+                    .owned
+                    .get(&task)
+                    .is_some_and(|owned| owned.debug.state.is_some() || pace != Pace::Normal) =>
+            {
+                self.change_task(task, |state| state.reported = Hold { below: pace, result: pace });
+            }
+            Some(_) => {}
             None => self.set_object_pace(id, pace),
         }
     }
 
-    fn object_pace(&self, id: ObjectId) -> Pace {
+    pub(crate) fn object_pace(&self, id: ObjectId) -> Pace {
         self.objects
             .get(&id)
             .and_then(|object| object.debug.watch.as_ref())

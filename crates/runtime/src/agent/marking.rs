@@ -3,19 +3,16 @@
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{
-    AttemptAt, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Place, Reason, SessionRoute, ToTracer, Who,
+    AttemptAt, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Reason, SessionRoute, ToTracer, Who,
 };
-use hopstep_protocol::{BlobId, Call, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
+use super::places::top_place;
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
 /// Only this many of a task's nearest ancestors keep their variables, or a deep recursion's markers would be huge.
 const HOPS_WITH_VARIABLES: usize = 16;
-
-pub fn top_place(job: JobId) -> Place {
-    Place(BlobId::of(&job.0.to_bytes()).0)
-}
 
 impl<H: Host> Runtime<H> {
     pub(super) fn who(&self, ticket: Ticket) -> Option<Who> {
@@ -57,84 +54,36 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// Gives an owned task a marker that holds its parent's place, and has reads of its results claimed here.
+    /// Marks an owned task. `marker` still holds its parent's place.
     pub(super) fn mark_task(&mut self, task: TaskId, mut marker: Marker) {
         let Some(owned) = self.owned.get(&task) else { return };
-        let (top, call) = (owned.spec.depth == 0, &owned.spec.call);
-        if top {
+        if owned.spec.depth == 0 {
             marker.place = top_place(owned.spec.job);
+        } else {
+            self.begin_place(owned.launcher, &owned.spec.call.clone(), &mut marker);
         }
-        let key = self.call_key(call);
-        for (index, id) in call.results().enumerate() {
-            let Some(object) = self.objects.get_mut(&id) else { continue };
-            let watch = object.debug.watch_mut();
-            watch.arbiter = Some(self.me);
-            watch.name = Some(BlobId::of(&[&key[..], &index.to_le_bytes()].concat()).0);
+        self.set_marker(task, marker);
+        self.find_place(task);
+    }
+
+    /// From now on, reads of the task's results are claimed here.
+    fn set_marker(&mut self, task: TaskId, marker: Marker) {
+        for id in self.owned[&task].spec.call.results() {
+            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().arbiter = Some(self.me));
         }
-        self.change_task(task, |state| (state.marker, state.placed) = (Some(marker), top));
+        self.change_task(task, |state| state.marker = Some(marker));
     }
 
     pub(crate) fn mark_inherited(&mut self, task: TaskId, marker: Option<Box<Marker>>) {
-        let Some(marker) = marker.filter(|marker| self.subscribe(marker.route)) else { return };
-        let marker = Marker { step: None, ..*marker };
-        self.mark_task(task, marker);
-        self.change_task(task, |state| state.placed = true);
+        if let Some(marker) = marker.filter(|marker| self.subscribe(marker.route)) {
+            self.set_marker(task, Marker { step: None, ..*marker });
+        }
     }
 
     pub(crate) fn debugger_put(&mut self, by: Ticket, id: ObjectId) {
         if let (Some(_), Some(object)) = (self.route_of(by), self.objects.get_mut(&id)) {
             object.debug.watch_mut().arbiter = Some(self.me);
         }
-    }
-
-    /// Equal for calls of one function with equal arguments, not counting those that are refs.
-    fn call_key(&self, call: &Call) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(self.function_name(call).as_bytes());
-        hasher.update(&self.value_digest(&call.args, 1));
-        hasher.finalize().into()
-    }
-
-    /// A retry's refs have new ids, so each counts as the call or the value that made it.
-    fn value_digest(&self, value: &hopstep_protocol::Payload, levels: u32) -> [u8; 32] {
-        let refs: rustc_hash::FxHashSet<_> = value.refs.iter().collect();
-        hopstep_pickled::digest(&value.bytes, &|bytes| {
-            let object = self.objects.get(refs.get(&ObjectId(TaskId::from_bytes(*bytes)))?)?;
-            let named = object.debug.watch.as_ref().and_then(|watch| watch.name);
-            let put = object
-                .outcome
-                .as_ref()
-                .filter(|_| object.task.is_none() && object.maker.is_some() && levels > 0);
-            let by_value = || Some(BlobId::of(&self.value_digest(put?.payload()?, levels - 1)).0);
-            Some(named.or_else(by_value).unwrap_or_default())
-        })
-    }
-
-    /// Works out a marked task's place, which needs the values of its arguments.
-    pub(super) fn find_place(&mut self, task: TaskId) {
-        let owned = &self.owned[&task];
-        let (Some(marker), Some(false)) =
-            (owned.debug.marker(), owned.debug.state.as_ref().map(|state| state.placed))
-        else {
-            return;
-        };
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&marker.place.0).update(&self.call_key(&owned.spec.call));
-        for value in owned.spec.call.deps.iter().filter_map(|id| self.outcome(*id)?.payload()) {
-            hasher.update(&self.value_digest(value, 1));
-        }
-        let mut earlier = 0;
-        if let Some(launcher) = owned.launcher {
-            self.change_attempt(launcher, |state| {
-                let count = state.launches.entry(hasher.finalize().into()).or_default();
-                earlier = std::mem::replace(count, *count + 1);
-            });
-        }
-        let place = Place(BlobId::of(hasher.update(&earlier.to_le_bytes()).finalize().as_bytes()).0);
-        self.change_task(task, |state| {
-            state.placed = true;
-            state.marker.iter_mut().for_each(|marker| marker.place = place);
-        });
     }
 
     pub(crate) fn marked_task_sent(&mut self, task: TaskId, node: PeerId) {
@@ -177,10 +126,10 @@ impl<H: Host> Runtime<H> {
 
     /// Moves a newly marked attempt to its session's workers or, if it has started, traces it where it is.
     pub(super) fn apply_marker(&mut self, ticket: Ticket) {
+        self.change_attempt(ticket, |state| state.ordered = true);
         let Some(session) = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.lane()) else {
             return;
         };
-        self.change_attempt(ticket, |state| state.ordered = true);
         if !self.unschedule(ticket) {
             return self.trace_in_place(ticket, session);
         }

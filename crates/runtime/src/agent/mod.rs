@@ -14,6 +14,7 @@ mod holds;
 mod listing;
 mod marking;
 mod pace;
+mod places;
 mod race;
 mod state;
 mod stops;
@@ -55,6 +56,7 @@ pub struct Agent {
 pub enum Alarm {
     Fence(PeerId),
     Order(u64),
+    Cancel(Ticket),
     Orphan(Ticket),
     Kept(Ticket),
     Catches(PeerId),
@@ -71,6 +73,8 @@ impl<H: Host> Runtime<H> {
     }
 
     fn on_command(&mut self, session: PeerId, command: Command) {
+        // It lives, even if its channel was once lost.
+        self.agent.ended.retain(|ended| *ended != session);
         match command {
             Command::Configure(config) => self.configure(session, config),
             Command::End => self.pass_fence(session, fence::Release::End),
@@ -119,7 +123,7 @@ impl<H: Host> Runtime<H> {
             FromTracer::StopChild { ticket, step, child } => self.stop_child(ticket, step, child),
             FromTracer::Follow { ticket, step, object } => self.follow(ticket, step, object),
             FromTracer::Progress { ticket, step, progress } => {
-                self.relay(ticket, Notice::Progress(step, progress))
+                self.relay_progress(worker, ticket, step, progress)
             }
             FromTracer::Pace { ticket, pace } => self.change_attempt(ticket, |state| state.tracing = pace),
             FromTracer::Remark { ticket, remark } => {
@@ -136,6 +140,7 @@ impl<H: Host> Runtime<H> {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),
             Alarm::Order(request) => _ = self.try_finish(request),
+            Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
             Alarm::Kept(ticket) => _ = self.take_kept(ticket),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
@@ -148,12 +153,21 @@ impl<H: Host> Runtime<H> {
         self.agent.kept.values_mut().for_each(|kept| kept.undelivered |= kept.owner == peer);
         if self.agent.sessions.contains_key(&peer) {
             self.pass_fence(peer, fence::Release::Lost);
+        } else if !self.peers.is_gone(peer) {
+            for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
+                self.notify(session, Notice::LostTouch(peer));
+            }
         }
     }
 
     pub(crate) fn sessions_and_pauses(&self) -> (u64, u64) {
         let paused = self.attempts.values().filter(|attempt| attempt.debug.is_paused());
         (self.agent.sessions.len() as u64, paused.count() as u64)
+    }
+
+    pub(crate) fn agent_is_idle(&self) -> bool {
+        let Agent { followed, arming, claims, kept, catches, .. } = &self.agent;
+        followed.is_empty() && arming.is_empty() && claims.is_empty() && kept.is_empty() && catches.is_empty()
     }
 
     fn route_to(&self, session: PeerId) -> SessionRoute {
@@ -172,10 +186,8 @@ impl<H: Host> Runtime<H> {
     }
 
     fn report(&mut self, token: Token, progress: Progress) {
-        if !self.has_ended(token.route.session) {
-            self.learn_route(token.route);
-            self.notify(token.route.session, Notice::Progress(token.step, progress));
-        }
+        self.learn_route(token.route);
+        self.notify(token.route.session, Notice::Progress(token.step, progress));
     }
 
     fn report_waiting(&mut self, token: Token, on: Option<PeerId>, what: String) {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::{PeerId, TaskId, Ticket};
-use rustc_hash::FxHashMap;
 
 use super::holds::Timed;
 use super::pace::{Lag, PacedTimer, Tally};
+use super::places::Places;
 use crate::{Host, Runtime};
 
 #[derive(Default)]
@@ -27,8 +27,6 @@ pub struct Watch {
     pub lag: Lag,
     pub resolved_at: Option<Duration>,
     pub made_on: Option<PeerId>,
-    /// What it is called in a sibling's place: the same in every attempt of its maker.
-    pub name: Option<[u8; 16]>,
 }
 
 impl ObjectDebug {
@@ -74,8 +72,6 @@ pub struct OwnedDebug {
 #[derive(Default)]
 pub struct TaskState {
     pub marker: Option<Marker>,
-    /// Until its arguments have values, the marker holds its parent's place.
-    pub placed: bool,
     /// An `into` has yet to choose among its siblings.
     pub held: bool,
     /// The session has yet to allow its retry.
@@ -129,8 +125,7 @@ pub struct AttemptState {
     /// That step began in another task, and fails if this one ends without stopping.
     pub awaits_landing: bool,
     pub held_launches: Vec<TaskId>,
-    /// How often it has launched each call, as equal calls need places of their own.
-    pub launches: FxHashMap<[u8; 32], u32>,
+    pub places: Places,
 
     pub tracing: Pace,
     pub setting_up: bool,
@@ -149,6 +144,8 @@ pub struct AttemptState {
     pub cancelled: bool,
     /// Its owner has gone, and it waits to be adopted.
     pub orphan: bool,
+    /// Those who owned it before an adoption, and what they know it as. They may still want its result.
+    pub earlier_owners: Vec<(PeerId, (TaskId, u32))>,
     /// The session whose catch it matched, until that has answered.
     pub caught_by: Option<PeerId>,
     pub tested: bool,

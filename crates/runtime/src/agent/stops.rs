@@ -48,6 +48,23 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// The attempt may have ended, and its marker with it. A session ignores a step that is not its own.
+    pub(super) fn relay_progress(
+        &mut self,
+        worker: WorkerId,
+        ticket: Ticket,
+        step: StepId,
+        progress: Progress,
+    ) {
+        let own = self.route_of(ticket).map(|route| route.session);
+        let served = self.agent.sessions.iter().filter(|(_, it)| it.tracers.contains_key(&worker));
+        let sessions =
+            served.map(|(session, _)| *session).filter(|session| own.is_none_or(|own| own == *session));
+        for session in sessions.collect::<Vec<_>>() {
+            self.notify(session, Notice::Progress(step, progress.clone()));
+        }
+    }
+
     pub(super) fn move_thread(&mut self, session: PeerId, stop: StopId, motion: Motion, step: StepId) {
         let Some(worker) = self.traced_worker(session, stop.ticket) else {
             let progress = Progress::Failed(StepError::TaskFinished, "the task is no longer paused".into());
@@ -131,6 +148,10 @@ impl<H: Host> Runtime<H> {
             Some(Verdict::Returned(_) | Verdict::Raised { .. } | Verdict::Bounced(_)) => None,
             Some(Verdict::Failed(Failure::Crashed, why)) => Some((StepError::MachineLost, why.clone())),
             Some(Verdict::Failed(_, why)) => Some((StepError::TaskFinished, why.clone())),
+            Some(Verdict::LostRef) => Some((
+                StepError::MachineLost,
+                "the machine that owned one of the task's refs was lost".into(),
+            )),
             Some(Verdict::Bystander) => {
                 Some((StepError::MachineLost, format!("the task's worker on {} was lost", self.name)))
             }

@@ -27,7 +27,7 @@ pub struct Subscription {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(super) fn has_ended(&self, session: PeerId) -> bool {
+    fn has_ended(&self, session: PeerId) -> bool {
         !self.agent.sessions.contains_key(&session) && self.agent.ended.contains(&session)
     }
 
@@ -51,9 +51,8 @@ impl<H: Host> Runtime<H> {
         true
     }
 
-    /// For a session that speaks to us itself, which shows that it lives even if its channel was once lost.
+    /// For a session that speaks to us itself.
     pub(super) fn welcome(&mut self, session: PeerId) -> SessionRoute {
-        self.agent.ended.retain(|ended| *ended != session);
         let route = self.route_to(session);
         self.subscribe(route);
         route
@@ -137,7 +136,7 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn take_word_of_end(&mut self, session: PeerId) {
         // A subscriber that has heard from the session hears of its end from it too.
-        if self.agent.sessions.get(&session).is_none_or(|subscription| subscription.config.is_none()) {
+        if self.agent.sessions.get(&session).is_some_and(|subscription| subscription.config.is_none()) {
             self.pass_fence(session, Release::Lost);
         }
     }

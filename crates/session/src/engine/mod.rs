@@ -169,10 +169,11 @@ impl Engine {
             Notice::Traced { who, lineage } => self.stops.retrace(from, &who, &lineage),
             Notice::Resumed(stop) => self.on_resumed(from, stop),
             Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
+            Notice::LostTouch(peer) => self.fail_steps_between(from, peer),
             Notice::Progress(step, progress) => self.on_progress(from, step, progress),
             Notice::Remark(who, remark) => self.on_remark(&who, remark),
-            Notice::Retrying { task, place, failed, on, why } => {
-                self.on_retrying(from, &retries::Failure { task, place, attempt: failed, on, why });
+            Notice::Retrying { task, place, failed, on, fate, why } => {
+                self.on_retrying(from, &retries::Failure { task, place, attempt: failed, on, fate, why });
             }
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
             Notice::Adopted(ticket) => self.on_adopted(from, ticket),

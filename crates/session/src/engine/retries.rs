@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Command, Place, Survivor, Who};
+use hopstep_protocol::debug::{AttemptAt, Command, Fate, Place, Survivor, Who};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Engine;
@@ -15,8 +15,8 @@ use crate::{EventKind, Stop};
 pub(super) struct Failure {
     pub task: TaskId,
     pub place: Place,
-    /// 0 if none has failed, but a saved job has a new owner, which adopts the attempt if it still runs.
     pub attempt: u32,
+    pub fate: Fate,
     pub on: Option<PeerId>,
     pub why: String,
 }
@@ -24,8 +24,10 @@ pub(super) struct Failure {
 #[derive(Default)]
 pub(super) struct Retries {
     /// The last attempt of each task that a retry has replaced.
-    superseded: BTreeMap<TaskId, u32>,
-    adopted: BTreeSet<AttemptAt>,
+    superseded: BTreeMap<TaskId, (u32, Fate)>,
+    /// Attempts that a retry has taken over, and so knows by another name: their places, and whether it has
+    /// replaced them since.
+    adopted: BTreeMap<AttemptAt, (Place, bool)>,
     /// By the attempt that is or was paused, and the retried place: two of its ancestors can fail together.
     survivors: BTreeMap<(AttemptAt, Place), Surviving>,
     /// Stops that have resumed, and when, oldest first.
@@ -34,6 +36,7 @@ pub(super) struct Retries {
     changed: bool,
 }
 
+#[derive(Clone)]
 struct Surviving {
     stop: Arc<Stop>,
     /// The task whose retry is to adopt it.
@@ -62,15 +65,28 @@ impl Retries {
         }
     }
 
+    /// What became of an attempt, if another has taken its place.
+    fn fate(&self, who: &Who) -> Option<Fate> {
+        match self.adopted.get(&who.at) {
+            Some((_, is_replaced)) => is_replaced.then_some(Fate::Ended),
+            None => self.superseded.get(&who.task).filter(|(last, _)| *last >= who.attempt).map(|it| it.1),
+        }
+    }
+
     /// Whether the stop is in work that a retry does again: below a replaced attempt, and not spared.
     pub fn is_stale(&self, stop: &Stop) -> bool {
-        let is_spared = |who: &Who| {
-            let is_on = |surviving: &Surviving| surviving.survivor.path.iter().any(|(_, at)| *at == who.at);
-            self.adopted.contains(&who.at) || self.survivors.values().any(is_on)
-        };
-        let below: Vec<_> = stop.chain().collect();
-        let replaced = below.iter().rposition(|who| self.superseded.get(&who.task) >= Some(&who.attempt));
-        replaced.is_some_and(|index| !below[index + 1..].iter().any(|who| is_spared(who)))
+        // An attempt on the way to a survivor spares nothing else until it is adopted, as it may have ended.
+        let is_survivor = |who: &Who| self.survivors.values().any(|surviving| surviving.stop.at() == who.at);
+        for who in stop.chain().collect::<Vec<_>>().into_iter().rev() {
+            match self.fate(who) {
+                None | Some(Fate::Ownerless) if self.adopted.contains_key(&who.at) || is_survivor(who) => {
+                    break;
+                }
+                None => {}
+                Some(_) => return true,
+            }
+        }
+        false
     }
 
     fn drop_survivors(&mut self, test: impl Fn(&Surviving) -> bool) -> Vec<Surviving> {
@@ -83,10 +99,17 @@ impl Retries {
 
 impl Engine {
     pub(super) fn on_retrying(&mut self, owner: PeerId, failure: &Failure) {
-        let Failure { task, place, attempt, on, ref why } = *failure;
-        let superseded = self.retries.superseded.entry(task).or_default();
-        *superseded = attempt.max(*superseded);
-        self.end_failed_attempt(failure);
+        let Failure { task, place, attempt, fate, on, ref why } = *failure;
+        self.retries.superseded.insert(task, (attempt, fate));
+        if fate == Fate::Ownerless {
+            self.retries.adopted.retain(|_, adopted| *adopted != (place, false));
+        }
+        for (at, (its_place, is_replaced)) in &mut self.retries.adopted {
+            *is_replaced |= (*its_place, Some(at.peer)) == (place, on);
+        }
+        if fate == Fate::Lost {
+            self.end_failed_attempt(failure);
+        }
         let node = on.map(|peer| self.peers.name(peer));
         self.event(EventKind::Retrying, Some(task), node.clone(), why.clone());
         let detail = "the next attempt stops at the same breakpoints".into();
@@ -97,9 +120,10 @@ impl Engine {
         let stops = lately.map(|(_, stop)| (stop, false)).chain(self.stops.held().map(|stop| (stop, true)));
         let mut spared = Vec::new();
         for (stop, paused) in stops.filter(|(stop, _)| !self.peers.is_evicted(stop.at().peer)) {
-            let path: Vec<_> = stop.chain_from(place).iter().map(|who| (who.place, who.at)).collect();
-            let is_below = path.len() > usize::from(attempt > 0);
-            if is_below && self.retries.superseded.get(&stop.task) < Some(&stop.attempt) {
+            // An heir may not know the place yet, and an adopter knows another id.
+            let below = stop.chain().skip_while(|who| who.place != place && who.task != task);
+            let path: Vec<_> = below.map(|who| (who.place, who.at)).collect();
+            if !path.is_empty() && self.retries.fate(&stop.raw.who).is_none_or(|it| it == Fate::Ownerless) {
                 let survivor = Survivor { path, paused };
                 spared.push(Surviving {
                     stop: stop.clone(),
@@ -123,11 +147,8 @@ impl Engine {
     /// Any stop on the failed attempt itself is lost, and must never move even if its machine is still there.
     fn end_failed_attempt(&mut self, failure: &Failure) {
         let is_failed = |who: &Who| {
-            // An adopted attempt has another task id at its new owner.
-            let is_alias = who.place == failure.place
-                && failure.on == Some(who.at.peer)
-                && self.retries.adopted.contains(&who.at);
-            is_alias || (who.task, who.attempt) == (failure.task, failure.attempt)
+            let is_it = who.task == failure.task || who.place == failure.place;
+            is_it && failure.on == Some(who.at.peer) && self.retries.fate(who).is_some()
         };
         let failed: BTreeSet<_> =
             self.stops.held().filter(|stop| is_failed(&stop.raw.who)).map(|stop| stop.at()).collect();
@@ -140,7 +161,8 @@ impl Engine {
     pub(super) fn on_gave_up(&mut self, task: TaskId, why: &str) {
         let detail = format!("the task has failed for good: {why}");
         self.event(EventKind::BreakpointsDropped, Some(task), None, detail);
-        let orphans = self.retries.drop_survivors(|surviving| surviving.retried == task);
+        let orphans =
+            self.retries.drop_survivors(|surviving| surviving.retried == task && !surviving.is_adopted);
         self.report_fates(
             orphans,
             EventKind::Orphaned,
@@ -150,29 +172,30 @@ impl Engine {
 
     pub(super) fn on_adopted(&mut self, from: PeerId, ticket: Ticket) {
         let at = AttemptAt { peer: from, ticket };
-        self.retries.adopted.insert(at);
-        // A live attempt above the adopted one has yet to be adopted itself, for a retry further up.
-        let is_done = |surviving: &Surviving| {
-            let path = &surviving.survivor.path;
-            let index = path.iter().position(|hop| hop.1 == at);
-            index.is_some_and(|index| {
-                path[..index].iter().skip(1).all(|hop| self.peers.is_evicted(hop.1.peer))
-            })
-        };
-        let safe = self.retries.drop_survivors(is_done);
+        let mut safe = BTreeMap::new();
+        // They stay published, as the adopter may itself be below an attempt that has been replaced.
         for surviving in self.retries.survivors.values_mut() {
-            surviving.is_adopted |= surviving.survivor.path.iter().any(|hop| hop.1 == at);
+            let Some(&(place, _)) = surviving.survivor.path.iter().find(|hop| hop.1 == at) else { continue };
+            self.retries.adopted.insert(at, (place, false));
+            safe.extend((!surviving.is_adopted).then(|| (surviving.stop.at(), surviving.clone())));
+            (surviving.is_adopted, surviving.survivor.paused) = (true, false);
         }
+        self.retries.note_change();
+        let safe = safe.into_values().collect();
         self.report_fates(safe, EventKind::Adopted, "was taken over by its retried caller");
     }
 
     pub(super) fn on_not_adopted(&mut self, place: Place) {
-        let mut orphans = self.retries.drop_survivors(|surviving| surviving.survivor.path[0].0 == place);
-        orphans.iter_mut().for_each(|orphan| orphan.noticed &= !orphan.is_adopted);
+        let orphans = self
+            .retries
+            .drop_survivors(|it| !it.is_adopted && it.survivor.path.iter().any(|hop| hop.0 == place));
         // The user may go on stepping an orphan, so its next pauses must still be shown.
-        self.retries
-            .adopted
-            .extend(orphans.iter().filter(|orphan| orphan.noticed).map(|orphan| orphan.stop.at()));
+        self.retries.adopted.extend(
+            orphans
+                .iter()
+                .filter(|orphan| orphan.noticed)
+                .map(|orphan| (orphan.stop.at(), (orphan.stop.raw.who.place, false))),
+        );
         let fate = "was not launched again by its retried caller, so nobody will read its result";
         self.report_fates(orphans, EventKind::Orphaned, fate);
     }
@@ -196,9 +219,13 @@ impl Engine {
         }
         let holding: BTreeSet<_> =
             self.stops.held().flat_map(|stop| stop.chain()).map(|who| who.at).collect();
-        let mut edited = false;
+        let lately: BTreeSet<_> = self.retries.lately.iter().map(|(_, stop)| stop.at()).collect();
+        let is_past = |it: &Surviving| {
+            it.is_adopted && !holding.contains(&it.stop.at()) && !lately.contains(&it.stop.at())
+        };
+        let mut edited = !self.retries.drop_survivors(is_past).is_empty();
         for ((at, _), surviving) in &mut self.retries.survivors {
-            let paused = holding.contains(at);
+            let paused = holding.contains(at) && !surviving.is_adopted;
             edited |= std::mem::replace(&mut surviving.survivor.paused, paused) != paused;
             surviving.noticed |= paused;
         }

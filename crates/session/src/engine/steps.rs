@@ -249,6 +249,14 @@ impl Engine {
         }
     }
 
+    pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {
+        let why = format!("{} has lost touch with {}", self.peers.title(one), self.peers.title(other));
+        let between = self.steps.iter().filter(|(_, step)| step.depends.is_superset(&[one, other].into()));
+        for id in between.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.fail_step(id, Error::MachineLost(why.clone()));
+        }
+    }
+
     pub(super) fn fail_steps_from(&mut self, at: AttemptAt, why: &str) {
         let needs =
             |step: &Step| step.stop().is_some_and(|stop| stop.at() == at) && step.depends.contains(&at.peer);

@@ -112,7 +112,8 @@ impl Engine {
             return self.let_go(from, id);
         };
         if self.retries.is_stale(&stop) {
-            self.command(from, Command::Discard(id.ticket));
+            // Ending it would cost it a retry, and something that is adopted may yet want its result.
+            self.let_go(from, id);
             if let Some(step) = stop.step {
                 let why = format!("a task that launched {stop} was lost, and runs again from its start");
                 self.fail_step(step, Error::MachineLost(why));
@@ -173,11 +174,12 @@ impl Engine {
 
     /// A step has come to a thread that was already paused.
     fn land_on_held(&mut self, key: StopKey, step: Option<StepId>) {
-        let Some(mut stop) = self.stops.usable(key).ok().filter(|_| step.is_some()).map(Arc::unwrap_or_clone)
-        else {
-            return;
+        let (Some(step), Some(held)) = (step, self.stops.held.get(&key)) else { return };
+        let Ok(mut stop) = self.stops.usable(key).map(Arc::unwrap_or_clone) else {
+            // The thread is about to move, so it has to be stopped again behind that.
+            return self.command(held.stop.at().peer, Command::Pause { task: held.stop.task, step });
         };
-        stop.step = step;
+        stop.step = Some(step);
         let landing = self.claim_landing(&mut stop);
         self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
         self.waiters.unqueue(key);

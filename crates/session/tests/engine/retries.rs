@@ -6,7 +6,14 @@ use crate::bench::*;
 
 fn retrying(failed: &Who) -> Notice {
     let (task, place, on) = (failed.task, failed.place, Some(failed.at.peer));
-    Notice::Retrying { task, place, failed: failed.attempt, on, why: "its machine is lost".into() }
+    Notice::Retrying {
+        task,
+        place,
+        failed: failed.attempt,
+        on,
+        fate: Fate::Lost,
+        why: "its machine is lost".into(),
+    }
 }
 
 fn survivors(sent: Vec<(PeerId, Command)>) -> Option<Vec<Survivor>> {
@@ -34,12 +41,12 @@ fn a_retry_waits_until_the_subscribers_know_the_survivors() {
     let sent = bench.sent();
     assert!(!has_retry(&sent));
     let path = chain[1..].iter().map(|who| (who.place, who.at)).collect();
-    assert_eq!(survivors(sent), Some(vec![Survivor { path, paused: true }]));
+    assert_eq!(survivors(sent), Some(vec![Survivor { path: Vec::clone(&path), paused: true }]));
 
     bench.tell(N3, Notice::Configured(1));
     assert!(has_retry(&bench.sent()));
     bench.tell(N3, Notice::Adopted(chain[2].at.ticket));
-    assert_eq!(survivors(bench.sent()), Some(Vec::new()));
+    assert_eq!(survivors(bench.sent()), Some(vec![Survivor { path, paused: false }]));
 }
 
 #[test]
@@ -56,7 +63,7 @@ fn a_task_that_resumed_is_a_survivor_for_a_minute() {
 }
 
 #[test]
-fn a_new_stop_below_a_replaced_attempt_is_discarded_unless_it_is_below_a_survivor() {
+fn a_new_stop_below_a_replaced_attempt_runs_on_unless_it_is_below_a_survivor() {
     let (mut bench, [top, parent, child]) = (Bench::new(), family());
     bench.stop_at(&[top.clone(), parent.clone(), child.clone()]);
     bench.tell(N1, retrying(&parent));
@@ -64,7 +71,7 @@ fn a_new_stop_below_a_replaced_attempt_is_discarded_unless_it_is_below_a_survivo
 
     let sibling = who(4, N3);
     bench.tell(N3, paused(&[top.clone(), parent.clone(), sibling.clone()], 1, Reason::Hardcoded, None));
-    assert!(matches!(bench.sent()[..], [(N3, Command::Discard(ticket))] if ticket == sibling.at.ticket));
+    assert!(matches!(bench.sent()[..], [(N3, Command::Move { motion: Motion::Continue, .. })]));
     assert!(bench.collect().is_none());
     bench.stop_at(&[top, parent, child, who(5, N1)]);
 }
@@ -91,7 +98,7 @@ fn a_survivor_that_is_not_launched_again_is_an_orphan_that_can_still_be_stepped(
     let (mut bench, chain) = (Bench::new(), family());
     let stop = bench.stop_at(&chain);
     bench.tell(N1, retrying(&chain[1]));
-    bench.tell(N1, Notice::NotAdopted(chain[1].place));
+    bench.tell(N1, Notice::NotAdopted(chain[2].place));
     assert_eq!(bench.events().last(), Some(&EventKind::Orphaned));
 
     let (call, step) = bench.step(&stop, Motion::Next);

@@ -1,0 +1,115 @@
+//! Places: telling that a retried parent has launched the same child again.
+//!
+//! A retry's refs have new ids, so each counts as the way in which the parent came by it: as its n-th argument,
+//! as a result of such a call, as a `put` of such a value, or inside such a ref's value. One that it came by
+//! before an attach counts as its id, and so equals no other.
+
+use hopstep_protocol::debug::{Marker, Place};
+use hopstep_protocol::{BlobId, Call, JobId, ObjectId, Outcome, Payload, TaskId, Ticket};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{Host, Runtime};
+
+/// What an attempt has to remember to give its children their places.
+#[derive(Default)]
+pub struct Places {
+    names: FxHashMap<ObjectId, Place>,
+    /// How often it has launched each call, as equal calls need places of their own.
+    calls: FxHashMap<Place, u32>,
+    pub given: FxHashSet<Place>,
+}
+
+fn hash(parts: &[&[u8]]) -> Place {
+    Place(BlobId::of(&parts.concat()).0)
+}
+
+fn nth(of: Place, index: usize) -> Place {
+    hash(&[&of.0, &index.to_le_bytes()])
+}
+
+pub fn top_place(job: JobId) -> Place {
+    hash(&[&job.0.to_bytes()])
+}
+
+fn digest(value: &Payload, name: impl Fn(usize, ObjectId) -> Place) -> [u8; 32] {
+    let indices: FxHashMap<_, _> = value.refs.iter().zip(0..).collect();
+    hopstep_pickled::digest(&value.bytes, &|bytes| {
+        let id = ObjectId(TaskId::from_bytes(*bytes));
+        Some(name(*indices.get(&id)?, id).0)
+    })
+}
+
+impl<H: Host> Runtime<H> {
+    fn name_refs(&mut self, by: Ticket, of: Place, refs: impl IntoIterator<Item = ObjectId>) {
+        self.change_attempt(by, |state| {
+            for (index, id) in refs.into_iter().enumerate() {
+                state.places.names.entry(id).or_insert_with(|| nth(of, index));
+            }
+        });
+    }
+
+    fn name_arguments(&mut self, ticket: Ticket) {
+        if self.attempt_state(ticket).is_some_and(|state| state.places.names.is_empty()) {
+            let attempt = &self.attempts[&ticket];
+            let in_values = attempt.deps.iter().flatten().flat_map(|value| value.outcome.refs());
+            let refs: Vec<_> = attempt.spec.call.args.refs.iter().chain(in_values).copied().collect();
+            self.name_refs(ticket, Place::default(), refs);
+        }
+    }
+
+    pub(crate) fn debugger_reading(&mut self, by: Ticket, objects: &[ObjectId]) {
+        if by == Ticket::CLIENT || self.route_of(by).is_none() {
+            return;
+        }
+        self.name_arguments(by);
+        for &id in objects {
+            if let Some(inner) = self.outcome(id).map(Outcome::refs).filter(|inner| !inner.is_empty()) {
+                self.name_refs(by, self.name_of(Some(by), id, true), inner.to_vec());
+            }
+        }
+    }
+
+    /// `by_value` is false inside a `put`'s value, so that a chain of them is not followed to its end.
+    fn name_of(&self, by: Option<Ticket>, id: ObjectId, by_value: bool) -> Place {
+        let named = by.and_then(|by| self.attempt_state(by)?.places.names.get(&id).copied());
+        let of_put = || {
+            let put = self.objects.get(&id).filter(|it| by_value && it.task.is_none() && it.maker == by)?;
+            Some(hash(&[&digest(put.outcome.as_ref()?.payload()?, |_, inner| {
+                self.name_of(by, inner, false)
+            })]))
+        };
+        named.or_else(of_put).unwrap_or(Place(id.0.to_bytes()))
+    }
+
+    /// Turns the parent's place into all that can be known of the child's before its arguments have values.
+    pub(super) fn begin_place(&mut self, by: Option<Ticket>, call: &Call, marker: &mut Marker) {
+        by.into_iter().for_each(|by| self.name_arguments(by));
+        let arguments = digest(&call.args, |_, id| self.name_of(by, id, true));
+        let key = hash(&[self.function_name(call).as_bytes(), &arguments]);
+        let deps: Vec<_> = call.deps.iter().map(|id| self.name_of(by, *id, true)).collect();
+        let whole_call = deps.iter().fold(key, |so_far, dep| hash(&[&so_far.0, &dep.0]));
+        by.into_iter().for_each(|by| self.name_refs(by, whole_call, call.results()));
+        (marker.place, marker.unplaced) = (hash(&[&marker.place.0, &key.0]), Some(deps));
+    }
+
+    /// Completes a marked task's place, if its arguments have values.
+    pub(super) fn find_place(&mut self, task: TaskId) {
+        let Some(owned) = self.owned.get(&task) else { return };
+        let Some(Marker { place, unplaced: Some(names), .. }) = owned.debug.marker() else { return };
+        let mut place = *place;
+        for (id, name) in owned.spec.call.deps.iter().zip(names) {
+            let Some(value) = self.outcome(*id).and_then(Outcome::payload) else { return };
+            place = hash(&[&place.0, &digest(value, |index, _| nth(*name, index))]);
+        }
+        let launcher = owned.launcher.and_then(|launcher| self.attempts.get_mut(&launcher));
+        let mut ended = Places::default();
+        let places =
+            launcher.and_then(|it| it.debug.0.as_mut()).map_or(&mut ended, |state| &mut state.places);
+        let earlier = places.calls.entry(place).or_default();
+        let place = nth(place, std::mem::replace(earlier, *earlier + 1) as usize);
+        places.given.insert(place);
+        self.change_task(task, |state| {
+            state.marker.iter_mut().for_each(|marker| (marker.place, marker.unplaced) = (place, None));
+        });
+    }
+}
