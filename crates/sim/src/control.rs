@@ -1,0 +1,149 @@
+//! The control group, as the rest of the system sees it: membership, leases and the store of saved jobs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedResult};
+use hopstep_protocol::{JobId, Member, PeerId};
+
+use crate::context::Event;
+use crate::world::{Input, TICK, World};
+
+const LEASE: Duration = Duration::from_millis(2500);
+
+#[derive(Default)]
+pub struct Control {
+    /// How many faults leave it without a leader.
+    pub outages: u32,
+    members: BTreeMap<PeerId, Member>,
+    silences: BTreeMap<PeerId, Duration>,
+    requests: VecDeque<(PeerId, JobRequest)>,
+    running: BTreeMap<JobId, (PeerId, Assigned)>,
+    done: BTreeMap<JobId, SavedResult>,
+}
+
+impl World {
+    pub fn members(&self) -> Vec<Member> {
+        self.control.members.values().cloned().collect()
+    }
+
+    fn tell_news(&mut self, to: PeerId, news: Input) {
+        if !self.peers[&to].is_dead() {
+            let at = self.cx.arrival();
+            self.peer(to).news.push_back((at, news));
+            self.cx.schedule(Event::Turn(to), at);
+        }
+    }
+
+    fn announce(&mut self, member: Member) {
+        for peer in self.peers.keys().copied().collect::<Vec<_>>() {
+            self.tell_news(peer, Input::Member(member.clone()));
+        }
+        self.control.members.insert(member.peer, member);
+    }
+
+    /// A new life ends the last one of that name, whether or not its death was noticed.
+    pub fn admit(&mut self, member: Member) {
+        let earlier = self.control.members.values().find(|old| old.up && old.name == member.name);
+        earlier.map(|old| old.peer).into_iter().for_each(|old| self.evict(old));
+        self.control.silences.insert(member.peer, Duration::ZERO);
+        self.peer(member.peer).lease_until = self.cx.now + LEASE;
+        self.announce(member);
+    }
+
+    fn evict(&mut self, node: PeerId) {
+        trace!(self.cx, "{node} is evicted");
+        self.control.silences.remove(&node);
+        self.peer(node).is_evicted = true;
+        self.cx.oracle.note_evicted(node);
+        self.announce(Member { up: false, ..self.control.members[&node].clone() });
+    }
+
+    pub fn hears_control(&self, peer: PeerId) -> bool {
+        let ailments = &self.peers[&peer].ailments;
+        ailments.deaf + ailments.no_control == 0
+    }
+
+    fn is_heard(&self, node: PeerId) -> bool {
+        let peer = &self.peers[&node];
+        peer.is_awake() && peer.ailments.mute == 0 && self.hears_control(node)
+    }
+
+    pub fn count_heartbeats(&mut self) {
+        if self.control.outages > 0 {
+            return self.control.silences.values_mut().for_each(|silence| *silence = Duration::ZERO);
+        }
+        for (node, silence) in self.control.silences.clone() {
+            if self.is_heard(node) {
+                self.control.silences.insert(node, Duration::ZERO);
+                self.peer(node).lease_until = self.cx.now + LEASE;
+            } else if silence >= SUSPECT_AFTER {
+                self.evict(node);
+            } else {
+                self.control.silences.insert(node, silence + TICK);
+            }
+        }
+        self.reassign_jobs();
+        self.serve_requests();
+    }
+
+    fn reassign_jobs(&mut self) {
+        for job in self.control.running.keys().copied().collect::<Vec<_>>() {
+            let (owner, assigned) = &self.control.running[&job];
+            if self.peers[owner].is_evicted
+                && let Some(&heir) = self.cx.choose(self.control.silences.keys())
+            {
+                self.assign(heir, Assigned { takeovers: assigned.takeovers + 1, ..assigned.clone() });
+            }
+        }
+    }
+
+    fn assign(&mut self, owner: PeerId, assigned: Assigned) {
+        self.control.running.insert(JobId(assigned.job.call.task), (owner, assigned.clone()));
+        self.tell_news(owner, Input::Assigned(Box::new(assigned)));
+    }
+
+    pub fn ask_control(&mut self, node: PeerId, request: JobRequest) {
+        self.cx.oracle.note_control_request(request.job());
+        self.control.requests.push_back((node, request));
+        self.serve_requests();
+    }
+
+    fn serve_requests(&mut self) {
+        for (node, request) in std::mem::take(&mut self.control.requests) {
+            if self.peers[&node].is_evicted {
+                continue;
+            }
+            if self.control.outages > 0 || !self.is_heard(node) {
+                self.control.requests.push_back((node, request));
+            } else {
+                self.serve(node, request);
+            }
+        }
+    }
+
+    fn serve(&mut self, node: PeerId, request: JobRequest) {
+        let (id, control) = (request.job(), &mut self.control);
+        let is_running = control.running.contains_key(&id);
+        match request {
+            JobRequest::Save(job) if !is_running && !control.done.contains_key(&id) => {
+                self.assign(node, Assigned { job: *job, takeovers: 0 });
+            }
+            JobRequest::Finish(_, result) if is_running => {
+                control.running.remove(&id);
+                control.done.insert(id, result);
+            }
+            JobRequest::Mark(_, marker) => {
+                control.running.entry(id).and_modify(|(_, assigned)| assigned.job.marker = marker);
+            }
+            JobRequest::Save(_) | JobRequest::Finish(..) | JobRequest::Find(_) => {}
+        }
+        let status = match (self.control.running.get(&id), self.control.done.get(&id)) {
+            (Some((owner, _)), _) => JobStatus::Running { owner: *owner },
+            (None, Some(result)) => JobStatus::Done(result.clone()),
+            (None, None) => JobStatus::Unknown,
+        };
+        self.tell_news(node, Input::Status(id, status));
+    }
+}

@@ -1,0 +1,83 @@
+//! The world as a runtime sees it. It only queues; the world acts on that after the turn.
+
+use std::collections::BTreeMap;
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::worker::{Seat, ToWorker};
+use hopstep_protocol::{Identity, PeerId, Role, Ticket, WorkerId};
+use hopstep_runtime::Host;
+
+use crate::worker::Worker;
+
+pub struct SimHost {
+    me: PeerId,
+    pub gateway: PeerId,
+    pub has_lease: bool,
+    pub workers: BTreeMap<WorkerId, Worker>,
+    pub sent: Vec<(PeerId, Message)>,
+    pub told: Vec<(WorkerId, ToWorker)>,
+    pub asked: Vec<JobRequest>,
+}
+
+pub fn identity() -> Identity {
+    Identity { user: "ada".into(), role: Role::Oncall }
+}
+
+impl SimHost {
+    pub fn new(me: PeerId, gateway: PeerId) -> Self {
+        let (workers, sent, told, asked) = Default::default();
+        Self { me, gateway, has_lease: true, workers, sent, told, asked }
+    }
+}
+
+impl Host for SimHost {
+    fn send(&mut self, to: PeerId, message: Message) {
+        self.sent.push((to, message));
+    }
+
+    fn tell(&mut self, worker: WorkerId, message: ToWorker) {
+        if let (ToWorker::Run(offer), Some(worker)) = (&message, self.workers.get_mut(&worker)) {
+            assert!(
+                worker.seats.iter().all(|seat| seat.index() != offer.seat.index()),
+                "a seat is filled twice"
+            );
+            worker.seats.insert(offer.seat);
+        }
+        self.told.push((worker, message));
+    }
+
+    fn gateway(&self) -> PeerId {
+        self.gateway
+    }
+
+    fn route_hint(&mut self, _guest: PeerId, _via: PeerId) {}
+
+    fn identity(&self, guest: PeerId) -> Option<Identity> {
+        guest.is_guest().then(identity)
+    }
+
+    fn start_worker(&mut self, worker: WorkerId) {
+        self.workers.insert(worker, Worker::new(self.me, worker));
+    }
+
+    fn kill_worker(&mut self, worker: WorkerId) {
+        self.workers.entry(worker).and_modify(|worker| worker.is_dead = true);
+    }
+
+    fn take_back(&mut self, worker: WorkerId, seat: Seat) -> bool {
+        self.workers.get_mut(&worker).is_none_or(|worker| worker.seats.remove(&seat))
+    }
+
+    fn running(&self, worker: WorkerId) -> Option<Ticket> {
+        self.workers.get(&worker)?.running()
+    }
+
+    fn ask_control(&mut self, request: JobRequest) {
+        self.asked.push(request);
+    }
+
+    fn has_lease(&self) -> bool {
+        self.has_lease
+    }
+}

@@ -1,0 +1,49 @@
+//! Runs many seeds, or replays one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use clap::Parser;
+use hopstep_sim::Violation;
+
+/// How many of the shortest failures are shown for each rule.
+const EXAMPLES: usize = 4;
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Run many seeds, on every core
+    Run {
+        seeds: u64,
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+    },
+    /// Print the plan and every message of one seed
+    Replay { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    let violations = match Command::parse() {
+        Command::Replay { seed } => hopstep_sim::run(seed, true).err().into_iter().collect(),
+        Command::Run { seeds, from } => {
+            let report = hopstep_sim::run_all(from..from.saturating_add(seeds));
+            report.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
+            println!("{} of {seeds} seeds broke a promise", report.violations.len());
+            report.violations
+        }
+    };
+    show(&violations);
+    ExitCode::from(u8::from(!violations.is_empty()))
+}
+
+fn show(violations: &[Violation]) {
+    let mut by_rule: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    violations.iter().for_each(|violation| by_rule.entry(violation.rule).or_default().push(violation));
+    for (rule, mut group) in by_rule {
+        println!("BROKEN: {rule} ({} seeds, the first {})", group.len(), group[0].seed);
+        group.sort_by_key(|violation| violation.events);
+        for Violation { seed, detail, events, .. } in group.into_iter().take(EXAMPLES) {
+            println!("  seed {seed}, after {events} events: {detail}");
+        }
+    }
+}

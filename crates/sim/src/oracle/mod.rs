@@ -1,0 +1,300 @@
+//! What really happened, held against the promises. It sees only what users and workers see.
+
+mod pauses;
+mod steps;
+mod timers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::StepId;
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId};
+use hopstep_session::StopKey;
+
+use crate::Counts;
+use crate::plan::{Audience, Plan, ScriptId};
+use crate::value::Value;
+use crate::world::TICK;
+
+/// An error or an event that a fault calls for comes within this long.
+const DEADLINE: Duration = Duration::from_secs(5);
+
+pub type RunId = usize;
+
+/// One execution of a script.
+pub struct Run {
+    script: ScriptId,
+    /// `None` for a client's thread.
+    task: Option<(JobId, TaskId)>,
+    pub peer: PeerId,
+    pub worker: WorkerId,
+    started: Moment,
+    /// Its worker or machine was killed.
+    crashed: bool,
+    traced: Option<PeerId>,
+    /// The stop as which a session shows it.
+    shown: Option<(PeerId, StopKey)>,
+    /// The session that has shown its present pause, and has not been asked to end it.
+    seen_by: Option<PeerId>,
+    ended: Option<Duration>,
+    /// The refs that it held when it last paused.
+    pub refs: Vec<ObjectId>,
+    wait: timers::Wait,
+}
+
+struct Launch {
+    script: ScriptId,
+    by: RunId,
+    at: Duration,
+    /// The session that traced its launcher then, or whose `marking()` it was in.
+    marked_by: Option<PeerId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Moment {
+    at: Duration,
+    /// For how long faults had held work up by then.
+    troubled: Duration,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    pub now: Duration,
+    pub violation: Option<(&'static str, String)>,
+    pub counts: Counts,
+    /// When any session was last given an order.
+    pub last_request: Duration,
+    pub runs: Vec<Run>,
+    plan: Rc<Plan>,
+    live: BTreeSet<RunId>,
+    completions: BTreeMap<ScriptId, u32>,
+    launches: BTreeMap<TaskId, Launch>,
+    first_reads: BTreeMap<ObjectId, Duration>,
+    /// What each ref was last read as, and when.
+    values: BTreeMap<ObjectId, (Value, Duration)>,
+    /// The latest task that read something it did not expect.
+    surprise: String,
+
+    troubled: Duration,
+    last_trouble: Option<Duration>,
+    last_exception_retry: Option<Duration>,
+    /// Since when each peer has answered nobody, and when each last did not.
+    silent_since: BTreeMap<PeerId, Duration>,
+    last_silent: BTreeMap<PeerId, Duration>,
+    /// When each was last evicted, or lost a channel.
+    severed: BTreeMap<PeerId, Duration>,
+    evicted: BTreeSet<PeerId>,
+
+    /// Each session, and whether it still debugs.
+    sessions: BTreeMap<PeerId, bool>,
+    pauses: pauses::Pauses,
+    steps: BTreeMap<StepId, steps::Step>,
+}
+
+impl Oracle {
+    pub fn new(plan: Rc<Plan>) -> Self {
+        Self { plan, ..Self::default() }
+    }
+
+    pub fn broken(&mut self, rule: &'static str, detail: String) {
+        self.violation.get_or_insert((rule, format!("at {:.3?}, {detail}", self.now)));
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    fn moment(&self) -> Moment {
+        Moment { at: self.now, troubled: self.troubled }
+    }
+
+    fn name(&self, run: RunId) -> String {
+        format!("run {run} of s{}", self.runs[run].script)
+    }
+
+    pub fn live_runs(&self) -> impl Iterator<Item = &Run> {
+        self.live.iter().map(|run| &self.runs[*run])
+    }
+
+    pub fn has_had_faults(&self) -> bool {
+        self.last_trouble.is_some()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.live.is_empty() || self.last_trouble.is_some_and(|at| self.now < at + DEADLINE * 4)
+    }
+
+    pub fn tick(&mut self, silent: Vec<PeerId>, is_troubled: bool) {
+        if is_troubled {
+            self.troubled += TICK;
+            self.note_fault();
+        }
+        self.silent_since.retain(|peer, _| silent.contains(peer));
+        for peer in silent {
+            self.silent_since.entry(peer).or_insert(self.now);
+            self.last_silent.insert(peer, self.now);
+        }
+        self.check_timers();
+        self.check_stops();
+        self.check_steps();
+    }
+
+    /// Whether a session has been able to hear, for the whole of the deadline, that something happened then.
+    fn is_overdue(&self, session: PeerId, since: Duration) -> bool {
+        let since = self.last_silent.get(&session).map_or(since, |silent| since.max(*silent));
+        self.sessions[&session] && self.now > since + DEADLINE
+    }
+
+    pub fn note_fault(&mut self) {
+        self.last_trouble = Some(self.now);
+    }
+
+    pub fn note_exception_retry(&mut self) {
+        self.last_exception_retry = Some(self.now);
+    }
+
+    pub fn note_severed(&mut self, peer: PeerId) {
+        self.severed.insert(peer, self.now);
+    }
+
+    pub fn note_evicted(&mut self, peer: PeerId) {
+        self.evicted.insert(peer);
+        self.note_severed(peer);
+    }
+
+    /// Of one worker, or of a whole peer.
+    pub fn note_crash(&mut self, peer: PeerId, worker: Option<WorkerId>) {
+        self.note_fault();
+        self.sessions.entry(peer).and_modify(|debugs| *debugs = false);
+        for id in self.live.clone() {
+            let run = &mut self.runs[id];
+            if run.peer == peer && worker.is_none_or(|worker| worker == run.worker) {
+                run.crashed = true;
+                self.end_run(id);
+            }
+        }
+    }
+
+    pub fn note_session(&mut self, session: PeerId) {
+        self.sessions.insert(session, true);
+    }
+
+    pub fn note_session_ending(&mut self, session: PeerId) {
+        self.sessions.insert(session, false);
+    }
+
+    pub fn note_message(&mut self, message: &Message) {
+        self.count("messages");
+        if matches!(message, Message::Debug(_)) {
+            self.note_debug_message();
+        }
+    }
+
+    pub fn note_debug_message(&mut self) {
+        if self.sessions.is_empty() {
+            self.broken("with no session there is no debug message", String::new());
+        }
+    }
+
+    pub fn note_control_request(&mut self, job: JobId) {
+        if job.client().is_some() {
+            self.broken("plain tasks ask nothing of the control group", format!("it was asked about {job}"));
+        }
+    }
+
+    pub fn note_launch(&mut self, by: RunId, script: ScriptId, task: TaskId, marking: Option<PeerId>) {
+        let marked_by = marking.or(self.runs[by].traced);
+        self.launches.insert(task, Launch { script, by, at: self.now, marked_by });
+    }
+
+    pub fn begin_run(
+        &mut self,
+        script: ScriptId,
+        spec: Option<&Spec>,
+        peer: PeerId,
+        worker: WorkerId,
+        session: Option<PeerId>,
+    ) -> RunId {
+        let (id, task, started) =
+            (self.runs.len(), spec.map(|spec| (spec.job, spec.call.task)), self.moment());
+        let launched = task.and_then(|(_, task)| self.launches.get(&task)).map(|launch| launch.at);
+        let wait = timers::Wait::for_arguments(launched.unwrap_or_default());
+        let (crashed, traced, shown, seen_by, ended, refs) = Default::default();
+        self.runs.push(Run {
+            script,
+            task,
+            peer,
+            worker,
+            started,
+            crashed,
+            traced,
+            shown,
+            seen_by,
+            ended,
+            refs,
+            wait,
+        });
+        self.live.insert(id);
+        self.count(if self.sessions.is_empty() {
+            "tasks run with no session"
+        } else {
+            "tasks run beside a session"
+        });
+        self.check_neighbours(id, session.is_some());
+        self.check_copies(script);
+        id
+    }
+
+    pub fn note_completion(&mut self, run: RunId) {
+        *self.completions.entry(self.runs[run].script).or_default() += 1;
+    }
+
+    pub fn end_run(&mut self, run: RunId) {
+        self.live.remove(&run);
+        (self.runs[run].seen_by, self.runs[run].ended) = (None, Some(self.now));
+        self.note_end_for_steps(run);
+    }
+
+    pub fn note_read(&mut self, run: RunId, object: ObjectId, outcome: &Outcome, landing: Option<StepId>) {
+        self.count("reads checked");
+        self.check_reader(run, object, landing);
+        self.first_reads.entry(object).or_insert(self.now);
+        let Some(value) = outcome.payload().map(Value::of) else { return };
+        let Some((earlier, at)) = self.values.insert(object, (value, self.now)) else { return };
+        // An heir runs a task again if its maker is lost, and only what was lost with it has seen the old value.
+        let was_lost = self.severed.values().any(|severed| *severed + DEADLINE * 4 >= at);
+        if earlier != value && !was_lost {
+            self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
+        }
+    }
+
+    pub fn note_surprise(&mut self, run: RunId, what: &str) {
+        let text = format!("{}: {}", self.name(run), what.chars().take(300).collect::<String>());
+        if self.runs[run].task.is_none() {
+            self.broken("answers are right", format!("{text}, after {:?}", self.surprise));
+        } else if !what.contains("Raised") {
+            self.surprise = text;
+        }
+    }
+
+    pub fn report_hang(&mut self) {
+        let stuck: Vec<_> = self.live.iter().map(|run| self.name(*run)).collect();
+        self.broken("everything finishes", format!("these have not: {stuck:?}"));
+    }
+
+    pub fn check_completions(&mut self) {
+        for (id, script) in self.plan.clone().scripts.iter().enumerate() {
+            let done = self.completions.get(&id).copied().unwrap_or_default();
+            if !self.has_had_faults() && script.completions.is_some_and(|planned| planned != done) {
+                self.broken("with no fault, each task runs once", format!("s{id} ended {done} times"));
+            }
+        }
+    }
+
+    pub fn debuggable_tasks(&self) -> Vec<(JobId, TaskId)> {
+        let open = self.live_runs().filter(|run| self.plan.scripts[run.script].audience != Audience::Nobody);
+        open.filter_map(|run| run.task).collect()
+    }
+}

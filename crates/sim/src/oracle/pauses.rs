@@ -1,0 +1,208 @@
+//! A pause is harmless, a crash is reported, and production is left alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hopstep_protocol::{JobId, ObjectId, PeerId};
+use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
+
+use super::{Launch, Oracle, Run, RunId};
+use crate::plan::{Audience, ScriptId};
+
+/// An attach has reached every tracer by then, however late the workers are.
+const TRACED_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Pauses {
+    /// Every script that has ever paused or matched a catch.
+    pub touched: BTreeSet<ScriptId>,
+    attached: BTreeMap<JobId, (PeerId, Duration)>,
+}
+
+impl Oracle {
+    fn audience(&self, run: &Run) -> Audience {
+        self.plan.scripts[run.script].audience
+    }
+
+    pub fn note_matched(&mut self, script: ScriptId) {
+        self.pauses.touched.insert(script);
+    }
+
+    pub fn note_attach_answer(&mut self, session: PeerId, job: JobId, reply: &Result<Reply, Error>) {
+        if reply.is_ok() {
+            self.count("attaches");
+            self.pauses.attached.insert(job, (session, self.now));
+        }
+    }
+
+    pub fn note_traced(&mut self, run: RunId, session: Option<PeerId>) {
+        self.runs[run].traced = session;
+        if session.is_some() && self.audience(&self.runs[run]) == Audience::Nobody {
+            self.broken("production is never traced", self.name(run));
+        }
+    }
+
+    /// A task that starts in a debugged process, or is debugged from its start, has no neighbour in production.
+    pub(super) fn check_neighbours(&mut self, id: RunId, is_marked: bool) {
+        let run = &self.runs[id];
+        let is_production = |run: &Run| run.task.is_some() && self.audience(run) == Audience::Nobody;
+        let clashes = |it: &Run| is_marked && is_production(it) || is_production(run) && it.shown.is_some();
+        if self.live_runs().any(|it| (it.peer, it.worker) == (run.peer, run.worker) && clashes(it)) {
+            self.broken("production shares no process with marked work", self.name(id));
+        }
+    }
+
+    pub fn note_paused(&mut self, id: RunId, refs: &[ObjectId]) {
+        let run = &mut self.runs[id];
+        run.refs = refs.to_vec();
+        self.pauses.touched.insert(run.script);
+    }
+
+    pub fn note_resumed(&mut self, run: RunId) {
+        self.runs[run].seen_by = None;
+    }
+
+    pub fn note_request(&mut self, session: PeerId, request: &Request) {
+        self.last_request = self.now;
+        for run in self.runs.iter_mut().filter(|run| run.seen_by == Some(session)) {
+            match request {
+                Request::Resume(key) if run.shown != Some((session, *key)) => {}
+                Request::Resume(_) | Request::ResumeAll | Request::CancelStep(_) => run.seen_by = None,
+                _ => {}
+            }
+        }
+    }
+
+    pub fn note_update(&mut self, session: PeerId, update: &Update) {
+        let run_of = |stop: &Stop| stop.args.parse::<RunId>().expect("the tracer's model names the run");
+        match update {
+            Update::Stopped(stop) => {
+                self.count("stops shown");
+                let run = &mut self.runs[run_of(stop)];
+                (run.shown, run.seen_by) =
+                    (Some((session, stop.key)), run.ended.is_none().then_some(session));
+                self.check_copies(self.runs[run_of(stop)].script);
+            }
+            Update::Resumed(stop) => {
+                _ = self.runs[run_of(stop)].shown.take_if(|shown| *shown == (session, stop.key))
+            }
+            Update::StepFailed { step, error, .. } => self.check_step_error(*step, error),
+            Update::Event(event) => match event.kind {
+                EventKind::Retrying if event.detail.contains("ran out of") => {
+                    self.check_timed_out_task(event.task)
+                }
+                EventKind::MachineLost if !self.has_had_faults() => {
+                    self.broken("no loss is reported without a fault", event.detail.clone());
+                }
+                EventKind::MachineLost => self.count("losses reported"),
+                EventKind::Adopted => self.count("paused tasks adopted"),
+                EventKind::Caught => self.count("tasks caught"),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// Whether it is paused before the eyes of a session that no node has lost touch with.
+    fn is_in_safe_hands(&self, run: &Run) -> bool {
+        let is_sound = |session| self.sessions[&session] && !self.severed.contains_key(&session);
+        run.seen_by.is_some_and(is_sound) && self.severed.get(&run.peer).is_none_or(|at| *at < run.started.at)
+    }
+
+    pub(super) fn check_copies(&mut self, script: ScriptId) {
+        let copies: Vec<_> =
+            self.live.iter().copied().filter(|run| self.runs[*run].script == script).collect();
+        let Some(&paused) = copies.iter().find(|run| self.is_in_safe_hands(&self.runs[**run])) else {
+            return;
+        };
+        let is_rival = |run: &&RunId| self.replaces(**run, paused);
+        if let Some(&copy) = copies.iter().find(is_rival).filter(|_| self.has_a_known_place(paused)) {
+            self.broken(
+                "a paused task is never duplicated",
+                format!("run {copy} repeats {}", self.name(paused)),
+            );
+        }
+    }
+
+    /// The launches that led to a run, innermost first.
+    fn ancestry(&self, run: RunId) -> impl Iterator<Item = &Launch> {
+        let launch_of = |run: RunId| self.launches.get(&self.runs[run].task?.1);
+        std::iter::successors(launch_of(run), move |launch| launch_of(launch.by))
+    }
+
+    /// An attach goes down through tasks that still run, and knows nothing of how they came by their refs.
+    fn has_a_known_place(&self, run: RunId) -> bool {
+        let is_from_the_start = self.ancestry(run).last().is_some_and(|top| top.marked_by.is_some());
+        let started = self.runs[run].started.at;
+        let attached = self.runs[run].task.and_then(|(job, _)| self.pauses.attached.get(&job));
+        let since = attached.map_or(self.now, |(_, at)| started.max(*at));
+        is_from_the_start
+            || self.is_reachable(run, since)
+                && self.ancestry(run).all(|it| self.plan.scripts[it.script].ref_arguments == 0)
+    }
+
+    fn is_reachable(&self, run: RunId, at: Duration) -> bool {
+        self.ancestry(run).all(|launch| self.runs[launch.by].ended.is_none_or(|ended| ended > at))
+    }
+
+    /// What is left of an older attempt, or runs on an evicted machine, replaces nothing.
+    fn replaces(&self, copy: RunId, paused: RunId) -> bool {
+        let line = |run| {
+            let mut line: Vec<_> =
+                [run].into_iter().chain(self.ancestry(run).map(|launch| launch.by)).collect();
+            line.reverse();
+            line
+        };
+        let is_zombie =
+            |run: &RunId| self.evicted.contains(&self.runs[*run].peer) && !line(paused).contains(run);
+        line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
+    }
+
+    /// The run was interrupted, or its worker was killed.
+    pub fn cut_short(&mut self, run: RunId) {
+        if self.is_in_safe_hands(&self.runs[run]) {
+            self.broken("a paused task is never ended", self.name(run));
+        }
+        self.end_run(run);
+    }
+
+    /// The agent is letting a paused thread move.
+    pub fn check_fence(&mut self, id: RunId) {
+        let run = &self.runs[id];
+        let is_retried =
+            self.runs[id + 1..].iter().any(|later| later.task == run.task && later.peer != run.peer);
+        if self.evicted.contains(&run.peer) && is_retried {
+            self.broken("an evicted machine's paused attempt never moves", self.name(id));
+        }
+    }
+
+    pub(super) fn check_stops(&mut self) {
+        for (id, run) in self.runs.iter().enumerate() {
+            let silent = self.silent_since.get(&run.peer).zip(run.shown);
+            if silent.is_some_and(|(since, (session, _))| self.is_overdue(session, *since)) {
+                return self.broken("a lost machine is reported within 5 s", self.name(id));
+            }
+        }
+        let is_missed = |run: &RunId| self.runs[*run].traced.is_none() && self.is_marked(*run);
+        if let Some(run) = self.live.iter().copied().find(is_missed) {
+            self.broken("all of a debugged job is traced", self.name(run));
+        }
+    }
+
+    fn is_marked(&self, id: RunId) -> bool {
+        let run = &self.runs[id];
+        let Some((job, _)) = run.task else { return false };
+        let (session, since) = match (self.audience(run), self.pauses.attached.get(&job)) {
+            (Audience::Marked(index), _) => (self.sessions.keys().nth(index).copied(), Duration::ZERO),
+            (_, Some((session, at))) => (Some(*session), *at),
+            _ => return false,
+        };
+        // An attach does not reach what has been cut off from the job, by a fault or by its parent's end.
+        let is_whole = since.is_zero() || !self.has_had_faults() && self.is_reachable(id, since);
+        let is_sound = |session| self.sessions[&session] && !self.severed.contains_key(&session);
+        is_whole
+            && session.is_some_and(is_sound)
+            && !self.severed.contains_key(&run.peer)
+            && self.now > since.max(run.started.at) + TRACED_WITHIN
+    }
+}

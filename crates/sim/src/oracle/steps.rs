@@ -1,0 +1,183 @@
+//! Exact landing, or an explicit error in time.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Reason, StepId};
+use hopstep_protocol::{ObjectId, PeerId, TaskId};
+use hopstep_session::{ArmedStep, Error};
+
+use super::{Launch, Oracle, RunId};
+use crate::plan::ScriptId;
+
+#[derive(Default)]
+pub struct Step {
+    /// The session, for as long as it has the step armed.
+    armed_in: Option<PeerId>,
+    last_armed: Duration,
+    goal: Goal,
+    landings: u32,
+    /// When its target was read or ended, after which it cannot be long.
+    decided: Option<Duration>,
+    /// For a `follow`: whether it was handed to a reader of what it follows.
+    has_reader: bool,
+}
+
+#[derive(Default)]
+enum Goal {
+    #[default]
+    Line,
+    /// `fresh` if the step launched it.
+    Child { task: TaskId, fresh: bool },
+    /// `producer` is for a task's own results.
+    Reader { objects: Vec<ObjectId>, producer: Option<RunId>, since: Duration },
+}
+
+impl Oracle {
+    fn step(&mut self, step: StepId) -> &mut Step {
+        self.steps.entry(step).or_default()
+    }
+
+    pub fn note_armed_steps(&mut self, session: PeerId, armed: &[ArmedStep]) {
+        for step in self.steps.values_mut().filter(|step| step.armed_in == Some(session)) {
+            (step.armed_in, step.last_armed) = (None, self.now);
+        }
+        armed.iter().for_each(|step| self.step(step.id).armed_in = Some(session));
+    }
+
+    pub(super) fn steps_were_armed_since(&self, then: Duration) -> bool {
+        self.steps.values().any(|step| step.armed_in.is_some() || step.last_armed + super::DEADLINE > then)
+    }
+
+    pub fn note_chosen_child(&mut self, step: StepId, task: TaskId) {
+        self.step(step).goal = Goal::Child { task, fresh: true };
+    }
+
+    pub fn note_earlier_child(&mut self, step: StepId, result: ObjectId) {
+        let task = self.producer_of(result).unwrap_or(result.0);
+        self.step(step).goal = Goal::Child { task, fresh: false };
+    }
+
+    fn producer_of(&self, result: ObjectId) -> Option<TaskId> {
+        let (task, Launch { script, .. }) = self.launches.range(..=result.0).next_back()?;
+        (0..self.plan.scripts[*script].options.returns)
+            .any(|index| task.result(index) == result)
+            .then_some(*task)
+    }
+
+    pub fn note_follow(&mut self, step: StepId, by: RunId, object: Option<ObjectId>) {
+        // An adopted task has the results of each launch of its script.
+        let script = self.runs[by].script;
+        let launches = self.launches.iter().filter(|(_, launch)| launch.script == script);
+        let returns = self.plan.scripts[script].options.returns;
+        let own = launches.flat_map(|(task, _)| (0..returns).map(|index| task.result(index)));
+        let objects = object.map_or_else(|| own.collect(), |object| vec![object]);
+        self.step(step).goal =
+            Goal::Reader { objects, producer: object.is_none().then_some(by), since: self.now };
+    }
+
+    pub fn note_armed(&mut self, step: StepId) {
+        let now = self.now;
+        if let Goal::Reader { since, .. } = &mut self.step(step).goal {
+            *since = now;
+        }
+    }
+
+    /// `landing` is the step that stops the reader, if any does.
+    pub(super) fn check_reader(&mut self, run: RunId, object: ObjectId, landing: Option<StepId>) {
+        let (asked, earlier) = (self.runs[run].wait.since.at, self.first_reads.get(&object).copied());
+        let task = self.producer_of(object).and_then(|task| Some((task, self.launches.get(&task)?.script)));
+        let mut late = None;
+        for (id, step) in &mut self.steps {
+            let Goal::Reader { objects, producer, .. } = &step.goal else { continue };
+            let is_own =
+                |(_, script): (TaskId, ScriptId)| producer.is_some_and(|it| self.runs[it].script == script);
+            if landing == Some(*id) && (objects.contains(&object) || task.is_some_and(is_own)) {
+                step.has_reader = true;
+                // Two reads that are under way at once may come in either order.
+                late = earlier.filter(|earlier| *earlier < asked).or(late);
+            }
+            if objects.contains(&object)
+                && producer.is_none_or(|it| self.runs[it].task.map(|it| it.1) == task.map(|it| it.0))
+            {
+                step.decided.get_or_insert(self.now);
+            }
+        }
+        if let Some(earlier) = late {
+            let detail = format!("{} stops for {object}, which was read at {earlier:?}", self.name(run));
+            self.broken("follow lands on the first reader", detail);
+        }
+    }
+
+    pub fn note_landing(&mut self, run: RunId, id: StepId, reason: &Reason, is_at_entry: bool) {
+        self.step(id).landings += 1;
+        let (step, script) = (&self.steps[&id], self.runs[run].script);
+        let is_exact = match (&step.goal, reason) {
+            (Goal::Child { task, fresh }, Reason::Into | Reason::Pause) => {
+                let is_adopted = self.runs[run].task.is_some_and(|(_, own)| own != *task);
+                self.launches.get(task).is_some_and(|launch| launch.script == script)
+                    && (is_at_entry || !fresh || is_adopted)
+            }
+            (Goal::Reader { .. }, Reason::Follow) => step.has_reader,
+            (Goal::Line, Reason::Step | Reason::Ambiguous(_) | Reason::Pause | Reason::Into) => true,
+            _ => false,
+        };
+        if step.landings > 1 && *reason == Reason::Follow {
+            self.broken("exactly one reader stops", format!("{id:?} also stops {}", self.name(run)));
+        } else if !is_exact {
+            self.broken(
+                "a step lands on its target",
+                format!("{id:?} stops {} for {reason:?}", self.name(run)),
+            );
+        }
+        self.count(match reason {
+            Reason::Into => "landings of into",
+            Reason::Follow => "landings of follow",
+            _ => "landings of other steps",
+        });
+    }
+
+    pub(super) fn check_step_error(&mut self, id: StepId, error: &Error) {
+        self.count("steps that failed");
+        let is_certain = |task| self.plan.scripts[self.launches[task].script].completions == Some(1);
+        let had_to_land = self.steps.get(&id).is_some_and(|step| match &step.goal {
+            Goal::Child { task, fresh: true } => is_certain(task),
+            _ => false,
+        });
+        let needs_fault = matches!(error, Error::MachineLost(_)) && self.last_exception_retry.is_none()
+            || had_to_land && matches!(error, Error::TaskFinished(_));
+        if needs_fault && !self.has_had_faults() {
+            self.broken("a step fails only for a reason", format!("{id:?}: {error:?}"));
+        }
+    }
+
+    pub(super) fn note_end_for_steps(&mut self, id: RunId) {
+        let run = &self.runs[id];
+        for step in self.steps.values_mut() {
+            let is_over = match &step.goal {
+                Goal::Child { task, .. } => run.task.is_some_and(|(_, own)| own == *task) && run.crashed,
+                Goal::Reader { producer, .. } => *producer == Some(id) && run.crashed,
+                Goal::Line => false,
+            };
+            if is_over {
+                step.decided.get_or_insert(self.now);
+            }
+        }
+    }
+
+    pub(super) fn check_steps(&mut self) {
+        for (id, step) in &self.steps {
+            let Some(session) = step.armed_in else { continue };
+            let target = self.live.iter().find(|run| match &step.goal {
+                Goal::Child { task, .. } => self.runs[**run].task.is_some_and(|(_, own)| own == *task),
+                Goal::Reader { producer, .. } => *producer == Some(**run),
+                Goal::Line => false,
+            });
+            let silent = target.filter(|run| !self.evicted.contains(&self.runs[**run].peer));
+            let silent = silent.and_then(|run| self.silent_since.get(&self.runs[*run].peer)).copied();
+            let began = if let Goal::Reader { since, .. } = step.goal { since } else { Duration::ZERO };
+            if step.decided.or(silent).is_some_and(|since| self.is_overdue(session, since.max(began))) {
+                return self.broken("a step ends within 5 s of its target's read or loss", format!("{id:?}"));
+            }
+        }
+    }
+}

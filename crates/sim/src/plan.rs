@@ -1,0 +1,126 @@
+//! Programs whose every value is known before they run.
+//!
+//! Each script is launched by one operation of one other script, so it names a task across all retries of its
+//! ancestors. Each thing names a result or a `put` in the same way.
+
+use std::time::Duration;
+
+use hopstep_protocol::Options;
+
+pub type ScriptId = usize;
+pub type ThingId = usize;
+/// An index into a script's refs, in the order in which it came by them.
+pub type Var = usize;
+
+/// No job takes half as long as this, unless a pause or a fault holds it up.
+pub const GENEROUS: Duration = Duration::from_secs(24);
+/// The timeout on a task that never ends.
+pub const BRIEF: Duration = Duration::from_millis(200);
+pub const FUNCTIONS: [&str; 4] = ["f0", "f1", "f2", "f3"];
+
+#[derive(Default)]
+pub struct Plan {
+    pub scripts: Vec<Script>,
+    pub things: Vec<Thing>,
+    /// The threads of each client.
+    pub clients: Vec<Vec<ScriptId>>,
+}
+
+#[derive(Debug)]
+pub struct Thing {
+    pub fate: Fate,
+    /// What the refs inside it are.
+    pub inner: Vec<ThingId>,
+    pub large: bool,
+    /// It is part of some call, which a retry must be able to repeat. So it holds no nonce.
+    pub is_argument: bool,
+    pub maker: ScriptId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fate {
+    Value,
+    RaisedBy(ScriptId),
+    /// Its task never ends, and is cancelled or times out.
+    Fails,
+    /// Its task is cancelled, perhaps too late.
+    Unsure,
+}
+
+#[derive(Debug, Default)]
+pub struct Script {
+    pub function: usize,
+    /// The top-level script of its job.
+    pub job: ScriptId,
+    pub audience: Audience,
+    pub options: Options,
+    pub deps: Vec<ThingId>,
+    /// How many of its variables come inside its arguments.
+    pub ref_arguments: usize,
+    pub vars: Vec<ThingId>,
+    pub lines: Vec<Vec<Op>>,
+    /// Its first attempt raises an exception that is retried.
+    pub flaky: bool,
+    /// How often it runs to its end if there is no fault, where that is certain.
+    pub completions: Option<u32>,
+}
+
+/// Who may debug a job.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Audience {
+    #[default]
+    Nobody,
+    /// It is launched inside this session's `marking()`.
+    Marked(usize),
+    /// It is unmarked, but an attach, a catch or a `follow` may come to it.
+    Open,
+}
+
+#[derive(Clone, Debug)]
+pub enum Op {
+    Work(Duration),
+    /// Works for ever. If `stubborn`, it ignores an interrupt.
+    Hang {
+        stubborn: bool,
+    },
+    Launch {
+        script: ScriptId,
+        deps: Vec<Var>,
+        nested: Vec<Var>,
+        saved: bool,
+    },
+    Put {
+        thing: ThingId,
+        nested: Vec<Var>,
+    },
+    /// If all are values, the refs inside them become variables. After a generous timeout, it asks again.
+    Get {
+        vars: Vec<Var>,
+        timeout: Option<Duration>,
+    },
+    Wait {
+        vars: Vec<Var>,
+        count: u32,
+        timeout: Option<Duration>,
+    },
+    /// Waits for the first of a long task and a short one.
+    Race {
+        slow: Var,
+        fast: Var,
+    },
+    Cancel(Var),
+    Drop(Var),
+    Return(Vec<(ThingId, Vec<Var>)>),
+    Raise,
+}
+
+impl Plan {
+    pub fn print(&self) {
+        for (id, script) in self.scripts.iter().enumerate() {
+            let Script { job, audience, flaky, deps, vars, options, .. } = script;
+            let (function, node, timeout) = (FUNCTIONS[script.function], &options.node, options.timeout);
+            println!("s{id} {function} of job s{job}, {audience:?}, on {node:?}, timeout {timeout:?}");
+            println!("    flaky {flaky}, deps {deps:?}, vars {vars:?}, lines {:?}", script.lines);
+        }
+    }
+}

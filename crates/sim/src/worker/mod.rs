@@ -1,0 +1,204 @@
+//! A Python process: a worker, or a client's own. One thread has the slot at a time, until it blocks or pauses.
+
+mod thread;
+mod tracer;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Breakpoints, FromTracer, Motion, OfferDebug, ToTracer};
+use hopstep_protocol::worker::{FromWorker, Offer, Reply, Seat, ToWorker};
+use hopstep_protocol::{Blob, BlobId, Mint, ObjectId, Outcome, PeerId, Ticket, WorkerId};
+
+use self::thread::{State, Thread, Turn};
+use crate::context::{Context, Event};
+use crate::plan::{Audience, FUNCTIONS};
+use crate::value::Value;
+
+const CODE: BlobId = BlobId([1; 16]);
+const GROUP: BlobId = BlobId([2; 16]);
+
+pub struct Worker {
+    pub seats: BTreeSet<Seat>,
+    pub is_dead: bool,
+    inbox: VecDeque<(Duration, ToWorker)>,
+    offers: VecDeque<Offer>,
+    threads: Vec<Thread>,
+    process: Process,
+}
+
+/// What a process's threads share.
+struct Process {
+    peer: PeerId,
+    id: WorkerId,
+    mint: Mint,
+    serial: u32,
+    output: Vec<FromWorker>,
+    sessions: BTreeMap<PeerId, Breakpoints>,
+}
+
+impl Process {
+    fn report(&mut self, message: FromTracer) {
+        self.output.push(FromWorker::Debug(Box::new(message)));
+    }
+
+    fn release(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.output.extend(objects.into_iter().map(FromWorker::Release));
+    }
+
+    fn next_serial(&mut self) -> u32 {
+        self.serial += 1;
+        self.serial
+    }
+}
+
+fn grants_in(offer: &Offer) -> Vec<ObjectId> {
+    offer.spec.call.args.refs.iter().chain(offer.deps.iter().flat_map(|dep| &dep.refs)).copied().collect()
+}
+
+impl Worker {
+    pub fn new(peer: PeerId, id: WorkerId) -> Self {
+        let (seats, inbox, offers, threads, output, sessions) = Default::default();
+        let process = Process { peer, id, mint: Mint::new(peer, id), serial: 0, output, sessions };
+        Self { seats, is_dead: false, inbox, offers, threads, process }
+    }
+
+    pub fn client(peer: PeerId, index: usize, cx: &mut Context) -> Self {
+        let mut client = Self::new(peer, WorkerId::CLIENT);
+        for id in [CODE, GROUP] {
+            let blob = Blob { id, functions: FUNCTIONS.map(String::from).into(), bytes: Default::default() };
+            client.process.output.push(FromWorker::Define(blob));
+        }
+        for &script in &cx.plan.clone().clients[index] {
+            let run = cx.oracle.begin_run(script, None, peer, WorkerId::CLIENT, None);
+            client.threads.push(Thread::new(run, script, Ticket::CLIENT, 1, Vec::new()));
+        }
+        client
+    }
+
+    pub fn running(&self) -> Option<Ticket> {
+        self.threads.iter().find(|thread| thread.has_slot).map(|thread| thread.ticket)
+    }
+
+    pub fn take_output(&mut self) -> Vec<FromWorker> {
+        std::mem::take(&mut self.process.output)
+    }
+
+    pub fn post(&mut self, message: ToWorker, cx: &mut Context) {
+        if let ToWorker::Debug(order) = &message {
+            cx.oracle.note_debug_message();
+            let moved = self.threads.iter().filter(|thread| thread.trace.is_moved_by(order));
+            let unseen =
+                matches!(**order, ToTracer::Move { motion: Motion::Continue, step, .. } if step.0 == 0);
+            moved.filter(|_| !unseen).for_each(|thread| cx.oracle.check_fence(thread.run));
+        }
+        let is_starting = matches!(message, ToWorker::Setup { .. });
+        let at = if is_starting { cx.within(Duration::from_millis(5)) } else { cx.arrival() };
+        self.inbox.push_back((at, message));
+    }
+
+    pub fn bury(self, cx: &mut Context) {
+        self.threads.iter().for_each(|thread| cx.oracle.cut_short(thread.run));
+    }
+
+    /// Asks for the next turn of this process, or of its node.
+    pub fn schedule(&self, cx: &mut Context) {
+        let Process { peer, id, .. } = self.process;
+        if self.is_dead || !self.process.output.is_empty() {
+            let at = cx.within(Duration::from_micros(100));
+            cx.schedule(Event::Turn(peer), at);
+        }
+        let busy = self.threads.iter().filter_map(Thread::busy_until);
+        if let Some(at) = busy.chain(self.inbox.front().map(|(at, _)| *at)).min().filter(|_| !self.is_dead) {
+            cx.schedule(Event::Work(peer, id), at);
+        }
+    }
+
+    pub fn work(&mut self, cx: &mut Context) {
+        if self.is_dead {
+            return;
+        }
+        while let Some((_, message)) = self.inbox.pop_front_if(|(at, _)| *at <= cx.now) {
+            self.take(message, cx);
+        }
+        loop {
+            self.each_thread(cx, |turn| turn.advance());
+            self.threads.retain(|thread| !matches!(thread.state, State::Ended));
+            let is_free = self.process.id == WorkerId::CLIENT || self.running().is_none();
+            if let Some(woken) = self.threads.iter_mut().find(|thread| is_free && thread.wants_slot()) {
+                woken.has_slot = true;
+            } else if let Some(offer) = self.offers.pop_front_if(|_| is_free) {
+                self.start(offer, cx);
+            } else {
+                return self.schedule(cx);
+            }
+        }
+    }
+
+    fn each_thread(&mut self, cx: &mut Context, mut act: impl FnMut(&mut Turn)) {
+        for thread in &mut self.threads {
+            act(&mut Turn { thread, process: &mut self.process, cx });
+        }
+    }
+
+    fn with_thread(&mut self, ticket: Ticket, cx: &mut Context, act: impl FnOnce(&mut Turn)) -> bool {
+        let thread = self.threads.iter_mut().find(|thread| thread.ticket == ticket);
+        thread.map(|thread| act(&mut Turn { thread, process: &mut self.process, cx })).is_some()
+    }
+
+    fn take(&mut self, message: ToWorker, cx: &mut Context) {
+        match message {
+            ToWorker::Run(offer) => self.offers.push_back(offer),
+            ToWorker::Reply { request, reply, .. } => self.take_reply(request, reply, cx),
+            ToWorker::Interrupt(ticket) => {
+                self.process.output.push(FromWorker::Interrupted(ticket));
+                self.with_thread(ticket, cx, |turn| turn.interrupt());
+                self.threads.retain(|thread| !matches!(thread.state, State::Ended));
+            }
+            ToWorker::Nudge => {
+                self.threads.iter_mut().for_each(|thread| thread.has_slot |= thread.wants_slot())
+            }
+            ToWorker::Debug(order) => self.obey(*order, cx),
+            ToWorker::Setup { .. } | ToWorker::Functions(_) | ToWorker::Print(_) => {}
+        }
+    }
+
+    fn take_reply(&mut self, request: u64, mut reply: Reply, cx: &mut Context) {
+        let grants = reply.outcomes_mut().into_iter().flatten().flat_map(|outcome| Outcome::refs(outcome));
+        let asker =
+            self.threads.iter_mut().find(|it| matches!(it.state, State::Blocked(id) if id == request));
+        let Some(thread) = asker else { return self.process.release(grants.copied()) };
+        thread.grants.extend(grants);
+        cx.oracle.note_reply(thread.run);
+        thread.state = State::Answered(reply);
+    }
+
+    fn start(&mut self, offer: Offer, cx: &mut Context) {
+        if !self.seats.remove(&offer.seat) {
+            return self.process.release(grants_in(&offer));
+        }
+        let (ticket, call) = (offer.ticket, &offer.spec.call);
+        let script = Value::of(&call.args).number;
+        let (session, entry) = match offer.debug.as_deref() {
+            Some(OfferDebug::Test(catches)) if cx.plan.scripts[script].audience != Audience::Nobody => {
+                let (session, catch) = &catches[0];
+                cx.oracle.note_matched(script);
+                self.process.report(FromTracer::Matched { ticket, session: *session, catch: catch.id });
+                return self.process.release(grants_in(&offer));
+            }
+            Some(OfferDebug::Marked { session, stop }) => (Some(*session), stop.clone()),
+            Some(OfferDebug::Test(_)) | None => (None, None),
+        };
+        if session.is_some() || call.options.timeout.is_some() {
+            self.process.output.push(FromWorker::Started(ticket));
+        }
+        let Process { peer, id, .. } = self.process;
+        let run = cx.oracle.begin_run(script, Some(&offer.spec), peer, id, session);
+        trace!(cx, "{peer} w{} starts run {run}: s{script} {} {ticket:?}", id.0, call.task);
+        let mut thread = Thread::new(run, script, ticket, offer.attempt, grants_in(&offer));
+        let mut turn = Turn { thread: &mut thread, process: &mut self.process, cx };
+        turn.enter(session, entry);
+        turn.read_arguments(&offer);
+        self.threads.push(thread);
+    }
+}

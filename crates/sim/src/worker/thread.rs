@@ -1,0 +1,324 @@
+//! Running a script. A task that reads something other than the plan's value raises, as Python code would.
+//! That is a broken promise only if it reaches a client: work below a lost attempt may see anything.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{LaunchDebug, StepId};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, Offer, Reply, Waiting};
+use hopstep_protocol::{Call, Failure, Function, JobId, ObjectId, Outcome, Payload, Ticket};
+
+use super::tracer::Trace;
+use super::{CODE, GROUP, Process};
+use crate::context::Context;
+use crate::oracle::RunId;
+use crate::plan::{Audience, BRIEF, Fate, GENEROUS, Op, Script, ScriptId, ThingId, Var};
+use crate::value::{UNEXPECTED, Value};
+
+pub struct Thread {
+    pub run: RunId,
+    pub script: ScriptId,
+    pub ticket: Ticket,
+    attempt: u32,
+    pub vars: Vec<ObjectId>,
+    pub grants: Vec<ObjectId>,
+    pub line: usize,
+    /// How many of the line's operations have begun. `None` until the tracer has seen the line.
+    pub begun: Option<usize>,
+    pub state: State,
+    pub has_slot: bool,
+    pub trace: Trace,
+}
+
+pub enum State {
+    Ready,
+    Busy(Duration),
+    Hanging { stubborn: bool },
+    Blocked(u64),
+    Answered(Reply),
+    Ended,
+}
+
+impl Thread {
+    pub fn new(run: RunId, script: ScriptId, ticket: Ticket, attempt: u32, grants: Vec<ObjectId>) -> Self {
+        let (vars, state, trace) = (grants.clone(), State::Ready, Trace::default());
+        Self {
+            run,
+            script,
+            ticket,
+            attempt,
+            vars,
+            grants,
+            line: 0,
+            begun: None,
+            state,
+            has_slot: true,
+            trace,
+        }
+    }
+
+    pub fn wants_slot(&self) -> bool {
+        !self.has_slot && !self.trace.is_paused() && !matches!(self.state, State::Blocked(_) | State::Ended)
+    }
+
+    pub fn busy_until(&self) -> Option<Duration> {
+        if let (State::Busy(until), true) = (&self.state, self.has_slot) { Some(*until) } else { None }
+    }
+}
+
+/// A thread, with all that it acts on.
+pub(super) struct Turn<'a> {
+    pub thread: &'a mut Thread,
+    pub process: &'a mut Process,
+    pub cx: &'a mut Context,
+}
+
+impl Turn<'_> {
+    pub fn script(&self) -> &Script {
+        &self.cx.plan.scripts[self.thread.script]
+    }
+
+    fn objects(&self, vars: &[Var]) -> Vec<ObjectId> {
+        vars.iter().map(|var| self.thread.vars[*var]).collect()
+    }
+
+    pub fn advance(&mut self) {
+        while self.thread.has_slot {
+            match std::mem::replace(&mut self.thread.state, State::Ready) {
+                State::Ready => self.step(),
+                State::Answered(reply) => self.take_answer(reply),
+                State::Busy(until) if until <= self.cx.now => {}
+                other => return self.thread.state = other,
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        let Some(begun) = self.thread.begun else {
+            self.thread.begun = Some(0);
+            return self.at_line();
+        };
+        let Some(op) = self.script().lines[self.thread.line].get(begun).cloned() else {
+            (self.thread.line, self.thread.begun) = (self.thread.line + 1, None);
+            return;
+        };
+        if matches!(op, Op::Get { .. } | Op::Wait { .. } | Op::Race { .. }) && self.pauses_before_wait() {
+            return;
+        }
+        self.thread.begun = Some(begun + 1);
+        if self.cx.chance(0.3) {
+            self.thread.state = State::Busy(self.cx.within(Duration::from_micros(200)));
+        }
+        self.perform(op);
+    }
+
+    fn perform(&mut self, op: Op) {
+        match op {
+            Op::Work(time) => self.thread.state = State::Busy(self.cx.now + time),
+            Op::Hang { stubborn } => self.thread.state = State::Hanging { stubborn },
+            Op::Launch { script, deps, nested, saved } => self.launch(script, &deps, &nested, saved),
+            Op::Put { thing, nested } => {
+                let value =
+                    Value::plain(thing).pickle(self.objects(&nested), self.cx.plan.things[thing].large);
+                let object = self.process.mint.object();
+                self.process.output.push(FromWorker::Put { by: self.thread.ticket, object, value });
+                self.keep([object]);
+            }
+            Op::Get { vars, timeout } => self.wait(&vars, None, timeout),
+            Op::Wait { vars, count, timeout } => self.wait(&vars, Some(count), timeout),
+            Op::Race { slow, fast } => self.wait(&[slow, fast], Some(1), None),
+            Op::Cancel(var) => self.process.output.push(FromWorker::Cancel(self.thread.vars[var])),
+            Op::Drop(var) => {
+                let grant = self.thread.grants.iter().position(|held| *held == self.thread.vars[var]);
+                self.process.release(grant.map(|index| self.thread.grants.swap_remove(index)));
+            }
+            Op::Return(_) | Op::Raise if self.script().flaky && self.thread.attempt == 1 => {
+                self.cx.oracle.note_exception_retry();
+                self.raise(self.thread.script, true);
+            }
+            Op::Return(values) => {
+                let values = values.iter().map(|(thing, vars)| self.value(*thing, vars)).collect();
+                self.cx.oracle.note_completion(self.thread.run);
+                self.end(Ending::Returned(values));
+            }
+            Op::Raise => {
+                self.cx.oracle.note_completion(self.thread.run);
+                self.raise(self.thread.script, false);
+            }
+        }
+    }
+
+    fn value(&self, number: ThingId, vars: &[Var]) -> Payload {
+        let thing = &self.cx.plan.things[number];
+        let nonce = if thing.is_argument { 0 } else { self.thread.run };
+        Value { number, nonce }.pickle(self.objects(vars), thing.large)
+    }
+
+    fn keep(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+        for object in objects {
+            self.thread.vars.push(object);
+            self.thread.grants.push(object);
+        }
+    }
+
+    fn launch(&mut self, script: ScriptId, deps: &[Var], nested: &[Var], saved: bool) {
+        let plan = self.cx.plan.clone();
+        let Script { function, options, audience, .. } = &plan.scripts[script];
+        let task = if saved {
+            JobId::saved(&script.to_le_bytes()).0
+        } else {
+            self.process.mint.task(options.returns)
+        };
+        let call = Call {
+            task,
+            code: CODE,
+            function: Function { group: GROUP, index: *function as u32 },
+            args: Value::plain(script).pickle(self.objects(nested), false),
+            deps: self.objects(deps),
+            options: options.clone(),
+        };
+        let debug = match (audience, self.thread.ticket) {
+            (Audience::Marked(session), Ticket::CLIENT) => {
+                Some(LaunchDebug { marking: Some(self.cx.routes[*session]), frames: Vec::new(), held: false })
+            }
+            _ => self.launching(task, *function),
+        };
+        let marking = debug.as_ref().and_then(|debug| Some(debug.marking?.session));
+        self.cx.oracle.note_launch(self.thread.run, script, task, marking);
+        let results = call.results();
+        let launch = Launch { by: self.thread.ticket, call, debug: debug.map(Box::new) };
+        if saved {
+            let request = self.block();
+            self.process.output.push(FromWorker::Submit { request, launch });
+        } else {
+            self.process.output.push(FromWorker::Launch(launch));
+            self.keep(results);
+            self.launched();
+        }
+    }
+
+    fn block(&mut self) -> u64 {
+        let request = self.process.next_serial().into();
+        self.thread.state = State::Blocked(request);
+        request
+    }
+
+    fn wait(&mut self, vars: &[Var], count: Option<u32>, timeout: Option<Duration>) {
+        let (by, objects, aside) = (self.thread.ticket, self.objects(vars), timeout == Some(Duration::ZERO));
+        let maker = self.cx.plan.things[self.script().vars[vars[0]]].maker;
+        let marking = by == Ticket::CLIENT && self.cx.plan.scripts[maker].audience != Audience::Nobody;
+        self.cx.oracle.note_wait(self.thread.run, timeout.filter(|timeout| *timeout < GENEROUS), maker);
+        let waiting = Waiting { by, request: self.block(), objects, timeout, aside, marking };
+        self.thread.has_slot = aside;
+        self.process.output.push(match count {
+            Some(count) => FromWorker::Wait { waiting, count },
+            None => FromWorker::Get(waiting),
+        });
+    }
+
+    fn take_answer(&mut self, reply: Reply) {
+        let (run, begun) = (self.thread.run, self.thread.begun.unwrap_or(1));
+        let mut landed = None;
+        match (self.script().lines[self.thread.line][begun - 1].clone(), reply) {
+            (Op::Launch { script, .. }, Reply::Saved(Ok(()))) => {
+                let job = JobId::saved(&script.to_le_bytes());
+                self.process.output.push(FromWorker::OpenJob(job));
+                self.keep([job.result()]);
+            }
+            (Op::Get { vars, .. }, Reply::Got(outcomes)) => self.read(&vars, &outcomes, None),
+            (Op::Get { vars, .. }, Reply::Landed(outcomes, step)) => {
+                landed = Some(step);
+                self.read(&vars, &outcomes, landed);
+            }
+            (Op::Get { timeout: Some(BRIEF), .. }, Reply::TimedOut) => {
+                self.cx.oracle.count("timeouts that fired")
+            }
+            (Op::Get { .. }, Reply::TimedOut) => {
+                self.cx.oracle.check_timed_out_wait(run);
+                self.thread.begun = Some(begun - 1);
+            }
+            (Op::Wait { count, timeout, .. }, Reply::Ready(ready)) => {
+                if ready.len() < count as usize && timeout != Some(Duration::ZERO) {
+                    self.cx.oracle.check_timed_out_wait(run);
+                }
+            }
+            (Op::Race { fast, .. }, Reply::Ready(ready)) => {
+                let fast = self.cx.plan.things[self.script().vars[fast]].maker;
+                self.cx.oracle.check_race(run, fast, ready == [1]);
+            }
+            (op, reply) => self.cx.oracle.broken("answers are right", format!("{op:?} got {reply:?}")),
+        }
+        if !matches!(self.thread.state, State::Ended) {
+            self.after_wait(landed);
+        }
+    }
+
+    pub fn read_arguments(&mut self, offer: &Offer) {
+        let (things, landing) = (self.script().deps.clone(), self.thread.trace.step());
+        for ((thing, object), value) in things.into_iter().zip(&offer.spec.call.deps).zip(&offer.deps) {
+            let outcome = Outcome::Value(value.clone());
+            self.cx.oracle.note_read(self.thread.run, *object, &outcome, landing);
+            if !self.is_right(thing, &outcome) {
+                self.cx.oracle.broken("answers are right", format!("thing {thing} came as {outcome:?}"));
+            }
+        }
+    }
+
+    fn read(&mut self, vars: &[Var], outcomes: &[Outcome], landing: Option<StepId>) {
+        let things: Vec<_> =
+            vars.iter().map(|var| (self.script().vars[*var], self.thread.vars[*var])).collect();
+        let error = things.iter().find(|(thing, _)| self.cx.plan.things[*thing].fate != Fate::Value);
+        let expected = error.map_or(&things[..], std::slice::from_ref);
+        let mut pairs = expected.iter().zip(outcomes);
+        if expected.len() != outcomes.len()
+            || !pairs.all(|((thing, _), outcome)| self.is_right(*thing, outcome))
+        {
+            self.cx.oracle.note_surprise(self.thread.run, &format!("{things:?} came as {outcomes:?}"));
+            return self.raise(UNEXPECTED, false);
+        }
+        for ((_, object), outcome) in expected.iter().zip(outcomes) {
+            self.cx.oracle.note_read(self.thread.run, *object, outcome, landing);
+        }
+        if error.is_none() {
+            self.thread.vars.extend(outcomes.iter().flat_map(Outcome::refs));
+        }
+    }
+
+    fn is_right(&self, number: ThingId, outcome: &Outcome) -> bool {
+        let thing = &self.cx.plan.things[number];
+        match (thing.fate, outcome) {
+            (Fate::Value, Outcome::Value(value)) => {
+                Value::of(value).number == number && value.refs.len() == thing.inner.len()
+            }
+            (Fate::RaisedBy(script), Outcome::Raised(error)) => Value::of(error).number == script,
+            // Such a task has one retry, which faults can use up.
+            (Fate::Fails, Outcome::Failed(Failure::Crashed, _)) => self.cx.oracle.has_had_faults(),
+            (Fate::Fails, Outcome::Failed(Failure::TimedOut | Failure::Cancelled, _)) => true,
+            (Fate::Unsure, Outcome::Failed(failure, _)) => *failure == Failure::Cancelled,
+            (Fate::Unsure, _) => true,
+            _ => false,
+        }
+    }
+
+    fn raise(&mut self, number: usize, retry: bool) {
+        self.end(Ending::Raised { error: Value::plain(number).pickle(Vec::new(), false), retry });
+    }
+
+    pub fn interrupt(&mut self) {
+        self.cx.oracle.cut_short(self.thread.run);
+        self.interrupted();
+        if !matches!(self.thread.state, State::Hanging { stubborn: true }) {
+            self.end(Ending::Interrupted);
+        }
+    }
+
+    fn end(&mut self, ending: Ending) {
+        let ticket = self.thread.ticket;
+        self.leave();
+        if ticket != Ticket::CLIENT {
+            self.process.output.push(FromWorker::Finished { ticket, ending });
+        }
+        self.process.release(std::mem::take(&mut self.thread.grants));
+        (self.thread.state, self.thread.has_slot) = (State::Ended, false);
+        self.cx.oracle.end_run(self.thread.run);
+    }
+}
