@@ -180,7 +180,10 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn prune_inherited(&mut self, task: Option<TaskId>) {
         let Some(owned) = task.and_then(|task| self.owned.get(&task)) else { return };
         let call = &owned.spec.call;
-        if matches!(owned.state, OwnedState::Inherited(_)) && !call.results().any(|id| self.is_pending(id)) {
+        // A result that is only borrowed does not count, as nothing would look again when that is freed.
+        let is_awaited =
+            |id| self.objects.get(&id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
+        if matches!(owned.state, OwnedState::Inherited(_)) && !call.results().any(is_awaited) {
             self.disown(call.task);
         }
     }

@@ -246,7 +246,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn abort_task(&mut self, task: TaskId, why: Abort) {
         let Some(owned) = self.owned.get_mut(&task) else { return };
         owned.cancelled = true;
-        let answered = owned.peer().is_some() && why == Abort::Cancelled;
+        let is_sent = owned.peer().is_some();
         match owned.state {
             OwnedState::Sent(executor) => self.send(executor, Message::Abort { task, why }),
             OwnedState::Inherited(maker) => {
@@ -256,8 +256,11 @@ impl<H: Host> Runtime<H> {
             }
             OwnedState::Needs(_) | OwnedState::Ready => {}
         }
-        if !answered {
-            self.fail(task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
+        match why {
+            Abort::Cancelled if is_sent => {}
+            Abort::Cancelled => self.fail(task, Outcome::Failed(Failure::Cancelled, cancelled(task))),
+            // Whoever still reads this must be retried, and not take it for an answer.
+            Abort::Abandoned => self.fail(task, lost(task.result(0))),
         }
     }
 }

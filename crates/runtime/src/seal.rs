@@ -76,7 +76,11 @@ impl<H: Host> Runtime<H> {
 
     /// Makes gathered values into objects again. They last the turn unless something holds them.
     pub(crate) fn unseal(&mut self, objects: Vec<(ObjectId, Outcome)>) {
-        objects.iter().for_each(|(id, _)| _ = self.object_or_new(*id, self.me));
+        for (id, _) in &objects {
+            if self.object_or_new(*id, self.me).stranded {
+                self.revive(*id, self.me);
+            }
+        }
         for (id, outcome) in objects {
             self.resolve(id, outcome);
             // Going to the store was its first read.

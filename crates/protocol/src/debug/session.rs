@@ -16,6 +16,7 @@ use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
 pub struct Config {
     pub version: u64,
     pub breakpoints: Breakpoints,
+    /// The latest pause first.
     pub survivors: Vec<Survivor>,
 }
 

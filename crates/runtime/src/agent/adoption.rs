@@ -114,9 +114,11 @@ impl<H: Host> Runtime<H> {
         };
         self.find_place(task);
         let place = self.owned[&task].debug.marker().map(|marker| marker.place);
-        let mut paths = self.survivors(session).iter().flat_map(|survivor| &survivor.path);
+        // Several attempts may have had the place. One that has paused comes first, and then the newest.
+        let paths = || self.survivors(session).iter().map(|survivor| &survivor.path);
+        let mut hops = paths().filter_map(|path| path.last()).chain(paths().flatten());
         let old =
-            paths.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
+            hops.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
         let Some(&(_, at)) = old else { return Clearance::Go };
         self.change_task(task, |state| {
             state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket))
@@ -242,8 +244,10 @@ impl<H: Host> Runtime<H> {
         let as_cancelled = || Verdict::Failed(Failure::Cancelled, cancelled(attempt.known_as.0));
         let verdict = state.cancelled.then(as_cancelled).or(verdict);
         let marked = attempt.debug.marker().map(|marker| (marker.route.session, marker.place));
-        if let (Some((session, place)), Some(ending @ (Verdict::Returned(_) | Verdict::Raised { .. }))) =
-            (marked, &verdict)
+        if let (
+            Some((session, place)),
+            Some(ending @ (Verdict::Returned(_) | Verdict::Raised { retry: false, .. })),
+        ) = (marked, &verdict)
         {
             let outcomes = outcomes_of(ending);
             let light =
@@ -256,7 +260,7 @@ impl<H: Host> Runtime<H> {
                 );
                 self.set_alarm(Alarm::Kept(ticket), ADOPTION_PATIENCE);
             }
-            if !orphan && !matches!(ending, Verdict::Raised { retry: true, .. }) {
+            if !orphan {
                 for place in self.not_launched_again(ticket, place) {
                     self.notify(session, Notice::NotAdopted(place));
                 }
@@ -359,11 +363,14 @@ impl<H: Host> Runtime<H> {
         for (old, &new) in pairs {
             let is_local = self.objects.get(&old).is_none_or(|object| object.task.is_some());
             let is_needed = self.is_pending(old) || self.leads_to_lost_ref([old].into_iter());
-            if old == new || is_local || !is_needed || aliased.contains(&old) {
+            if is_local || !is_needed || aliased.contains(&old) {
                 continue;
             }
-            self.revive(old, self.me);
             aliased.push(old);
+            if old == new {
+                continue;
+            }
+            self.revive(old, self.me).debug.handed_out = true;
             self.hold(new);
             if !self.wait_for(new, Waiter::Alias(old)) {
                 self.resolve_alias(old, new);
@@ -413,12 +420,31 @@ impl<H: Host> Runtime<H> {
         let holds_it = |attempt: &Attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id);
         let awaits =
             !self.agent.sessions.is_empty() && self.attempts.values().any(|attempt| holds_it(attempt));
-        self.set_object_pace(id, if awaits { Pace::Stopped } else { Pace::Normal });
+        self.debugger_revived(id);
+        if awaits {
+            self.set_object_pace(id, Pace::Stopped);
+            self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
+        }
         awaits
     }
 
+    /// No adoption is to be expected once nothing waits for one.
+    pub(super) fn give_up_on_adoption(&mut self, id: ObjectId) {
+        if self.objects.get(&id).is_none_or(|object| !object.stranded || object.outcome.is_some()) {
+            return;
+        }
+        let mut survivors = self.agent.sessions.keys().flat_map(|session| self.survivors(*session));
+        if survivors.any(|survivor| survivor.paused) {
+            self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
+        } else {
+            self.resolve(id, lost(id));
+        }
+    }
+
+    /// Only the old owner knew how the object stood, and whether it had been read.
     pub(crate) fn debugger_revived(&mut self, id: ObjectId) {
         self.set_object_pace(id, Pace::Normal);
+        self.objects.entry(id).and_modify(|object| object.debug.handed_out |= object.stranded);
     }
 
     pub(super) fn end_adoptions(&mut self, session: PeerId) {

@@ -128,7 +128,8 @@ impl<H: Host> Runtime<H> {
                 self.mark_task(task, Marker { unattached: true, ..Marker::new(token.route) })
             }
             None => {
-                return self.answer_halt(halt, Some(format!("{} has lost touch with the session", self.name)));
+                return self
+                    .answer_halt(halt, Some(format!("{} has lost touch with the session", self.name)));
             }
             Some(_) => {}
         }

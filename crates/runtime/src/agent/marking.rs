@@ -126,7 +126,7 @@ impl<H: Host> Runtime<H> {
 
     /// Moves a newly marked attempt to its session's workers or, if it has started, traces it where it is.
     pub(super) fn apply_marker(&mut self, ticket: Ticket) {
-        self.change_attempt(ticket, |state| state.ordered = true);
+        self.begin_keeping_order(ticket);
         let Some(session) = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.lane()) else {
             return;
         };

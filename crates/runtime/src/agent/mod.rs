@@ -59,6 +59,7 @@ pub enum Alarm {
     Cancel(Ticket),
     Orphan(Ticket),
     Kept(Ticket),
+    Stranded(ObjectId),
     Catches(PeerId),
     Untaken(Ticket),
 }
@@ -143,6 +144,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
             Alarm::Kept(ticket) => _ = self.take_kept(ticket),
+            Alarm::Stranded(object) => self.give_up_on_adoption(object),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
             Alarm::Untaken(ticket) => self.let_caught_go(ticket),
         }

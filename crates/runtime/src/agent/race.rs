@@ -33,6 +33,17 @@ impl<H: Host> Runtime<H> {
         }))
     }
 
+    /// An attach may find the attempt in the middle of a wait.
+    pub(super) fn begin_keeping_order(&mut self, ticket: Ticket) {
+        self.change_attempt(ticket, |state| state.ordered = true);
+        if self.attempts.get(&ticket).is_some_and(|attempt| attempt.waits > 0) {
+            for request in self.requests.values_mut().filter(|request| request.by == ticket && request.blocks)
+            {
+                request.debug.0.get_or_insert_default().ordered_from.get_or_insert(self.now);
+            }
+        }
+    }
+
     /// A launch after a pause is late by as much, even if the session has detached since.
     pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
         let Some(lag) = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| state.lag)

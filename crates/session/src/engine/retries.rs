@@ -1,5 +1,6 @@
 //! Retries of marked work. The session approves each, as only it knows every pause below the failed attempt.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,7 +51,9 @@ struct Surviving {
 
 impl Retries {
     pub fn survivors(&self) -> Vec<Survivor> {
-        self.survivors.values().map(|surviving| surviving.survivor.clone()).collect()
+        let mut all: Vec<_> = self.survivors.values().collect();
+        all.sort_by_key(|surviving| Reverse(surviving.stop.key));
+        all.into_iter().map(|surviving| surviving.survivor.clone()).collect()
     }
 
     pub fn note_change(&mut self) {
@@ -134,7 +137,11 @@ impl Engine {
                 });
             }
         }
-        if spared.is_empty() {
+        // What is left of the failed attempt itself must not be taken for a survivor any more.
+        let is_over = |it: &Surviving| {
+            fate != Fate::Ownerless && it.stop.raw.who.place == place && on == Some(it.stop.at().peer)
+        };
+        if self.retries.drop_survivors(is_over).is_empty() && spared.is_empty() {
             return self.command(owner, Command::Retry(task));
         }
         for surviving in spared {

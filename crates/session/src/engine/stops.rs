@@ -18,6 +18,8 @@ pub(super) struct Stops {
     held: BTreeMap<StopKey, Held>,
     /// Why each lost stop is. One that is also held is on a silent machine, and may come back.
     lost: BTreeMap<StopKey, String>,
+    /// Pauses that were told to run on unseen, and have yet to.
+    leaving: BTreeSet<(PeerId, StopId)>,
     last_key: u64,
     /// Hits that ran on because of the limit.
     passed: u64,
@@ -105,8 +107,9 @@ impl Engine {
         stopped.who.at = AttemptAt { peer: from, ticket: id.ticket };
         stopped.paused.step.take_if(|step| !self.steps.contains_key(step));
         let known = self.stops.held().find(|stop| stop.raw.paused.stop == id && stop.at().peer == from);
-        if let Some(key) = known.map(|stop| stop.key) {
-            return self.land_on_held(key, stopped.paused.step);
+        let known = known.map(|stop| stop.key);
+        if known.is_some() || self.stops.leaving.contains(&(from, id)) {
+            return self.land_on_known(known, &stopped);
         }
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
@@ -173,12 +176,13 @@ impl Engine {
     }
 
     /// A step has come to a thread that was already paused.
-    fn land_on_held(&mut self, key: StopKey, step: Option<StepId>) {
-        let (Some(step), Some(held)) = (step, self.stops.held.get(&key)) else { return };
-        let Ok(mut stop) = self.stops.usable(key).map(Arc::unwrap_or_clone) else {
+    fn land_on_known(&mut self, key: Option<StopKey>, Stopped { paused, who, .. }: &Stopped) {
+        let Some(step) = paused.step else { return };
+        let Some(mut stop) = key.and_then(|key| self.stops.usable(key).ok()).map(Arc::unwrap_or_clone) else {
             // The thread is about to move, so it has to be stopped again behind that.
-            return self.command(held.stop.at().peer, Command::Pause { task: held.stop.task, step });
+            return self.command(who.at.peer, Command::Pause { task: who.task, step });
         };
+        let key = stop.key;
         stop.step = Some(step);
         let landing = self.claim_landing(&mut stop);
         self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
@@ -202,6 +206,7 @@ impl Engine {
 
     /// Resumes a pause that nobody is to see.
     fn let_go(&mut self, peer: PeerId, stop: StopId) {
+        self.stops.leaving.insert((peer, stop));
         let step = StepId(self.next_serial());
         self.command(peer, Command::Move { stop, motion: Motion::Continue, step });
     }
@@ -251,6 +256,7 @@ impl Engine {
     }
 
     pub(super) fn on_resumed(&mut self, from: PeerId, id: StopId) {
+        self.stops.leaving.remove(&(from, id));
         for stop in self.stops.matching(|stop| stop.raw.paused.stop == id && stop.at().peer == from) {
             self.stops.held.remove(&stop.key);
             self.waiters.unqueue(stop.key);
@@ -285,6 +291,7 @@ impl Engine {
 
     pub(super) fn forget_stops(&mut self, peer: PeerId) {
         self.stops.held.retain(|_, held| held.stop.at().peer != peer);
+        self.stops.leaving.retain(|(on, _)| *on != peer);
         self.retries.note_change();
     }
 

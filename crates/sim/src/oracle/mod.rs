@@ -261,7 +261,11 @@ impl Oracle {
         self.count("reads checked");
         self.check_reader(run, object, landing);
         self.first_reads.entry(object).or_insert(self.now);
-        let Some(value) = outcome.payload().map(Value::of) else { return };
+        // An adoption gives the refs in a task's arguments the values of the retry's.
+        let may_be_adopted = self.runs[run].task.is_some()
+            && !self.pauses.touched.is_empty()
+            && (self.has_had_faults() || self.last_exception_retry.is_some());
+        let Some(value) = outcome.payload().map(Value::of).filter(|_| !may_be_adopted) else { return };
         let Some((earlier, at)) = self.values.insert(object, (value, self.now)) else { return };
         // An heir runs a task again if its maker is lost, and only what was lost with it has seen the old value.
         let was_lost = self.severed.values().any(|severed| *severed + DEADLINE * 4 >= at);

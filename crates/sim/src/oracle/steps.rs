@@ -86,6 +86,10 @@ impl Oracle {
     pub(super) fn check_reader(&mut self, run: RunId, object: ObjectId, landing: Option<StepId>) {
         let (asked, earlier) = (self.runs[run].wait.since.at, self.first_reads.get(&object).copied());
         let task = self.producer_of(object).and_then(|task| Some((task, self.launches.get(&task)?.script)));
+        let follows_it =
+            |step: &&Step| matches!(&step.goal, Goal::Reader { objects, .. } if objects.contains(&object));
+        // A result that two steps ask for goes to one, and the other keeps the task's other results.
+        let is_contested = self.steps.values().filter(follows_it).count() > 1;
         let mut late = None;
         for (id, step) in &mut self.steps {
             let Goal::Reader { objects, producer, .. } = &step.goal else { continue };
@@ -97,6 +101,7 @@ impl Oracle {
                 late = earlier.filter(|earlier| *earlier < asked).or(late);
             }
             if objects.contains(&object)
+                && !is_contested
                 && producer.is_none_or(|it| self.runs[it].task.map(|it| it.1) == task.map(|it| it.0))
             {
                 step.decided.get_or_insert(self.now);
