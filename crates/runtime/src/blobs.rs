@@ -1,8 +1,8 @@
 //! Code bundles and pickled functions. A node fetches each once, from the owner of the first task to need it.
 
-use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{Blob, BlobId, Call, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{Blob, BlobId, Call, Failure, PeerId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Host, Runtime};
@@ -77,8 +77,22 @@ impl<H: Host> Runtime<H> {
         self.send(to, answer);
     }
 
+    /// An owner keeps the code of its live tasks. Asking it again for those that still wait would never end.
+    pub(crate) fn take_no_blob(&mut self, from: PeerId, id: BlobId) {
+        let waiting = self.blobs.awaited.get(&id).map(|awaited| awaited.by.clone());
+        for ticket in waiting.unwrap_or_default() {
+            if self.attempts.get(&ticket).is_some_and(|attempt| attempt.owner == from) {
+                self.give_up(
+                    ticket,
+                    Some(Verdict::Failed(Failure::Refused, "the task's code is lost".into())),
+                );
+            }
+        }
+        self.ask_elsewhere(id);
+    }
+
     /// The peer that was asked cannot help, so the owner of another waiting attempt is.
-    pub(crate) fn ask_elsewhere(&mut self, id: BlobId) {
+    fn ask_elsewhere(&mut self, id: BlobId) {
         let Some(mut awaited) = self.blobs.awaited.remove(&id) else { return };
         awaited.by.retain(|ticket| self.attempts.contains_key(ticket));
         if let Some(ticket) = awaited.by.last() {

@@ -23,7 +23,7 @@ impl<H: Host> Runtime<H> {
             Message::HasWork => self.balance.note_has_work(from),
             Message::NeedBlob(blob) => self.serve_blob(from, blob),
             Message::Blob(blob) => self.store_blob(blob),
-            Message::NoBlob(blob) => self.ask_elsewhere(blob),
+            Message::NoBlob(blob) => self.take_no_blob(from, blob),
             Message::Fetch(object) => self.serve_value(from, object),
             Message::Value { object, value, estate } => self.take_value(from, object, value, estate),
             Message::Borrow(object) => self.lend_directly(from, object),

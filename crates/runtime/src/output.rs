@@ -26,7 +26,10 @@ impl<H: Host> Runtime<H> {
         if let Some(parent) = parent {
             return self.send(parent.owner, Message::Output { job, below: parent.known_as.0, printed });
         }
-        let listeners = job.client().map_or_else(|| self.saved.listeners(job), |client| vec![client]);
+        let listeners = job
+            .client()
+            .filter(|it| it.is_guest())
+            .map_or_else(|| self.saved.listeners(job), |client| vec![client]);
         if listeners.is_empty() {
             tracing::info!("task {} printed {:?}", printed.task, printed.text);
         }
