@@ -270,15 +270,17 @@ impl<H: Host> Runtime<H> {
         let on_purpose = matches!(verdict, Some(Verdict::Failed(Failure::Cancelled, _)));
         self.conclude(ticket, verdict);
         let children = self.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
-        for child in children.filter(|_| on_purpose || !self.spares_children(ticket)).unwrap_or_default() {
-            if self.owned.get(&child).is_some_and(|owned| owned.launcher == Some(ticket)) {
-                self.abort_task(child, if on_purpose { Abort::Cancelled } else { Abort::Abandoned });
-            }
-        }
+        let children = children.filter(|_| on_purpose || !self.spares_children(ticket));
+        // First, or the failure of a child would answer one of its waits.
         if self.unschedule(ticket) {
             self.remove_attempt(ticket);
         } else {
             self.interrupt(ticket);
+        }
+        for child in children.unwrap_or_default() {
+            if self.owned.get(&child).is_some_and(|owned| owned.launcher == Some(ticket)) {
+                self.abort_task(child, if on_purpose { Abort::Cancelled } else { Abort::Abandoned });
+            }
         }
     }
 

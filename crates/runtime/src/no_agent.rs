@@ -74,7 +74,7 @@ impl<H: Host> Runtime<H> {
         debugger_mishap(TaskId, Mishap, &Outcome, bool);
         debugger_new_job_watcher(JobId, PeerId);
         debugger_new_waiter(ObjectId, Waiter);
-        debugger_put(Ticket, ObjectId);
+        debugger_put(Ticket, ObjectId, &hopstep_protocol::Payload);
         debugger_reading(Ticket, &[ObjectId]);
         debugger_resolved(ObjectId, &[Waiter]);
         debugger_revived(ObjectId);
@@ -82,6 +82,7 @@ impl<H: Host> Runtime<H> {
         debugger_started(Ticket);
         debugger_stored(ObjectId, &Resolved);
         debugger_watching_job(JobId, Option<PeerId>);
+        debugger_waiting(u64);
         defers_abort(Ticket, Abort) -> bool;
         drops_owner(Ticket, PeerId, TaskId) -> bool;
         finish_in_order(u64) -> bool;

@@ -170,7 +170,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn put(&mut self, worker: WorkerId, by: Ticket, id: ObjectId, value: Payload) {
         self.object_or_new(id, self.me).maker = Some(by);
         self.grant(worker, id);
-        self.debugger_put(by, id);
+        self.debugger_put(by, id, &value);
         self.resolve(id, Outcome::Value(value));
     }
 

@@ -57,6 +57,7 @@ impl<H: Host> Runtime<H> {
         if self.try_finish(key) {
             return;
         }
+        self.debugger_waiting(key);
         if let Some(timeout) = timeout {
             self.timers.set(Alarm::Request(key), self.now.saturating_add(timeout));
         }

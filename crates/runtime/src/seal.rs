@@ -1,5 +1,6 @@
 //! Gathering every value that some refs can reach, so that a saved job or its result stands alone.
 
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::SavedJob;
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{JobId, ObjectId, Outcome, WorkerId};
@@ -79,6 +80,13 @@ impl<H: Host> Runtime<H> {
         for (id, _) in &objects {
             if self.object_or_new(*id, self.me).stranded {
                 self.revive(*id, self.me);
+            }
+            // It needs no other peer now, and that peer may come to borrow it from here.
+            let me = self.me;
+            let object = self.object_or_new(*id, me);
+            if let Some(lender) = object.lender.take_if(|_| object.task.is_none()) {
+                object.owner = me;
+                self.send(lender, Message::Repay(*id));
             }
         }
         for (id, outcome) in objects {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Location, Motion, Reason, SessionRoute, Target};
 use hopstep_protocol::{Guest, JobId, PeerId};
-use hopstep_session::limits::STEP_TIMEOUT;
 use hopstep_session::{CallId, CatchSpec, Engine, Output, PointSpec, Request, Stop, Update};
 
 use crate::context::{Context, Event};
@@ -17,6 +16,8 @@ use crate::world::Input;
 const THOUGHTS_MS: [u64; 8] = [0, 1, 10, 10, 100, 1_000, 6_000, 90_000];
 /// How long someone who is tidying up lets the jobs run before giving up on them.
 const PATIENCE: Duration = Duration::from_secs(200);
+
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Engineer {
     pub engine: Engine,

@@ -81,7 +81,10 @@ impl<H: Host> Runtime<H> {
     fn settle_task(&mut self, task: TaskId) {
         let Some(owned) = self.owned.get_mut(&task) else { return };
         let Some(state) = &mut owned.debug.state else { return };
-        let gate = pace_if(state.held || state.asking, Pace::Stopped);
+        // A step is on its way to the task, and its machine's silence must end that step before any timer does.
+        let is_awaited = matches!(owned.state, OwnedState::Sent(_))
+            && state.marker.as_ref().is_some_and(|it| it.step.is_some());
+        let gate = pace_if(state.held || state.asking || is_awaited, Pace::Stopped);
         let hold = Hold {
             below: gate.max(state.reported.below),
             result: gate.max(state.reported.result).max(state.arguments.slowest()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hopstep_protocol::debug::{
     AttemptAt, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Reason, SessionRoute, ToTracer, Who,
 };
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
 
 use super::places::top_place;
 use crate::executor::AttemptState;
@@ -80,13 +80,15 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(crate) fn debugger_put(&mut self, by: Ticket, id: ObjectId) {
+    pub(crate) fn debugger_put(&mut self, by: Ticket, id: ObjectId, value: &Payload) {
         if let (Some(_), Some(object)) = (self.route_of(by), self.objects.get_mut(&id)) {
             object.debug.watch_mut().arbiter = Some(self.me);
+            self.name_put(by, id, value);
         }
     }
 
     pub(crate) fn marked_task_sent(&mut self, task: TaskId, node: PeerId) {
+        self.change_task(task, |_| {});
         for id in self.owned[&task].spec.call.results() {
             self.objects.entry(id).and_modify(|object| object.debug.watch_mut().made_on = Some(node));
         }

@@ -64,19 +64,25 @@ impl<H: Host> Runtime<H> {
         self.name_arguments(by);
         for &id in objects {
             if let Some(inner) = self.outcome(id).map(Outcome::refs).filter(|inner| !inner.is_empty()) {
-                self.name_refs(by, self.name_of(Some(by), id, true), inner.to_vec());
+                self.name_refs(by, self.name_of(Some(by), id), inner.to_vec());
             }
         }
     }
 
-    /// `by_value` is false inside a `put`'s value, so that a chain of them is not followed to its end.
-    fn name_of(&self, by: Option<Ticket>, id: ObjectId, by_value: bool) -> Place {
+    /// A `put` that holds no refs is named only if it is passed on, as it may be large.
+    pub(super) fn name_put(&mut self, by: Ticket, id: ObjectId, value: &Payload) {
+        if by != Ticket::CLIENT && !value.refs.is_empty() {
+            self.name_arguments(by);
+            self.name_refs(by, hash(&[&digest(value, |_, inner| self.name_of(Some(by), inner))]), [id]);
+        }
+    }
+
+    fn name_of(&self, by: Option<Ticket>, id: ObjectId) -> Place {
         let named = by.and_then(|by| self.attempt_state(by)?.places.names.get(&id).copied());
         let of_put = || {
-            let put = self.objects.get(&id).filter(|it| by_value && it.task.is_none() && it.maker == by)?;
-            Some(hash(&[&digest(put.outcome.as_ref()?.payload()?, |_, inner| {
-                self.name_of(by, inner, false)
-            })]))
+            let put = self.objects.get(&id).filter(|object| object.task.is_none() && object.maker == by)?;
+            let value = put.outcome.as_ref()?.payload().filter(|value| value.refs.is_empty())?;
+            Some(hash(&[&digest(value, |_, _| Place::default())]))
         };
         named.or_else(of_put).unwrap_or(Place(id.0.to_bytes()))
     }
@@ -84,9 +90,9 @@ impl<H: Host> Runtime<H> {
     /// Turns the parent's place into all that can be known of the child's before its arguments have values.
     pub(super) fn begin_place(&mut self, by: Option<Ticket>, call: &Call, marker: &mut Marker) {
         by.into_iter().for_each(|by| self.name_arguments(by));
-        let arguments = digest(&call.args, |_, id| self.name_of(by, id, true));
+        let arguments = digest(&call.args, |_, id| self.name_of(by, id));
         let key = hash(&[self.function_name(call).as_bytes(), &arguments]);
-        let deps: Vec<_> = call.deps.iter().map(|id| self.name_of(by, *id, true)).collect();
+        let deps: Vec<_> = call.deps.iter().map(|id| self.name_of(by, *id)).collect();
         let whole_call = deps.iter().fold(key, |so_far, dep| hash(&[&so_far.0, &dep.0]));
         by.into_iter().for_each(|by| self.name_refs(by, whole_call, call.results()));
         (marker.place, marker.unplaced) = (hash(&[&marker.place.0, &key.0]), Some(deps));

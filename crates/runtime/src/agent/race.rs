@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::{Reply, Waiting};
-use hopstep_protocol::{ObjectId, TaskId, Ticket};
+use hopstep_protocol::{ObjectId, Outcome, TaskId, Ticket};
 
 use super::Alarm;
 use super::pace::Lag;
@@ -33,6 +33,16 @@ impl<H: Host> Runtime<H> {
         }))
     }
 
+    /// A wait can order only results whose times are noted, and some of its results may be unmarked.
+    pub(crate) fn debugger_waiting(&mut self, key: u64) {
+        let Some(request) = self.requests.get(&key).filter(|request| request.debug.keeps_order()) else {
+            return;
+        };
+        for id in &request.objects {
+            self.objects.entry(*id).and_modify(|object| _ = object.debug.watch_mut());
+        }
+    }
+
     /// An attach may find the attempt in the middle of a wait.
     pub(super) fn begin_keeping_order(&mut self, ticket: Ticket) {
         self.change_attempt(ticket, |state| state.ordered = true);
@@ -52,13 +62,18 @@ impl<H: Host> Runtime<H> {
         };
         for id in self.owned[&task].spec.call.results() {
             let lag = Lag::starting_from(lag.at(self.now));
-            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().lag = lag);
+            self.objects.entry(id).and_modify(|object| {
+                let watch = object.debug.watch_mut();
+                (watch.lag, watch.launcher) = (lag, Some(launcher));
+            });
         }
     }
 
-    /// When a result would have come with no debugger. Only its owner has seen all that held it up.
-    fn undebugged_arrival(&self, id: ObjectId) -> Option<Duration> {
-        let watch = self.objects.get(&id).filter(|object| object.task.is_some())?.debug.watch.as_ref()?;
+    /// When a result would have come with no debugger. That is known only by the clock of the attempt that launched
+    /// it, and not for a failure, which may be a cancellation that the pause delayed.
+    fn undebugged_arrival(&self, by: Ticket, id: ObjectId) -> Option<Duration> {
+        let object = self.objects.get(&id).filter(|it| !matches!(it.outcome, Some(Outcome::Failed(..))))?;
+        let watch = object.debug.watch.as_ref().filter(|watch| watch.launcher == Some(by))?;
         Some(watch.resolved_at?.saturating_sub(watch.lag.at(self.now)))
     }
 
@@ -66,7 +81,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn is_too_early(&self, request: &Request, id: ObjectId) -> bool {
         let until = request.debug.0.as_ref().and_then(|state| state.ordered_until);
         until.is_some_and(|until| {
-            self.undebugged_arrival(id).is_some_and(|arrival| arrival > until + TOLERANCE)
+            self.undebugged_arrival(request.by, id).is_some_and(|arrival| arrival > until + TOLERANCE)
         })
     }
 
@@ -76,7 +91,8 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let awaited = request.objects.iter().filter(|id| !self.is_too_early(request, **id));
-        let mut arrivals: Vec<_> = awaited.filter_map(|id| self.undebugged_arrival(*id)).collect();
+        let mut arrivals: Vec<_> =
+            awaited.filter_map(|id| self.undebugged_arrival(request.by, *id)).collect();
         arrivals.sort_unstable();
         if let Goal::Ready { count, .. } = request.goal {
             arrivals.truncate(count as usize);

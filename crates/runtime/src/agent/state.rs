@@ -26,6 +26,8 @@ pub struct Watch {
     pub token: Option<Token>,
     pub lag: Lag,
     pub resolved_at: Option<Duration>,
+    /// The attempt whose clock `lag` counts from.
+    pub launcher: Option<Ticket>,
     pub made_on: Option<PeerId>,
 }
 

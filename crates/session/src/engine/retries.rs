@@ -151,6 +151,29 @@ impl Engine {
         self.push_config(move |engine| engine.command(owner, Command::Retry(task)));
     }
 
+    /// A new stop below a survivor is one too, as the attempts between them may end before they are adopted.
+    pub(super) fn note_held(&mut self, stop: &Arc<Stop>) {
+        self.retries.note_change();
+        let is_above =
+            |it: &&Surviving| it.stop.at() != stop.at() && stop.chain().any(|who| who.at == it.stop.at());
+        let mut news = false;
+        for above in self.retries.survivors.values().filter(is_above).cloned().collect::<Vec<_>>() {
+            let below = stop.chain().skip_while(|who| who.at != above.stop.at()).skip(1);
+            let path: Vec<_> =
+                above.survivor.path.iter().copied().chain(below.map(|who| (who.place, who.at))).collect();
+            let key = (stop.at(), path[0].0);
+            let survivor = Survivor { path, paused: !above.is_adopted };
+            news |= self
+                .retries
+                .survivors
+                .insert(key, Surviving { stop: stop.clone(), survivor, ..above })
+                .is_none();
+        }
+        if news {
+            self.push_config(|_| {});
+        }
+    }
+
     /// Any stop on the failed attempt itself is lost, and must never move even if its machine is still there.
     fn end_failed_attempt(&mut self, failure: &Failure) {
         let is_failed = |who: &Who| {

@@ -165,8 +165,9 @@ impl Engine {
         // The step ends now, so that no other pause can be taken for its landing.
         let landing = self.claim_landing(&mut stop);
         self.stops.last_key = key.0;
-        self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
-        self.retries.note_change();
+        let stop = Arc::new(stop);
+        self.stops.held.insert(key, Held { stop: stop.clone(), moving: None, shown: false });
+        self.note_held(&stop);
         if !unattached {
             return self.show(key, landing);
         }

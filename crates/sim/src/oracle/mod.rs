@@ -38,6 +38,7 @@ pub struct Run {
     shown: Option<(PeerId, StopKey)>,
     /// The session that has shown its present pause, and has not been asked to end it.
     seen_by: Option<PeerId>,
+    first_shown: Option<Duration>,
     ended: Option<Duration>,
     /// The refs that it held when it last paused.
     pub refs: Vec<ObjectId>,
@@ -221,7 +222,7 @@ impl Oracle {
             (self.runs.len(), spec.map(|spec| (spec.job, spec.call.task)), self.moment());
         let launched = task.and_then(|(_, task)| self.launches.get(&task)).map(|launch| launch.at);
         let wait = timers::Wait::for_arguments(launched.unwrap_or_default());
-        let (crashed, traced, shown, seen_by, ended, refs) = Default::default();
+        let (crashed, traced, shown, seen_by, first_shown, ended, refs) = Default::default();
         self.runs.push(Run {
             script,
             task,
@@ -232,6 +233,7 @@ impl Oracle {
             traced,
             shown,
             seen_by,
+            first_shown,
             ended,
             refs,
             wait,

@@ -9,8 +9,8 @@ use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 use super::{Launch, Oracle, Run, RunId};
 use crate::plan::{Audience, ScriptId};
 
-/// An attach has reached every tracer by then, however late the workers are.
-const TRACED_WITHIN: Duration = Duration::from_secs(1);
+/// What a session says has reached every tracer by then, however late its messages are.
+const HEARD_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Pauses {
@@ -79,6 +79,7 @@ impl Oracle {
             Update::Stopped(stop) => {
                 self.count("stops shown");
                 let run = &mut self.runs[run_of(stop)];
+                run.first_shown.get_or_insert(self.now);
                 (run.shown, run.seen_by) =
                     (Some((session, stop.key)), run.ended.is_none().then_some(session));
                 self.check_copies(self.runs[run_of(stop)].script);
@@ -155,7 +156,12 @@ impl Oracle {
         };
         let is_zombie =
             |run: &RunId| self.evicted.contains(&self.runs[*run].peer) && !line(paused).contains(run);
-        line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
+        // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
+        let shown = self.runs[paused].first_shown.unwrap_or(self.now);
+        let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
+        let is_informed =
+            self.runs[retry].started.at > shown || self.runs[copy].started.at > shown + HEARD_WITHIN;
+        is_informed && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
     }
 
     /// The run was interrupted, or its worker was killed.
@@ -203,6 +209,6 @@ impl Oracle {
         is_whole
             && session.is_some_and(is_sound)
             && !self.severed.contains_key(&run.peer)
-            && self.now > since.max(run.started.at) + TRACED_WITHIN
+            && self.now > since.max(run.started.at) + HEARD_WITHIN
     }
 }

@@ -159,7 +159,7 @@ impl Worker {
                 self.threads.iter_mut().for_each(|thread| thread.has_slot |= thread.wants_slot())
             }
             ToWorker::Debug(order) => self.obey(*order, cx),
-            ToWorker::Setup { .. } | ToWorker::Functions(_) | ToWorker::Print(_) => {}
+            _ => {}
         }
     }
 
