@@ -98,9 +98,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn disown(&mut self, task: TaskId) -> Option<Box<Owned>> {
         let owned = self.owned.remove(&task)?;
         self.owned_bytes -= owned.spec.call.args.bytes.len();
-        if matches!(owned.state, OwnedState::Needs(_)) {
-            owned.spec.call.deps.iter().for_each(|id| self.stop_waiting(*id, Waiter::Task(task)));
-        }
+        // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
         self.release_all(owned.spec.call.refs());
         self.debugger_disowned(&owned);
         Some(owned)
