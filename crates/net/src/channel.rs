@@ -59,6 +59,7 @@ pub(crate) struct Channel {
     open: Vec<u8>,
     /// From the first that is not acknowledged, each with its `more`.
     chunks: VecDeque<(Bytes, bool)>,
+    chunk_bytes: usize,
     acked: u64,
     /// How many of `chunks` this round has sent, and their size.
     sent: usize,
@@ -105,11 +106,16 @@ impl Channel {
             _ => std::mem::take(&mut self.open).into(),
         };
         self.open.clear();
+        self.chunk_bytes += batch.len();
         while batch.len() > CHUNK_BYTES {
             self.chunks.push_back((batch.split_to(CHUNK_BYTES), true));
         }
         self.chunks.push_back((batch, false));
         true
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.chunk_bytes + self.open.len()
     }
 
     pub fn has_unacked(&self) -> bool {
@@ -221,6 +227,7 @@ impl Channel {
             return Err(Violation);
         }
         for (chunk, _) in self.chunks.drain(..count as usize) {
+            self.chunk_bytes -= chunk.len();
             if self.sent > 0 {
                 self.sent -= 1;
                 self.sent_bytes -= chunk.len();

@@ -152,6 +152,11 @@ impl Net {
         }
     }
 
+    /// The bytes that have been queued for a peer, and that it has not acknowledged.
+    pub fn backlog(&self, to: PeerId) -> usize {
+        self.shared.peers.backlog(to)
+    }
+
     /// Appends messages that are already encoded.
     pub fn send(&mut self, to: PeerId, batch: &[u8]) {
         if let Some(open) = self.shared.peers.open_batch(to) {

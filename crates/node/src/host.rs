@@ -5,20 +5,34 @@ use hopstep_net::Net;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{Seat, ToWorker};
-use hopstep_protocol::{Identity, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{Identity, PeerId, PrintGate, Ticket, WorkerId};
 use hopstep_runtime::Host;
+use rustc_hash::FxHashMap;
 
 use crate::workers::Workers;
+
+/// A peer with less than this waiting for it is keeping up.
+const BEHIND_BYTES: usize = 4 << 20;
 
 pub struct NodeHost {
     /// First, so that workers die before anyone is told that this life is over.
     pub workers: Workers,
     pub net: Net,
     pub control: Control,
+    /// For the peers that have fallen behind.
+    pub print_gates: FxHashMap<PeerId, PrintGate>,
 }
 
 impl Host for NodeHost {
-    fn send(&mut self, to: PeerId, message: Message) {
+    fn send(&mut self, to: PeerId, mut message: Message) {
+        if let Message::Output { printed, .. } = &mut message {
+            let backlog = self.net.backlog(to);
+            if backlog < BEHIND_BYTES {
+                self.print_gates.remove(&to);
+            } else if !self.print_gates.entry(to).or_default().admit(printed, backlog) {
+                return;
+            }
+        }
         self.net.queue(to, &message);
     }
 

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use serde::de::{Deserialize, Deserializer, Error};
+
 /// The largest pickled value, argument list or exception.
 pub const MAX_VALUE_BYTES: usize = 256 << 20;
 /// The largest encoded message. It may hold several values.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 /// The most source text that one client ships.
 pub const MAX_CODE_BYTES: usize = 32 << 20;
+/// The most printing that waits in one place for a slow reader. Past it, text is dropped.
+pub const MAX_WAITING_PRINT_BYTES: usize = 64 << 20;
 pub const MAX_RETURNS: u32 = 10_000;
 /// The most tasks that one worker has been offered and has not yet started.
 pub const SEATS: usize = 64;
@@ -16,3 +20,9 @@ pub const SEATS: usize = 64;
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// A channel that is silent for this long ends. So does a silent session, and its tasks resume.
 pub const GRACE: Duration = Duration::from_secs(15);
+
+/// A runtime does work for each result of a call, so a message that names too many is malformed.
+pub(crate) fn returns_within_limit<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+    let returns = u32::deserialize(from)?;
+    if returns <= MAX_RETURNS { Ok(returns) } else { Err(Error::custom("too many results")) }
+}

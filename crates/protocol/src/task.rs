@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_WAITING_PRINT_BYTES;
 use crate::{BlobId, JobId, ObjectId, TaskId};
 
 /// A pickle, and the refs inside it. Each ref is pickled as the 16 bytes of its id.
@@ -78,6 +79,7 @@ pub struct Options {
     pub max_retries: u32,
     /// Which exceptions to retry. Only workers read it.
     pub retry_exceptions: Option<Bytes>,
+    #[serde(deserialize_with = "crate::limits::returns_within_limit")]
     pub returns: u32,
     /// Thousandths of a slot.
     pub milli_cpus: u32,
@@ -150,4 +152,38 @@ pub struct Printed {
     pub node: String,
     pub stream: Stream,
     pub text: String,
+}
+
+impl Printed {
+    /// About the memory that it takes while it waits.
+    pub fn size(&self) -> usize {
+        self.text.len() + 256
+    }
+}
+
+/// Keeps the printing that waits in one queue bounded. A task cannot be slowed, as it may be far upstream.
+#[derive(Default)]
+pub struct PrintGate {
+    waiting: usize,
+    is_shut: bool,
+}
+
+impl PrintGate {
+    /// False if the text is to be dropped. The first that does not fit is changed to say so.
+    ///
+    /// `queued` is the size of the queue, which may hold other things too.
+    pub fn admit(&mut self, printed: &mut Printed, queued: usize) -> bool {
+        self.waiting = self.waiting.min(queued);
+        if self.is_shut && self.waiting > MAX_WAITING_PRINT_BYTES / 2 {
+            return false;
+        }
+        self.waiting += printed.size();
+        self.is_shut = self.waiting > MAX_WAITING_PRINT_BYTES;
+        if self.is_shut {
+            printed.stream = Stream::Stderr;
+            printed.text =
+                "\nhopstep: tasks print faster than it is read, so some text is dropped here\n".into();
+        }
+        true
+    }
 }

@@ -123,6 +123,10 @@ impl Peers {
         current.or_else(|| self.endings.get(&guest)?.identity.as_ref())
     }
 
+    pub fn backlog(&self, to: PeerId) -> usize {
+        self.table.get(&to).map_or(0, |peer| peer.channel.backlog())
+    }
+
     pub fn is_gone(&self, peer: PeerId) -> bool {
         self.ended.get(&peer) == Some(&FOR_GOOD)
     }

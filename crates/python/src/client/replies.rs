@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use hopstep_client::{Client, Delivery};
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, ToWorker};
-use hopstep_protocol::{Printed, Stream};
+use hopstep_protocol::{PrintGate, Printed, Stream};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyConnectionError;
 use pyo3::prelude::*;
@@ -31,6 +31,8 @@ pub struct Replies {
     /// Takes the batches that need Python, and all behind them. So a task's printing comes before its result.
     in_order: Courier,
     batches_behind: AtomicUsize,
+    print_bytes_behind: AtomicUsize,
+    print_gate: Mutex<PrintGate>,
     /// Apart from `in_order`, as a callback may itself wait for a reply.
     callbacks: Courier,
 }
@@ -65,12 +67,16 @@ impl Replies {
     }
 
     pub fn deliver(self: &Arc<Self>, delivery: Delivery) {
-        let messages = match delivery {
+        let mut messages = match delivery {
             Delivery::Messages(messages) => messages,
             Delivery::Failed(why) => return self.end(why),
         };
         if !self.is_behind() && messages.iter().all(|message| matches!(message, ToWorker::Reply { .. })) {
             return messages.into_iter().for_each(|message| self.answer(message));
+        }
+        let print_bytes = self.admit_printing(&mut messages);
+        if messages.is_empty() {
+            return;
         }
         self.batches_behind.fetch_add(1, SeqCst);
         let this = self.clone();
@@ -92,9 +98,24 @@ impl Replies {
                     other => this.answer(other),
                 }
             }
+            this.print_bytes_behind.fetch_sub(print_bytes, SeqCst);
             this.batches_behind.fetch_sub(1, SeqCst);
             Ok(())
         });
+    }
+
+    /// Drops the printing that there is no room for, and gives the size of the rest.
+    fn admit_printing(&self, messages: &mut Vec<ToWorker>) -> usize {
+        let (mut gate, behind, mut bytes) = (self.print_gate.lock(), self.print_bytes_behind.load(SeqCst), 0);
+        messages.retain_mut(|message| {
+            let ToWorker::Print(printed) = message else { return true };
+            let is_admitted = gate.admit(printed, behind + bytes);
+            bytes += if is_admitted { printed.size() } else { 0 };
+            is_admitted
+        });
+        messages.shrink_to_fit();
+        self.print_bytes_behind.fetch_add(bytes, SeqCst);
+        bytes
     }
 
     fn answer(&self, message: ToWorker) {
