@@ -1,5 +1,6 @@
 """However a session ends, its work runs on to the undebugged result."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -129,3 +130,19 @@ def test_an_operator_sees_and_releases_a_session(s):
     assert result(ref) == 2
     with pytest.raises(SessionClosed, match="released"):
         stop.locals()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_cannot_use_the_session_or_end_it(s):
+    child = os.fork()
+    if child == 0:
+        signal.alarm(10)
+        try:
+            s.jobs()
+        except SessionClosed:
+            s.detach()
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+    s.break_at("still_open").remove()

@@ -280,6 +280,10 @@ impl Session {
     }
 
     fn call<T>(&self, request: Request, unpack: fn(Reply) -> T) -> Pending<T> {
+        if self.0.pid != std::process::id() {
+            let why = "the session belongs to the process that this one was forked from";
+            return Pending::failed(self.0.shared.clone(), Error::Closed(why.into()));
+        }
         Pending::start(self.0.shared.clone(), request, unpack)
     }
 
