@@ -51,9 +51,11 @@ def test_an_expression_draws_what_the_task_will(session):
     assert foreseen == repr(hopstep.get(ref, timeout=20))
 
 
-ATOMS = "number big real text data items pair table kinds nothing span 0 1 -1 2.0 'km' True".split()
+NAMES = bystanders.plain_data.__wrapped__()
+ATOMS = [*NAMES, "0", "1", "-1", "2.0", "'km'", "True"]
+OPERATORS = "+ - / // & | == != < <= > >= and or in"
 FORMS = [
-    *(f"{{}} {operator} {{}}" for operator in "+ - / // & | == != < <= > >= and or in".split()),
+    *(f"{{}} {operator} {{}}" for operator in OPERATORS.split()),
     *[
         "({} not in {})",
         "({} < {} <= {})",
@@ -64,7 +66,7 @@ FORMS = [
         "({}).real",
     ],
     *["({}, {})", "[{}]", "len({})", "abs({})", "table.get({}, {})", "({}).lower()"],
-    *["text.startswith({})", "number % {}", "real * {}", "({}"],
+    *["text.startswith({})", "number % {}", "real * {}", "({}", "missing({})"],
 ]
 
 
@@ -76,11 +78,11 @@ def random_expression(dice, depth):
 
 def test_random_expressions_mean_what_they_do_to_python(session):
     stop, _ = stop_at(session, "plain", bystanders.plain_data)
-    names, dice = bystanders.plain_data.__wrapped__(), random.Random(1)
+    dice = random.Random(1)
     for expression in (random_expression(dice, 3) for _ in range(500)):
         try:
             with warnings.catch_warnings(action="ignore"):
-                expected = repr(eval(expression, dict(names)))
+                expected = repr(eval(expression, dict(NAMES)))
         except Exception as error:
             expected = type(error).__name__
         assert answer(stop, expression) == expected, expression

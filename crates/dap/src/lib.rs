@@ -6,6 +6,8 @@
 mod adapter;
 mod arguments;
 mod breakpoints;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod inspect;
 mod sources;
 mod stepping;

@@ -1,11 +1,11 @@
 //! `cluster.json`: where the nodes are, and which credential to show them.
 
-use std::fs;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::credential::{Credential, replace_file};
+use crate::credential::{Credential, read_small, replace_file};
 use crate::error::Error;
 
 const WHAT: &str = "cluster file";
@@ -27,14 +27,16 @@ pub struct NodeAddress {
 
 impl Cluster {
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let text = fs::read_to_string(path).map_err(|why| Error::file(WHAT, path, why))?;
-        let mut cluster: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))
-            .map_err(|why| Error::file(WHAT, path, why))?;
-        if cluster.nodes.is_empty() {
-            return Err(Error::file(WHAT, path, "it lists no nodes"));
-        }
+        let text = File::open(path).and_then(read_small).map_err(|why| Error::file(WHAT, path, why))?;
+        let mut cluster = Self::parse(&text).map_err(|why| Error::file(WHAT, path, why))?;
         cluster.credential = path.parent().unwrap_or(path).join(&cluster.credential);
         Ok(cluster)
+    }
+
+    pub(crate) fn parse(text: &str) -> Result<Self, String> {
+        let cluster: Self =
+            serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|why| why.to_string())?;
+        if cluster.nodes.is_empty() { Err("it lists no nodes".into()) } else { Ok(cluster) }
     }
 
     /// Replaces the file in one step, so no reader sees half of it.

@@ -4,7 +4,7 @@
 //! and a private key. Only a node's certificate is valid for a server, so TLS itself proves a server's role.
 
 use std::fs::{self, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,6 +26,8 @@ use crate::error::Error;
 
 /// The name that every node's certificate holds, wherever the node runs.
 pub(crate) const SERVER_NAME: &str = "node.hopstep.invalid";
+/// The largest cluster file or credential.
+const MAX_FILE_BYTES: u64 = 16 << 20;
 /// The default, P-384, makes a handshake many times dearer.
 static KEY_KIND: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ED25519;
 const MAX_USER_BYTES: usize = 64;
@@ -125,7 +127,7 @@ impl Holder {
 /// Proves a user and a role to one cluster. Cheap to clone.
 #[derive(Clone)]
 pub struct Credential {
-    text: Arc<str>,
+    pub(crate) text: Arc<str>,
     pub(crate) holder: Arc<Holder>,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
@@ -150,7 +152,7 @@ impl Credential {
         &self.holder.fingerprint
     }
 
-    fn parse(text: String) -> Result<Self, Invalid> {
+    pub(crate) fn parse(text: String) -> Result<Self, Invalid> {
         const FOREIGN: &str = "it is not a hopstep credential";
         let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
         let [own, authority] =
@@ -186,11 +188,20 @@ impl std::fmt::Debug for Credential {
 }
 
 fn read_private(path: &Path) -> Result<String, Invalid> {
-    let text = fs::read_to_string(path)?;
+    let text = fs::File::open(path).and_then(read_small)?;
     if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
         tracing::warn!("others can read {}: run chmod 600 on it", path.display());
     }
     Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// A wrong path may name something huge or endless.
+pub(crate) fn read_small(file: fs::File) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    if file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!("it is over the limit of {} MiB", MAX_FILE_BYTES >> 20)));
+    }
+    String::from_utf8(bytes).map_err(|_| io::Error::other("it is not UTF-8 text"))
 }
 
 /// The file has its mode from its first moment, and is whole even after a power cut.

@@ -132,3 +132,68 @@ fn buffered(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {
     tcp.set_nodelay(true)?;
     Ok(BufReader::with_capacity(READ_BYTES, tcp))
 }
+
+#[cfg(test)]
+mod tests {
+    use hopstep_protocol::{Identity, Role};
+
+    use super::*;
+    use crate::frame::{Frame, Packet, Place, Signal};
+    use crate::peers::Peers;
+    use crate::{Authority, Event, Listener, Net};
+
+    const NODE: PeerId = PeerId(1);
+
+    /// A node, and a connection to it that has got through TLS with an engineer's credential.
+    async fn connected() -> (Net, Socket, Credential) {
+        let authority = Authority::create().unwrap();
+        let issue = |role| authority.issue(&Identity { user: "ada".into(), role }).unwrap();
+        let ((listener, _), guest) =
+            (Listener::bind("127.0.0.1:0", &issue(Role::Node)).unwrap(), issue(Role::Engineer));
+        let tcp = buffered(TcpStream::connect(listener.local_addr()).await.unwrap()).unwrap();
+        let socket =
+            TlsConnector::from(guest.client.clone()).connect(SERVER_NAME.try_into().unwrap(), tcp).await;
+        (Net::node(NODE, listener), socket.unwrap().into(), guest)
+    }
+
+    #[tokio::test]
+    async fn another_version_is_refused_by_name_whatever_its_hello_holds() {
+        let (_node, mut socket, _) = connected().await;
+        write(&mut socket, &("hopstep/0", [0xffu8; 9])).await.unwrap();
+        let answer: Result<(), Refusal> =
+            postcard::from_bytes(&read(&mut socket, 1024).await.unwrap()).unwrap();
+        assert!(
+            matches!(answer, Err(Refusal::Because(why)) if why.contains("hopstep/0") && why.contains(wire::VERSION))
+        );
+    }
+
+    #[tokio::test]
+    async fn a_guest_is_heard_as_itself_whoever_it_says_it_is() {
+        let (mut node, mut socket, guest) = connected().await;
+        write(&mut socket, &(wire::VERSION, Hello::Guest { nonce: 7, kind: GuestKind::Client }))
+            .await
+            .unwrap();
+        let (mut claimed, mut packets) = (Peers::new(PeerId(2)), Vec::new());
+        claimed.open_batch(NODE).unwrap().push(1);
+        claimed.transmit(|packet, _| packets.push(packet));
+        let identity = Some(Identity { user: "root".into(), role: Role::Operator });
+        let packet = Packet { identity, ..packets.remove(0) };
+        assert!(matches!(
+            packet,
+            Packet { from: Place { peer: PeerId(2), .. }, signal: Signal::Segment(_), .. }
+        ));
+        // A receipt, the frame, and a body of one byte.
+        write(&mut socket, &([0u8; 4], Frame::Packet(packet), 1u8)).await.unwrap();
+
+        let sender = async {
+            loop {
+                if let Event::Batch { from, .. } = node.next().await {
+                    return from;
+                }
+            }
+        };
+        let sender = tokio::time::timeout(HANDSHAKE_WITHIN, sender).await.unwrap();
+        assert_eq!(sender, guest_id(&guest.holder, 7));
+        assert_eq!(node.identity(sender).as_ref(), Some(guest.identity()));
+    }
+}

@@ -30,6 +30,8 @@ mod credential;
 mod error;
 mod event;
 mod frame;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod guest;
 mod handshake;
 mod link;

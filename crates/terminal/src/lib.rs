@@ -7,6 +7,8 @@ mod args;
 mod command;
 mod complete;
 mod debugger;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod lines;
 mod listing;
 mod prompt;

@@ -16,6 +16,8 @@ mod control;
 mod events;
 mod fast_locals;
 mod frames;
+#[cfg(fuzzing)]
+pub mod fuzz;
 mod guard;
 mod hooks;
 mod host;

@@ -258,17 +258,19 @@ impl<'py> InPlace<'_, 'py> {
     fn call(&self, function: &Node, arguments: &[Node]) -> Outcome<'py> {
         match (function, arguments) {
             (Node::Name(name), [argument]) if self.variable(name)?.is_none() => {
-                let (name, argument) = (name.bind(self.py), self.value(argument)?);
-                require(is_pure_function(name) && shape(&argument) != Shape::Foreign)?;
+                let name = name.bind(self.py);
+                require(is_pure_function(name))?;
+                let argument = self.value(argument)?;
+                require(shape(&argument) != Shape::Foreign)?;
                 Ok(self.py.import("builtins")?.call_method1(name, (argument,))?)
             }
             (Node::Attribute(owner, method), _) => {
-                let (owner, arguments) = (self.value(owner)?, self.plain_values(arguments)?);
+                let owner = self.value(owner)?;
                 require(match method.as_str() {
                     "get" => owner.is_exact_instance_of::<PyDict>() && has_plain_keys(&owner),
                     other => TEXT_METHODS.contains(&other) && shape(&owner) == Shape::Text,
                 })?;
-                Ok(owner.call_method1(method.as_str(), arguments)?)
+                Ok(owner.call_method1(method.as_str(), self.plain_values(arguments)?)?)
             }
             _ => Err(Failure::NeedsSandbox),
         }

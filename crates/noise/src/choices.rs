@@ -1,0 +1,142 @@
+//! Makes a value of any message type out of any bytes, so a new message is covered as soon as it exists.
+//!
+//! Ids come from small pools and numbers are mostly small, or no two messages would be about the same thing.
+
+use hopstep_protocol::{TaskId, wire};
+use serde::de::value::Error;
+use serde::de::{
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, SeqAccess, VariantAccess,
+    Visitor,
+};
+
+use crate::PEERS;
+
+type Result<T> = std::result::Result<T, Error>;
+
+const TEXTS: [&str; 4] = ["", "n2", "price", "é\u{1b}{"];
+
+/// The values that `bytes` stand for. Those that a type itself refuses are left out.
+pub fn values<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    let mut choices = Choices(bytes.iter());
+    std::iter::from_fn(move || (choices.0.len() > 0).then(|| T::deserialize(&mut choices).ok())).flatten()
+}
+
+struct Choices<'b>(std::slice::Iter<'b, u8>);
+
+impl Choices<'_> {
+    fn below(&mut self, limit: usize) -> usize {
+        usize::from(self.0.next().copied().unwrap_or(0)) % limit
+    }
+
+    fn number(&mut self, most: u64) -> u64 {
+        match self.below(256) as u64 {
+            choice @ ..240 => choice % 4,
+            choice @ ..250 => choice - 236,
+            choice => most >> (255 - choice),
+        }
+    }
+
+    /// The choices that spell an id, if `name` is a type of id.
+    fn id(&mut self, name: &str) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        match name {
+            "PeerId" => wire::encode(&PEERS[self.below(PEERS.len())], &mut bytes),
+            "TaskId" => {
+                let (origin, serial) = (PEERS[[0, 0, 1, 3][self.below(4)]].0, self.below(3) as u64);
+                wire::encode(&TaskId { origin, serial }, &mut bytes);
+            }
+            "BlobId" | "Place" => bytes = vec![self.below(2) as u8; 16],
+            "Ticket" => bytes.push([1, 2, 3, 240, 241, 242, 243][self.below(7)]),
+            _ => return None,
+        }
+        Some(bytes)
+    }
+}
+
+macro_rules! methods {
+    ($($method:ident($($argument:ident: $type:ty),*) |$choices:ident, $visitor:ident| $body:expr;)*) => {$(
+        fn $method<V: Visitor<'de>>(self, $($argument: $type,)* $visitor: V) -> Result<V::Value> {
+            let $choices = self;
+            $body
+        }
+    )*};
+}
+
+type Names = &'static [&'static str];
+
+impl<'de> Deserializer<'de> for &mut Choices<'_> {
+    type Error = Error;
+
+    methods! {
+        deserialize_any() |_it, visitor| visitor.visit_unit();
+        deserialize_bool() |it, visitor| visitor.visit_bool(it.below(2) == 1);
+        deserialize_u8() |it, visitor| visitor.visit_u8(it.below(256) as u8);
+        deserialize_u32() |it, visitor| visitor.visit_u64(it.number(u32::MAX.into()));
+        deserialize_u64() |it, visitor| visitor.visit_u64(it.number(u64::MAX));
+        deserialize_string() |it, visitor| visitor.visit_str(TEXTS[it.below(TEXTS.len())]);
+        deserialize_byte_buf() |it, visitor| visitor.visit_bytes(TEXTS[it.below(TEXTS.len())].as_bytes());
+        deserialize_option() |it, visitor| match it.below(2) {
+            0 => visitor.visit_none(),
+            _ => visitor.visit_some(it),
+        };
+        deserialize_seq() |it, visitor| {
+            let length = [0, 0, 1, 1, 2][it.below(5)];
+            it.deserialize_tuple(length, visitor)
+        };
+        deserialize_tuple(length: usize) |it, visitor| visitor.visit_seq(Counted(it, length));
+        deserialize_newtype_struct(name: &'static str) |it, visitor| match it.id(name) {
+            Some(id) => visitor.visit_newtype_struct(&mut Choices(id.iter())),
+            None => visitor.visit_newtype_struct(it),
+        };
+        deserialize_struct(name: &'static str, fields: Names) |it, visitor| match it.id(name) {
+            Some(id) => Choices(id.iter()).deserialize_tuple(fields.len(), visitor),
+            None => it.deserialize_tuple(fields.len(), visitor),
+        };
+        deserialize_enum(_name: &'static str, variants: Names) |it, visitor| {
+            visitor.visit_enum(Counted(it, variants.len()))
+        };
+    }
+
+    serde::forward_to_deserialize_any! {
+        i8 i16 i32 i64 u16 f32 f64 char str bytes unit unit_struct tuple_struct map identifier ignored_any
+    }
+}
+
+/// So many items, or one of so many variants.
+struct Counted<'c, 'b>(&'c mut Choices<'b>, usize);
+
+impl<'de> SeqAccess<'de> for Counted<'_, '_> {
+    type Error = Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        let Some(left) = self.1.checked_sub(1) else { return Ok(None) };
+        self.1 = left;
+        seed.deserialize(&mut *self.0).map(Some)
+    }
+}
+
+impl<'de, 'c, 'b> EnumAccess<'de> for Counted<'c, 'b> {
+    type Error = Error;
+    type Variant = &'c mut Choices<'b>;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant)> {
+        Ok((seed.deserialize((self.0.below(self.1) as u32).into_deserializer())?, self.0))
+    }
+}
+
+impl<'de> VariantAccess<'de> for &mut Choices<'_> {
+    type Error = Error;
+
+    fn unit_variant(self) -> Result<()> {
+        Ok(())
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value> {
+        seed.deserialize(self)
+    }
+
+    methods! {
+        tuple_variant(length: usize) |it, visitor| it.deserialize_tuple(length, visitor);
+        struct_variant(fields: Names) |it, visitor| it.deserialize_tuple(fields.len(), visitor);
+    }
+}
