@@ -155,17 +155,24 @@ def a_paused_task_stands_still_and_is_not_copied(history):
                 yield pause, row
 
 
+def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
+    """Whether a fault kept news of the pause from a caller. It would keep the result away too."""
+    way = {row.node for row in history.of("task", pause.label) if row.role in ("route", "leg")}
+    for fault in history.harms(pause.begun - RESEND, pause.begun, pause.actor):
+        # The record does not say which node a client has moved to, or which link is cut.
+        unknown = fault.how == "link" or (timeout.role == "client" and fault.how != "kill")
+        if timeout.at < fault.at + RESEND and (unknown or way.intersection(fault.names)):
+            return True
+    return False
+
+
 @rule
 def callers_of_a_paused_task_wait(history):
     for pause in history.pauses:
         begun, until = pause.begun + IN_FLIGHT, _safe_until(history, pause)
-        # News of a pause travels where the result would. If a fault already blocks that way, the
-        # timeout would have fired undebugged too.
-        blocking = history.harms(pause.begun - RESEND, pause.begun, pause.actor)
-        begun = max([begun, *(fault.at + RESEND for fault in blocking)])
-        waits = history.of("timeout", pause.label) + history.of("task", pause.label)
-        for row in waits:
-            if "timeout" in (row.kind, row.mark) and begun < row.at < until:
+        for row in history.of("timeout", pause.label) + history.of("task", pause.label):
+            fired = "timeout" in (row.kind, row.mark) and begun < row.at < until
+            if fired and not _way_blocked(history, pause, row):
                 yield pause, row
         for row in history.restarts(pause.label):
             faulty = history.harms(history.opened(pause.label), row.at, pause.actor)
@@ -223,8 +230,10 @@ def production_shares_no_process_with_marked_work(history):
         if row.mode == "marked" and row.process in production:
             # Work stops being marked when its session ends, or a node cannot reach that session.
             sent = history.of("sent", row.label)
-            ended = any(call.op == "detach" and call.at < row.at for call in sent)
-            if not ended and not history.harms(sent[0].at, row.at, sent[0].actor):
+            detached = [call.at for call in sent if call.op == "detach"]
+            ended = min(detached, default=history.killed.get(sent[0].pid, math.inf)) < row.at
+            harms = history.harms(sent[0].at, row.at, sent[0].actor)
+            if not ended and not any(min(f.at, row.at) - f.begun > GRACE - BOUND for f in harms):
                 yield row
 
 
