@@ -4,7 +4,7 @@ use hopstep_protocol::debug::{AgentMessage, Halt, Marker, Reason, StepError, Ste
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 
 use super::fence::Release;
-use super::state::TaskState;
+use super::state::TaskRecord;
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
@@ -22,7 +22,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Changes what keeps a task from being sent, and has it looked at again.
-    pub(super) fn open_gates(&mut self, task: TaskId, change: impl FnOnce(&mut TaskState)) {
+    pub(super) fn open_gates(&mut self, task: TaskId, change: impl FnOnce(&mut TaskRecord)) {
         let Some(owned) = self.owned.get(&task) else { return };
         let gated = owned.debug.state.as_ref().is_some_and(|state| state.held || state.asking);
         if gated && owned.state == OwnedState::Ready {

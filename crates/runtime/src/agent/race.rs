@@ -12,7 +12,7 @@ use hopstep_protocol::{ObjectId, Outcome, TaskId, Ticket};
 
 use super::Alarm;
 use super::pace::Lag;
-use super::state::{RequestDebug, RequestState};
+use super::state::{RequestDebug, RequestRecord};
 use crate::requests::{Goal, Request};
 use crate::{Host, Runtime};
 
@@ -29,7 +29,7 @@ impl<H: Host> Runtime<H> {
             let lag = state.map_or(Duration::ZERO, |state| state.lag.at(self.now));
             let began = self.now.saturating_sub(lag);
             let ordered_until = waiting.timeout.map(|timeout| began.saturating_add(timeout));
-            Box::new(RequestState { ordered_from: Some(began), ordered_until, ..Default::default() })
+            Box::new(RequestRecord { ordered_from: Some(began), ordered_until, ..Default::default() })
         }))
     }
 

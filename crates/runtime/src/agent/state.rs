@@ -68,11 +68,11 @@ impl ObjectDebug {
 #[derive(Default)]
 pub struct OwnedDebug {
     pub(super) launched_at: Duration,
-    pub(super) state: Option<Box<TaskState>>,
+    pub(super) state: Option<Box<TaskRecord>>,
 }
 
 #[derive(Default)]
-pub struct TaskState {
+pub struct TaskRecord {
     pub marker: Option<Marker>,
     /// An `into` has yet to choose among its siblings.
     pub held: bool,
@@ -108,10 +108,10 @@ impl OwnedDebug {
 }
 
 #[derive(Default)]
-pub struct AttemptDebug(pub(super) Option<Box<AttemptState>>);
+pub struct AttemptDebug(pub(super) Option<Box<AttemptRecord>>);
 
 #[derive(Default)]
-pub struct AttemptState {
+pub struct AttemptRecord {
     pub marker: Option<Marker>,
     /// It was marked once, so its waits keep their order after a detach too.
     pub ordered: bool,
@@ -184,10 +184,10 @@ impl AttemptDebug {
 }
 
 #[derive(Default)]
-pub struct RequestDebug(pub(super) Option<Box<RequestState>>);
+pub struct RequestDebug(pub(super) Option<Box<RequestRecord>>);
 
 #[derive(Default)]
-pub struct RequestState {
+pub struct RequestRecord {
     pub objects: Tally,
     pub timer: PacedTimer,
     /// For a wait in marked work: when it would have begun with no debugger.
@@ -208,7 +208,7 @@ impl RequestDebug {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(super) fn attempt_state(&self, ticket: Ticket) -> Option<&AttemptState> {
+    pub(super) fn attempt_state(&self, ticket: Ticket) -> Option<&AttemptRecord> {
         self.attempts.get(&ticket)?.debug.0.as_deref()
     }
 
@@ -217,21 +217,21 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Changes an attempt's record, if the attempt exists. Its pace is worked out again.
-    pub(super) fn change_attempt(&mut self, ticket: Ticket, change: impl FnOnce(&mut AttemptState)) {
+    pub(super) fn change_attempt(&mut self, ticket: Ticket, change: impl FnOnce(&mut AttemptRecord)) {
         if let Some(attempt) = self.attempts.get_mut(&ticket) {
             change(attempt.debug.0.get_or_insert_default());
             self.agent.unsettled.push_back(Timed::Attempt(ticket));
         }
     }
 
-    pub(super) fn change_task(&mut self, task: TaskId, change: impl FnOnce(&mut TaskState)) {
+    pub(super) fn change_task(&mut self, task: TaskId, change: impl FnOnce(&mut TaskRecord)) {
         if let Some(owned) = self.owned.get_mut(&task) {
             change(owned.debug.state.get_or_insert_default());
             self.agent.unsettled.push_back(Timed::Task(task));
         }
     }
 
-    pub(super) fn attempts_where(&self, test: impl Fn(&AttemptState) -> bool) -> Vec<Ticket> {
+    pub(super) fn attempts_where(&self, test: impl Fn(&AttemptRecord) -> bool) -> Vec<Ticket> {
         let all = self.attempts.iter().filter(|(_, attempt)| attempt.debug.0.as_deref().is_some_and(&test));
         let mut tickets: Vec<_> = all.map(|(ticket, _)| *ticket).collect();
         tickets.sort_unstable();
@@ -246,7 +246,7 @@ impl<H: Host> Runtime<H> {
     }
 }
 
-impl AttemptState {
+impl AttemptRecord {
     pub fn is_marked_by(&self, session: PeerId) -> bool {
         self.marker.as_ref().is_some_and(|marker| marker.route.session == session)
     }

@@ -70,7 +70,7 @@ impl<H: Host> Runtime<H> {
             let progress = Progress::Failed(StepError::TaskFinished, "the task is no longer paused".into());
             return self.notify(session, Notice::Progress(step, progress));
         };
-        let last_pause = |state: &super::state::AttemptState| state.cancelled && state.pauses == [stop];
+        let last_pause = |state: &super::state::AttemptRecord| state.cancelled && state.pauses == [stop];
         if motion == Motion::Continue && self.attempt_state(stop.ticket).is_some_and(last_pause) {
             self.change_attempt(stop.ticket, |state| state.pauses.clear());
             self.end_wait(stop.ticket);
