@@ -207,11 +207,6 @@ impl Net {
     /// Ends the channel of a peer that has sent a malformed message. Both sides get `Lost`.
     pub fn reject(&mut self, peer: PeerId, error: wire::Malformed) {
         tracing::warn!("ending the channel to {peer}: {error}");
-        self.reset(peer);
-    }
-
-    /// Ends a channel. Both sides get `Lost`.
-    pub fn reset(&mut self, peer: PeerId) {
         self.shared.peers.reset(peer);
     }
 

@@ -15,7 +15,7 @@ use hopstep_runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
-use tracing::{debug, warn};
+use tracing::debug;
 
 use crate::host::NodeHost;
 use crate::metrics::{self, Scrape};
@@ -158,10 +158,7 @@ impl Driver {
         for message in wire::decode_shared(batch) {
             match message {
                 Ok(message) => self.runtime.on_message(from, message),
-                Err(error) => {
-                    warn!("ending the channel to {from}: {error}");
-                    self.runtime.host.net.reset(from);
-                }
+                Err(error) => self.runtime.host.net.reject(from, error),
             }
         }
     }

@@ -92,8 +92,7 @@ impl ForkServer {
 
     fn send_backlog(&mut self) {
         while let Some((request, descriptors)) = self.backlog.front() {
-            let mut packet = Vec::new();
-            wire::encode(request, &mut packet);
+            let packet = wire::encode_one(request);
             let passed: Vec<_> = descriptors.iter().flat_map(|all| &all.0).map(AsFd::as_fd).collect();
             let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
             let mut ancillary = SendAncillaryBuffer::new(&mut space);

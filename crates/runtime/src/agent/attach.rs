@@ -13,9 +13,7 @@ use crate::{Host, Runtime};
 type SavedMarker = (SessionRoute, bool);
 
 fn encode(marker: &SavedMarker) -> Bytes {
-    let mut bytes = Vec::new();
-    wire::encode(marker, &mut bytes);
-    bytes.into()
+    wire::encode_one(marker).into()
 }
 
 impl<H: Host> Runtime<H> {
@@ -148,7 +146,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn mark_saved_job(&mut self, task: TaskId, saved: Option<Bytes>) {
-        let saved = saved.and_then(|bytes| wire::decode::<SavedMarker>(&bytes).next()?.ok());
+        let saved = saved.and_then(|bytes| wire::decode_one::<SavedMarker>(&bytes).ok());
         let Some((route, passive)) = saved.filter(|(route, _)| self.subscribe(*route)) else { return };
         let earlier = self.owned[&task].attempt - 1;
         let taken_over = earlier > 0;

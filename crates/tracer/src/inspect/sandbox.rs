@@ -97,7 +97,7 @@ where
     let bytes = py.detach(|| receive(socket));
     reap(child);
     let ended = || "the expression ended or crashed the copy of the task that it ran in".to_owned();
-    wire::decode(&bytes?).next().and_then(Result::ok).unwrap_or_else(|| Err(ended()))
+    wire::decode_one(&bytes?).unwrap_or_else(|_| Err(ended()))
 }
 
 /// A bare `clone`. It runs no at-fork handler in the job's process (OpenBLAS's can hang it), and the copy's end
@@ -154,9 +154,7 @@ fn serve<T: Serialize>(
         let ready = confine(socket.as_raw_fd()).and_then(|()| Ok(revive_python(py, dice)?));
         let answer =
             ready.map_err(|error| format!("cannot evaluate safely here: {error}")).and_then(|()| work());
-        let mut bytes = Vec::new();
-        wire::encode(&answer, &mut bytes);
-        socket.write_all(&bytes)
+        socket.write_all(&wire::encode_one(&answer))
     }));
     drop(socket);
     // SAFETY: it runs no exit handler, and does not return.
