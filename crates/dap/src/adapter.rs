@@ -249,7 +249,7 @@ impl Adapter {
         match happening {
             Happening::Update(Update::Stopped(stop)) => self.stopped(stop),
             Happening::Update(Update::Resumed(stop)) => self.threads.lock().resumed(stop.key),
-            Happening::Update(Update::StepWaiting(_) | Update::StepFailed { .. }) | Happening::RanOut => {}
+            Happening::Update(Update::StepFailed { .. }) | Happening::RanOut => {}
             Happening::StepEnded { from, outcome } => self.step_ended(from, outcome.err()),
             Happening::Update(Update::Point(point)) => self.breakpoint_changed(&point),
             Happening::Update(Update::Event(event)) => self.notice(&event),

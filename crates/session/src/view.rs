@@ -15,8 +15,6 @@ pub enum Update {
     Stopped(Arc<Stop>),
     /// The stop is spent: its thread runs on, or is lost (a `machine_lost` event says so).
     Resumed(Arc<Stop>),
-    /// What an armed step now waits for.
-    StepWaiting(ArmedStep),
     /// A step ended with no landing. `usable` says that its stop still is.
     /// `Error::Ambiguous` is not sent here: it comes as `Stopped`, with `Reason::Ambiguous`.
     StepFailed {

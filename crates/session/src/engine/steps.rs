@@ -173,8 +173,6 @@ impl Engine {
                 step.waiting_for = what;
                 step.left_early.remove(&from);
                 let named: Vec<_> = on.into_iter().filter(|peer| !step.left_early.remove(peer)).collect();
-                let view = step.view(id);
-                self.update(Update::StepWaiting(view));
                 return self.depend_on(id, named.into_iter().chain([from]));
             }
             Progress::Left if !step.depends.remove(&from) => drop(step.left_early.insert(from)),

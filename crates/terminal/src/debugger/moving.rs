@@ -178,8 +178,7 @@ impl Debugger {
             }
             Happening::RanOut => (self.stepping, self.ran_out) = (false, true),
             Happening::JobEnded(job) => self.screen.show(format!("Job {job} has ended.")),
-            Happening::Update(Update::StepWaiting(_) | Update::StepFailed { .. } | Update::Point(_))
-            | Happening::Printed { .. } => {}
+            Happening::Update(Update::StepFailed { .. } | Update::Point(_)) | Happening::Printed { .. } => {}
         }
     }
 
