@@ -113,9 +113,10 @@ def test_a_running_script_and_its_tasks_can_be_paused(editor, tmp_path):
     editor.ask("pause", threadId=task)
     editor.stopped("pause", TROUBLE)
     editor.ask("pause", threadId=script)
+    assert editor.stopped("pause", TROUBLE)["threadId"] == script
     (tmp_path / "open").touch()
     editor.ask("continue", threadId=task)
-    assert editor.stopped("pause", TROUBLE)["threadId"] == script
+    editor.ends_with("result opened")
 
 
 def test_attach_can_catch_a_task_of_live_traffic(editor, shared_cluster):
