@@ -53,11 +53,11 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         #[cfg(feature = "debugger")]
         Command::Dap(dap) => return hopstep_dap::dap(dap, cluster, python),
         #[cfg(feature = "debugger")]
-        Command::Jobs(jobs) => return hopstep_terminal::jobs(jobs, cluster, python),
+        Command::Jobs(jobs) => return hopstep_terminal::jobs(jobs, cluster),
         #[cfg(feature = "debugger")]
-        Command::Tasks(tasks) => return hopstep_terminal::tasks(tasks, cluster, python),
+        Command::Tasks(tasks) => return hopstep_terminal::tasks(tasks, cluster),
         #[cfg(feature = "debugger")]
-        Command::Sessions(sessions) => return hopstep_terminal::sessions(sessions, cluster, python),
+        Command::Sessions(sessions) => return hopstep_terminal::sessions(sessions, cluster),
         #[cfg(not(feature = "debugger"))]
         Command::Debug(_) => {
             anyhow::bail!("this hopstep was built without the debugger, which this command needs")

@@ -1,7 +1,6 @@
 //! The terminal debugger, and the commands that list jobs, tasks and sessions.
 //!
-//! Each entry point takes the cluster file, if one was named, and the Python that runs scripts and workers.
-//! It returns the exit code.
+//! Each entry point takes the cluster file, if one was named, and returns the exit code.
 
 mod args;
 mod command;
@@ -21,17 +20,17 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 pub use args::{DebugArgs, JobsArgs, SessionsArgs, TasksArgs};
 use hopstep_frontend::printable;
-use hopstep_session::{JobId, Options, PeerId, Session};
+use hopstep_session::{JobId, Options, Session};
 use screen::{Screen, Text};
 use serde_json::{Value, json};
 
-/// `hopstep debug`.
+/// `hopstep debug`. `python` runs scripts and workers.
 pub fn debug(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8> {
     debugger::run(args, cluster, python).map_err(defused)
 }
 
 /// `hopstep jobs`.
-pub fn jobs(args: JobsArgs, cluster: Option<&Path>, _python: &Path) -> Result<u8> {
+pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
     look(cluster, |session| {
         let jobs = session.jobs().wait()?;
         Ok(if args.json { as_json("jobs", &jobs, listing::task_json) } else { listing::jobs(&jobs) })
@@ -39,7 +38,7 @@ pub fn jobs(args: JobsArgs, cluster: Option<&Path>, _python: &Path) -> Result<u8
 }
 
 /// `hopstep tasks`.
-pub fn tasks(args: TasksArgs, cluster: Option<&Path>, _python: &Path) -> Result<u8> {
+pub fn tasks(args: TasksArgs, cluster: Option<&Path>) -> Result<u8> {
     let job: JobId = args.job.parse()?;
     look(cluster, |session| {
         let tasks = session.tasks(job).wait()?;
@@ -49,11 +48,10 @@ pub fn tasks(args: TasksArgs, cluster: Option<&Path>, _python: &Path) -> Result<
 }
 
 /// `hopstep sessions`.
-pub fn sessions(args: SessionsArgs, cluster: Option<&Path>, _python: &Path) -> Result<u8> {
+pub fn sessions(args: SessionsArgs, cluster: Option<&Path>) -> Result<u8> {
     look(cluster, |session| {
         if let Some(id) = args.release {
-            let peer = u64::from_str_radix(&id, 16).map_err(|_| anyhow!("{id:?} is not a session's id"))?;
-            session.release(PeerId(peer)).wait()?;
+            session.release(id.parse()?).wait()?;
             return Ok(format!("Released session {id}. Its tasks run on.").into());
         }
         let all = session.sessions().wait()?;
