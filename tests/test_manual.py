@@ -1,16 +1,18 @@
-"""The examples in the README and the manual run as they are written.
+"""The examples in the README and the manual run as they are written, and their links are alive.
 
 Those that need more are run beside their subjects: the transcripts and the editor's settings in
 `front`, and the systemd unit in `cluster`.
 """
 
 import os
+import re
 import subprocess
 import sys
+import tomllib
 
 import pytest
 
-from support import PAGES, environment, examples, run_hopstep, run_script
+from support import PAGES, ROOT, environment, examples, run_hopstep, run_script
 
 
 @pytest.fixture
@@ -69,3 +71,28 @@ def test_the_debugger_takes_commands_from_a_file_and_a_pipe(shell, shared_cluste
     write_script("break price_route\n", "commands.txt")
     output = shell(*examples("docs/terminal.md", "", "hopstep debug -x"), shared_cluster)
     assert "Breakpoint 1 in price_route" in output and "\nkm = " in output
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+def test_every_link_leads_somewhere():
+    for page in (ROOT / name for name in PAGES):
+        for path, anchor in re.findall(r"\]\((?!https:)([^)#]*)#?([^)]*)\)", page.read_text()):
+            target = page.parent / path if path else page
+            assert target.exists(), f"{page.name} links to {path}"
+            assert not anchor or anchor in anchors(target), f"{page.name} links to #{anchor}"
+
+
+def test_the_architecture_page_names_real_files_and_lists_every_crate_above_its_dependencies():
+    crates, files = (ROOT / "docs/architecture.md").read_text().split("## Where to read")
+    for path in re.findall(r"`(\S+\.rs)`", files):
+        assert (ROOT / "crates" / path).exists()
+    cells = re.findall(r"^\| (`.*?) \|", crates, re.MULTILINE)
+    rows = {name: row for row, cell in enumerate(cells) for name in re.findall(r"\w+", cell)}
+    for manifest in ROOT.glob("crates/*/Cargo.toml"):
+        row = rows[manifest.parent.name]
+        for needed in tomllib.loads(manifest.read_text())["dependencies"]:
+            assert not needed.startswith("hopstep-") or rows[needed.partition("-")[2]] > row

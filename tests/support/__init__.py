@@ -1,7 +1,7 @@
 """What the end-to-end tests share: real clusters, subprocesses, waiting, and source markers."""
 
 from .cluster import Cluster, Node
-from .manual import PAGES, examples
+from .manual import PAGES, ROOT, examples
 from .processes import HOPSTEP, environment, is_running, run_hopstep, run_script
 from .source import line_of, location_of
 from .waiting import eventually
@@ -9,6 +9,7 @@ from .waiting import eventually
 __all__ = [
     "HOPSTEP",
     "PAGES",
+    "ROOT",
     "Cluster",
     "Node",
     "environment",
