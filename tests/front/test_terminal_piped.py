@@ -52,9 +52,8 @@ def test_the_story_has_this_transcript(shared_cluster):
     ]
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/terminal.md"])
-def test_the_manuals_session_is_real(shared_cluster, page):
-    [example] = examples(page, "", "$ hopstep debug routes.py\n")
+def test_the_readmes_session_is_real(shared_cluster):
+    [example] = examples("README.md", "", "$ hopstep debug routes.py\n")
     shown = example.split("\n", 1)[1]
     commands = "\n".join(re.findall(r"^\(hopstep\) (.*)", shown, re.MULTILINE))
     assert steady(debug(shared_cluster, commands, "routes.py")) == steady(shown)

@@ -85,7 +85,7 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
         entry(&["uncatch"], "", Nothing, |_| Ok(Command::Uncatch),
             "Withdraw every catch."),
         entry(&["pause"], "TASK", Tasks, |rest| Ok(Command::Pause(parse::required(rest)?)),
-            "Pause a running task of a job that you are debugging."),
+            "Pause a running task, and attach to its job."),
     ]),
     ("Looking", &[
         entry(&["where", "w", "bt", "backtrace", "stack"], "", Nothing, |_| Ok(Command::Where),
