@@ -18,6 +18,8 @@ pub const SEATS: usize = 64;
 
 /// A node that is silent for this long is evicted, and a session reports it lost.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
+/// How long a session's word lets a node without a lease move paused threads. No retry follows it sooner.
+pub const ASSURANCE: Duration = Duration::from_secs(1);
 /// A channel that is silent for this long ends. So does a silent session, and its tasks resume.
 pub const GRACE: Duration = Duration::from_secs(15);
 

@@ -66,7 +66,8 @@ impl<H: Host> Runtime<H> {
         }
         let awaited = self.blobs.awaited.entry(id).or_insert(Awaited { asked: owner, by: Vec::new() });
         awaited.by.push(ticket);
-        if awaited.by.len() == 1 {
+        if awaited.by.len() == 1 || self.peers.is_gone(awaited.asked) {
+            awaited.asked = owner;
             self.send(owner, Message::NeedBlob(id));
         }
         true
@@ -92,11 +93,13 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The peer that was asked cannot help, so the owner of another waiting attempt is.
-    fn ask_elsewhere(&mut self, id: BlobId) {
+    pub(crate) fn ask_elsewhere(&mut self, id: BlobId) {
         let Some(mut awaited) = self.blobs.awaited.remove(&id) else { return };
         awaited.by.retain(|ticket| self.attempts.contains_key(ticket));
-        if let Some(ticket) = awaited.by.last() {
-            awaited.asked = self.attempts[ticket].owner;
+        // An orphan that waits to be adopted has nobody to ask.
+        let owners = awaited.by.iter().map(|ticket| self.attempts[ticket].owner);
+        if let Some(owner) = owners.max_by_key(|owner| !self.peers.is_gone(*owner)) {
+            awaited.asked = owner;
             self.send(awaited.asked, Message::NeedBlob(id));
             self.blobs.awaited.insert(id, awaited);
         }

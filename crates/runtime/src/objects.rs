@@ -108,6 +108,9 @@ impl<H: Host> Runtime<H> {
         let stale = self.object_or_new(id, owner).outcome.take();
         self.release_all(stale.iter().flat_map(Outcome::refs).copied());
         self.debugger_revived(id);
+        if stale.is_some() {
+            self.wait_again(id);
+        }
         let object = self.object_or_new(id, owner);
         (object.owner, object.stranded, object.asked) = (owner, false, None);
         object

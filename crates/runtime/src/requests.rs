@@ -71,6 +71,20 @@ impl<H: Host> Runtime<H> {
         self.requests.entry(key).and_modify(|request| request.objects = objects.unwrap_or_default());
     }
 
+    /// The object is pending again, so the requests that had counted it as ready must not.
+    pub(crate) fn wait_again(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        for (key, request) in self.requests.iter_mut().filter(|(_, request)| request.registered) {
+            for index in (0..request.objects.len()).filter(|index| request.objects[*index] == id) {
+                object.waiters.push(Waiter::Request(*key));
+                match &mut request.goal {
+                    Goal::Values { next } => *next = index.min(*next),
+                    Goal::Ready { ready, .. } => *ready = ready.saturating_sub(1),
+                }
+            }
+        }
+    }
+
     /// One of its objects has its outcome.
     pub(crate) fn advance_request(&mut self, key: u64) {
         if let Some(Goal::Ready { ready, .. }) = self.requests.get_mut(&key).map(|request| &mut request.goal)

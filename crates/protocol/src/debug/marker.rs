@@ -40,6 +40,8 @@ pub struct Marker {
     pub step: Option<StepId>,
     /// Take over this attempt, if it still exists, instead of starting another.
     pub adopt: Option<Ticket>,
+    /// The version of the session's `Config` that names the survivors below it. It waits for that.
+    pub version: u64,
     /// This task or an ancestor lost its machine, so a result that was sent there may never have been read.
     pub after_loss: bool,
     /// A step or a catch came to this task before any attach did.
@@ -56,6 +58,7 @@ impl Marker {
             passive: false,
             step: None,
             adopt: None,
+            version: 0,
             after_loss: false,
             unattached: false,
         }

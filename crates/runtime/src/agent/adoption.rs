@@ -99,7 +99,11 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId) {
         if self.owned.get(&task).is_some_and(|owned| owned.debug.session() == Some(session)) {
-            self.open_gates(task, |state| state.asking = false);
+            let version = self.config_version(session).unwrap_or_default();
+            self.open_gates(task, |state| {
+                state.asking = false;
+                state.marker.iter_mut().for_each(|marker| marker.version = version);
+            });
         }
     }
 
@@ -325,6 +329,9 @@ impl<H: Host> Runtime<H> {
         }
         self.rebind(ticket, owner, known_as);
         self.alias_refs(ticket, run);
+        [run.spec.call.code, run.spec.call.function.group]
+            .into_iter()
+            .for_each(|blob| self.ask_elsewhere(blob));
         self.notify(marker.route.session, Notice::Adopted(ticket));
         if let Some(step) = marker.step {
             let token = hopstep_protocol::debug::Token { route: marker.route, step };

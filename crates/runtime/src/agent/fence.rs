@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
+use hopstep_protocol::limits::ASSURANCE;
 
 use super::Alarm;
 use crate::{Host, Runtime};
 
-/// How long the session's word holds, from when it was asked for. No retry follows it sooner than this.
-const ASSURANCE: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 /// Whatever can let a paused thread run.
@@ -75,7 +74,11 @@ impl<H: Host> Runtime<H> {
         match release {
             Release::Move { stop, motion, step } => self.move_thread(session, stop, motion, step),
             Release::Armed(step) => self.tell_armed(session, step, true),
-            Release::Lost => self.end_session(session),
+            Release::Lost => {
+                self.end_session(session);
+                // If it lives, it may have heard of the loss before it knew that a step had come here.
+                self.notify(session, Notice::LostTouch(self.me));
+            }
             Release::End => {
                 self.end_session(session);
                 self.notify(session, Notice::Ended);

@@ -140,7 +140,8 @@ impl<H: Host> Runtime<H> {
         {
             *missing += 1;
         }
-        match self.agent.sessions.get_mut(&session).filter(|subscription| subscription.config.is_none()) {
+        let must_wait = self.lacks_config(ticket);
+        match self.agent.sessions.get_mut(&session).filter(|_| must_wait) {
             Some(subscription) => {
                 subscription.waiting.push(ticket);
                 self.change_attempt(ticket, |state| state.setting_up = true);

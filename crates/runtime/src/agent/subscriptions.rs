@@ -58,6 +58,15 @@ impl<H: Host> Runtime<H> {
         route
     }
 
+    pub(super) fn config_version(&self, session: PeerId) -> Option<u64> {
+        Some(self.agent.sessions.get(&session)?.config.as_ref()?.version)
+    }
+
+    pub(super) fn lacks_config(&self, ticket: Ticket) -> bool {
+        let marker = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.marker());
+        marker.is_some_and(|marker| self.config_version(marker.route.session) < Some(marker.version))
+    }
+
     pub(super) fn configure(&mut self, session: PeerId, config: Config) {
         let Some(subscription) = self.agent.sessions.get_mut(&session) else {
             return self.notify(session, Notice::Configured(config.version));
@@ -76,7 +85,10 @@ impl<H: Host> Runtime<H> {
                 self.review_replay(ticket);
             }
         }
-        waiting.into_iter().for_each(|ticket| self.stop_awaiting_config(ticket));
+        let (behind, ready): (Vec<_>, Vec<_>) =
+            waiting.into_iter().partition(|ticket| self.lacks_config(*ticket));
+        self.agent.sessions.entry(session).and_modify(|subscription| subscription.waiting.extend(behind));
+        ready.into_iter().for_each(|ticket| self.stop_awaiting_config(ticket));
     }
 
     fn stop_awaiting_config(&mut self, ticket: Ticket) {
@@ -180,8 +192,10 @@ impl<H: Host> Runtime<H> {
             (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);
             (state.traced, state.setting_up, state.replaying) = (false, false, false);
         });
-        if self.attempt_state(ticket).is_some_and(|state| state.orphan || state.cancelled) {
-            return self.carry_out_abort(ticket);
+        match self.attempt_state(ticket).map(|state| (state.cancelled, state.orphan)) {
+            Some((true, _)) => return self.carry_out_abort(ticket),
+            Some((false, true)) => return self.give_up(ticket, None),
+            _ => {}
         }
         let waiting = |state| matches!(state, AttemptState::Queued { .. } | AttemptState::Offered { .. });
         if self.attempts.get(&ticket).is_some_and(|attempt| waiting(attempt.state)) && self.unschedule(ticket)

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Debug, Notice, SessionRoute, StepId};
+use hopstep_protocol::limits::ASSURANCE;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, Identity, JobId, PeerId, TaskId};
 
@@ -184,7 +185,8 @@ impl Engine {
             }
             // Any attempt of this peer's that was replaced has been discarded, earlier on the same channel.
             Notice::Unsure(serial) if !self.peers.is_evicted(from) => {
-                self.command(from, Command::Sure(serial))
+                self.retries.assured_until.insert(from, self.now + ASSURANCE);
+                self.command(from, Command::Sure(serial));
             }
             Notice::Unsure(_) => {}
             Notice::Matched { ticket, catch, job, task } => self.on_matched(from, ticket, catch, job, task),

@@ -31,6 +31,8 @@ pub(super) struct Retries {
     adopted: BTreeMap<AttemptAt, (Place, bool)>,
     /// By the attempt that is or was paused, and the retried place: two of its ancestors can fail together.
     survivors: BTreeMap<(AttemptAt, Place), Surviving>,
+    /// Until when each peer may move paused threads on the session's word.
+    pub assured_until: BTreeMap<PeerId, Duration>,
     /// Stops that have resumed, and when, oldest first.
     lately: VecDeque<(Duration, Arc<Stop>)>,
     /// Stops have come or gone since the survivors were last brought up to date.
@@ -141,14 +143,20 @@ impl Engine {
         let is_over = |it: &Surviving| {
             fate != Fate::Ownerless && it.stop.raw.who.place == place && on == Some(it.stop.at().peer)
         };
+        let assured =
+            on.filter(|_| fate == Fate::Lost).and_then(|on| self.retries.assured_until.get(&on)).copied();
+        let allow = move |engine: &mut Self| {
+            let left = assured.unwrap_or_default().saturating_sub(engine.now);
+            engine.after(left, move |engine| engine.command(owner, Command::Retry(task)));
+        };
         if self.retries.drop_survivors(is_over).is_empty() && spared.is_empty() {
-            return self.command(owner, Command::Retry(task));
+            return allow(self);
         }
         for surviving in spared {
             self.retries.survivors.insert((surviving.stop.at(), place), surviving);
         }
         self.retries.note_change();
-        self.push_config(move |engine| engine.command(owner, Command::Retry(task)));
+        self.push_config(allow);
     }
 
     /// A new stop below a survivor is one too, as the attempts between them may end before they are adopted.

@@ -175,9 +175,13 @@ impl Engine {
                 let named: Vec<_> = on.into_iter().filter(|peer| !step.left_early.remove(peer)).collect();
                 return self.depend_on(id, named.into_iter().chain([from]));
             }
-            Progress::Left if !step.depends.remove(&from) => drop(step.left_early.insert(from)),
-            Progress::Left => {}
-            Progress::Following(count) => step.followed = Some(count),
+            // Until the result is armed, the request to arm it can still be lost with its sender.
+            Progress::Left if step.followed.is_some() && step.depends.remove(&from) => {}
+            Progress::Left => drop(step.left_early.insert(from)),
+            Progress::Following(count) => {
+                step.followed = Some(count);
+                step.depends.retain(|peer| !step.left_early.contains(peer));
+            }
             Progress::DroppedUnread => step.dropped += 1,
             Progress::Failed(kind, why) => {
                 let error = match kind {
@@ -248,7 +252,7 @@ impl Engine {
     }
 
     pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {
-        let why = format!("{} has lost touch with {}", self.peers.title(one), self.peers.title(other));
+        let why = format!("{} has lost a connection that the step needed", self.peers.title(one));
         let between = self.steps.iter().filter(|(_, step)| step.depends.is_superset(&[one, other].into()));
         for id in between.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.fail_step(id, Error::MachineLost(why.clone()));

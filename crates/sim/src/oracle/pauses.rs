@@ -133,7 +133,7 @@ impl Oracle {
 
     /// An attach goes down through tasks that still run, and knows nothing of how they came by their refs.
     fn has_a_known_place(&self, run: RunId) -> bool {
-        let is_from_the_start = self.ancestry(run).last().is_some_and(|top| top.marked_by.is_some());
+        let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
         let started = self.runs[run].started.at;
         let attached = self.runs[run].task.and_then(|(job, _)| self.pauses.attached.get(&job));
         let since = attached.map_or(self.now, |(_, at)| started.max(*at));
@@ -146,7 +146,7 @@ impl Oracle {
         self.ancestry(run).all(|launch| self.runs[launch.by].ended.is_none_or(|ended| ended > at))
     }
 
-    /// What is left of an older attempt, or runs on an evicted machine, replaces nothing.
+    /// What is left of an older attempt, or runs on a machine that has been cut off, replaces nothing.
     fn replaces(&self, copy: RunId, paused: RunId) -> bool {
         let line = |run| {
             let mut line: Vec<_> =
@@ -155,7 +155,7 @@ impl Oracle {
             line
         };
         let is_zombie =
-            |run: &RunId| self.evicted.contains(&self.runs[*run].peer) && !line(paused).contains(run);
+            |run: &RunId| self.severed.contains_key(&self.runs[*run].peer) && !line(paused).contains(run);
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
         let shown = self.runs[paused].first_shown.unwrap_or(self.now);
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);

@@ -98,7 +98,7 @@ impl Oracle {
             if landing == Some(*id) && (objects.contains(&object) || task.is_some_and(is_own)) {
                 step.has_reader = true;
                 // Two reads that are under way at once may come in either order.
-                late = earlier.filter(|earlier| *earlier < asked).or(late);
+                late = earlier.filter(|earlier| *earlier < asked && !is_contested).or(late);
             }
             if objects.contains(&object)
                 && !is_contested

@@ -35,12 +35,12 @@ impl Oracle {
     }
 
     /// Whether faults have cost enough time since then for a generous timeout to fire.
-    fn faults_explain(&self, since: Moment) -> bool {
-        self.troubled - since.troubled > GENEROUS / 2
+    fn faults_explain(&self, run: RunId, since: Moment) -> bool {
+        self.troubled - since.troubled > GENEROUS / 2 || self.evicted.contains(&self.runs[run].peer)
     }
 
     pub fn check_timed_out_wait(&mut self, run: RunId) {
-        if !self.faults_explain(self.runs[run].wait.since) {
+        if !self.faults_explain(run, self.runs[run].wait.since) {
             self.broken("a pause makes no wait time out", self.name(run));
         }
     }
@@ -48,7 +48,7 @@ impl Oracle {
     pub(super) fn check_timed_out_task(&mut self, task: Option<TaskId>) {
         let Some(id) = self.runs.iter().rposition(|run| run.task.map(|(_, own)| own) == task) else { return };
         let hangs = matches!(self.plan.scripts[self.runs[id].script].lines[0][0], Op::Hang { .. });
-        if !hangs && !self.faults_explain(self.runs[id].started) {
+        if !hangs && !self.faults_explain(id, self.runs[id].started) {
             self.broken("a pause makes no task time out", self.name(id));
         }
     }

@@ -1,0 +1,31 @@
+//! A fixed set of seeds. `hopstep-sim replay SEED` shows any that fails.
+
+const SEEDS: u64 = 1500;
+
+#[test]
+fn the_promises_hold() {
+    let report = hopstep_sim::run_all(0..SEEDS);
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+
+    // A generator or a model that stops reaching these would pass for nothing.
+    for what in [
+        "tasks run with no session",
+        "landings of into",
+        "landings of follow",
+        "paused tasks adopted",
+        "losses reported",
+        "races over a paused task",
+        "timeouts that fired",
+        "tasks caught",
+        "attaches",
+    ] {
+        assert!(report.counts.get(what) >= Some(&20), "too few {what}: {:#?}", report.counts);
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..50 {
+        assert_eq!(hopstep_sim::run(seed, false).ok(), hopstep_sim::run(seed, false).ok(), "seed {seed}");
+    }
+}
