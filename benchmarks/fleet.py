@@ -5,6 +5,7 @@ Each command prints one line of JSON, and exits with 1 if a promise was broken.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import sys
@@ -115,10 +116,12 @@ def save(args: argparse.Namespace) -> Result:
             lines.append(json.dumps([time.time(), job, value and value[:32]]))
 
     def submit() -> None:
-        while True:
-            job = hopstep.submit(draw)
-            note(job.id, None)
-            note(job.id, job.result())
+        # Whatever the outage makes of a call, it was not acknowledged.
+        with contextlib.suppress(Exception):
+            while True:
+                job = hopstep.submit(draw)
+                note(job.id, None)
+                note(job.id, job.result())
 
     for _ in range(SUBMITTERS):
         threading.Thread(target=submit, daemon=True).start()

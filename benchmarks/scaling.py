@@ -24,7 +24,6 @@ from hopstep.kestrel.local import HOPSTEP, cores
 
 PORT, METRICS_PORT = 7411, 9411
 SETTLE_S = 15
-WARM_UP_S = 8
 
 Reading = dict[str, float]
 
@@ -135,13 +134,13 @@ def under_load(nodes: list[Node], rate: float, args: argparse.Namespace) -> dict
         "rate": rate * len(nodes),
         "sessions": args.sessions,
         "generators": len(nodes) // 100 + 1,
-        "warmup": WARM_UP_S,
+        "warmup": args.warmup,
         "duration": args.seconds + 4,
         "start-at": start,
     }
     command = [*HOPSTEP, "bench", "--json", *(f"--{name}={it}" for name, it in options.items())]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
-        time.sleep(start + WARM_UP_S + 1 - time.time())
+        time.sleep(start + args.warmup + 1 - time.time())
         seen = observe(nodes, args.seconds)
         report = json.loads(bench.communicate()[0])
     return seen | {key: report[key] for key in ("correct", "problems", "job", "commands")}
@@ -152,6 +151,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, nargs="+", default=[8, 64, 256, 1000])
     parser.add_argument("--rates", type=float, nargs="+", default=[10, 20])
     parser.add_argument("--sessions", type=int, default=0)
+    parser.add_argument("--warmup", type=float, default=8)
     parser.add_argument("--seconds", type=float, default=20)
     args = parser.parse_args()
     for size in args.nodes:
