@@ -40,6 +40,8 @@ pub enum Command {
         motion: Motion,
         step: StepId,
     },
+    /// Answers `Resting`. Any `Configure` before it may be out of date by the time that the agent wakes.
+    Rest,
     /// End this paused attempt: a retry has replaced it.
     Discard(Ticket),
     /// Sent to every peer that reported on the step, once it has landed, failed or been cancelled.
@@ -91,6 +93,8 @@ pub enum Notice {
     /// The sender has met the session's marker, and holds that work back until `Configure`.
     Subscribe,
     Configured(u64),
+    /// The sender has none of the session's work left, and wants no edits until it subscribes again.
+    Resting,
     Ended,
     Paused(Box<Stopped>),
     Resumed(StopId),

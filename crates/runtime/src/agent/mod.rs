@@ -78,6 +78,7 @@ impl<H: Host> Runtime<H> {
         self.agent.ended.retain(|ended| *ended != session);
         match command {
             Command::Configure(config) => self.configure(session, config),
+            Command::Rest => self.note_rest_heard(session),
             Command::End => self.pass_fence(session, fence::Release::End),
             Command::Move { stop, motion, step } => {
                 self.pass_fence(session, fence::Release::Move { stop, motion, step })

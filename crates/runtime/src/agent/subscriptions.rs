@@ -15,6 +15,10 @@ pub struct Subscription {
     pub config: Option<Config>,
     /// The session waits to hear that every tracer has the config.
     unacknowledged: bool,
+    /// It has dropped its config, and must subscribe again for the next piece of work.
+    is_resting: bool,
+    /// Until the session has heard of that, what it sends is of no use.
+    rest_unheard: bool,
     /// Attempts that must not start before the config is here.
     pub waiting: Vec<Ticket>,
     /// The tracers that know the session, and the version that each has confirmed.
@@ -39,7 +43,10 @@ impl<H: Host> Runtime<H> {
 
     /// Makes sure that we hear of the session's edits and of its end. False if it has ended.
     pub(super) fn subscribe(&mut self, route: SessionRoute) -> bool {
-        if self.agent.sessions.contains_key(&route.session) {
+        if let Some(subscription) = self.agent.sessions.get_mut(&route.session) {
+            if std::mem::take(&mut subscription.is_resting) {
+                self.notify(route.session, Notice::Subscribe);
+            }
             return true;
         }
         if self.has_ended(route.session) || !route.session.is_guest() {
@@ -68,7 +75,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn configure(&mut self, session: PeerId, config: Config) {
-        let Some(subscription) = self.agent.sessions.get_mut(&session) else {
+        self.rest_if_unused(session);
+        let Some(subscription) = self.agent.sessions.get_mut(&session).filter(|it| !it.rest_unheard) else {
             return self.notify(session, Notice::Configured(config.version));
         };
         let survivors_changed =
@@ -89,6 +97,24 @@ impl<H: Host> Runtime<H> {
             waiting.into_iter().partition(|ticket| self.lacks_config(*ticket));
         self.agent.sessions.entry(session).and_modify(|subscription| subscription.waiting.extend(behind));
         ready.into_iter().for_each(|ticket| self.stop_awaiting_config(ticket));
+    }
+
+    /// A long session's work passes through every node, and its edits must not go on reaching them all.
+    fn rest_if_unused(&mut self, session: PeerId) {
+        let has_no_tracer = |it: &Subscription| it.config.is_some() && it.tracers.is_empty();
+        let is_unused = !self.me.is_guest()
+            && self.agent.sessions.get(&session).is_some_and(has_no_tracer)
+            && self.agent.catches.iter().all(|catching| catching.session != session)
+            && self.attempts_where(|state| state.is_marked_by(session)).is_empty()
+            && self.tasks_where(|owned| owned.debug.session() == Some(session)).is_empty();
+        if let Some(subscription) = self.agent.sessions.get_mut(&session).filter(|_| is_unused) {
+            (subscription.config, subscription.is_resting, subscription.rest_unheard) = (None, true, true);
+            self.notify(session, Notice::Resting);
+        }
+    }
+
+    pub(super) fn note_rest_heard(&mut self, session: PeerId) {
+        self.agent.sessions.entry(session).and_modify(|subscription| subscription.rest_unheard = false);
     }
 
     fn stop_awaiting_config(&mut self, ticket: Ticket) {

@@ -166,6 +166,7 @@ impl Engine {
                 self.command(from, Command::End);
             }
             Notice::Subscribe => self.on_subscribe(from),
+            Notice::Resting => self.on_resting(from),
             Notice::Paused(stopped) => self.on_paused(from, *stopped),
             Notice::Traced { who, lineage } => self.stops.retrace(from, &who, &lineage),
             Notice::Resumed(stop) => self.on_resumed(from, stop),

@@ -11,6 +11,8 @@ pub(super) struct Peers {
     pub gateway: PeerId,
     /// The agents that run the session's work, and get its edits.
     pub subscribers: BTreeSet<PeerId>,
+    /// Those of them that have none left, and get no edits.
+    pub resting: BTreeSet<PeerId>,
     names: BTreeMap<PeerId, String>,
     evicted: BTreeSet<PeerId>,
     quiet: BTreeSet<PeerId>,
@@ -22,6 +24,7 @@ impl Peers {
         Self {
             gateway,
             subscribers: BTreeSet::new(),
+            resting: BTreeSet::new(),
             names: BTreeMap::new(),
             evicted: BTreeSet::new(),
             quiet: BTreeSet::new(),
@@ -94,7 +97,8 @@ impl Engine {
         self.peers.quiet.remove(&peer);
         // A watch ends with its channel.
         self.peers.watched.remove(&peer);
-        if self.peers.subscribers.remove(&peer) && !self.peers.is_evicted(peer) && self.ending.is_none() {
+        let had_work = self.peers.subscribers.remove(&peer) & !self.peers.resting.remove(&peer);
+        if had_work && !self.peers.is_evicted(peer) && self.ending.is_none() {
             self.probe([peer], move |engine, gathered| {
                 if !gathered.answers.is_empty() {
                     let title = engine.peers.title(peer);

@@ -121,14 +121,20 @@ impl Engine {
     pub(super) fn on_subscribe(&mut self, from: PeerId) {
         if !self.peers.is_evicted(from) {
             self.peers.subscribers.insert(from);
+            self.peers.resting.remove(&from);
             self.command(from, Command::Configure(self.config()));
         }
     }
 
-    /// Sends a new version to every subscriber, and calls `then` once those that answer have it.
+    pub(super) fn on_resting(&mut self, from: PeerId) {
+        self.peers.resting.insert(from);
+        self.command(from, Command::Rest);
+    }
+
+    /// Sends a new version to every subscriber with work, and calls `then` once those that answer have it.
     pub(super) fn push_config(&mut self, then: impl FnOnce(&mut Self) + Send + 'static) {
         self.points.version += 1;
-        let (config, subscribers) = (self.config(), self.peers.subscribers.clone());
+        let (config, subscribers) = (self.config(), &self.peers.subscribers - &self.peers.resting);
         for &peer in &subscribers {
             self.command(peer, Command::Configure(config.clone()));
         }

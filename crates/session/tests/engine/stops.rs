@@ -120,3 +120,19 @@ fn a_node_that_subscribes_during_the_detach_is_told_of_the_end() {
     bench.tell(N2, Notice::Unsure(1));
     assert!(matches!(bench.sent()[..], [(PeerId(4), Command::End), (N2, Command::Sure(1))]));
 }
+
+#[test]
+fn a_resting_node_gets_no_edits_until_it_subscribes_again() {
+    let mut bench = Bench::new();
+    bench.tell(N2, Notice::Resting);
+    assert!(matches!(bench.sent()[..], [(N2, Command::Rest)]));
+    let edit = bench.ask(Request::StopOnRaise(true));
+    bench.acknowledge(&[N1, N3]);
+    assert!(matches!(bench.reply(edit), Some(Ok(Reply::Done))));
+    assert!(bench.sent().iter().all(|(peer, _)| *peer != N2));
+
+    bench.tell(N2, Notice::Subscribe);
+    assert!(matches!(&bench.sent()[..], [(N2, Command::Configure(config))] if config.version > 0));
+    bench.ask(Request::StopOnRaise(false));
+    assert_eq!(bench.sent().len(), 3);
+}
