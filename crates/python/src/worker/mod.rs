@@ -1,6 +1,5 @@
 //! A worker process: its link to the node, its control thread and its pool of task threads.
 
-mod green;
 pub mod output;
 pub mod owner;
 mod slot;
@@ -85,8 +84,13 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     drop(code);
     worker.link.get_or_init(|| Link::install(Port::Worker(worker), mint));
     prepare.call0()?;
-    green::SLEEPER.with(|me| worker.schedule.lock().rest(None, me));
-    green::run_tasks(py)
+    py.detach(|| {
+        loop {
+            worker.pump();
+            worker.reschedule(None);
+            worker.signals.wait_urgent(None);
+        }
+    })
 }
 
 impl Worker {
@@ -126,11 +130,14 @@ impl Worker {
         message: &FromWorker,
         slot: Slot,
     ) -> PyResult<Reply> {
-        let me = green::SLEEPER.with(Clone::clone);
+        let me = Inbox::new();
         attempt.check_alive(py)?;
         self.schedule.lock().expect(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
-        green::await_reply(py, self, request)
+        match py.detach(|| self.sleep(&me)) {
+            Wake::Reply(reply) => Ok(reply),
+            Wake::Run(_) | Wake::Over => Err(attempt.why_over(py)),
+        }
     }
 
     pub fn ask_later(
@@ -243,7 +250,7 @@ impl Worker {
                     self.schedule.lock().answer(request, reply, aside)
                 }
                 ToWorker::Functions(blob) => drop(incoming.groups.insert(blob.id, Functions::new(blob))),
-                ToWorker::Nudge => {}
+                ToWorker::Nudge => self.schedule.lock().resume_all(),
                 ToWorker::Interrupt(ticket) => Python::attach(|py| self.interrupt(py, ticket)),
                 #[cfg(feature = "debugger")]
                 ToWorker::Debug(message) => Python::attach(|py| crate::debug::handle(py, self, *message)),

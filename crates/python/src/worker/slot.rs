@@ -25,7 +25,7 @@ pub type Sleeper = Arc<Inbox<Wake>>;
 
 pub enum Wake {
     Run(Box<Started>),
-    Reply(RequestId, Reply),
+    Reply(Reply),
     /// The attempt that asked has been interrupted, or has ended.
     Over,
 }
@@ -157,8 +157,14 @@ impl Schedule {
 
     fn resume(&mut self, request: RequestId, reply: Reply) {
         match self.withdraw(request) {
-            Some(asker) => self.tell(asker, Wake::Reply(request, reply)),
+            Some(asker) => self.tell(asker, Wake::Reply(reply)),
             None => self.effects.unused_grants.extend(granted(&reply)),
+        }
+    }
+
+    pub fn resume_all(&mut self) {
+        while let Some((request, reply)) = self.answered.pop_front() {
+            self.resume(request, reply);
         }
     }
 
@@ -183,7 +189,7 @@ impl Schedule {
             None => self.watcher_starts = false,
         }
         let stays = self.idle.len() < IDLE_THREADS;
-        if self.idle.is_empty() {
+        if stays {
             self.idle.push(me.clone());
         }
         stays
@@ -249,7 +255,7 @@ impl Schedule {
             .insert(offer.ticket, Live { attempt: attempt.clone(), blocks: 0, requests: SmallVec::new() });
         self.unblocked.push(offer.ticket);
         let started = Box::new(Started { offer, functions, attempt });
-        match self.idle.last().cloned() {
+        match self.idle.pop() {
             Some(sleeper) => self.tell(Asker::Thread(sleeper), Wake::Run(started)),
             None => self.effects.spawn.push(Some(started)),
         }
