@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::wire::Batch;
 use serde::{Deserialize, Serialize};
 
 /// Batches travel in chunks of this size, between which other packets get their turn.
@@ -56,7 +57,7 @@ pub(crate) struct Channel {
     /// The peer has taken a segment of this life.
     introduced: bool,
 
-    open: Vec<u8>,
+    open: Batch,
     /// From the first that is not acknowledged, each with its `more`.
     chunks: VecDeque<(Bytes, bool)>,
     chunk_bytes: usize,
@@ -90,8 +91,8 @@ impl Channel {
     }
 
     /// The batch to append the next message to.
-    pub fn open_batch(&mut self) -> &mut Vec<u8> {
-        if self.open.len() >= FULL_BATCH_BYTES {
+    pub fn open_batch(&mut self) -> &mut Batch {
+        if self.open.tail.len() >= FULL_BATCH_BYTES || !self.open.pieces.is_empty() {
             self.seal();
         }
         &mut self.open
@@ -99,23 +100,25 @@ impl Channel {
 
     /// Ends the open batch. False if it was empty.
     pub fn seal(&mut self) -> bool {
-        let mut batch = match self.open.len() {
-            0 => return false,
+        let tail = match self.open.tail.len() {
+            0 if self.open.pieces.is_empty() => return false,
             // A copy of the right size is cheaper than growing a new buffer on every turn.
-            1..=CHUNK_BYTES => Bytes::copy_from_slice(&self.open),
-            _ => std::mem::take(&mut self.open).into(),
+            0..=CHUNK_BYTES => Bytes::copy_from_slice(&self.open.tail),
+            _ => std::mem::take(&mut self.open.tail).into(),
         };
-        self.open.clear();
-        self.chunk_bytes += batch.len();
-        while batch.len() > CHUNK_BYTES {
-            self.chunks.push_back((batch.split_to(CHUNK_BYTES), true));
+        self.open.tail.clear();
+        for mut piece in self.open.pieces.drain(..).chain([tail]).filter(|piece| !piece.is_empty()) {
+            self.chunk_bytes += piece.len();
+            while piece.len() > CHUNK_BYTES {
+                self.chunks.push_back((piece.split_to(CHUNK_BYTES), true));
+            }
+            self.chunks.push_back((piece, true));
         }
-        self.chunks.push_back((batch, false));
-        true
+        self.chunks.back_mut().map(|(_, more)| *more = false).is_some()
     }
 
     pub fn backlog(&self) -> usize {
-        self.chunk_bytes + self.open.len()
+        self.chunk_bytes + self.open.tail.len() + self.open.pieces.iter().map(Bytes::len).sum::<usize>()
     }
 
     pub fn has_unacked(&self) -> bool {
@@ -135,7 +138,7 @@ impl Channel {
     pub fn on_tick(&mut self, now: Duration) {
         self.ack_now |= self.unacked_bytes > 0;
         if now - self.used > Duration::from_secs(1) {
-            self.open.shrink_to_fit();
+            self.open.tail.shrink_to_fit();
             self.chunks.shrink_to_fit();
         }
     }

@@ -19,7 +19,7 @@ pub fn link(bytes: &[u8]) {
         // Only links read a receipt, so here it stands for what happens between two packets.
         let [pause, reply, watch, _] = receipt.to_le_bytes();
         peers.watch(packet.from.peer, watch % 2 == 1);
-        peers.open_batch(packet.from.peer).into_iter().for_each(|batch| batch.resize(reply.into(), 0));
+        peers.open_batch(packet.from.peer).into_iter().for_each(|batch| batch.tail.resize(reply.into(), 0));
         peers.on_packet(packet, body);
         peers.now += Duration::from_millis(100) * pause.into();
         peers.on_tick(true);

@@ -174,7 +174,7 @@ mod tests {
             .await
             .unwrap();
         let (mut claimed, mut packets) = (Peers::new(PeerId(2)), Vec::new());
-        claimed.open_batch(NODE).unwrap().push(1);
+        claimed.open_batch(NODE).unwrap().tail.push(1);
         claimed.transmit(|packet, _| packets.push(packet));
         let identity = Some(Identity { user: "root".into(), role: Role::Operator });
         let packet = Packet { identity, ..packets.remove(0) };

@@ -11,7 +11,7 @@ use crate::{BlobId, JobId, ObjectId, TaskId};
 /// A pickle, and the refs inside it. Each ref is pickled as the 16 bytes of its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
-    #[serde(deserialize_with = "crate::wire::value")]
+    #[serde(with = "crate::wire::value")]
     pub bytes: Bytes,
     pub refs: Vec<ObjectId>,
 }

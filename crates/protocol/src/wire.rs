@@ -1,10 +1,11 @@
 //! The encoding of messages: postcard, one after another.
 
 use std::cell::RefCell;
+use std::io;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// A smaller value is cheaper to copy than to share.
 pub const SHARED_BYTES: usize = 256 << 10;
@@ -12,6 +13,8 @@ pub const SHARED_BYTES: usize = 256 << 10;
 thread_local! {
     /// The large batch that this thread is decoding, if any.
     static DECODING: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+    /// The large value that this thread is encoding, if any.
+    static ENCODING: RefCell<Option<Bytes>> = const { RefCell::new(None) };
 }
 
 /// Peers refuse each other unless this is equal. The marker's field changes the encoding.
@@ -21,9 +24,46 @@ pub const VERSION: &str = if cfg!(feature = "debugger") { "hopstep/1+debugger" }
 #[error("malformed message: {0}")]
 pub struct Malformed(#[from] postcard::Error);
 
-/// Appends `message` to a batch.
-pub fn encode<T: Serialize>(message: &T, batch: &mut Vec<u8>) {
+/// Appends `message` to a `Vec` or a `Batch`.
+pub fn encode<T: Serialize>(message: &T, batch: &mut impl io::Write) {
     postcard::to_io(message, batch).expect("every message has an encoding");
+}
+
+/// Encoded messages that share their large values, so that a value with many readers is in memory once.
+#[derive(Default)]
+pub struct Batch {
+    /// The encoding, up to the end of the last large value.
+    pub pieces: Vec<Bytes>,
+    pub tail: Vec<u8>,
+}
+
+impl Batch {
+    pub fn extend_from_slice(&mut self, encoded: &[u8]) {
+        self.tail.extend_from_slice(encoded);
+    }
+}
+
+impl io::Write for Batch {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if bytes.len() >= SHARED_BYTES
+            && let Some(value) = ENCODING.take().filter(|value| std::ptr::eq(&value[..], bytes))
+        {
+            self.pieces.extend([std::mem::take(&mut self.tail).into(), value]);
+        } else {
+            self.extend_from_slice(bytes);
+        }
+        Ok(bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write(bytes).map(drop)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A message that travels alone.
@@ -64,21 +104,47 @@ pub fn decode_shared<T: DeserializeOwned>(batch: &Bytes) -> impl Iterator<Item =
     })
 }
 
-/// Decodes a field that may be large. A small part is copied, or it would keep all of its batch alive.
-pub(crate) fn value<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
-    let value = <&[u8]>::deserialize(deserializer)?;
-    let share = |batch: &Option<Bytes>| {
-        let batch = batch.as_ref().filter(|batch| value.len() > batch.len() / 2)?;
-        batch.as_ptr_range().contains(&value.as_ptr()).then(|| batch.slice_ref(value))
-    };
-    let shared = (value.len() >= SHARED_BYTES).then(|| DECODING.with_borrow(share));
-    Ok(shared.flatten().unwrap_or_else(|| Bytes::copy_from_slice(value)))
+/// Serde's view of a field that may be large. It tells `Batch` and `decode_shared` whose memory the bytes are.
+pub(crate) mod value {
+    use serde::{Deserializer, Serializer};
+
+    use super::{Bytes, DECODING, Deserialize, ENCODING, SHARED_BYTES};
+
+    pub fn serialize<S: Serializer>(value: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        if value.len() < SHARED_BYTES {
+            return serializer.serialize_bytes(value);
+        }
+        ENCODING.set(Some(value.clone()));
+        let written = serializer.serialize_bytes(value);
+        ENCODING.set(None);
+        written
+    }
+
+    /// A small part of a batch is copied, or it would keep all the rest alive.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        let value = <&[u8]>::deserialize(deserializer)?;
+        let share = |batch: &Option<Bytes>| {
+            let batch = batch.as_ref().filter(|batch| value.len() > batch.len() / 2)?;
+            batch.as_ptr_range().contains(&value.as_ptr()).then(|| batch.slice_ref(value))
+        };
+        let shared = (value.len() >= SHARED_BYTES).then(|| DECODING.with_borrow(share));
+        Ok(shared.flatten().unwrap_or_else(|| Bytes::copy_from_slice(value)))
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Payload;
+
+    #[test]
+    fn a_batch_shares_large_values_and_encodes_as_usual() {
+        let sent = [10, SHARED_BYTES].map(|size| Payload { bytes: vec![7; size].into(), refs: Vec::new() });
+        let mut batch = Batch::default();
+        encode(&sent, &mut batch);
+        assert_eq!([batch.pieces.concat(), batch.tail].concat(), encode_one(&sent));
+        assert_eq!(batch.pieces[1].as_ptr(), sent[1].bytes.as_ptr());
+    }
 
     #[test]
     fn only_a_value_that_fills_its_batch_shares_it() {

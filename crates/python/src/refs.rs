@@ -38,6 +38,12 @@ impl ObjectRef {
         if self.link.is_open() {
             return Ok(self.id);
         }
+        #[cfg(feature = "debugger")]
+        if hopstep_tracer::in_sandbox() {
+            return Err(PyRuntimeError::new_err(
+                "the debugger's expressions cannot read a ref: `p REF` or `describe` shows its value",
+            ));
+        }
         Err(PyRuntimeError::new_err(format!(
             "{} belongs to a client that has shut down, or to the process that this one was forked from",
             self.__repr__()

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::wire::Batch;
 use hopstep_protocol::{Identity, PeerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 pub(crate) use timers::PROBE_EVERY;
@@ -132,7 +133,7 @@ impl Peers {
     }
 
     /// The batch to append to. `None` if the driver has yet to learn that the channel it means has ended.
-    pub fn open_batch(&mut self, to: PeerId) -> Option<&mut Vec<u8>> {
+    pub fn open_batch(&mut self, to: PeerId) -> Option<&mut Batch> {
         if self.endings.contains_key(&to) {
             return None;
         }
