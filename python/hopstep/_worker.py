@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from hopstep import _core, _errors, _importer, _output  # noqa: F401
+from hopstep import _core, _errors, _importer, _output, _preload  # noqa: F401
 
 _start = threading.Thread.start
 _submit = ThreadPoolExecutor.submit
@@ -35,6 +35,7 @@ def _submit_for_task(
 
 
 def _prepare_worker() -> None:
+    _preload.prepare_worker()
     sys.stdout, sys.stderr = _output.TaskStream(sys.stdout), _output.TaskStream(sys.stderr)
 
 
@@ -42,6 +43,7 @@ def main() -> None:
     # A task has one slot, and numeric libraries would start a thread for each core in each worker.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     _importer.install()
+    _preload.install()
     sys.breakpointhook = _core.breakpoint
     threading.Thread.start = _start_for_task  # type: ignore[method-assign]
     ThreadPoolExecutor.submit = _submit_for_task  # type: ignore[method-assign, assignment]

@@ -31,7 +31,11 @@ struct Child {
 /// When the node goes, the process ends, and the kernel kills its workers.
 ///
 /// `fork` returns what `fork(2)` does: 0 in the child. Call this on the main thread, with no other running.
-pub fn serve(mut fork: impl FnMut() -> io::Result<i32>) -> io::Result<WorkerEnd> {
+/// `on_signal` is called when a signal has interrupted the wait.
+pub fn serve(
+    mut fork: impl FnMut() -> io::Result<i32>,
+    mut on_signal: impl FnMut(),
+) -> io::Result<WorkerEnd> {
     let socket = io::stdin().as_fd().try_clone_to_owned()?;
     rustix::net::sockopt::socket_type(&socket)
         .map_err(|_| io::Error::other("only a hopstep node can start a fork server"))?;
@@ -41,7 +45,7 @@ pub fn serve(mut fork: impl FnMut() -> io::Result<i32>) -> io::Result<WorkerEnd>
     let server = getpid();
     let mut children: Vec<Child> = Vec::new();
     loop {
-        if let Some(ended) = wait_for_event(&socket, &children)? {
+        if let Some(ended) = wait_for_event(&socket, &children, &mut on_signal)? {
             let Child { worker, pid, .. } = children.swap_remove(ended);
             report(&socket, &Report::Exited { worker, how: reap(pid) });
             continue;
@@ -71,10 +75,14 @@ pub fn serve(mut fork: impl FnMut() -> io::Result<i32>) -> io::Result<WorkerEnd>
 }
 
 /// Sleeps until a child has ended, and gives its index, or until the socket is readable.
-fn wait_for_event(socket: &OwnedFd, children: &[Child]) -> io::Result<Option<usize>> {
+fn wait_for_event(
+    socket: &OwnedFd,
+    children: &[Child],
+    on_signal: &mut impl FnMut(),
+) -> io::Result<Option<usize>> {
     let all = children.iter().map(|child| &child.pidfd).chain([socket]);
     let mut watched: Vec<_> = all.map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
-    retry_on_intr(|| poll(&mut watched, None))?;
+    retry_on_intr(|| poll(&mut watched, None).inspect_err(|_| on_signal()))?;
     Ok(watched[..children.len()].iter().position(|child| !child.revents().is_empty()))
 }
 

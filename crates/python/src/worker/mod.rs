@@ -58,7 +58,8 @@ struct Incoming {
 #[pyfunction]
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     let fork = || Ok::<i32, io::Error>(imported!(py, "os", "fork")?.call0()?.extract()?);
-    let WorkerEnd { sender, mut receiver, signals } = hopstep_ring::serve(fork)?;
+    let on_signal = || py.check_signals().unwrap_or_else(|error| error.write_unraisable(py, None));
+    let WorkerEnd { sender, mut receiver, signals } = hopstep_ring::serve(fork, on_signal)?;
     let first = loop {
         let seen = signals.rings();
         match receiver.try_recv().map_err(io::Error::other)? {
