@@ -161,9 +161,6 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
         (None, Some(hit)) => (Reason::Breakpoint(hit.ids), hit.line),
         (None, None) => return Ok(()),
     };
-    if frame.is_loading()? {
-        return Ok(());
-    }
     let Some(mut scene) = Scene::of_thread(py, me)? else { return Ok(()) };
     scene.show_line(line);
     stop::pause_here(py, scene, reason, step)

@@ -67,9 +67,6 @@ impl Scene {
     pub fn of_running(py: Python<'_>, thread: ThreadHandle) -> PyResult<Option<Self>> {
         let is_users = |frame: &Live<'_>| frame.code().origin().is_ok_and(|origin| origin == Origin::User);
         let innermost = Live::of_thread(py, thread).and_then(|frame| frame.outwards().find(is_users));
-        if innermost.as_ref().map_or(Ok(false), Live::is_loading)? {
-            return Ok(None);
-        }
         Self::new(py, stack_from(innermost)?, Standing::InLine)
     }
 
