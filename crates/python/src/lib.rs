@@ -88,8 +88,8 @@ mod _core {
         main,
         refs::{_ref, ObjectRef},
         waits::{cancel, cluster_resources, get, nodes, put, wait, when_ready, withdraw},
+        worker::attempts::{TaskContext, current, owned, unowned},
         worker::output::print_for_task,
-        worker::owner::{TaskContext, current, owned, unowned},
         worker::serve,
     };
 

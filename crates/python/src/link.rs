@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::client::{self, ClientPort};
-use crate::worker::{Attempt, Worker, owner};
+use crate::worker::{Attempt, Worker, attempts};
 
 /// Locked only with Python's lock held, so a fork never finds it taken.
 static CURRENT: Mutex<Option<Arc<Link>>> = Mutex::new(None);
@@ -155,7 +155,7 @@ impl Caller {
     }
 
     pub fn on(link: Arc<Link>) -> PyResult<Self> {
-        let attempt = if link.is_worker() { Some(owner::required()?) } else { None };
+        let attempt = if link.is_worker() { Some(attempts::required()?) } else { None };
         Ok(Self { link, attempt })
     }
 

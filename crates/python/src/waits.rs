@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Received};
 use crate::refs::ObjectRef;
-use crate::worker::owner;
+use crate::worker::attempts;
 use crate::{errors, options};
 
 /// A `wait` for more refs than this is answered, if it can be, from what earlier ones have found.
@@ -53,7 +53,7 @@ fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult
         request: caller.new_request(),
         objects,
         timeout,
-        aside: slot == Slot::Kept || owner::is_side_thread(),
+        aside: slot == Slot::Kept || attempts::is_side_thread(),
         #[cfg(feature = "debugger")]
         marking,
     };

@@ -60,7 +60,7 @@ impl ClientPort {
 
     pub fn ask(&self, py: Python<'_>, request: RequestId, message: FromWorker) -> PyResult<Reply> {
         let inbox = Inbox::new();
-        self.replies.expect(request, Asker::Thread(inbox.clone()));
+        self.replies.await_reply(request, Asker::Thread(inbox.clone()));
         let mut unsent = Some(message);
         loop {
             let answer = py.detach(|| {
@@ -89,7 +89,7 @@ impl ClientPort {
     }
 
     pub fn ask_later(&self, request: RequestId, message: FromWorker, callback: Py<PyAny>) {
-        self.replies.expect(request, Asker::Callback(callback));
+        self.replies.await_reply(request, Asker::Callback(callback));
         self.send(message);
     }
 

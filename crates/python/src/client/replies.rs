@@ -38,7 +38,7 @@ pub struct Replies {
 }
 
 impl Replies {
-    pub fn expect(&self, request: RequestId, asker: Asker) {
+    pub fn await_reply(&self, request: RequestId, asker: Asker) {
         let mut askers = self.askers.lock();
         match self.check_open() {
             Ok(()) => drop(askers.insert(request, asker)),

@@ -16,13 +16,13 @@ use super::stop::StopHandle;
 /// How often a wait looks for Ctrl-C.
 const SIGNAL_CHECK: Duration = Duration::from_millis(50);
 
-pub(super) struct Caller {
+pub(super) struct OpenSession {
     pub session: Session,
     /// After an ambiguous `into`, the user's stop stands for the pause that the parent got to.
     successors: Mutex<FxHashMap<StopKey, Arc<Stop>>>,
 }
 
-impl Caller {
+impl OpenSession {
     pub fn new(session: Session) -> Self {
         Self { session, successors: Mutex::default() }
     }
@@ -50,7 +50,7 @@ impl Caller {
     }
 
     pub fn handle(self: &Arc<Self>, stop: Arc<Stop>) -> StopHandle {
-        StopHandle { caller: self.clone(), first: stop }
+        StopHandle { open: self.clone(), first: stop }
     }
 
     pub fn current(&self, first: &Arc<Stop>) -> Arc<Stop> {

@@ -11,7 +11,7 @@ use hopstep_session::{CatchSpec, Hits, Options, PointSpec, Session, SessionRoute
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-use self::calls::{Caller, parse, seconds};
+use self::calls::{OpenSession, parse, seconds};
 use self::records::{CatchRecord, EventRecord, PointRecord, SessionRecord, TaskRecord};
 use self::stop::StopHandle;
 
@@ -24,17 +24,17 @@ pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.py().import("atexit")?.call_method1("register", (wrap_pyfunction!(detach_all, module)?,)).map(drop)
 }
 
-static OPEN: Mutex<Vec<Weak<Caller>>> = Mutex::new(Vec::new());
+static OPEN: Mutex<Vec<Weak<OpenSession>>> = Mutex::new(Vec::new());
 
 /// Python need not free a session as it exits, and then its tasks would stay paused for the grace time.
 #[pyfunction]
 fn detach_all(py: Python<'_>) {
     let open = std::mem::take(&mut *OPEN.lock());
-    py.detach(|| open.iter().filter_map(Weak::upgrade).for_each(|caller| caller.session.detach()));
+    py.detach(|| open.iter().filter_map(Weak::upgrade).for_each(|handle| handle.session.detach()));
 }
 
 #[pyclass(frozen, module = "hopstep._core")]
-struct SessionHandle(Arc<Caller>);
+struct SessionHandle(Arc<OpenSession>);
 
 /// The marking that `mark` replaced.
 #[pyclass(frozen, module = "hopstep._core")]
@@ -74,11 +74,11 @@ impl SessionHandle {
         };
         let options = Options { cluster, node, tool: false, sources };
         let session = py.detach(|| Session::connect(options)).map_err(|error| calls::raise(py, error))?;
-        let caller = Arc::new(Caller::new(session));
+        let handle = Arc::new(OpenSession::new(session));
         let mut open = OPEN.lock();
-        open.retain(|caller| caller.strong_count() > 0);
-        open.push(Arc::downgrade(&caller));
-        Ok(Self(caller))
+        open.retain(|handle| handle.strong_count() > 0);
+        open.push(Arc::downgrade(&handle));
+        Ok(Self(handle))
     }
 
     #[getter]

@@ -6,12 +6,12 @@ use hopstep_session::{Motion, Reason, Stop, Target};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use super::calls::{Caller, seconds};
+use super::calls::{OpenSession, seconds};
 use super::records::{FrameRecord, RefRecord, VariableRecord};
 
 #[pyclass(frozen, module = "hopstep._core")]
 pub(super) struct StopHandle {
-    pub caller: Arc<Caller>,
+    pub open: Arc<OpenSession>,
     pub first: Arc<Stop>,
 }
 
@@ -40,12 +40,12 @@ struct StopRecord {
 
 impl StopHandle {
     fn stop(&self) -> Arc<Stop> {
-        self.caller.current(&self.first)
+        self.open.current(&self.first)
     }
 
     fn go(&self, py: Python<'_>, motion: Motion, timeout: Option<f64>) -> PyResult<Self> {
         let timeout = timeout.map(seconds).transpose()?;
-        self.caller.stop(py, |session| session.step(self.stop().key, motion, timeout))
+        self.open.stop(py, |session| session.step(self.stop().key, motion, timeout))
     }
 }
 
@@ -101,18 +101,18 @@ impl StopHandle {
     }
 
     fn resume(&self, py: Python<'_>) -> PyResult<()> {
-        self.caller.call(py, |session| session.resume(self.stop().key))
+        self.open.call(py, |session| session.resume(self.stop().key))
     }
 
     fn backtrace(&self, py: Python<'_>) -> PyResult<Vec<FrameRecord>> {
         let stop = self.stop();
-        self.caller.call(py, |session| session.check(stop.key))?;
+        self.open.call(py, |session| session.check(stop.key))?;
         Ok(stop.backtrace().into_iter().map(Into::into).collect())
     }
 
     /// Also gives whether they are live.
     fn locals(&self, py: Python<'_>, frame: usize) -> PyResult<(Vec<(String, String)>, bool)> {
-        let scope = self.caller.call(py, |session| session.locals(self.stop().key, frame))?;
+        let scope = self.open.call(py, |session| session.locals(self.stop().key, frame))?;
         Ok((
             scope.variables.into_iter().map(|variable| (variable.name, variable.display)).collect(),
             scope.live,
@@ -120,7 +120,7 @@ impl StopHandle {
     }
 
     fn eval(&self, py: Python<'_>, expression: &str, frame: usize) -> PyResult<String> {
-        let scope = self.caller.call(py, |session| session.eval(self.stop().key, frame, expression))?;
+        let scope = self.open.call(py, |session| session.eval(self.stop().key, frame, expression))?;
         Ok(scope.variables.into_iter().map(|variable| variable.display).collect())
     }
 
@@ -133,22 +133,21 @@ impl StopHandle {
         count: u32,
     ) -> PyResult<Vec<VariableRecord>> {
         let range = start..start.saturating_add(count);
-        let scope = self
-            .caller
-            .call(py, |session| session.children(self.stop().key, frame, expression, &[], range))?;
+        let scope =
+            self.open.call(py, |session| session.children(self.stop().key, frame, expression, &[], range))?;
         Ok(scope.variables.into_iter().map(Into::into).collect())
     }
 
     fn describe(&self, py: Python<'_>, expression: &str, frame: usize) -> PyResult<RefRecord> {
         let key = self.stop().key;
-        let scope = self.caller.call(py, |session| session.eval(key, frame, expression))?;
+        let scope = self.open.call(py, |session| session.eval(key, frame, expression))?;
         let object = scope.variables.iter().find_map(|variable| variable.object);
         let object = object.ok_or_else(|| PyValueError::new_err(format!("{expression} is not a ref")))?;
-        self.caller.call(py, |session| session.describe(key, frame, object)).map(Into::into)
+        self.open.call(py, |session| session.describe(key, frame, object)).map(Into::into)
     }
 
     fn source(&self, py: Python<'_>, file: Option<&str>) -> PyResult<String> {
         let stop = self.stop();
-        self.caller.call(py, |session| session.source(stop.key, file.unwrap_or(&stop.file)))
+        self.open.call(py, |session| session.source(stop.key, file.unwrap_or(&stop.file)))
     }
 }

@@ -1,7 +1,7 @@
 //! A worker process: its link to the node, its control thread and its pool of task threads.
 
+pub mod attempts;
 pub mod output;
-pub mod owner;
 mod slot;
 mod task;
 
@@ -10,10 +10,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
+pub use attempts::Attempt;
 use hopstep_protocol::worker::{Ending, FromWorker, Reply, RequestId, ToWorker};
 use hopstep_protocol::{BlobId, Ticket};
 use hopstep_ring::{Receiver, Sender, Signals, WorkerEnd};
-pub use owner::Attempt;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -132,7 +132,7 @@ impl Worker {
     ) -> PyResult<Reply> {
         let me = Inbox::new();
         attempt.check_alive(py)?;
-        self.schedule.lock().expect(request, attempt.ticket, slot, Asker::Thread(me.clone()));
+        self.schedule.lock().await_reply(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
         match py.detach(|| self.sleep(&me)) {
             Wake::Reply(reply) => Ok(reply),
@@ -147,7 +147,7 @@ impl Worker {
         message: &FromWorker,
         callback: Py<PyAny>,
     ) {
-        self.schedule.lock().expect(request, by, Slot::Freed, Asker::Callback(callback));
+        self.schedule.lock().await_reply(request, by, Slot::Freed, Asker::Callback(callback));
         self.post(message);
         self.reschedule(None);
     }

@@ -5,7 +5,7 @@ use hopstep_protocol::worker::FromWorker;
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 
-use super::{Attempt, Worker, owner};
+use super::{Attempt, Worker, attempts};
 
 /// The most text in one message. A longer line goes in pieces.
 const PIECE_BYTES: usize = 64 << 10;
@@ -18,7 +18,8 @@ pub struct Unsent([String; 2]);
 #[pyfunction]
 pub fn print_for_task(is_stderr: bool, text: &Bound<'_, PyString>, flush: bool) -> bool {
     let worker = Worker::get().filter(|worker| worker.link().is_open());
-    let (Some(worker), Some(attempt)) = (worker, owner::attempt().filter(|it| !it.has_ended())) else {
+    let (Some(worker), Some(attempt)) = (worker, attempts::of_this_thread().filter(|it| !it.has_ended()))
+    else {
         return false;
     };
     let stream = if is_stderr { Stream::Stderr } else { Stream::Stdout };

@@ -126,7 +126,7 @@ impl Schedule {
         }
     }
 
-    pub fn expect(&mut self, request: RequestId, by: Ticket, slot: Slot, asker: Asker) {
+    pub fn await_reply(&mut self, request: RequestId, by: Ticket, slot: Slot, asker: Asker) {
         let Some(live) = self.live.get_mut(&by) else { return self.tell(asker, Wake::Over) };
         live.requests.push(request);
         self.requests.insert(request, Request { by, slot, asker });

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyInt, PyTuple};
 use smallvec::SmallVec;
 
-use super::owner::Working;
+use super::attempts::Working;
 use super::{Attempt, Worker, die, output};
 use crate::function::RemoteFunction;
 use crate::pickling::{self, Pickled, Received};

@@ -138,12 +138,12 @@ impl Drop for Working {
     }
 }
 
-pub fn attempt() -> Option<Arc<Attempt>> {
+pub fn of_this_thread() -> Option<Arc<Attempt>> {
     OWNER.with_borrow(|owner| owner.as_ref().map(|owner| owner.attempt.clone()))
 }
 
 pub fn required() -> PyResult<Arc<Attempt>> {
-    attempt().ok_or_else(|| {
+    of_this_thread().ok_or_else(|| {
         PyRuntimeError::new_err("this thread belongs to no task: start it from a task, with threading.Thread")
     })
 }
@@ -178,7 +178,7 @@ impl Owned {
 /// Binds `callable` to the calling thread's attempt, if it has one.
 #[pyfunction]
 pub fn owned(py: Python<'_>, callable: Py<PyAny>) -> PyResult<Py<PyAny>> {
-    match attempt() {
+    match of_this_thread() {
         Some(attempt) => Ok(Py::new(py, Owned { attempt, callable })?.into_any()),
         None => Ok(callable),
     }
@@ -225,7 +225,7 @@ impl TaskContext {
 /// The task that this thread works for.
 #[pyfunction]
 pub fn current() -> PyResult<TaskContext> {
-    let (Some(attempt), Some(worker)) = (attempt(), Worker::get()) else {
+    let (Some(attempt), Some(worker)) = (of_this_thread(), Worker::get()) else {
         return Err(PyRuntimeError::new_err("current() works only inside a task"));
     };
     Ok(TaskContext::new(
