@@ -8,10 +8,7 @@ import pytest
 
 import hopstep
 from hopstep.debug import StillWaiting
-from support import eventually, line_of, location_of
-
-PATIENCE = 30
-"""For what must happen, but has no promised deadline."""
+from support import PATIENCE, eventually, line_of, location_of
 
 
 def at(mark, source=debuggees):
@@ -24,20 +21,6 @@ def line(mark, source=debuggees):
 
 def result(ref):
     return hopstep.get(ref, timeout=PATIENCE)
-
-
-def launch(session, task, *args, **kwargs):
-    with session.marking():
-        return task.remote(*args, **kwargs)
-
-
-def stop_in(session, location, task, *args, **kwargs):
-    """Launches `task`, and returns its ref and first stop, with the breakpoint removed."""
-    point = session.break_at(location)
-    ref = launch(session, task, *args, **kwargs)
-    stop = session.wait(PATIENCE)
-    point.remove()
-    return ref, stop
 
 
 def assert_no_stop(session, seconds=0.3):

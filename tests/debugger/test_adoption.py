@@ -5,11 +5,11 @@ import signal
 
 import pytest
 from debuggees import await_file, gated, gated_noted, note, noted, notes, relay
-from debugging import PATIENCE, assert_no_stop, at, event, kinds, launch, line, result, stop_in
+from debugging import assert_no_stop, at, event, kinds, line, result
 
 import hopstep
 from hopstep.debug import MachineLost, Session, StillWaiting
-from support import eventually
+from support import PATIENCE, eventually, launch, stop_in
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
 

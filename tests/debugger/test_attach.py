@@ -4,11 +4,11 @@ import time
 
 import pytest
 from debuggees import await_file, double, gated, parent, relay, triple
-from debugging import PATIENCE, assert_no_stop, at, event, launch, line, result, running_task
+from debugging import assert_no_stop, at, event, line, result, running_task
 
 import hopstep
 from hopstep.debug import JobTaken, Session, TaskFinished
-from support import eventually
+from support import PATIENCE, eventually, launch
 
 
 @hopstep.remote

@@ -7,22 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 import debuggees
 import pytest
 from debuggees import double, fail, fan, gated, parent, relay
-from debugging import (
-    PATIENCE,
-    assert_no_stop,
-    at,
-    event,
-    kinds,
-    launch,
-    line,
-    result,
-    running_task,
-    stop_in,
-)
+from debugging import assert_no_stop, at, event, kinds, line, result, running_task
 
 import hopstep
 from hopstep.debug import EvaluationError, NotPaused, Session, SessionClosed, StillWaiting
-from support import eventually
+from support import PATIENCE, eventually, launch, stop_in
 
 
 @hopstep.remote

@@ -9,11 +9,11 @@ from contextlib import contextmanager
 
 import pytest
 from debuggees import double, fan, gated, parent, relay
-from debugging import PATIENCE, at, launch, result, running_task, stop_in, within
+from debugging import at, result, running_task, within
 
 import hopstep
 from hopstep.debug import AmbiguousTarget, Session, SessionClosed, StillWaiting
-from support import environment, eventually
+from support import PATIENCE, environment, eventually, launch, stop_in
 
 
 def test_with_stops_that_were_never_collected(s):

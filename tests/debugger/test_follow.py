@@ -5,11 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from debuggees import await_file, descend, double, fail, gated, parent, relay, triple
-from debugging import PATIENCE, assert_no_stop, at, event, line, result, stop_in
+from debugging import assert_no_stop, at, event, line, result
 
 import hopstep
 from hopstep.debug import StillWaiting, TaskFinished
-from support import eventually
+from support import PATIENCE, eventually, stop_in
 
 
 @hopstep.remote

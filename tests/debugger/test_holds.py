@@ -5,10 +5,11 @@ import time
 
 import pytest
 from debuggees import double, gated, nap, noted, notes, relay, triple
-from debugging import PATIENCE, at, event, launch, result, stop_in
+from debugging import at, event, result
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError, TaskCancelledError, TaskTimeoutError
+from support import PATIENCE, launch, stop_in
 
 LIMIT = 2.0
 PAUSE = 3.0

@@ -10,11 +10,11 @@ import debuggees
 import numpy as np
 import pytest
 from debuggees import await_file, double, fan, gated, noted, notes, parent, triple
-from debugging import PATIENCE, assert_no_stop, at, launch, line, result, stop_in
+from debugging import assert_no_stop, at, line, result
 
 import hopstep
 from hopstep.debug import AmbiguousTarget, Session, StillWaiting, TaskFinished
-from support import eventually
+from support import PATIENCE, eventually, launch, stop_in
 
 
 @hopstep.remote

@@ -7,10 +7,11 @@ import time
 
 import pytest
 from debuggees import double, gated, noted, notes, parent, relay
-from debugging import PATIENCE, assert_no_stop, at, event, kinds, launch, result, stop_in, within
+from debugging import assert_no_stop, at, event, kinds, result, within
 
 import hopstep
 from hopstep.debug import MachineLost, StillWaiting
+from support import PATIENCE, launch, stop_in
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
 

@@ -4,11 +4,11 @@ import random
 
 import pytest
 from debuggees import descend, fan, parent, relay
-from debugging import PATIENCE, at, result
+from debugging import at, result
 
 import hopstep
 from hopstep.debug import AmbiguousTarget, Session, StillWaiting, TaskFinished
-from support import eventually
+from support import PATIENCE, eventually
 
 ROUNDS = 25
 # The short ones end while the step's messages are still on their way.

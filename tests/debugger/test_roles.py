@@ -2,11 +2,11 @@
 
 import pytest
 from debuggees import double, gated
-from debugging import at, result, running_task, stop_in
+from debugging import at, result, running_task
 
 import hopstep
 from hopstep.debug import Forbidden, JobTaken, Session
-from support import run_hopstep
+from support import run_hopstep, stop_in
 
 
 @pytest.fixture

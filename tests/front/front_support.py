@@ -9,12 +9,11 @@ import sys
 import threading
 from pathlib import Path
 
-from support import HOPSTEP, environment, eventually, line_of, run_hopstep
+from support import HOPSTEP, PATIENCE, environment, eventually, line_of, run_hopstep
 
 PROGRAMS = Path(__file__).parent / "programs"
 ROUTES, LEGS, TROUBLE = (PROGRAMS / name for name in ("routes.py", "legs.py", "trouble.py"))
 TASK_ID = r"[0-9a-f]{16}-[0-9a-f]+"
-PATIENCE = 30
 
 
 def at(file: Path, marker: str) -> str:

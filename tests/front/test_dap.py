@@ -7,9 +7,9 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from front_support import LEGS, PATIENCE, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job
+from front_support import LEGS, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job
 
-from support import eventually, examples, is_running, line_of, run_script
+from support import PATIENCE, eventually, examples, is_running, line_of, run_script
 
 
 @pytest.fixture

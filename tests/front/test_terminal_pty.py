@@ -7,9 +7,9 @@ from subprocess import PIPE
 
 import pexpect
 import pytest
-from front_support import PATIENCE, ROUTES, TROUBLE, at, listed
+from front_support import ROUTES, TROUBLE, at, listed
 
-from support import HOPSTEP, environment, eventually, is_running, run_hopstep, run_script
+from support import HOPSTEP, PATIENCE, environment, eventually, is_running, run_hopstep, run_script
 
 UP = "\x1b[A"
 

@@ -3,12 +3,14 @@
 from .cluster import Cluster, Node
 from .manual import PAGES, ROOT, examples
 from .processes import HOPSTEP, environment, is_running, run_hopstep, run_script
+from .sessions import launch, stop_in
 from .source import line_of, location_of
-from .waiting import eventually
+from .waiting import PATIENCE, eventually
 
 __all__ = [
     "HOPSTEP",
     "PAGES",
+    "PATIENCE",
     "ROOT",
     "Cluster",
     "Node",
@@ -16,8 +18,10 @@ __all__ = [
     "eventually",
     "examples",
     "is_running",
+    "launch",
     "line_of",
     "location_of",
     "run_hopstep",
     "run_script",
+    "stop_in",
 ]

@@ -6,6 +6,9 @@ from typing import TypeVar
 
 T = TypeVar("T")
 
+PATIENCE = 30
+"""For what must happen, but has no promised deadline."""
+
 
 def eventually(probe: Callable[[], T], timeout: float = 20.0, what: str = "") -> T:
     """Calls `probe` until it returns something true, and returns that."""

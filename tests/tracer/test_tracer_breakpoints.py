@@ -6,10 +6,10 @@ import time
 
 import pytest
 import stepped
-from tracing import launch, marker_of, place, stop_at
+from tracing import marker_of, place, stop_at
 
 import hopstep
-from support import eventually
+from support import eventually, launch
 
 
 def check_stops(session, ref, expected, expression="None"):

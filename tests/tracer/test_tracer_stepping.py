@@ -5,11 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import stepped
-from tracing import launch, marker_of, place, stop_at
+from tracing import marker_of, place, stop_at
 
 import hopstep
 from hopstep.debug import AmbiguousTarget
-from support import eventually
+from support import eventually, launch
 
 # Each: the task, its argument, where it first stops, the steps, and its result.
 WALKS = {

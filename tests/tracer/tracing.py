@@ -2,7 +2,7 @@
 
 import inspect
 
-from support import line_of
+from support import line_of, stop_in
 
 
 def marker_of(stop):
@@ -18,15 +18,7 @@ def place(task, marker):
     return f"{file}:{line_of(file, marker)}"
 
 
-def launch(session, task, *args):
-    with session.marking():
-        return task.remote(*args)
-
-
 def stop_at(session, marker, task, *args):
     """Runs `task` to a marked line. Returns the stop and the ref, and leaves no breakpoint."""
-    point = session.break_at(place(task, marker))
-    ref = launch(session, task, *args)
-    stop = session.wait(20)
-    point.remove()
+    ref, stop = stop_in(session, place(task, marker), task, *args)
     return stop, ref
