@@ -127,6 +127,7 @@ pub async fn remember_voters(life: Arc<Life>) {
                 std::fs::create_dir_all(&folder)?;
                 let mut file = tempfile::NamedTempFile::new_in(folder)?;
                 file.write_all(text.as_bytes())?;
+                file.as_file().sync_all()?;
                 Ok(file.persist(path)?)
             });
             if let Err(why) = writing.await {

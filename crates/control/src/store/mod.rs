@@ -65,11 +65,9 @@ impl Store {
         let file = |name, cache| Database::builder().set_cache_size(cache).create(draft.join(name));
         let log = Log::create(file(LOG_FILE, LOG_CACHE_BYTES)?, cluster)?;
         let machine = Machine::open(file(STATE_FILE, STATE_CACHE_BYTES)?)?;
+        File::open(&draft)?.sync_all()?;
         fs::rename(&draft, folder)?;
-        // The store, `control/`, the data folder and its parent: each may hold a new name.
-        for holder in std::path::absolute(folder)?.ancestors().take(4) {
-            File::open(holder)?.sync_all()?;
-        }
+        sync_holders(folder)?;
         Ok(Self { cluster, log, machine, folder: folder.to_owned() })
     }
 
@@ -80,6 +78,7 @@ impl Store {
         }
         if folder.try_exists()? {
             fs::rename(folder, &draft)?;
+            sync_holders(folder)?;
             fs::remove_dir_all(&draft)?;
         }
         Ok(())
@@ -106,6 +105,19 @@ impl Store {
 
 /// An inode, and its birth time where the file system keeps one.
 type FileId = (u64, Option<SystemTime>);
+
+/// Any folder above may be new too. One that cannot be read is not ours, so it is not new.
+fn sync_holders(folder: &Path) -> io::Result<()> {
+    for holder in std::path::absolute(folder)?.ancestors().skip(1) {
+        match File::open(holder).and_then(|holder| holder.sync_all()) {
+            // A file system such as squashfs has nothing to sync.
+            Err(why)
+                if matches!(why.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput) => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
+}
 
 fn draft_of(folder: &Path) -> PathBuf {
     folder.with_extension("draft")
