@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+import hopstep
 from support import eventually
 
 PRINTER = """
@@ -44,3 +45,17 @@ def test_printing_that_nobody_reads_is_dropped_past_the_limit(write_script, tmp_
     assert 60 << 20 < len(printed) < 140 << 20
     assert b"some text is dropped" in errors
     assert errors.endswith(b"done\n")
+
+
+def test_endless_recursion_is_refused(make_cluster):
+    @hopstep.remote
+    def descend():
+        return descend.remote()
+
+    make_cluster(1, 1)
+    ref, levels = descend.remote(), 0
+    with pytest.raises(hopstep.exceptions.RefusedError, match="more than 10000 deep"):
+        while True:
+            ref = hopstep.get(ref, timeout=30)
+            levels += 1
+    assert levels == 10_001

@@ -13,6 +13,8 @@ pub const MAX_CODE_BYTES: usize = 32 << 20;
 /// The most printing that waits in one place for a slow reader. Past it, text is dropped.
 pub const MAX_WAITING_PRINT_BYTES: usize = 64 << 20;
 pub const MAX_RETURNS: u32 = 10_000;
+/// How far below its job's top a task may be. Each waiting ancestor keeps a thread, so endless recursion must end.
+pub const MAX_DEPTH: u32 = 10_000;
 /// The most tasks that one worker has been offered and has not yet started.
 pub const SEATS: usize = 64;
 

@@ -1,5 +1,6 @@
 //! The owner's side of a task: its arguments, its attempts and its results.
 
+use hopstep_protocol::limits::MAX_DEPTH;
 use hopstep_protocol::peer::{Abort, Estate, Message, Verdict};
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
@@ -81,6 +82,10 @@ impl<H: Host> Runtime<H> {
         self.own(Owned::new(Spec { call: launch.call, job, depth }, Some(by)));
         if unwanted {
             return self.abort_task(task, Abort::Cancelled);
+        }
+        if depth > MAX_DEPTH {
+            let why = format!("tasks are nested more than {MAX_DEPTH} deep, which is the limit");
+            return self.fail(task, Outcome::Failed(Failure::Refused, why));
         }
         #[cfg(feature = "debugger")]
         self.mark_launch(by, task, launch.debug);
