@@ -6,7 +6,7 @@ CPython and pickle and 10% in our own code there. So wake-ups are the cost that 
 
 **Choice.** Pooled threads, with no scheduler thread. A thread that has nothing to do reads the ring itself and gives out
 the slot, often to itself, so leaves run back to back. While no task runs, the last thread to go to sleep watches the
-ring, even if it is a blocked parent: its own reply then costs one wake-up and no hand-over. Greenlets were not built,
+ring, even if it is a blocked parent: its own reply then costs one wake-up and no hand-over. Greenlets lost (journal 67),
 as they share `threading.local` and `RLock` between live tasks.
 
 **Tried.** Each variant was a one-line switch in one release build without the debugger, never committed. One node,
