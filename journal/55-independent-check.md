@@ -1,0 +1,60 @@
+# A check from outside
+
+This is a model-made check. Its author read the promises, the interface, the README and `docs/`, and none of the
+product's source or tests other than the shared fixtures. The promises that it listed are in
+[docs/promises.md](../docs/promises.md). All of it ran on one shared 32-core host, with development builds, at load
+averages of 26 to 177. A sleeping thread in the fault runs woke at most 0.24 s late, so starvation explains no finding.
+
+## Two methods
+
+**Probes.** About 430 cases of a few lines, each aimed at one sentence of the interface, on Python 3.11, and most on 3.14
+and 3.12 too. They took minutes to write and found the most. Those that found a fault in a promise are kept in
+`tests/promises/test_promise_corners.py`. The rest mostly repeat other tests, and were dropped.
+
+**Fault runs**, judged by their record. They found what needs two faults in one pause, which the probes had not thought of.
+
+| seeds | episodes each | build | outcome |
+|---|---|---|---|
+| 1 to 4 | 17 | 2a7215e | findings 10 to 12 |
+| 5 to 9 | 34 | bb0452a | finding 10 twice. Reformatting the workload during the runs moved its lines, which voided the landings of their last minute |
+| 10 to 13 | 34 | e083c28 | void: the host's disk filled up |
+| 10 to 12 | 34 | fe36aec | finding 10 four times |
+| 4, 13 to 15 | 34 | 27d75dc | 13 to 15 clean; finding 14 in seed 4 |
+
+A run of 34 episodes takes 4 to 5 minutes. It has about 330 debugged jobs, 260 steps by `into` or `follow`, 12,000 reads
+of refs, and 1,100 saved jobs, each read through six nodes at the end. No run had a wrong landing that the reformatting
+does not explain, a changed ref, a lost or changed saved result, a hang, or a line run by a replaced attempt.
+
+## Findings
+
+| | what happened | outcome |
+|---|---|---|
+| 1 | Losing two ancestors, with a live one between them, started a second copy of the paused task | fixed, with a test |
+| 2 | A marked neighbour that held the interpreter's lock in C blocked `locals`, and after its own timeout stranded the paused task | fixed, with tests |
+| 3 | `job.result(timeout=2)` fired during a pause when the saved job's owner froze | fixed, with a test |
+| 4 | A pause between two launches decided their race | fixed, with a test |
+| 5 | A pause before `wait(timeout=0.3)` let a 2 s task be ready | fixed |
+| 6 | `follow` missed a reader that used `ref.future()` | fixed, with a test |
+| 7 | A paused task was rerun when the machine of its finished parent, which had returned its ref, died | fixed, with a test |
+| 8 | `into` ignores launches on other threads. An expression cannot read through the task's open file. A `wait` elsewhere before an attach counts as a read. On 3.11 a slowed timeout lets a loop that runs by the clock finish | stated as limits |
+| 9 | Unclear messages: two that were no sentences, and "machine lost" for a debugger that had itself been frozen | reported |
+| 10 | Losing a paused task together with its grandparent made the orphaned parent retry it 6,527 times in 7 s | fixed, with a test and a rule |
+| 11 | Losing a saved job's owner and a paused task's parent together started a second copy | not seen after the fix of 1 |
+| 12 | `into` a frozen machine gave `TaskFinished`, as the parent's 2 s timeout fired first | fixed, with a test |
+| 13 | A session sees a stop before its holds have reached the callers. Freezing a machine on the way at once let a 2 s timeout fire in 5 of 16 tries, and in 0 of 20 with 0.3 s between | stated as a limit |
+| 14 | Two saved jobs ended for good in `TaskCancelledError`, which nobody asked for. In both, a paused task was adopted, lost its callers again and was adopted again | open: 24 direct tries and 5 short runs of that seed did not repeat it |
+
+## Where the check itself was wrong
+
+Four rules blamed the product for what no promise forbids. A second model read the changes, and had the last two narrowed.
+
+- A grandparent's `get` timed out while the parent waited for a *sibling* of the paused task, on a machine that was cut
+  off. The workload now waits for all siblings at once, and the rule covers the parent's timeouts too.
+- Opening a session was held to 5 s while its own machine was cut off. It now has 5 s from the cure.
+- Tasks that started after a detach were blamed for sharing production's processes. They are unmarked by then.
+- Timeouts were blamed when a cut already blocked the way from the paused task. They would have fired undebugged too.
+
+## Not checked
+
+Speed and the two 3% figures; pauses of more than 25 s; a real power cut, as a killed process keeps its unsynced writes; full
+disks and retention; the terminal and the editors; credentials.
