@@ -13,7 +13,17 @@ every step, and a second table of who waits for whom.
 The race needs no closing. A hold takes the same path that the task's result would take: executor to owner, owner to
 waiters, and on up. It sets out when the task pauses, which is before the result could have. So if a timer fires before
 the hold gets there, it would have fired before the result got there too, with no debugger at all. Holds are therefore
-plain messages that say "my pace is now this", and a stop is shown without waiting for them.
+plain messages that say "my pace is now this".
+
+## The second wrong guess: so nothing needs to wait
+
+That argument is about timers, and it holds while machines do. The independent check froze an ancestor's machine in the
+instant after a stop was shown. In 1 run of 8 the hold was still inside it, and the client's `get(timeout=2)` fired while
+the engineer was looking at the paused task. With the paused task's own machine frozen it was 4 of 8. An undebugged run
+would have timed out too, but the promise has no such exception.
+
+So a probe now follows the hold up the ancestors, and the stop is shown when the last node has answered, or after
+250 ms. It costs a hop for each level, and none for a top-level task. Timers still ask nobody.
 
 ## Two values, not one
 

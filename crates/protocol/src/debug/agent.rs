@@ -52,6 +52,13 @@ pub enum AgentMessage {
         attempt: u32,
         hold: Hold,
     },
+    /// Executor to owner, behind a pause's `Hold`, and so on up. The last node answers `origin` with `Probed`.
+    Probe {
+        task: TaskId,
+        origin: PeerId,
+        id: u64,
+    },
+    Probed(u64),
     /// To those who have asked for the object.
     Pace {
         object: ObjectId,

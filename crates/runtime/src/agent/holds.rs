@@ -2,7 +2,7 @@
 //!
 //! Each attempt, task, object and request goes at the slowest pace of what it waits for. A change travels the
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
-//! have fired with no debugger too, and nothing has to be acknowledged.
+//! have fired with no debugger too.
 
 use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
@@ -33,6 +33,7 @@ impl<H: Host> Runtime<H> {
                 Timed::Request(key) => self.settle_request(key),
             }
         }
+        self.pass_probes_on();
     }
 
     fn settle_attempt(&mut self, ticket: Ticket) {

@@ -16,17 +16,18 @@ mod marking;
 mod pace;
 mod places;
 mod race;
+mod showing;
 mod state;
 mod stops;
 mod subscriptions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 pub use adoption::Clearance;
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Notice, Progress, SessionRoute, StepError, StepId, ToTracer,
-    Token,
+    AgentMessage, Command, Debug, FromTracer, Notice, Paused, Progress, SessionRoute, StepError, StepId,
+    ToTracer, Token,
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
@@ -43,6 +44,9 @@ pub struct Agent {
     ended: VecDeque<PeerId>,
     /// Whatever may have changed its pace.
     unsettled: VecDeque<holds::Timed>,
+    /// Pauses whose holds are still on their way up, by their probes' ids.
+    unshown: BTreeMap<u64, Paused>,
+    probes: Vec<showing::Probe>,
     /// The objects that each `follow` has armed here.
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
     /// Steps that wait for `Armed`, and the workers that they come from.
@@ -56,6 +60,7 @@ pub struct Agent {
 pub enum Alarm {
     Fence(PeerId),
     Order(u64),
+    Show(u64),
     Cancel(Ticket),
     Orphan(Ticket),
     Kept(Ticket),
@@ -100,6 +105,8 @@ impl<H: Host> Runtime<H> {
     fn on_agent_message(&mut self, from: PeerId, message: AgentMessage) {
         match message {
             AgentMessage::Hold { task, attempt, hold } => self.take_hold(from, task, attempt, hold),
+            AgentMessage::Probe { task, origin, id } => self.take_probe(task, origin, id),
+            AgentMessage::Probed(id) => self.show(id),
             AgentMessage::Pace { object, pace } => self.take_pace(object, pace),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::Ended(session) => self.take_word_of_end(session),
@@ -141,6 +148,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),
+            Alarm::Show(id) => self.show(id),
             Alarm::Order(request) => _ = self.try_finish(request),
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),

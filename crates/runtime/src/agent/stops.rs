@@ -1,8 +1,7 @@
-//! Paused threads: showing them, moving them, asking about them, and what becomes of a step when its task ends.
+//! Paused threads: counting them, moving them, asking about them, and what becomes of a step when its task ends.
 
 use hopstep_protocol::debug::{
-    Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, Stopped, ToTracer,
-    Token,
+    Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, ToTracer, Token,
 };
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, PeerId, Ticket, WorkerId};
@@ -28,18 +27,15 @@ impl<H: Host> Runtime<H> {
         });
         // A thread that was paused in a sleep still has the worker's slot.
         self.make_way_for_pause(worker, ticket);
-        let attempt = self.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
-        let (Some(attempt), Some(who)) = (attempt, self.who(ticket)) else {
-            return self
-                .tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
-        };
-        let (job, marker) = (attempt.spec.job, attempt.debug.marker());
-        let (lineage, unattached) =
-            marker.map(|marker| (marker.lineage.clone(), marker.unattached)).unwrap_or_default();
-        self.relay(ticket, Notice::Paused(Box::new(Stopped { paused, who, job, lineage, unattached })));
+        if self.is_working(ticket) && self.route_of(ticket).is_some() {
+            self.show_when_held(paused);
+        } else {
+            self.tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
+        }
     }
 
     pub(super) fn note_resumed(&mut self, stop: StopId) {
+        self.show_stops_of(stop.ticket);
         if self.attempt_state(stop.ticket).is_some_and(|state| state.pauses.contains(&stop)) {
             self.change_attempt(stop.ticket, |state| state.pauses.retain(|other| *other != stop));
             self.end_wait(stop.ticket);
@@ -132,6 +128,7 @@ impl<H: Host> Runtime<H> {
         if self.attempt_state(ticket).is_none() {
             return verdict;
         }
+        self.show_stops_of(ticket);
         self.free_launches(ticket, None);
         self.end_step_of(ticket, verdict.as_ref());
         self.keep_for_adoption(ticket, verdict)
