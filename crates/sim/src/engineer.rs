@@ -17,6 +17,8 @@ const THOUGHTS_MS: [u64; 8] = [0, 1, 10, 10, 100, 1_000, 6_000, 90_000];
 /// How long someone who is tidying up lets the jobs run before giving up on them.
 const PATIENCE: Duration = Duration::from_secs(200);
 
+/// An orphan's result keeps its refs alive while it waits to be adopted, and a `follow` of one waits too.
+const KEPT_FOR: Duration = Duration::from_secs(65);
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Engineer {
@@ -229,7 +231,9 @@ impl Engineer {
         if cx.oracle.is_busy() {
             self.busy_at = cx.now;
         }
-        let is_over = cx.now > self.busy_at.max(self.tidying_since) + STEP_TIMEOUT;
+        let may_be_kept = cx.oracle.has_had_retries() && !self.engine.armed_steps().is_empty();
+        let is_over =
+            cx.now > self.busy_at.max(self.tidying_since) + if may_be_kept { KEPT_FOR } else { STEP_TIMEOUT };
         if self.farewell == Farewell::Tidy && !is_over {
             if cx.now > self.tidying_since.max(cx.oracle.last_request) + PATIENCE {
                 cx.oracle.report_hang();

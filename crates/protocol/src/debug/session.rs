@@ -61,8 +61,8 @@ pub enum Command {
         job: JobId,
         only: Option<TaskId>,
     },
-    /// Answers `Retrying`, once the subscribers have the survivors.
-    Retry(TaskId),
+    /// Answers `Retrying`, once the subscribers have the survivors. It names the last attempt so far.
+    Retry(TaskId, u32),
     /// Answers `Unsure`, unless the session has learned that the sender's attempts were retried.
     Sure(u64),
     /// Replaces the session's catches on this node. They lapse by themselves after `lasts`.

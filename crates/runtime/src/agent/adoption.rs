@@ -15,7 +15,7 @@ use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
 use super::Alarm;
 use crate::executor::{Attempt, outcomes_of, refs_in};
 use crate::objects::{Waiter, lost};
-use crate::owner::{Mishap, OwnedState, cancelled};
+use crate::owner::{Mishap, Owned, OwnedState, cancelled};
 use crate::{Host, Runtime};
 
 /// How long an orphan that is no longer paused, or its result, waits to be adopted.
@@ -97,8 +97,11 @@ impl<H: Host> Runtime<H> {
         self.change_task(task, |state| state.asking = true);
     }
 
-    pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId) {
-        if self.owned.get(&task).is_some_and(|owned| owned.debug.session() == Some(session)) {
+    pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId, last: u32) {
+        let is_asking =
+            |owned: &&mut Box<Owned>| owned.debug.session() == Some(session) && owned.peer().is_none();
+        if let Some(owned) = self.owned.get_mut(&task).filter(is_asking) {
+            owned.attempt = owned.attempt.max(last.saturating_add(1));
             let version = self.config_version(session).unwrap_or_default();
             self.open_gates(task, |state| {
                 state.asking = false;
@@ -366,10 +369,12 @@ impl<H: Host> Runtime<H> {
                 pairs.extend(zip(old.outcome.refs().to_vec(), new.outcome.refs()));
             }
         }
+        let after_loss = run.marker.as_ref().is_some_and(|marker| marker.after_loss);
         let mut aliased = Vec::new();
         for (old, &new) in pairs {
             let is_local = self.objects.get(&old).is_none_or(|object| object.task.is_some());
-            let is_needed = self.is_pending(old) || self.leads_to_lost_ref([old].into_iter());
+            // After a loss, news of it may not be here yet. Otherwise the old ref works, and others may hold it.
+            let is_needed = after_loss && self.is_pending(old) || self.leads_to_lost_ref([old].into_iter());
             if is_local || !is_needed || aliased.contains(&old) {
                 continue;
             }

@@ -26,9 +26,9 @@ impl<H: Host> Runtime<H> {
         let marker = Marker { passive: only.is_some(), ..Marker::new(self.welcome(session)) };
         let next =
             tops.into_iter().filter(|task| self.mark_running_task(*task, marker.clone(), only)).collect();
-        let saved =
-            self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).map(|it| (it.route, it.passive));
-        self.save_marker(job.0, saved);
+        // The top-level task may have ended while the refs in its result are still awaited.
+        let top = self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).unwrap_or(&marker);
+        self.save_marker(job.0, Some((top.route, top.passive)));
         self.notify(session, Notice::Attached { job, task: None, next });
     }
 

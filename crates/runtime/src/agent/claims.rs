@@ -172,6 +172,10 @@ impl<H: Host> Runtime<H> {
             return Err("the result has been read, by a task that another session has");
         }
         self.await_landing(ticket, Token { route, step });
+        if let Some(who) = self.who(ticket).filter(|_| self.attempts[&ticket].debug.is_paused()) {
+            let what = format!("the reader, {} (task {}), to be resumed", who.function, who.task);
+            self.report_waiting(Token { route, step }, None, what);
+        }
         Ok(())
     }
 

@@ -70,7 +70,7 @@ impl<H: Host> Runtime<H> {
 
     fn set_tokens(&mut self, objects: Vec<ObjectId>, token: Token) {
         self.report(token, Progress::Following(objects.len() as u32));
-        self.report_waiting(token, None, "a reader: the result is ready, and none has come".into());
+        self.report_waiting(token, None, "a reader of the result, which is ready".into());
         let mut producer = None;
         for &id in &objects {
             let Some(object) = self.objects.get_mut(&id) else { continue };
@@ -110,7 +110,7 @@ impl<H: Host> Runtime<H> {
             self.report_waiting(
                 token,
                 Some(to),
-                format!("a reader: the result is wanted on {}", self.peers.name_of(to)),
+                format!("a reader of the result, which is wanted on {}", self.peers.name_of(to)),
             );
         }
     }

@@ -175,7 +175,10 @@ impl<H: Host> Runtime<H> {
     pub(super) fn await_landing(&mut self, ticket: Ticket, token: Token) {
         let entry = self.attempt_state(ticket).and_then(|state| state.entry.as_ref()?.0);
         self.displace(entry.map(|step| Token { step, ..token }), token);
-        self.change_attempt(ticket, |state| (state.step, state.awaits_landing) = (Some(token.step), true));
+        self.change_attempt(ticket, |state| {
+            (state.step, state.awaits_landing) = (Some(token.step), true);
+            state.landings.push(token.step);
+        });
     }
 
     fn displace(&mut self, earlier: Option<Token>, by: Token) {

@@ -162,7 +162,7 @@ impl<H: Host> Runtime<H> {
         watch.lag.set_pace(Pace::Normal, self.now);
         watch.resolved_at = Some(self.now);
         if let Some(token) = watch.token {
-            self.report_waiting(token, None, "the result is ready, and nobody has read it yet".into());
+            self.report_waiting(token, None, "a reader of the result, which is ready".into());
         }
         // A peer is about to get the value, which says as much.
         for &waiter in waiters.iter().filter(|waiter| waiter.peer().is_none()) {

@@ -93,7 +93,7 @@ impl<H: Host> Runtime<H> {
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),
             Command::Attach { job, only } => self.attach(session, job, only),
-            Command::Retry(task) => self.allow_retry(session, task),
+            Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
             Command::Take { ticket, take } => self.take_caught(session, ticket, take),

@@ -19,6 +19,14 @@ pub struct Places {
     pub given: FxHashSet<Place>,
 }
 
+impl Places {
+    /// For another session, which marks the children that are left afresh.
+    pub fn forget_children(&mut self) {
+        self.calls.clear();
+        self.given.clear();
+    }
+}
+
 fn hash(parts: &[&[u8]]) -> Place {
     Place(BlobId::of(&parts.concat()).0)
 }

@@ -23,6 +23,7 @@ impl<H: Host> Runtime<H> {
         }
         self.change_attempt(ticket, |state| {
             state.step.take_if(|step| Some(*step) == paused.step);
+            state.landings.retain(|step| Some(*step) != paused.step);
             (state.entry, state.setting_up) = (None, false);
         });
         // A thread that was paused in a sleep still has the worker's slot.
@@ -137,6 +138,7 @@ impl<H: Host> Runtime<H> {
     fn end_step_of(&mut self, ticket: Ticket, verdict: Option<&Verdict>) {
         let (Some(route), Some(state)) = (self.route_of(ticket), self.attempt_state(ticket)) else { return };
         let (step, paused) = (state.step, !state.pauses.is_empty());
+        let overtaken: Vec<_> = state.landings.iter().copied().filter(|it| Some(*it) != step).collect();
         let leaves = state.follows_itself && self.attempts[&ticket].owner != self.me;
         let failure = match verdict {
             Some(Verdict::Returned(_) | Verdict::Raised { .. }) if state.awaits_landing => {
@@ -156,6 +158,13 @@ impl<H: Host> Runtime<H> {
         };
         if paused && !matches!(verdict, Some(Verdict::Returned(_) | Verdict::Raised { .. })) {
             self.notify(route.session, Notice::WorkerLost(ticket));
+        }
+        for step in overtaken {
+            self.fail_step(
+                Token { route, step },
+                StepError::TaskFinished,
+                "the task ended before it could stop",
+            );
         }
         let Some(token) = step.map(|step| Token { route, step }) else { return };
         match failure {

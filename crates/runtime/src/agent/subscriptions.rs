@@ -217,6 +217,8 @@ impl<H: Host> Runtime<H> {
         self.change_attempt(ticket, |state| {
             (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);
             (state.traced, state.setting_up, state.replaying) = (false, false, false);
+            state.places.forget_children();
+            state.landings.clear();
         });
         match self.attempt_state(ticket).map(|state| (state.cancelled, state.orphan)) {
             Some((true, _)) => return self.carry_out_abort(ticket),

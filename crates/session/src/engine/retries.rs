@@ -105,6 +105,9 @@ impl Retries {
 impl Engine {
     pub(super) fn on_retrying(&mut self, owner: PeerId, failure: &Failure) {
         let Failure { task, place, attempt, fate, on, ref why } = *failure;
+        // A new owner has not heard of its predecessor's retries.
+        let known = self.retries.superseded.get(&task).filter(|_| fate == Fate::Ownerless);
+        let attempt = known.map_or(attempt, |(last, _)| attempt.max(last.saturating_add(1)));
         self.retries.superseded.insert(task, (attempt, fate));
         if fate == Fate::Ownerless {
             self.retries.adopted.retain(|_, adopted| *adopted != (place, false));
@@ -147,7 +150,7 @@ impl Engine {
             on.filter(|_| fate == Fate::Lost).and_then(|on| self.retries.assured_until.get(&on)).copied();
         let allow = move |engine: &mut Self| {
             let left = assured.unwrap_or_default().saturating_sub(engine.now);
-            engine.after(left, move |engine| engine.command(owner, Command::Retry(task)));
+            engine.after(left, move |engine| engine.command(owner, Command::Retry(task, attempt)));
         };
         if self.retries.drop_survivors(is_over).is_empty() && spared.is_empty() {
             return allow(self);

@@ -24,7 +24,7 @@ fn survivors(sent: Vec<(PeerId, Command)>) -> Option<Vec<Survivor>> {
 }
 
 fn has_retry(sent: &[(PeerId, Command)]) -> bool {
-    sent.iter().any(|(_, command)| matches!(command, Command::Retry(_)))
+    sent.iter().any(|(_, command)| matches!(command, Command::Retry(..)))
 }
 
 fn family() -> [Who; 3] {

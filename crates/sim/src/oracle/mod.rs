@@ -123,6 +123,10 @@ impl Oracle {
         self.last_trouble.is_some()
     }
 
+    pub fn has_had_retries(&self) -> bool {
+        self.has_had_faults() || self.last_exception_retry.is_some()
+    }
+
     pub fn is_busy(&self) -> bool {
         !self.live.is_empty() || self.last_trouble.is_some_and(|at| self.now < at + DEADLINE * 4)
     }
@@ -261,13 +265,17 @@ impl Oracle {
 
     pub fn note_read(&mut self, run: RunId, object: ObjectId, outcome: &Outcome, landing: Option<StepId>) {
         self.count("reads checked");
-        self.check_reader(run, object, landing);
+        // After a loss, an adoption gives the refs in a task's arguments the values of the retry's.
+        let is_repeated =
+            |old: &Launch| self.launches.values().any(|new| new.script == old.script && new.at > old.at);
+        let may_be_alias =
+            self.has_had_faults() && self.ancestry(run).any(is_repeated) && !self.pauses.touched.is_empty();
+        self.check_reader(run, object, landing, may_be_alias);
+        if may_be_alias {
+            return;
+        }
         self.first_reads.entry(object).or_insert(self.now);
-        // An adoption gives the refs in a task's arguments the values of the retry's.
-        let may_be_adopted = self.runs[run].task.is_some()
-            && !self.pauses.touched.is_empty()
-            && (self.has_had_faults() || self.last_exception_retry.is_some());
-        let Some(value) = outcome.payload().map(Value::of).filter(|_| !may_be_adopted) else { return };
+        let Some(value) = outcome.payload().map(Value::of) else { return };
         let Some((earlier, at)) = self.values.insert(object, (value, self.now)) else { return };
         // An heir runs a task again if its maker is lost, and only what was lost with it has seen the old value.
         let was_lost = self.severed.values().any(|severed| *severed + DEADLINE * 4 >= at);

@@ -126,7 +126,7 @@ impl Oracle {
     }
 
     /// The launches that led to a run, innermost first.
-    fn ancestry(&self, run: RunId) -> impl Iterator<Item = &Launch> {
+    pub(super) fn ancestry(&self, run: RunId) -> impl Iterator<Item = &Launch> {
         let launch_of = |run: RunId| self.launches.get(&self.runs[run].task?.1);
         std::iter::successors(launch_of(run), move |launch| launch_of(launch.by))
     }
@@ -159,8 +159,8 @@ impl Oracle {
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
         let shown = self.runs[paused].first_shown.unwrap_or(self.now);
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
-        let is_informed =
-            self.runs[retry].started.at > shown || self.runs[copy].started.at > shown + HEARD_WITHIN;
+        let is_informed = self.runs[retry].started.at > shown
+            || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
         is_informed && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
     }
 

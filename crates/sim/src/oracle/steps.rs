@@ -20,6 +20,8 @@ pub struct Step {
     decided: Option<Duration>,
     /// For a `follow`: whether it was handed to a reader of what it follows.
     has_reader: bool,
+    /// The run whose `get` it was given to, which may have been paused in that `get`.
+    given_to: Option<RunId>,
 }
 
 #[derive(Default)]
@@ -75,6 +77,10 @@ impl Oracle {
             Goal::Reader { objects, producer: object.is_none().then_some(by), since: self.now };
     }
 
+    pub fn note_reader(&mut self, step: StepId, run: RunId) {
+        self.step(step).given_to = Some(run);
+    }
+
     pub fn note_armed(&mut self, step: StepId) {
         let now = self.now;
         if let Goal::Reader { since, .. } = &mut self.step(step).goal {
@@ -83,7 +89,13 @@ impl Oracle {
     }
 
     /// `landing` is the step that stops the reader, if any does.
-    pub(super) fn check_reader(&mut self, run: RunId, object: ObjectId, landing: Option<StepId>) {
+    pub(super) fn check_reader(
+        &mut self,
+        run: RunId,
+        object: ObjectId,
+        landing: Option<StepId>,
+        may_be_alias: bool,
+    ) {
         let (asked, earlier) = (self.runs[run].wait.since.at, self.first_reads.get(&object).copied());
         let task = self.producer_of(object).and_then(|task| Some((task, self.launches.get(&task)?.script)));
         let follows_it =
@@ -102,6 +114,7 @@ impl Oracle {
             }
             if objects.contains(&object)
                 && !is_contested
+                && !may_be_alias
                 && producer.is_none_or(|it| self.runs[it].task.map(|it| it.1) == task.map(|it| it.0))
             {
                 step.decided.get_or_insert(self.now);
@@ -148,7 +161,7 @@ impl Oracle {
             Goal::Child { task, fresh: true } => is_certain(task),
             _ => false,
         });
-        let needs_fault = matches!(error, Error::MachineLost(_)) && self.last_exception_retry.is_none()
+        let needs_fault = matches!(error, Error::MachineLost(_)) && !self.has_had_retries()
             || had_to_land && matches!(error, Error::TaskFinished(_));
         if needs_fault && !self.has_had_faults() {
             self.broken("a step fails only for a reason", format!("{id:?}: {error:?}"));
@@ -170,6 +183,13 @@ impl Oracle {
     }
 
     pub(super) fn check_steps(&mut self) {
+        for step in self
+            .steps
+            .values_mut()
+            .filter(|step| step.given_to.is_some_and(|run| self.runs[run].shown.is_some()))
+        {
+            step.decided = Some(self.now);
+        }
         for (id, step) in &self.steps {
             let Some(session) = step.armed_in else { continue };
             let target = self.live.iter().find(|run| match &step.goal {

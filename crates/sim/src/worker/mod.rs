@@ -170,6 +170,9 @@ impl Worker {
         let Some(thread) = asker else { return self.process.release(grants.copied()) };
         thread.grants.extend(grants);
         cx.oracle.note_reply(thread.run);
+        if let Reply::Landed(_, step) = reply {
+            cx.oracle.note_reader(step, thread.run);
+        }
         thread.state = State::Answered(reply);
     }
 
