@@ -185,3 +185,23 @@ def test_a_session_is_listed_with_a_marked_job_that_has_not_stopped(s, gate):
         _ref = gated.remote(gate, 1)
     job = running_task(s, "gated").job_id
     assert [each.job_ids for each in s.sessions() if each.id == s.id] == [[job]]
+
+
+def test_a_catch_with_a_misspelt_parameter_says_so_and_takes_nothing(s):
+    s.catch("double", "xx == 2")
+    assert result(double.remote(2)) == 4
+    assert "double has no parameter xx" in event(s, "bad_condition").detail
+
+
+def test_attaches_and_catches_are_logged_with_their_user(cluster, gate):
+    _ref = gated.remote(gate, 1)
+    log = cluster.data_dir("n1") / "node.log"
+    with Session(node="n1") as s:
+        job = running_task(s, "gated").job_id
+        s.attach(job)
+        s.catch("double")
+        _caught = double.remote(1)
+        s.wait(PATIENCE)
+        for what in (f"attached to job {job}", "catch 1 took double"):
+            entry = f'session {s.id} of "operator": "{what}'
+            eventually(lambda entry=entry: entry in log.read_text())

@@ -146,6 +146,8 @@ pub enum Notice {
         task: TaskId,
     },
     CatchRefused(String),
+    /// This catch's condition names something that is no parameter of the task.
+    CatchFailed(u32, String),
     Tasks(u64, Vec<TaskRow>),
     Object(u64, Option<ObjectRow>),
 }
@@ -237,4 +239,6 @@ pub enum Admin {
     },
     /// From an operator: detach now.
     Release,
+    /// To the session's gateway, for its log: what the session has taken hold of.
+    Record(String),
 }

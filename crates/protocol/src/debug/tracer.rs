@@ -117,6 +117,12 @@ pub enum FromTracer {
         id: u64,
         answer: Answer,
     },
+    /// Becomes `Notice::CatchFailed`. The task runs as if it had not matched.
+    CatchFailed {
+        session: PeerId,
+        catch: u32,
+        error: String,
+    },
     /// In place of `Finished`: the task has not run, and the worker has forgotten it.
     Matched {
         ticket: Ticket,

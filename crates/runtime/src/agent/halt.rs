@@ -109,7 +109,12 @@ impl<H: Host> Runtime<H> {
                 Some(object) => {
                     Some((object.owner, AgentMessage::HaltTask { object: id, halt: halt.clone() }))
                 }
-                None => return self.answer_halt(halt, Some(format!("task {task} has already finished"))),
+                None => {
+                    return self.answer_halt(
+                        halt,
+                        Some(format!("task {task} has already finished, or the ref came from put()")),
+                    );
+                }
             },
         };
         if let Some((peer, message)) = onward {

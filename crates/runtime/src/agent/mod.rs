@@ -26,8 +26,8 @@ use std::collections::{BTreeMap, VecDeque};
 pub use adoption::Clearance;
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Notice, Paused, Progress, SessionRoute, StepError, StepId,
-    ToTracer, Token,
+    Admin, AgentMessage, Command, Debug, FromTracer, Notice, Paused, Progress, SessionRoute, StepError,
+    StepId, ToTracer, Token,
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
@@ -74,6 +74,10 @@ impl<H: Host> Runtime<H> {
         match message {
             Debug::Command(command) => self.on_command(from, command),
             Debug::Agent(message) => self.on_agent_message(from, message),
+            Debug::Admin(Admin::Record(what)) => {
+                let user = self.host.identity(from).map(|asker| asker.user).unwrap_or_default();
+                tracing::info!("session {from} of {user:?}: {what:?}");
+            }
             Debug::Notice(_) | Debug::Admin(_) => {}
         }
     }
@@ -141,6 +145,9 @@ impl<H: Host> Runtime<H> {
                 }
             }
             FromTracer::Answer { id, answer } => self.take_answer(id, answer),
+            FromTracer::CatchFailed { session, catch, error } => {
+                self.notify(session, Notice::CatchFailed(catch, error))
+            }
             FromTracer::Matched { ticket, session, catch } => self.note_matched(ticket, session, catch),
         }
     }

@@ -44,6 +44,7 @@ impl Engine {
 
     pub(super) fn on_admin(&mut self, from: PeerId, sender: Option<&Identity>, admin: Admin) {
         match admin {
+            Admin::Record(_) => {}
             Admin::Describe => self.describe_self(from),
             Admin::Description { .. } => self.hear(from, Heard::Admin(admin)),
             Admin::Release => {
@@ -66,6 +67,11 @@ impl Engine {
         jobs.extend(self.stops.held().map(|stop| stop.job));
         let paused = self.stops.held().map(|stop| stop.raw.who.clone()).collect();
         Admin::Description { who: self.identity.clone(), jobs: jobs.into_iter().collect(), paused }
+    }
+
+    /// Puts a line in the log of the node that this session connects through.
+    pub(super) fn record(&mut self, what: String) {
+        self.admin(self.peers.gateway, Admin::Record(what));
     }
 
     fn admin(&mut self, to: PeerId, admin: Admin) {

@@ -191,6 +191,9 @@ impl Engine {
             }
             Notice::Unsure(_) => {}
             Notice::Matched { ticket, catch, job, task } => self.on_matched(from, ticket, catch, job, task),
+            Notice::CatchFailed(catch, error) => {
+                self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
+            }
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Configured(_)
             | Notice::Ended
@@ -226,6 +229,9 @@ impl Engine {
     }
 
     fn event(&mut self, kind: EventKind, task: Option<TaskId>, node: Option<String>, detail: String) {
+        if matches!(kind, EventKind::Attached | EventKind::Caught | EventKind::Released) {
+            self.record(detail.clone());
+        }
         let event = Event { kind, task, node, detail };
         if self.events.len() == MAX_EVENTS {
             self.events.pop_front();

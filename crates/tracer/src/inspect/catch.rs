@@ -1,9 +1,10 @@
 //! Tests a production task's arguments against `catch` conditions, in place.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::debug::Catch;
+use hopstep_protocol::debug::{Catch, FromTracer};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -12,11 +13,16 @@ use super::display::exception;
 use super::expression::Expression;
 use crate::frames::{Code, Scope, unwrapped};
 use crate::guard::contained;
+use crate::host::send;
+use crate::source;
 
 const MAX_REMEMBERED_CONDITIONS: usize = 64;
 
 /// Every task of a caught function brings the same few conditions.
 static PARSED: Mutex<Vec<(String, Arc<Expression>)>> = Mutex::new(Vec::new());
+
+/// The catches whose names this process has checked.
+static PROOFREAD: Mutex<BTreeSet<(PeerId, u32)>> = Mutex::new(BTreeSet::new());
 
 /// For `OfferDebug::Test`: the session and id of the first catch that this call matches. No user code runs:
 /// a condition that needs more than plain data does not match, and nor does one that raises.
@@ -30,11 +36,35 @@ pub fn test_catches(
     let test = || {
         let scope =
             Scope { locals: bind(function, args, kwargs)?.unbind(), globals: PyDict::new(py).unbind() };
-        let holds = |text: &String| parsed(py, text).is_true_in_place(py, &scope).unwrap_or(false);
-        let matched = catches.iter().find(|(_, catch)| catch.condition.as_ref().is_none_or(holds));
+        let matched = catches.iter().find(|(session, catch)| holds(py, *session, catch, &scope));
         Ok(matched.map(|(session, catch)| (*session, catch.id)))
     };
     contained(py, test).unwrap_or(None)
+}
+
+fn holds(py: Python<'_>, session: PeerId, catch: &Catch, scope: &Scope) -> bool {
+    let Some(text) = &catch.condition else { return true };
+    let verdict = parsed(py, text).is_true_in_place(py, scope);
+    if verdict.is_err()
+        && PROOFREAD.lock().insert((session, catch.id))
+        && let Ok(Some(name)) = unknown_name(py, text, scope)
+    {
+        let error = format!("{} has no parameter {name}", catch.function);
+        send(FromTracer::CatchFailed { session, catch: catch.id, error });
+    }
+    verdict.unwrap_or(false)
+}
+
+/// Other failures depend on the arguments. This one is a misspelling, and the catch would wait in vain.
+fn unknown_name(py: Python<'_>, text: &str, scope: &Scope) -> PyResult<Option<String>> {
+    let builtins = py.import("builtins")?;
+    for node in py.import("ast")?.call_method1("walk", (source::parse(py, text, "eval")?,))?.try_iter()? {
+        let Some(name) = node?.getattr_opt("id")? else { continue };
+        if !scope.locals.bind(py).contains(&name)? && !builtins.dict().contains(&name)? {
+            return Ok(Some(name.to_string()));
+        }
+    }
+    Ok(None)
 }
 
 /// Refuses a condition that is not an expression.
