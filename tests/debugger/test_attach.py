@@ -205,3 +205,15 @@ def test_attaches_and_catches_are_logged_with_their_user(cluster, gate):
         for what in (f"attached to job {job}", "catch 1 took double"):
             entry = f'session {s.id} of "operator": "{what}'
             eventually(lambda entry=entry: entry in log.read_text())
+
+
+@hopstep.remote
+def leaves_a_child(gate):
+    return [gated.options(node="n2").remote(gate, 1)]
+
+
+def test_a_task_whose_parent_has_ended_is_listed_where_it_runs(s, gate):
+    s.break_at("gated")
+    _boxed = result(launch(s, leaves_a_child.options(node="n1"), gate))
+    [task] = s.tasks(s.wait(PATIENCE).job_id)
+    assert (task.function, task.node, task.state) == ("gated", "n2", "paused")

@@ -11,7 +11,7 @@ from debugging import assert_no_stop, at, event, kinds, line, result, running_ta
 
 import hopstep
 from hopstep.debug import EvaluationError, NotPaused, Session, SessionClosed, StillWaiting
-from support import PATIENCE, eventually, launch, stop_in
+from support import PATIENCE, eventually, launch, run_script, stop_in
 
 
 @hopstep.remote
@@ -290,7 +290,6 @@ def test_two_sessions_see_only_their_own_work(s):
 @pytest.mark.parametrize(
     ("place", "condition", "kind", "words"),
     [
-        ("duoble", None, "breakpoint_unmatched", "matches no function"),
         ("debuggees.py:9999", None, "breakpoint_unmatched", "past that file's last statement"),
         ("double", "x = 2", "bad_condition", "SyntaxError"),
     ],
@@ -299,3 +298,9 @@ def test_a_typing_mistake_is_told_before_anything_runs(s, place, condition, kind
     s.break_at(place, condition)
     [notice] = s.events()
     assert notice.kind == kind and words in notice.detail
+
+
+def test_a_misspelt_function_is_told_unless_the_program_has_no_file(shared_cluster, write_script):
+    source = "import hopstep.debug as d; s = d.Session(); s.break_at('duoble'); print(s.events())"
+    assert "matches no function" in run_script(write_script(source), cluster=shared_cluster).stdout
+    assert run_script("-c", source, cluster=shared_cluster).stdout == "[]\n"

@@ -10,11 +10,14 @@ const MAX_ENTRIES: usize = 20_000;
 const MAX_BYTES: u64 = 64 << 20;
 
 /// Why `location` is surely not in `sources`, which are files and folders. It follows "breakpoint 1 at PLACE".
+/// `<stdin>` stands for code that has no file, and so may define any function.
 pub(crate) fn mismatch(sources: &[PathBuf], location: &Location) -> Option<&'static str> {
     if sources.is_empty() {
         return None;
     }
+    let is_typed_in = |source: &PathBuf| source == Path::new("<stdin>");
     match location {
+        Location::Function(_) if sources.iter().any(is_typed_in) => None,
         Location::Function(name) => {
             let is_python = |path: &Path| path.extension().is_some_and(|extension| extension == "py");
             search(files(sources), is_python, |text| defines(text, name)).map(|_| "matches no function here")

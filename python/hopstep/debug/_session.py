@@ -61,7 +61,8 @@ def _sources() -> list[str]:
     files = (inspect.getattr_static(each, "__file__", None) for each in list(sys.modules.values()))
     newest_first = [file for file in files if isinstance(file, str)][::-1]
     newest_first.sort(key=lambda file: file.startswith((sys.prefix, sys.base_prefix)))
-    return [*newest_first, os.path.abspath(sys.path[0])]
+    script = getattr(sys.modules.get("__main__"), "__file__", "<stdin>")
+    return [script, *newest_first, os.path.abspath(sys.path[0])]
 
 
 class Session:

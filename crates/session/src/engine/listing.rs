@@ -20,7 +20,9 @@ impl Rows {
             row.at.get_or_insert(from);
         }
         if let Some(mut other) = self.0.remove(&row.task) {
-            if row.state == TaskState::Sent {
+            // A task whose parent has ended is sent on twice: its heir names the node that launched it.
+            let is_next_hop = other.state == TaskState::Sent && other.at == Some(from);
+            if row.state == TaskState::Sent && !is_next_hop {
                 std::mem::swap(&mut row, &mut other);
             }
             row.parent = row.parent.or(other.parent);
