@@ -101,8 +101,11 @@ def test_many_hits_are_one_row(terminal):
     debugger.run(f"switch {number}")
     assert "\n17\r" in debugger.run("number")
     assert "Resumed tiny" in debugger.run("resume")
-    assert "Resumed 39 tasks" in debugger.run("resume all")
-    debugger.expect("result 780")
+    shown = debugger.run("resume all")
+    assert "Resumed 39 tasks" in shown
+    # The script may print before the prompt comes back, or after.
+    if "result 780" not in shown:
+        debugger.expect("result 780")
 
 
 def test_a_lost_machine_is_reported_at_the_prompt(terminal, make_cluster):
