@@ -2,7 +2,7 @@
 //!
 //! Each attempt, task, object and request goes at the slowest pace of what it waits for. A change travels the
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
-//! have fired with no debugger too, and nothing has to be acknowledged.
+//! have fired with no debugger too.
 
 use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
@@ -33,6 +33,7 @@ impl<H: Host> Runtime<H> {
                 Timed::Request(key) => self.settle_request(key),
             }
         }
+        self.pass_probes_on();
     }
 
     fn settle_attempt(&mut self, ticket: Ticket) {
@@ -161,7 +162,7 @@ impl<H: Host> Runtime<H> {
         watch.lag.set_pace(Pace::Normal, self.now);
         watch.resolved_at = Some(self.now);
         if let Some(token) = watch.token {
-            self.report_waiting(token, None, "the result is ready, and nobody has read it yet".into());
+            self.report_waiting(token, None, "a reader of the result, which is ready".into());
         }
         // A peer is about to get the value, which says as much.
         for &waiter in waiters.iter().filter(|waiter| waiter.peer().is_none()) {

@@ -16,17 +16,18 @@ mod marking;
 mod pace;
 mod places;
 mod race;
+mod showing;
 mod state;
 mod stops;
 mod subscriptions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 pub use adoption::Clearance;
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Notice, Progress, SessionRoute, StepError, StepId, ToTracer,
-    Token,
+    Admin, AgentMessage, Command, Debug, FromTracer, Notice, Paused, Progress, SessionRoute, StepError,
+    StepId, ToTracer, Token,
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
@@ -43,6 +44,9 @@ pub struct Agent {
     ended: VecDeque<PeerId>,
     /// Whatever may have changed its pace.
     unsettled: VecDeque<holds::Timed>,
+    /// Pauses whose holds are still on their way up, by their probes' ids.
+    unshown: BTreeMap<u64, Paused>,
+    probes: Vec<showing::Probe>,
     /// The objects that each `follow` has armed here.
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
     /// Steps that wait for `Armed`, and the workers that they come from.
@@ -56,6 +60,7 @@ pub struct Agent {
 pub enum Alarm {
     Fence(PeerId),
     Order(u64),
+    Show(u64),
     Cancel(Ticket),
     Orphan(Ticket),
     Kept(Ticket),
@@ -69,6 +74,10 @@ impl<H: Host> Runtime<H> {
         match message {
             Debug::Command(command) => self.on_command(from, command),
             Debug::Agent(message) => self.on_agent_message(from, message),
+            Debug::Admin(Admin::Record(what)) => {
+                let user = self.host.identity(from).map(|asker| asker.user).unwrap_or_default();
+                tracing::info!("session {from} of {user:?}: {what:?}");
+            }
             Debug::Notice(_) | Debug::Admin(_) => {}
         }
     }
@@ -88,7 +97,7 @@ impl<H: Host> Runtime<H> {
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),
             Command::Attach { job, only } => self.attach(session, job, only),
-            Command::Retry(task) => self.allow_retry(session, task),
+            Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
             Command::Take { ticket, take } => self.take_caught(session, ticket, take),
@@ -100,6 +109,8 @@ impl<H: Host> Runtime<H> {
     fn on_agent_message(&mut self, from: PeerId, message: AgentMessage) {
         match message {
             AgentMessage::Hold { task, attempt, hold } => self.take_hold(from, task, attempt, hold),
+            AgentMessage::Probe { task, origin, id } => self.take_probe(task, origin, id),
+            AgentMessage::Probed(id) => self.show(id),
             AgentMessage::Pace { object, pace } => self.take_pace(object, pace),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::Ended(session) => self.take_word_of_end(session),
@@ -134,6 +145,9 @@ impl<H: Host> Runtime<H> {
                 }
             }
             FromTracer::Answer { id, answer } => self.take_answer(id, answer),
+            FromTracer::CatchFailed { session, catch, error } => {
+                self.notify(session, Notice::CatchFailed(catch, error))
+            }
             FromTracer::Matched { ticket, session, catch } => self.note_matched(ticket, session, catch),
         }
     }
@@ -141,6 +155,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),
+            Alarm::Show(id) => self.show(id),
             Alarm::Order(request) => _ = self.try_finish(request),
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
