@@ -112,10 +112,13 @@ impl Oracle {
                 // Two reads that are under way at once may come in either order.
                 late = earlier.filter(|earlier| *earlier < asked && !is_contested).or(late);
             }
+            // Of a task that was launched twice, only the results for its newest owner are followed.
             if objects.contains(&object)
                 && !is_contested
                 && !may_be_alias
-                && producer.is_none_or(|it| self.runs[it].task.map(|it| it.1) == task.map(|it| it.0))
+                && producer.is_none_or(|it| {
+                    objects.len() as u32 == self.plan.scripts[self.runs[it].script].options.returns
+                })
             {
                 step.decided.get_or_insert(self.now);
             }

@@ -1,0 +1,128 @@
+# The simulation, and what it found
+
+## The problem
+
+The runtime and its agent were written in one go, and had only end-to-end tests. Those passed. But the promises are
+about two or three rare things at once (a pause, a returned ref, a machine lost in the same millisecond), and a test on
+real processes tries one such order in several seconds.
+
+## What is real, and what is a model
+
+| option | verdict |
+|---|---|
+| Everything real, on a simulated tokio | Not built. Workers are CPython processes, so they would be models anyway, and `net` has its own seeded test. |
+| Unit tests that play one side of each exchange | The session has them. They encode what the author expected, and these bugs were in what nobody expected. |
+| **The real `Runtime` and `Engine`, with models of channels, workers, tracers and the control group** | Chosen. A seed takes about 2 ms. |
+
+Every value of a generated job is known before it runs, so no reference run is needed. A task that reads anything else
+raises, as Python would, and that counts only if it reaches a client: work below a lost attempt may see anything.
+Timeouts are 24 s on jobs that take far less, and pauses last up to 90 s. Most faults follow a stop or a step, and hit
+a machine that is running a task.
+
+Not simulated: threads inside a task, equal calls from one parent, a script under `hopstep debug`, slow traced code,
+routing through gateways, a full store, and the real control group, which has its own tests.
+
+## What it found
+
+The first run broke a promise in 59 of 3,000 seeds. † marks what was found by reading the code around a failure, and ‡
+what the fault run on real processes reported.
+
+**Wrong answers**
+
+| bug | fix |
+|---|---|
+| A task that paused below a replaced attempt was ended, retried, paused and ended again, until its retries were gone. | It runs on unseen. |
+| Adoption told the old owner "cancelled", and the old owner could be live work. | An attempt answers to every owner that it has had. |
+| At a session's end an orphan was *cancelled*, and so were its children that a retry had adopted. The real fault run saved such a result for good. | It is abandoned. |
+| An abandoned task's result read as "cancelled". | It reads as lost, which retries the reader. |
+| A "lost" outcome that came from another node, or through an argument, reached user code. | The reader is given up wherever it comes from. |
+| A child that was given a lost ref was retried with it until its retries were gone. | The owner fails it as lost, which retries the parent. |
+| A cached value went on handing out refs whose owner was lost.† | A new loan replaces any copy from a lost owner. |
+| An adoption replaced refs whose owner was alive, so a ref's value changed. | Only after a loss. |
+
+**Paused tasks that ran twice, or moved**
+
+| bug | fix |
+|---|---|
+| An heir named a live attempt as failed, and the session ended it. | `Retrying` says whether the attempt has ended, is lost, or has only lost its owner. |
+| An heir took the parent's place for the child's.† | An unfinished place travels in the marker. |
+| A ref's name in a place depended on the node and on timing.† A `put` inside a `put` had none. | Refs are named by how the parent came by them. |
+| A parent that ended with its child still on the way declared it an orphan.† | Each level reports only the places that it did not launch. |
+| Doomed work adopted a survivor first, which withdrew it from the real retry. | Survivors stay published. |
+| Of two attempts at one place, the dead one was adopted. | The one that paused comes first, then the newest. |
+| A new stop below a survivor was not one. | It is. |
+| A node that was cut off from the session ran a retry without its survivors. | The marker names the version to wait for. |
+| A saved job's new owner reused attempt numbers, so replaced work looked current. | The session, which hears of every retry, gives the number. |
+| An attach to a saved job whose top task had ended erased its marker in the store. | It saves it. |
+| A second session counted every child twice, and so gave it another place. | The counts end with the session. |
+| A retry could start while the session's word still let the old attempt move. One seed in 150,000. | The retry waits that second out. |
+
+**Timers and races**
+
+| bug | fix |
+|---|---|
+| An heir heard of a pause before it heard of the ref. | The pace travels with the heirloom. |
+| A returned ref looked as if it had come after its reader's timeout, which then fired. | Only the launcher's own clock is trusted. |
+| A cancel waited for ever behind a step, with the caller's timers running. | Two seconds at most, with timers held. |
+| Timers ran while a lost ref waited for an adoption. | They are held. |
+| A parent's timeout ended an `into` before the silent machine did.‡ | Timers are held while a step travels. |
+| An attach in the middle of a `wait`, or an unmarked ref in its list, let a pause decide the race. | Both are ordered. |
+
+**Steps that hung or lied**
+
+| bug | fix |
+|---|---|
+| `Retrying` overtook `Resumed`, and a plain exception was reported as a lost machine. | Only a lost attempt is ended by the session. |
+| A step came to a thread whose `Move` was on its way. | It is stopped again behind that. |
+| A step's error came after its task had ended, and was dropped. | It goes to the worker's sessions. |
+| Two steps came to one task, and one was forgotten. | Each lands or fails. |
+| A step was lost with a channel between two live peers. | Agents report lost channels. |
+| A node that had once lost the session ignored it for ever. | Any command shows that it lives. |
+| `Left` came before the result was armed, and the request died with its sender. | `Left` counts only after `Following`. |
+| `follow` landed on a later reader of a value from the store, or of one whose owner was lost. | Both count as read. |
+
+**Hangs and leaks**
+
+| bug | fix |
+|---|---|
+| An orphan asked its dead owner for code, and every later task waited behind that request. | A live owner is asked. |
+| A lost ref waited for an adoption that never came. | A minute, unless a survivor is paused. |
+| An inherited call outlived its refs. Two nodes lent a saved value to each other. | Both are let go. |
+| A takeover sent a debug message with no session. | Fixed at the same time for another reason. |
+
+Two fixes made new bugs, and the next run showed both. Failing abandoned children as lost gave their parent up a
+second time, from inside the first, and a worker was killed under a paused task. Replacing a cached value left requests
+that had counted it as ready.
+
+## Where the checks were wrong, or the promise stops
+
+These were changes to the checks, not to the product:
+
+- A copy counts as a duplicate only if its retry began after the stop was shown, or it was launched over a second
+  later. Leftovers of an older attempt, and work on a machine that was cut off, exist with no debugger too.
+- A timer on an evicted machine may fire.
+- A result that two steps follow goes to one of them, and a reader that is itself paused lands when it is resumed.
+
+These are real limits. The checks leave them out, and `docs/debugging.md` states them:
+
+- An attach does not reach a task whose parent has ended. Reaching it needs a message to every node, or a note in every
+  unmarked result.
+- After an attach, a place is unknown below an ancestor that had ended, or in a call with refs from before it. Guessing
+  could adopt the wrong child, which is a wrong answer where a second copy is only waste.
+- After a loss, an adopted task's old refs get the retry's values, so its reads are not held against earlier ones.
+- An orphan's result keeps its refs alive for a minute.
+
+## Planted faults
+
+Each was a temporary patch to the agent or the runtime, run on the 1,500 seeds of `cargo test`.
+
+| fault | first seed | seeds | rule that broke first |
+|---|---|---|---|
+| no fencing | 132 | 13 | an evicted machine's paused attempt never moves |
+| no holds | 0 | 121 | a paused task is never ended; a timeout first fired at seed 54 |
+| every claim granted | 7 | 15 | exactly one reader stops |
+| no adoption | 0 | 50 | a paused task is never duplicated |
+| no order in `wait` | 1,333 | 1 | a pause decides no race |
+| a late result's loans are not repaid | 175 | 10 | nothing leaks |
+
+The race check is the weakest: it excuses any run with a fault or a recent step.
