@@ -446,7 +446,8 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let mut survivors = self.agent.sessions.keys().flat_map(|session| self.survivors(*session));
-        if survivors.any(|survivor| survivor.paused) {
+        // A task that is paused in a `get` of it would be given up.
+        if survivors.any(|survivor| survivor.paused) || self.sessions_and_pauses().1 > 0 {
             self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
         } else {
             self.resolve(id, lost(id));

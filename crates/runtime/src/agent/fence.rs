@@ -48,13 +48,13 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn open_fence(&mut self, session: PeerId) {
-        let Some(sure_until) = self.agent.sessions.get(&session).map(|it| it.fence.sure_until) else {
-            return;
-        };
+        let Some(fence) = self.agent.sessions.get(&session).map(|it| &it.fence) else { return };
+        // A session that has gone holds back no retry, so its word is worth nothing.
+        let is_assured = self.now < fence.sure_until && !matches!(fence.waiting.back(), Some(Release::Lost));
         let nothing_paused = || {
             self.attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty()
         };
-        let sure = self.host.has_lease() || self.now < sure_until || nothing_paused();
+        let sure = self.host.has_lease() || is_assured || nothing_paused();
         let nonce = self.next_serial();
         let Some(fence) = self.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
         if sure {

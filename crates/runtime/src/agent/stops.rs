@@ -69,6 +69,7 @@ impl<H: Host> Runtime<H> {
         };
         let last_pause = |state: &super::state::AttemptRecord| state.cancelled && state.pauses == [stop];
         if motion == Motion::Continue && self.attempt_state(stop.ticket).is_some_and(last_pause) {
+            self.show_stops_of(stop.ticket);
             self.change_attempt(stop.ticket, |state| state.pauses.clear());
             self.end_wait(stop.ticket);
             self.notify(session, Notice::Resumed(stop));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::{JobId, ObjectId, PeerId};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 
 use super::{Launch, Oracle, Run, RunId};
@@ -16,6 +16,9 @@ const HEARD_WITHIN: Duration = Duration::from_secs(1);
 pub struct Pauses {
     /// Every script that has ever paused or matched a catch.
     pub touched: BTreeSet<ScriptId>,
+    /// The jobs that an attach has reached, asked for or not, and when a session last heard of a retry.
+    reached: BTreeSet<TaskId>,
+    last_retry: Duration,
     attached: BTreeMap<JobId, (PeerId, Duration)>,
 }
 
@@ -97,6 +100,8 @@ impl Oracle {
                 }
                 EventKind::MachineLost => self.count("losses reported"),
                 EventKind::Adopted => self.count("paused tasks adopted"),
+                EventKind::BreakpointsKept => self.pauses.last_retry = self.now,
+                EventKind::Attached => self.pauses.reached.extend(event.task),
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}
             },
@@ -138,7 +143,8 @@ impl Oracle {
         let attached = self.runs[run].task.and_then(|(job, _)| self.pauses.attached.get(&job));
         let since = attached.map_or(self.now, |(_, at)| started.max(*at));
         is_from_the_start
-            || self.is_reachable(run, since)
+            || self.runs[run].task.is_some_and(|(job, _)| self.pauses.reached.contains(&job.0))
+                && self.is_reachable(run, since)
                 && self.ancestry(run).all(|it| self.plan.scripts[it.script].ref_arguments == 0)
     }
 
@@ -159,7 +165,7 @@ impl Oracle {
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
         let shown = self.runs[paused].first_shown.unwrap_or(self.now);
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
-        let is_informed = self.runs[retry].started.at > shown
+        let is_informed = self.runs[retry].started.at > shown && self.pauses.last_retry >= shown
             || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
         is_informed && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
     }
