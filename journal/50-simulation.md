@@ -56,6 +56,8 @@ what the fault run on real processes reported.
 | An attach to a saved job whose top task had ended erased its marker in the store. | It saves it. |
 | A second session counted every child twice, and so gave it another place. | The counts end with the session. |
 | A retry could start while the session's word still let the old attempt move. One seed in 150,000. | The retry waits that second out. |
+| A session that had gone still vouched for an evicted node. | Only the lease counts then. |
+| A task that was paused in a `get` of a lost ref was given up after a minute. | The ref waits while anything there is paused. |
 
 **Timers and races**
 
@@ -87,7 +89,7 @@ what the fault run on real processes reported.
 |---|---|
 | An orphan asked its dead owner for code, and every later task waited behind that request. | A live owner is asked. |
 | A lost ref waited for an adoption that never came. | A minute, unless a survivor is paused. |
-| An inherited call outlived its refs. Two nodes lent a saved value to each other. | Both are let go. |
+| An inherited call outlived its refs. Two nodes lent a saved or ownerless value to each other. | They are let go. |
 | A takeover sent a debug message with no session. | Fixed at the same time for another reason. |
 
 Two fixes made new bugs, and the next run showed both. Failing abandoned children as lost gave their parent up a
@@ -100,6 +102,7 @@ These were changes to the checks, not to the product:
 
 - A copy counts as a duplicate only if its retry began after the stop was shown, or it was launched over a second
   later. Leftovers of an older attempt, and work on a machine that was cut off, exist with no debugger too.
+- When an heir and a maker both retry a task, both copies were approved before either paused.
 - A timer on an evicted machine may fire.
 - A result that two steps follow goes to one of them, and a reader that is itself paused lands when it is resumed.
 
@@ -107,7 +110,7 @@ These are real limits. The checks leave them out, and `docs/debugging.md` states
 
 - An attach does not reach a task whose parent has ended. Reaching it needs a message to every node, or a note in every
   unmarked result.
-- After an attach, a place is unknown below an ancestor that had ended, or in a call with refs from before it. Guessing
+- After an attach, a place is unknown if the attach failed (which is reported), below an ancestor that had ended, or in a call with refs from before it. Guessing
   could adopt the wrong child, which is a wrong answer where a second copy is only waste.
 - After a loss, an adopted task's old refs get the retry's values, so its reads are not held against earlier ones.
 - An orphan's result keeps its refs alive for a minute.
@@ -126,3 +129,24 @@ Each was a temporary patch to the agent or the runtime, run on the 1,500 seeds o
 | a late result's loans are not repaid | 175 | 10 | nothing leaks |
 
 The race check is the weakest: it excuses any run with a fault or a recent step.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 break no promise. On 20 busy cores they take 29 s, in an optimised build with overflow checks. They
+hold 1,974,502 tasks, 20 million messages, 67,114 faults, 328,824 stops, 9,488 landings of `into`, 23,209 of `follow` and
+7,242 adoptions. The 285,929 tasks that ran with no session caused no debug message, and no plain task asked the
+control group anything.
+
+Those are the seeds that the fixes were made on, so that is no estimate of what is left. **The next 100,000, run once
+afterwards, had six failures:**
+
+| seeds | rule | what is known |
+|---|---|---|
+| 127731 | never duplicated | The check was wrong: the stop's machine had been evicted. Corrected. |
+| 115047, 169103 | a pause decides no race | Open. A catch took the short task. Probably the attach did not reach its waiter. |
+| 100631 | never duplicated | Open, and not understood. It follows an adoption. |
+| 169725 | every step ends | Open. A `next` stays armed after its worker crashes, just after a cut link to the session heals. |
+| 195132 | nothing leaks | Open. One node keeps a loan. |
+
+A seed names a run only at one commit, as any change in the messages draws other numbers. These are at the commit that
+added this section.

@@ -99,7 +99,12 @@ impl<H: Host> Runtime<H> {
     fn strand(&mut self, id: ObjectId) {
         let Some(object) = self.objects.get_mut(&id) else { return };
         (object.owner, object.stranded) = (self.me, true);
-        if object.outcome.is_none() && !self.awaits_adoption(id) {
+        let is_pending = object.outcome.is_none();
+        // The lender may come to borrow it from here, and two loans in a ring would never be repaid.
+        if let Some(lender) = object.lender.take() {
+            self.send(lender, Message::Repay(id));
+        }
+        if is_pending && !self.awaits_adoption(id) {
             self.resolve(id, lost(id));
         }
     }

@@ -55,9 +55,18 @@ fn a_landing_that_is_lost_before_it_is_collected_becomes_the_steps_error() {
 }
 
 #[test]
+fn a_peer_that_has_left_still_matters_until_the_result_is_armed() {
+    let (mut bench, call, step) = following();
+    bench.tell(N1, Notice::Progress(step, Progress::Left));
+    bench.quiet(N1, true);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
+
+#[test]
 fn a_peer_that_has_left_no_longer_matters_even_if_it_is_named_afterwards() {
     let (mut bench, call, step) = following();
     bench.tell(N2, Notice::Progress(step, Progress::Left));
+    bench.tell(N3, Notice::Progress(step, Progress::Following(1)));
     bench.tell(N1, waiting(step, &[N2, N3]));
     bench.tell(N1, Notice::Progress(step, Progress::Left));
     bench.quiet(N1, true);

@@ -112,7 +112,9 @@ impl Oracle {
     /// Whether it is paused before the eyes of a session that no node has lost touch with.
     fn is_in_safe_hands(&self, run: &Run) -> bool {
         let is_sound = |session| self.sessions[&session] && !self.severed.contains_key(&session);
-        run.seen_by.is_some_and(is_sound) && self.severed.get(&run.peer).is_none_or(|at| *at < run.started.at)
+        run.seen_by.is_some_and(is_sound)
+            && !self.evicted.contains(&run.peer)
+            && self.severed.get(&run.peer).is_none_or(|at| *at < run.started.at)
     }
 
     pub(super) fn check_copies(&mut self, script: ScriptId) {
