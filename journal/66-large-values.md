@@ -17,12 +17,16 @@ An echo of 100 MB filled 16 fresh buffers, and a fresh buffer costs far more in 
 | decoded values share their batch, and pickles are written in place; huge pages switched off | 1,240 to 1,480 |
 | the same with huge pages (bb0452a) | 420 to 510, **and one of 860 and one of 1,990** |
 
-Blocks of 4 MiB or more are mappings of their own, with huge pages. Python allocates the unpickled `bytes` itself, but
+Large blocks are mappings of their own, with huge pages. Python allocates the unpickled `bytes` itself, but
 the unpickler hands that memory to the file's `readinto` before touching it, which is where the advice is given.
 
 The slow runs are real, and at worst a first `put` and `get` took 700 ms where small pages took 190. The kernel had no
 compaction stalls. My reading is that this virtual machine gives free 2 MiB blocks back to its host, so a huge page is
 often one that the host must fault in too. Huge pages stay, since they won seven echoes of nine by a wide margin.
+
+Large first meant 4 MiB, which also caught a client's growing tables. Its first fan-out of 100,000 took 911, 916, 798
+and 661 ms, against 837, 894, 476 and 556 with 32 MiB, and the echo was no worse. The starting build took 675, 628, 478
+and 504, so some loss remains, and I did not find it.
 
 ## One value, many readers
 

@@ -20,6 +20,14 @@ Workers also default to `OMP_NUM_THREADS=1`, as Ray's do. I expected that alone 
 | The client writes a batch's lines at once, to a file | 4.4 µs a line | 1.9 to 2.7 |
 | A plain dict for cloudpickle's `ChainMap`: an echo of 100,000 objects | 1,040 to 1,410 ms | 810 to 850 |
 
+## Two checks that needed no change
+
+- **Memory** of 4 nodes, 8 workers and a client: 206 MiB after 4 million tasks, 223 after 12, and 220 to 227 from
+  there to 56 million.
+- **Ten times overload**, 150,000 tasks a second offered to 3 slots of 200 µs work for 16 s: the client is held at
+  200,000 pending tasks and 224 MiB in all, and 12,750 to 13,750 a second finish. On shared cores the same program fell
+  to 2,600, which looked like a collapse. In a second such run the workers got half a core each, at the usual CPU a task.
+
 ## Left as they are
 
 - **Instances of a script's class**, 300 to 400 µs an echo, as the class travels with each. A cache can be checked by

@@ -5,8 +5,8 @@ use std::ptr;
 
 const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A block of this size or more is a mapping of its own, so freeing it gives it back to the system.
-pub const LARGE_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+/// A block of this size or more is a mapping of its own. glibc reuses smaller ones, which is cheaper still.
+pub const LARGE_BYTES: usize = 16 * HUGE_PAGE_BYTES;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
