@@ -9,10 +9,10 @@ TEST_JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test bench overhead lint format build release tools clean
+.PHONY: help demo test bench overhead instructions lint format build release tools clean
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-10s%s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
 
 demo: build ## Play the Kestrel Freight story (options in ARGS)
 	$(BIN)/hopstep demo $(ARGS)
@@ -26,6 +26,9 @@ bench: release ## Run the Kestrel benchmark (options in ARGS)
 
 overhead: tools ## Compare the builds with and without the debugger (options in ARGS)
 	$(BIN)/python benchmarks/overhead.py $(ARGS)
+
+instructions: tools ## Count their instructions for each task, with Valgrind (options in ARGS)
+	$(BIN)/python benchmarks/instructions.py $(ARGS)
 
 lint: tools ## Check formatting, lints and types
 	cargo fmt --all --check

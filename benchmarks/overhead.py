@@ -7,39 +7,23 @@ series of the debugger-free build is the control: it shows what noise alone does
 import argparse
 import json
 import math
-import os
 import random
 import statistics
 import subprocess
 import sys
-from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
-BUILDS = {"debugger": "", "plain": "--no-default-features"}
+import builds
+
 SERIES = {"plain": "plain", "debugger": "debugger", "control": "plain"}
 LOAD = 0.7
 PROMISE = 0.03
 RESAMPLES = 10_000
 
 
-def environment(build: str) -> Path:
-    return ROOT / "target" / "overhead" / build
-
-
-def install(build: str) -> None:
-    print(f"Building {build}...", file=sys.stderr)
-    subprocess.run([sys.executable, "-m", "venv", "--clear", environment(build)], check=True)
-    subprocess.run(
-        [environment(build) / "bin" / "pip", "install", "--quiet", ROOT],
-        env=os.environ | {"MATURIN_PEP517_ARGS": BUILDS[build]},
-        check=True,
-    )
-
-
 def bench(build: str, options: list[object]) -> Any:
     """The report of one run, on a cluster of its own. A wrong answer ends the comparison."""
-    command = [environment(build) / "bin" / "hopstep", "bench", "--json", "--sessions", 0, *options]
+    command = [builds.program(build, "hopstep"), "bench", "--json", "--sessions", 0, *options]
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
     if done.returncode:
         sys.exit(f"hopstep bench failed on the {build} build:\n{done.stderr}{done.stdout[:2000]}")
@@ -124,8 +108,7 @@ def main() -> None:
     if args.rounds < 3:
         parser.error("an interval needs at least 3 rounds")
     if not args.no_build:
-        for build in BUILDS:
-            install(build)
+        builds.install()
     # One calibration for all, so that both builds do exactly the same work.
     shared: list[object] = ["--nodes", args.nodes]
     speed = bench("plain", [*shared, "--closed", "--duration", 1])["steps_per_ms"]

@@ -1,0 +1,31 @@
+"""Optimised builds of hopstep with and without the debugger, each in an environment of its own."""
+
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+FOLDER = ROOT / "target" / "overhead"
+BUILDS = {"debugger": "", "plain": "--no-default-features"}
+
+
+def program(build: str, name: str) -> Path:
+    return FOLDER / build / "bin" / name
+
+
+def _install(build: str) -> None:
+    subprocess.run([sys.executable, "-m", "venv", "--clear", FOLDER / build], check=True)
+    settings = {
+        "MATURIN_PEP517_ARGS": BUILDS[build],
+        "CARGO_TARGET_DIR": str(FOLDER / f"{build}-cargo"),
+    }
+    command = [str(program(build, "pip")), "install", "--quiet", str(ROOT)]
+    subprocess.run(command, env=os.environ | settings, check=True)
+
+
+def install() -> None:
+    print("Building with and without the debugger...", file=sys.stderr)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(_install, BUILDS))

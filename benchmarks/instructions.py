@@ -1,0 +1,117 @@
+"""User-space instructions for each empty task: without the debugger, with it, and after a session.
+
+A client, its node and the workers run under Callgrind. Their counters are zeroed after a warm-up
+and read after a fixed number of jobs, so start-up is not counted. Needs Valgrind 3.22 or later.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import statistics
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import builds
+import psutil
+
+CLIENT = Path(__file__).with_name("instructions_client.py")
+PROFILES = builds.ROOT / "target" / "instructions"
+CASES = {"plain": ["plain"], "debugger": ["debugger"], "after-session": ["debugger", "--session"]}
+WARM_UP_JOBS = 100
+
+Counts = dict[str, float]
+
+
+def roles(client: int) -> dict[str, list[int]]:
+    """The fork server and any debug worker count as workers."""
+    [node] = psutil.Process(client).children()
+    workers = [each.pid for each in node.children(recursive=True)]
+    return {"client": [client], "node": [node.pid], "workers": workers}
+
+
+def tell(processes: dict[str, list[int]], command: str) -> None:
+    for pids in processes.values():
+        for pid in pids:
+            words = ["vgdb", f"--pid={pid}", *command.split()]
+            subprocess.run(words, check=True, capture_output=True, timeout=60)
+
+
+def dumped(profile: Path) -> int:
+    [total] = re.findall(r"^totals: (\d+)", profile.read_text(), re.MULTILINE)
+    return int(total)
+
+
+def count(case: str, turn: int, jobs: int) -> Counts:
+    build, *options = CASES[case]
+    folder = PROFILES / f"{case}-{turn}"
+    folder.mkdir(parents=True)
+    command = ["valgrind", "--tool=callgrind", "--trace-children=yes", "--instr-atstart=no"]
+    command += [f"--callgrind-out-file={folder}/%p", f"--log-file={folder}/%p.log"]
+    command += [str(builds.program(build, "python")), str(CLIENT), *options]
+    env = os.environ | {"PYTHONHASHSEED": "0"}
+    env.pop("HOPSTEP_CLUSTER", None)
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True, env=env) as client:
+
+        def run(jobs: int) -> int:
+            assert client.stdin and client.stdout
+            print(jobs, file=client.stdin, flush=True)
+            if tasks := client.stdout.readline():
+                return int(tasks)
+            raise SystemExit(f"The client has failed. Valgrind's logs are in {folder}.")
+
+        run(WARM_UP_JOBS)
+        processes = roles(client.pid)
+        tell(processes, "instrumentation on")
+        run(WARM_UP_JOBS)
+        tell(processes, "zero")
+        tasks = run(jobs)
+        tell(processes, "dump")
+        if roles(client.pid) != processes:
+            raise SystemExit("A process started or ended during the count.")
+    counts = {
+        role: sum(dumped(folder / f"{pid}.1") for pid in pids) / tasks
+        for role, pids in processes.items()
+    }
+    return counts | {"total": sum(counts.values())}
+
+
+def render(runs: dict[str, list[Counts]]) -> str:
+    def median(case: str, column: str) -> float:
+        return statistics.median(run[column] for run in runs[case])
+
+    lines = ["| build | client | node | workers | total | cost | each run |", "|---" * 7 + "|"]
+    for case, each in runs.items():
+        medians = (f"{median(case, column):,.0f}" for column in each[0])
+        cost = median(case, "total") / median("plain", "total") - 1
+        totals = " / ".join(f"{run['total']:,.0f}" for run in each)
+        lines.append(f"| {case} | {' | '.join(medians)} | {cost:+.2%} | {totals} |")
+    return "\n".join(lines)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--jobs", type=int, default=500, help="of 13 tasks each (default: 500)")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--no-build", action="store_true", help="reuse the last builds")
+    args = parser.parse_args()
+    if min(args.jobs, args.runs) < 1:
+        parser.error("--jobs and --runs must be at least 1")
+    if not shutil.which("valgrind"):
+        parser.error("this needs Valgrind")
+    if not args.no_build:
+        builds.install()
+    shutil.rmtree(PROFILES, ignore_errors=True)
+    # The cases of a run go side by side, so that they meet the same load.
+    with ThreadPoolExecutor(len(CASES)) as pool:
+        runs = {case: list[Counts]() for case in CASES}
+        for turn in range(args.runs):
+            for case, job in [(case, pool.submit(count, case, turn, args.jobs)) for case in CASES]:
+                runs[case].append(job.result())
+    print(render(runs))
+
+
+if __name__ == "__main__":
+    main()
