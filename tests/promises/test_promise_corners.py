@@ -90,6 +90,18 @@ def test_a_saved_jobs_reader_waits_through_the_silence_of_its_owner(make_cluster
     assert runs(log) == 1
 
 
+def test_callers_are_held_by_the_time_that_a_stop_is_shown(make_cluster, log):
+    cluster = make_cluster(6, node="n5")
+    with ThreadPoolExecutor() as pool, debug.Session() as session:
+        root = tasks.chain.options(node="n0")
+        ref, stop = pause_at(session, "leaf", lambda: root.remote(log, ["n1", "n2", "n3"]))
+        cluster.freeze("n0")
+        result = pool.submit(hopstep.get, ref, timeout=2)
+        time.sleep(RETRIED)
+        stop.resume()
+        assert result.result() == 42
+
+
 def test_into_a_silent_machine_says_so_though_the_parent_has_a_short_timeout(make_cluster, log):
     cluster = make_cluster(6, node="n5")
     with debug.Session() as session:

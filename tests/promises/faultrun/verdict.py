@@ -56,15 +56,25 @@ def _safe_until(history: History, pause: Pause) -> float:
     return min([pause.ended, *(fault.begun for fault in harms if fault.how != "link")])
 
 
+def _disturbed_races(history: History) -> set[str]:
+    """The refs and saved jobs of races that ran through a fault, which may rightly decide them."""
+    races = {call.label for call in history.calls if call.story == "race"}
+    return {
+        call.job or call.ref
+        for call in history.calls
+        if call.op in READS
+        and call.label in races
+        and history.harms(history.opened(call.label), call.ended, call.actor)
+    }
+
+
 @rule
 def every_answer_is_right(history):
+    disturbed = _disturbed_races(history)
     for call in history.calls:
-        if call.op in READS and call.error:
-            yield call
-        elif call.op in READS and call.got and call.answer not in (None, call.got[0]):
-            # A fault may rightly change who wins a race.
-            race = call.label and history.of("sent", call.label)[0].story == "race"
-            if not (race and history.harms(history.opened(call.label), call.ended, call.actor)):
+        if call.op in READS:
+            wrong = call.got and call.answer not in (None, call.got[0])
+            if call.error or (wrong and (call.job or call.ref) not in disturbed):
                 yield call
 
 
