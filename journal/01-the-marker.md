@@ -10,7 +10,7 @@ central part would have 25 µs a task.
 
 | option | cost to unmarked work | why not |
 |---|---|---|
-| Each task asks a shared store "am I debugged?" | a round trip, 1.2 ms between small machines | Breaks promise 1 outright. |
+| Each task asks a shared store "am I debugged?" | a round trip, 1.2 ms between small machines | Breaks the promise of no cost outright. |
 | Breakpoints are pushed to every node and match by function | a lookup a task, and a tracer in production's workers | Production runs the same functions, so it would stop. |
 | A flag in the submission, and a meeting in a store (Ray) | one branch | The flag says *stop* but not *whom to tell*, so the debugger polls: 1,015 ms a step. |
 | **A marker in the submission that names the session and the route to it** | one branch, one byte | Chosen. |

@@ -46,7 +46,7 @@ first round trip, while the sender does not yet know the receiver's number:
 2. As before, but B then writes to A. A takes B's new life for its first, and reads on as if B still knew what A had
    said. So every segment carries that remembered number, `ended`.
 
-The seeded test (`peers/tests.rs`: 3,300 runs with loss, repeats, reordering, resets and outages) passed at the first
+The seeded test (`crates/net/src/peers/tests.rs`: 3,300 runs with loss, repeats, reordering, resets and outages) passed at the first
 try, which proved little. Planting the first fault failed it at once. Planting the second, **it still passed**: it
 checked the order of what was read, and not what the two sides believed. It now also checks that nothing is read from
 a sender that has voided the reader's current life, and catches both.

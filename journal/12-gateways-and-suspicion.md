@@ -44,7 +44,7 @@ Four nodes in one process, on loopback, with a proxy to cut links; five runs eac
 ## Two guests that move at once
 
 A guest that moves tells its peers. I took that, with the control group's directory as a last resort, to be enough. Then a
-test of random cuts and stalls (`tests/sockets/crowd.rs`), which has no directory, lost the channel between its two guests
+test of random cuts and stalls (`crates/net/tests/sockets/crowd.rs`), which has no directory, lost the channel between its two guests
 in 9 runs of 32: both had moved, and each had told the other's old gateway. That is no rare case. A script and its
 session often share a gateway, and if that node also led the control group, the directory is gone just when it is needed.
 

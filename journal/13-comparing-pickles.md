@@ -3,7 +3,7 @@
 ## The problem
 
 A retried parent adopts a paused child only if it launches the same call with equal arguments. The node must judge
-that, and it runs no Python. Comparing bytes fails on ordinary values: `tests/pickles.rs` has ten pairs of equal values
+that, and it runs no Python. Comparing bytes fails on ordinary values: `crates/pickled/tests/pickles.rs` has ten pairs of equal values
 whose pickles differ under every protocol from 2 to 5. It is enough that two equal strings are one object in one attempt
 and two in the next, or that a set was filled in another order. Refs differ always, as each attempt mints its own.
 

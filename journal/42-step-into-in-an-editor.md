@@ -10,7 +10,8 @@ The engine's `into` runs the whole line, and cannot be taken back when the line 
 | Read the statement's tokens for `.remote(` | Chosen. It is also the only way to answer `stepInTargets` before the line runs. |
 
 It misses a launch through an alias (`go = f.remote`). `stepInTargets` therefore always offers "a task that this line
-launches", and `:into` in the console does the same for editors that have no such menu.
+launches", and `:into` in the console does the same for editors that have no such menu. The second option was
+later added for lines with no `.remote(` ([70](70-new-user-trial.md)).
 
 `hopstep.submit(` counted as a launch at first. But `into` did not land in a saved job when this was written: the script
 ran on and the step failed. So Step Into is an ordinary step there.

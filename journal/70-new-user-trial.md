@@ -7,7 +7,7 @@ source until the trial was over.
 
 hopstep was installed outside the checkout twice: from a git URL on Python 3.11 (2 min 34 s, on a busy machine), and
 from a wheel on 3.14. The program was a script and a four-file package that uses numpy, on four local nodes, with three
-planted bugs. Each was found in a real terminal or by piped commands, from Python, and through a hand-written DAP client,
+planted bugs. Each was found in a real terminal or by piped commands, from Python, and through a small DAP client,
 but for the third, which was not tried at the prompt.
 
 | bug | how it was found |
@@ -18,7 +18,7 @@ but for the third, which was not tried at the prompt.
 
 Then came the rest of the manual: conditions, hit counts, logpoints, `pause`, `catch`, 1,200 hits of one breakpoint, threads,
 `async`, hostile values, a file with CRLF, a BOM and accents, roles, revocation, release and metrics; Ray's spellings;
-`python -m`, `-c`, standard input, a REPL and pytest; and about thirty typing mistakes. Of 16 hand-edited forms of
+`python -m`, `-c`, standard input, a REPL and pytest; and about thirty typing mistakes. Of 16 edited forms of
 `cluster.json`, 12 were read and 4 that are not JSON were refused with a line and column.
 
 ## What got in the way, worst first

@@ -79,7 +79,7 @@ def anchors(page):
 
 
 def test_every_link_leads_somewhere():
-    for page in (ROOT / name for name in PAGES):
+    for page in [*(ROOT / name for name in PAGES), *ROOT.glob("journal/*.md")]:
         for path, anchor in re.findall(r"\]\((?!https:)([^)#]*)#?([^)]*)\)", page.read_text()):
             target = page.parent / path if path else page
             assert target.exists(), f"{page.name} links to {path}"
