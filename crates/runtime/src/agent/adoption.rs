@@ -4,32 +4,25 @@
 //! the paths to those below the task. A launch at a place on such a path goes to the node of the old attempt,
 //! which answers to its new owner instead of starting again.
 
-use std::iter::zip;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Fate, Hold, Notice, Pace, Place, StepError, Survivor};
+use hopstep_protocol::debug::{Notice, Pace, Place, Survivor};
 use hopstep_protocol::limits::GRACE;
-use hopstep_protocol::peer::{Abort, Dep, Loan, Run, Verdict};
-use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
+use hopstep_protocol::peer::{Abort, Run, Verdict};
+use hopstep_protocol::{Failure, PeerId, TaskId, Ticket};
 
 use super::Alarm;
-use crate::executor::{Attempt, outcomes_of, refs_in};
-use crate::objects::{Waiter, lost};
-use crate::owner::{Mishap, Owned, OwnedState, cancelled};
+use crate::executor::{outcomes_of, refs_in};
+use crate::objects::lost;
+use crate::owner::cancelled;
 use crate::{Host, Runtime};
 
 /// How long an orphan that is no longer paused, or its result, waits to be adopted.
-const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
+pub const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a cancellation waits for a step to land, as the line may be the very thing that never ends.
 const STEP_PATIENCE: Duration = Duration::from_secs(2);
 /// A result that was probably delivered is kept only if it is this small.
 const KEPT_BYTES: usize = 1 << 20;
-
-pub enum Clearance {
-    Go,
-    Adopt(PeerId),
-    Wait,
-}
 
 /// The verdict of an attempt that was paused lately, in case its owner turns out to have been lost.
 pub struct Kept {
@@ -40,101 +33,6 @@ pub struct Kept {
     verdict: Verdict,
 }
 
-/// The owner's side.
-impl<H: Host> Runtime<H> {
-    fn survivors(&self, session: PeerId) -> &[Survivor] {
-        let config = self.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
-        config.map_or(&[], |config| &config.survivors)
-    }
-
-    pub(crate) fn debugger_mishap(&mut self, task: TaskId, mishap: Mishap, error: &Outcome, retry: bool) {
-        let Some(owned) = self.owned.get_mut(&task).filter(|owned| owned.debug.state.is_some()) else {
-            return;
-        };
-        let (failed, on, child_step) = (owned.attempt, owned.peer(), owned.debug.token());
-        let fate = match (owned.state, mishap) {
-            (OwnedState::Inherited(_), _) => Fate::Ownerless,
-            (_, Mishap::MachineLost) => Fate::Lost,
-            _ => Fate::Ended,
-        };
-        let loss = !matches!(mishap, Mishap::Raised | Mishap::TimedOut);
-        let why = if let Outcome::Failed(_, why) = error {
-            why.clone()
-        } else {
-            format!("task {task} raised an exception")
-        };
-        let Some(marker) = owned.debug.marker_mut() else { return };
-        (marker.step, marker.adopt, marker.after_loss) = (None, None, loss);
-        let session = marker.route.session;
-        let follows = if loss { self.tokens_on_results(task) } else { Vec::new() };
-        for token in child_step.into_iter().chain(follows) {
-            self.fail_step(
-                token,
-                if loss { StepError::MachineLost } else { StepError::TaskFinished },
-                why.clone(),
-            );
-        }
-        if retry {
-            self.ask_to_retry(task, failed, on, fate, why);
-        } else if mishap != Mishap::Raised {
-            self.notify(session, Notice::GaveUp { task, why });
-        }
-    }
-
-    pub(super) fn ask_to_retry(
-        &mut self,
-        task: TaskId,
-        failed: u32,
-        on: Option<PeerId>,
-        fate: Fate,
-        why: String,
-    ) {
-        let Some(marker) = self.owned[&task].debug.marker() else { return };
-        self.notify(
-            marker.route.session,
-            Notice::Retrying { task, place: marker.place, failed, on, fate, why },
-        );
-        self.change_task(task, |state| state.asking = true);
-    }
-
-    pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId, last: u32) {
-        let is_asking =
-            |owned: &&mut Box<Owned>| owned.debug.session() == Some(session) && owned.peer().is_none();
-        if let Some(owned) = self.owned.get_mut(&task).filter(is_asking) {
-            owned.attempt = owned.attempt.max(last.saturating_add(1));
-            let version = self.config_version(session).unwrap_or_default();
-            self.open_gates(task, |state| {
-                state.asking = false;
-                state.marker.iter_mut().for_each(|marker| marker.version = version);
-            });
-        }
-    }
-
-    pub(crate) fn clear_for_dispatch(&mut self, task: TaskId) -> Clearance {
-        let Some(state) = &self.owned[&task].debug.state else { return Clearance::Go };
-        if state.held || state.asking {
-            return Clearance::Wait;
-        }
-        let Some(session) = self.owned[&task].debug.session() else {
-            self.change_task(task, |state| state.reported = Hold::default());
-            return Clearance::Go;
-        };
-        self.find_place(task);
-        let place = self.owned[&task].debug.marker().map(|marker| marker.place);
-        // Several attempts may have had the place. One that has paused comes first, and then the newest.
-        let paths = || self.survivors(session).iter().map(|survivor| &survivor.path);
-        let mut hops = paths().filter_map(|path| path.last()).chain(paths().flatten());
-        let old =
-            hops.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
-        let Some(&(_, at)) = old else { return Clearance::Go };
-        self.change_task(task, |state| {
-            state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket))
-        });
-        Clearance::Adopt(at.peer)
-    }
-}
-
-/// The executor's side.
 impl<H: Host> Runtime<H> {
     /// An attempt above a paused survivor is doing again what was done before the pause, so its timers stop.
     pub(super) fn review_replay(&mut self, ticket: Ticket) {
@@ -358,106 +256,6 @@ impl<H: Host> Runtime<H> {
             state.earlier_owners.extend((!state.orphan).then_some((old_owner, old_name)));
             (state.orphan, state.unreported) = (false, true);
         });
-    }
-
-    /// The refs in an adopted task's arguments get the values of those in the new call.
-    fn alias_refs(&mut self, ticket: Ticket, run: &Run) {
-        let attempt = &self.attempts[&ticket];
-        let mut pairs: Vec<_> = zip(attempt.spec.call.args.refs.clone(), &run.spec.call.args.refs).collect();
-        for (old, new) in zip(&attempt.deps, &run.deps) {
-            if let (Some(old), Dep::Inline(new)) = (old, new) {
-                pairs.extend(zip(old.outcome.refs().to_vec(), new.outcome.refs()));
-            }
-        }
-        let after_loss = run.marker.as_ref().is_some_and(|marker| marker.after_loss);
-        let mut aliased = Vec::new();
-        for (old, &new) in pairs {
-            let is_local = self.objects.get(&old).is_none_or(|object| object.task.is_some());
-            // After a loss, news of it may not be here yet. Otherwise the old ref works, and others may hold it.
-            let is_needed = after_loss && self.is_pending(old) || self.leads_to_lost_ref([old].into_iter());
-            if is_local || !is_needed || aliased.contains(&old) {
-                continue;
-            }
-            aliased.push(old);
-            if old == new {
-                continue;
-            }
-            self.revive(old, self.me).debug.handed_out = true;
-            self.hold(new);
-            if !self.wait_for(new, Waiter::Alias(old)) {
-                self.resolve_alias(old, new);
-            }
-        }
-        self.relend(ticket, &aliased);
-    }
-
-    pub(crate) fn resolve_alias(&mut self, old: ObjectId, new: ObjectId) {
-        let value = self.hand_out(new);
-        self.debugger_stored(new, &value);
-        self.resolve(old, value.outcome);
-        self.release(new);
-    }
-
-    /// Offers the refs afresh to the children that they were passed on to.
-    fn relend(&mut self, ticket: Ticket, objects: &[ObjectId]) {
-        for task in self.attempts[&ticket].children.clone() {
-            let Some((owned, OwnedState::Sent(peer))) =
-                self.owned.get(&task).map(|owned| (owned, owned.state))
-            else {
-                continue;
-            };
-            let passed: Vec<_> = owned.spec.call.refs().filter(|id| objects.contains(id)).collect();
-            if !passed.is_empty() {
-                let loans = passed.into_iter().map(|id| self.lend(peer, id)).collect();
-                self.tell_agent(peer, AgentMessage::Relend { task, loans });
-            }
-        }
-    }
-
-    pub(super) fn take_relent(&mut self, owner: PeerId, task: TaskId, loans: Vec<Loan>) {
-        for &loan in &loans {
-            // News of the old owner's loss may not have got here yet.
-            let old =
-                self.objects.get_mut(&loan.object).filter(|it| it.outcome.is_none() && it.owner != self.me);
-            old.into_iter().for_each(|object| object.stranded = true);
-            self.borrow(owner, loan);
-        }
-        if let Some(&ticket) = self.tickets.get(&(owner, task)) {
-            self.relend(ticket, &loans.iter().map(|loan| loan.object).collect::<Vec<_>>());
-        }
-    }
-
-    /// Whether a ref whose owner is lost should stay pending, as an adoption may give it a value.
-    pub(crate) fn awaits_adoption(&mut self, id: ObjectId) -> bool {
-        let holds_it = |attempt: &Attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id);
-        let awaits =
-            !self.agent.sessions.is_empty() && self.attempts.values().any(|attempt| holds_it(attempt));
-        self.debugger_revived(id);
-        if awaits {
-            self.set_object_pace(id, Pace::Stopped);
-            self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
-        }
-        awaits
-    }
-
-    /// No adoption is to be expected once nothing waits for one.
-    pub(super) fn give_up_on_adoption(&mut self, id: ObjectId) {
-        if self.objects.get(&id).is_none_or(|object| !object.stranded || object.outcome.is_some()) {
-            return;
-        }
-        let mut survivors = self.agent.sessions.keys().flat_map(|session| self.survivors(*session));
-        // A task that is paused in a `get` of it would be given up.
-        if survivors.any(|survivor| survivor.paused) || self.sessions_and_pauses().1 > 0 {
-            self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
-        } else {
-            self.resolve(id, lost(id));
-        }
-    }
-
-    /// Only the old owner knew how the object stood, and whether it had been read.
-    pub(crate) fn debugger_revived(&mut self, id: ObjectId) {
-        self.set_object_pace(id, Pace::Normal);
-        self.objects.entry(id).and_modify(|object| object.debug.handed_out |= object.stranded);
     }
 
     pub(super) fn end_adoptions(&mut self, session: PeerId) {

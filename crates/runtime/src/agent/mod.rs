@@ -4,6 +4,7 @@
 //! touched, each is one test of an empty `Option`.
 
 mod adoption;
+mod aliases;
 mod attach;
 mod catch;
 mod claims;
@@ -16,6 +17,7 @@ mod marking;
 mod pace;
 mod places;
 mod race;
+mod retries;
 mod showing;
 mod state;
 mod stops;
@@ -23,7 +25,6 @@ mod subscriptions;
 
 use std::collections::{BTreeMap, VecDeque};
 
-pub use adoption::Clearance;
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
     Admin, AgentMessage, Command, Debug, FromTracer, Notice, Paused, Progress, SessionRoute, StepError,
@@ -32,6 +33,7 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{ObjectId, PeerId, Ticket, WorkerId};
+pub use retries::Clearance;
 use rustc_hash::FxHashMap;
 pub use state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
 

@@ -1,0 +1,116 @@
+//! The refs of an adopted task, whose owner was lost. They stay pending, and get the values of the retry's.
+
+use std::iter::zip;
+
+use hopstep_protocol::debug::{AgentMessage, Pace};
+use hopstep_protocol::peer::{Dep, Loan, Run};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+
+use super::Alarm;
+use super::adoption::ADOPTION_PATIENCE;
+use crate::executor::Attempt;
+use crate::objects::{Waiter, lost};
+use crate::owner::OwnedState;
+use crate::{Host, Runtime};
+
+impl<H: Host> Runtime<H> {
+    /// The refs in an adopted task's arguments get the values of those in the new call.
+    pub(super) fn alias_refs(&mut self, ticket: Ticket, run: &Run) {
+        let attempt = &self.attempts[&ticket];
+        let mut pairs: Vec<_> = zip(attempt.spec.call.args.refs.clone(), &run.spec.call.args.refs).collect();
+        for (old, new) in zip(&attempt.deps, &run.deps) {
+            if let (Some(old), Dep::Inline(new)) = (old, new) {
+                pairs.extend(zip(old.outcome.refs().to_vec(), new.outcome.refs()));
+            }
+        }
+        let after_loss = run.marker.as_ref().is_some_and(|marker| marker.after_loss);
+        let mut aliased = Vec::new();
+        for (old, &new) in pairs {
+            let is_local = self.objects.get(&old).is_none_or(|object| object.task.is_some());
+            // After a loss, news of it may not be here yet. Otherwise the old ref works, and others may hold it.
+            let is_needed = after_loss && self.is_pending(old) || self.leads_to_lost_ref([old].into_iter());
+            if is_local || !is_needed || aliased.contains(&old) {
+                continue;
+            }
+            aliased.push(old);
+            if old == new {
+                continue;
+            }
+            self.revive(old, self.me).debug.handed_out = true;
+            self.hold(new);
+            if !self.wait_for(new, Waiter::Alias(old)) {
+                self.resolve_alias(old, new);
+            }
+        }
+        self.relend(ticket, &aliased);
+    }
+
+    pub(crate) fn resolve_alias(&mut self, old: ObjectId, new: ObjectId) {
+        let value = self.hand_out(new);
+        self.debugger_stored(new, &value);
+        self.resolve(old, value.outcome);
+        self.release(new);
+    }
+
+    /// Offers the refs afresh to the children that they were passed on to.
+    fn relend(&mut self, ticket: Ticket, objects: &[ObjectId]) {
+        for task in self.attempts[&ticket].children.clone() {
+            let Some((owned, OwnedState::Sent(peer))) =
+                self.owned.get(&task).map(|owned| (owned, owned.state))
+            else {
+                continue;
+            };
+            let passed: Vec<_> = owned.spec.call.refs().filter(|id| objects.contains(id)).collect();
+            if !passed.is_empty() {
+                let loans = passed.into_iter().map(|id| self.lend(peer, id)).collect();
+                self.tell_agent(peer, AgentMessage::Relend { task, loans });
+            }
+        }
+    }
+
+    pub(super) fn take_relent(&mut self, owner: PeerId, task: TaskId, loans: Vec<Loan>) {
+        for &loan in &loans {
+            // News of the old owner's loss may not have got here yet.
+            let old =
+                self.objects.get_mut(&loan.object).filter(|it| it.outcome.is_none() && it.owner != self.me);
+            old.into_iter().for_each(|object| object.stranded = true);
+            self.borrow(owner, loan);
+        }
+        if let Some(&ticket) = self.tickets.get(&(owner, task)) {
+            self.relend(ticket, &loans.iter().map(|loan| loan.object).collect::<Vec<_>>());
+        }
+    }
+
+    /// Whether a ref whose owner is lost should stay pending, as an adoption may give it a value.
+    pub(crate) fn awaits_adoption(&mut self, id: ObjectId) -> bool {
+        let holds_it = |attempt: &Attempt| attempt.debug.marker().is_some() && attempt.borrowed.contains(&id);
+        let awaits =
+            !self.agent.sessions.is_empty() && self.attempts.values().any(|attempt| holds_it(attempt));
+        self.debugger_revived(id);
+        if awaits {
+            self.set_object_pace(id, Pace::Stopped);
+            self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
+        }
+        awaits
+    }
+
+    /// No adoption is to be expected once nothing waits for one.
+    pub(super) fn give_up_on_adoption(&mut self, id: ObjectId) {
+        if self.objects.get(&id).is_none_or(|object| !object.stranded || object.outcome.is_some()) {
+            return;
+        }
+        let mut survivors = self.agent.sessions.keys().flat_map(|session| self.survivors(*session));
+        // A task that is paused in a `get` of it would be given up.
+        if survivors.any(|survivor| survivor.paused) || self.sessions_and_pauses().1 > 0 {
+            self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
+        } else {
+            self.resolve(id, lost(id));
+        }
+    }
+
+    /// Only the old owner knew how the object stood, and whether it had been read.
+    pub(crate) fn debugger_revived(&mut self, id: ObjectId) {
+        self.set_object_pace(id, Pace::Normal);
+        self.objects.entry(id).and_modify(|object| object.debug.handed_out |= object.stranded);
+    }
+}

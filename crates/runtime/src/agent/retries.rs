@@ -1,0 +1,106 @@
+//! The owner's side of adoption: asking the session before a retry, and sending a launch to its survivor.
+
+use hopstep_protocol::debug::{Fate, Hold, Notice, StepError, Survivor};
+use hopstep_protocol::{Outcome, PeerId, TaskId};
+
+use crate::owner::{Mishap, Owned, OwnedState};
+use crate::{Host, Runtime};
+
+pub enum Clearance {
+    Go,
+    Adopt(PeerId),
+    Wait,
+}
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn survivors(&self, session: PeerId) -> &[Survivor] {
+        let config = self.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
+        config.map_or(&[], |config| &config.survivors)
+    }
+
+    pub(crate) fn debugger_mishap(&mut self, task: TaskId, mishap: Mishap, error: &Outcome, retry: bool) {
+        let Some(owned) = self.owned.get_mut(&task).filter(|owned| owned.debug.state.is_some()) else {
+            return;
+        };
+        let (failed, on, child_step) = (owned.attempt, owned.peer(), owned.debug.token());
+        let fate = match (owned.state, mishap) {
+            (OwnedState::Inherited(_), _) => Fate::Ownerless,
+            (_, Mishap::MachineLost) => Fate::Lost,
+            _ => Fate::Ended,
+        };
+        let loss = !matches!(mishap, Mishap::Raised | Mishap::TimedOut);
+        let why = if let Outcome::Failed(_, why) = error {
+            why.clone()
+        } else {
+            format!("task {task} raised an exception")
+        };
+        let Some(marker) = owned.debug.marker_mut() else { return };
+        (marker.step, marker.adopt, marker.after_loss) = (None, None, loss);
+        let session = marker.route.session;
+        let follows = if loss { self.tokens_on_results(task) } else { Vec::new() };
+        for token in child_step.into_iter().chain(follows) {
+            self.fail_step(
+                token,
+                if loss { StepError::MachineLost } else { StepError::TaskFinished },
+                why.clone(),
+            );
+        }
+        if retry {
+            self.ask_to_retry(task, failed, on, fate, why);
+        } else if mishap != Mishap::Raised {
+            self.notify(session, Notice::GaveUp { task, why });
+        }
+    }
+
+    pub(super) fn ask_to_retry(
+        &mut self,
+        task: TaskId,
+        failed: u32,
+        on: Option<PeerId>,
+        fate: Fate,
+        why: String,
+    ) {
+        let Some(marker) = self.owned[&task].debug.marker() else { return };
+        self.notify(
+            marker.route.session,
+            Notice::Retrying { task, place: marker.place, failed, on, fate, why },
+        );
+        self.change_task(task, |state| state.asking = true);
+    }
+
+    pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId, last: u32) {
+        let is_asking =
+            |owned: &&mut Box<Owned>| owned.debug.session() == Some(session) && owned.peer().is_none();
+        if let Some(owned) = self.owned.get_mut(&task).filter(is_asking) {
+            owned.attempt = owned.attempt.max(last.saturating_add(1));
+            let version = self.config_version(session).unwrap_or_default();
+            self.open_gates(task, |state| {
+                state.asking = false;
+                state.marker.iter_mut().for_each(|marker| marker.version = version);
+            });
+        }
+    }
+
+    pub(crate) fn clear_for_dispatch(&mut self, task: TaskId) -> Clearance {
+        let Some(state) = &self.owned[&task].debug.state else { return Clearance::Go };
+        if state.held || state.asking {
+            return Clearance::Wait;
+        }
+        let Some(session) = self.owned[&task].debug.session() else {
+            self.change_task(task, |state| state.reported = Hold::default());
+            return Clearance::Go;
+        };
+        self.find_place(task);
+        let place = self.owned[&task].debug.marker().map(|marker| marker.place);
+        // Several attempts may have had the place. One that has paused comes first, and then the newest.
+        let paths = || self.survivors(session).iter().map(|survivor| &survivor.path);
+        let mut hops = paths().filter_map(|path| path.last()).chain(paths().flatten());
+        let old =
+            hops.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
+        let Some(&(_, at)) = old else { return Clearance::Go };
+        self.change_task(task, |state| {
+            state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket))
+        });
+        Clearance::Adopt(at.peer)
+    }
+}
