@@ -143,12 +143,20 @@ impl<H: Host> Runtime<H> {
             return self.give_up(by, Some(Verdict::LostRef));
         }
         self.debugger_reading(by, &objects);
-        let values: Vec<_> = objects.iter().map(|id| self.hand_out(*id)).collect();
         #[cfg(feature = "debugger")]
-        if values.iter().any(crate::agent::needs_claim) {
-            return self.claim_for_request(key, &objects, values);
+        let mut arbiters = Vec::new();
+        let hand_out = |id| {
+            let value = self.hand_out(id);
+            #[cfg(feature = "debugger")]
+            arbiters.extend(value.arbiter.map(|arbiter| (id, arbiter)));
+            value.outcome
+        };
+        let outcomes = objects.iter().copied().map(hand_out).collect();
+        #[cfg(feature = "debugger")]
+        if !arbiters.is_empty() {
+            return self.claim_for_request(key, arbiters, outcomes);
         }
-        self.reply(key, Reply::Got(values.into_iter().map(|value| value.outcome).collect()));
+        self.reply(key, Reply::Got(outcomes));
     }
 
     pub(crate) fn request_timed_out(&mut self, key: u64) {

@@ -34,17 +34,17 @@ pub fn needs_claim(value: &Resolved) -> bool {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(crate) fn claim_for_request(&mut self, request: u64, objects: &[ObjectId], values: Vec<Resolved>) {
+    pub(crate) fn claim_for_request(
+        &mut self,
+        request: u64,
+        arbiters: Vec<(ObjectId, PeerId)>,
+        outcomes: Vec<Outcome>,
+    ) {
         self.requests
             .entry(request)
             .and_modify(|request| request.debug.0.get_or_insert_default().claiming = true);
         self.timers.cancel(Alarm::Request(request));
-        let arbiters: Vec<_> =
-            objects.iter().zip(&values).filter_map(|(id, value)| Some((*id, value.arbiter?))).collect();
-        self.claim(
-            arbiters,
-            Reader::Get { request, outcomes: values.into_iter().map(|value| value.outcome).collect() },
-        );
+        self.claim(arbiters, Reader::Get { request, outcomes });
     }
 
     /// For an attempt that is about to start. If this returns true, it is queued again later.
