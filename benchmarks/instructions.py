@@ -1,7 +1,7 @@
 """User-space instructions for each empty task: without the debugger, with it, and after a session.
 
 A client, its node and the workers run under Callgrind. Their counters are zeroed after a warm-up
-and read after a fixed number of jobs, so start-up is not counted. Needs Valgrind 3.22 or later.
+and read after a fixed number of jobs, so start-up is not counted. Valgrind must know `pidfd_open`.
 """
 
 import argparse
@@ -79,15 +79,13 @@ def count(case: str, turn: int, jobs: int) -> Counts:
 
 
 def render(runs: dict[str, list[Counts]]) -> str:
-    def median(case: str, column: str) -> float:
-        return statistics.median(run[column] for run in runs[case])
-
-    lines = ["| build | client | node | workers | total | cost | each run |", "|---" * 7 + "|"]
+    """Medians, and then each run's cost against the plain build that ran beside it."""
+    lines = ["| build | client | node | workers | total | cost in each run |", "|---" * 6 + "|"]
     for case, each in runs.items():
-        medians = (f"{median(case, column):,.0f}" for column in each[0])
-        cost = median(case, "total") / median("plain", "total") - 1
-        totals = " / ".join(f"{run['total']:,.0f}" for run in each)
-        lines.append(f"| {case} | {' | '.join(medians)} | {cost:+.2%} | {totals} |")
+        medians = (f"{statistics.median(run[role] for run in each):,.0f}" for role in each[0])
+        pairs = zip(each, runs["plain"], strict=True)
+        costs = " / ".join(f"{run['total'] / plain['total'] - 1:+.1%}" for run, plain in pairs)
+        lines.append(f"| {case} | {' | '.join(medians)} | {'' if case == 'plain' else costs} |")
     return "\n".join(lines)
 
 
