@@ -161,6 +161,10 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
         (None, Some(hit)) => (Reason::Breakpoint(hit.ids), hit.line),
         (None, None) => return Ok(()),
     };
+    // Under `debug -m`, import hooks and the module's packages run before its own first line.
+    if reason == Reason::Entry && frame.is_loading()? {
+        return Ok(());
+    }
     let Some(mut scene) = Scene::of_thread(py, me)? else { return Ok(()) };
     scene.show_line(line);
     stop::pause_here(py, scene, reason, step)

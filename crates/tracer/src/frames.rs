@@ -206,6 +206,16 @@ impl<'py> Live<'py> {
         Ok(false)
     }
 
+    /// Whether this runs for an import that no user code asked for.
+    pub fn is_loading(&self) -> PyResult<bool> {
+        let mut is_loading = false;
+        for frame in self.outwards() {
+            let code = frame.code();
+            is_loading = is_loader(&code.file()?) || (is_loading && code.origin()? != Origin::User);
+        }
+        Ok(is_loading)
+    }
+
     pub fn globals(&self) -> PyResult<Bound<'py, PyDict>> {
         Ok(self.0.getattr(intern!(self.0.py(), "f_globals"))?.cast_into()?)
     }
