@@ -47,3 +47,4 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 75 [What the code assumes, held against the sources](75-assumptions.md)
 - 76 [Fuzzing the parsers and the state machines](76-fuzzing.md)
 - 80 [A design review](80-design-review.md)
+- 85 [The debugger's cost in instructions](85-instruction-counts.md)
