@@ -15,6 +15,7 @@ mod serve;
 mod store;
 mod wire;
 
+use hopstep_protocol::Directory;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -90,7 +91,7 @@ impl Control {
     }
 
     /// The guests of the whole cluster, or only this node's if no voter answers.
-    pub fn guests(&self) -> impl Future<Output = Vec<Guest>> + Send + use<> {
+    pub fn guests(&self) -> impl Future<Output = Directory> + Send + use<> {
         let life = self.life.clone();
         let asking = self.runtime.spawn(async move { member::list_guests(&life).await });
         async { asking.await.unwrap_or_default() }

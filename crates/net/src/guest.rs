@@ -134,10 +134,10 @@ impl Guest {
         match frame {
             Frame::Packet(packet) => shared.peers.on_packet(packet, body),
             Frame::Member(member) => self.on_member(&member, shared),
-            Frame::Guests(guests) => {
-                shared.peers.on_directory(&guests);
+            Frame::Guests(directory) => {
+                shared.peers.on_directory(&directory);
                 if std::mem::take(&mut self.wants_guests) {
-                    shared.peers.emit(Event::Guests(guests));
+                    shared.peers.emit(Event::Guests(directory.guests));
                 }
             }
             Frame::Reply(request) if self.requests.remove(&request).is_some() => {

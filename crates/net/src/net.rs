@@ -241,8 +241,8 @@ impl Net {
     }
 
     /// For a node: answers `NeedDirectory`.
-    pub fn set_directory(&mut self, guests: Vec<hopstep_protocol::Guest>) {
-        self.as_node(|node, shared| node.set_directory(guests, shared));
+    pub fn set_directory(&mut self, directory: hopstep_protocol::Directory) {
+        self.as_node(|node, shared| node.set_directory(directory, shared));
     }
 
     /// For a node: answers a `Request`, in at most 4 MiB.

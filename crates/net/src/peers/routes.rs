@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::{Guest, PeerId};
+use hopstep_protocol::{Directory, PeerId};
 use rand::seq::IteratorRandom;
 
 use super::{Peer, Peers};
@@ -50,15 +50,16 @@ impl Peers {
     }
 
     /// Tries the routes of the whole cluster's guests, and gives up on strangers that are not among them.
-    pub fn on_directory(&mut self, directory: &[Guest]) {
-        for guest in directory {
+    pub fn on_directory(&mut self, directory: &Directory) {
+        for guest in &directory.guests {
             self.repair_route(guest.peer, guest.gateway);
         }
         let is_missing = |(id, peer): &(&PeerId, &Peer)| {
             id.is_guest()
+                && directory.complete
                 && peer.channel.peer_epoch == 0
                 && peer.channel.waited(self.now) >= Some(MISSING_AFTER)
-                && directory.iter().all(|guest| guest.peer != **id)
+                && directory.guests.iter().all(|guest| guest.peer != **id)
         };
         for id in self.table.iter().filter(is_missing).map(|(id, _)| *id).collect::<Vec<_>>() {
             self.reset(id);

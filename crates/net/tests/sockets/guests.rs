@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_net::{Cluster, Error, Event, Net};
 use hopstep_protocol::limits::GRACE;
-use hopstep_protocol::{GuestKind, Identity, Member, Role};
+use hopstep_protocol::{Directory, GuestKind, Identity, Member, Role};
 
 use crate::proxy::{Flow, Proxy};
 use crate::world::{PATIENCE, World, exchange};
@@ -93,14 +93,14 @@ async fn the_directory_finds_a_guest_and_gives_up_on_a_stranger() {
     far.send(stranger, 0..5);
     while far.next(PATIENCE, |_| true).await.is_some_and(|event| event != Event::Lost(stranger)) {
         let directory = directory.clone();
-        far.tell(|net| net.set_directory(directory));
+        far.tell(|net| net.set_directory(Directory { guests: directory, complete: true }));
     }
     assert_eq!(far.ask(|net| net.counters().channels).await, 1);
     guest.receive(far.id, 0..5).await;
 
     guest.tell(Net::ask_guests);
     gateway.expect(PATIENCE, Event::NeedDirectory).await;
-    gateway.tell(|net| net.set_directory(Vec::new()));
+    gateway.tell(|net| net.set_directory(Directory { guests: Vec::new(), complete: true }));
     guest.expect(PATIENCE, Event::Guests(directory)).await;
 }
 
