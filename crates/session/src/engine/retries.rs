@@ -94,6 +94,20 @@ impl Retries {
         false
     }
 
+    /// Makes a survivor of a stop that only an adoption has spared, as the adopter may have been replaced too.
+    fn publish_adopted(&mut self, stop: &Arc<Stop>) -> bool {
+        let line: Vec<_> = stop.chain().skip_while(|who| self.fate(who).is_none()).collect();
+        let is_known = self.survivors.values().any(|surviving| surviving.stop.at() == stop.at());
+        if is_known || !line.iter().any(|who| self.adopted.contains_key(&who.at)) {
+            return false;
+        }
+        let survivor = Survivor { path: line.iter().map(|who| (who.place, who.at)).collect(), paused: false };
+        let (retried, place) = (line[0].task, line[0].place);
+        let surviving = Surviving { stop: stop.clone(), retried, survivor, noticed: true, is_adopted: true };
+        self.survivors.insert((stop.at(), place), surviving);
+        true
+    }
+
     fn drop_survivors(&mut self, test: impl Fn(&Surviving) -> bool) -> Vec<Surviving> {
         self.survivors
             .extract_if(.., |_, surviving| test(surviving))
@@ -180,7 +194,7 @@ impl Engine {
                 .insert(key, Surviving { stop: stop.clone(), survivor, ..above })
                 .is_none();
         }
-        if news {
+        if news || self.retries.publish_adopted(stop) {
             self.push_config(|_| {});
         }
     }
