@@ -24,7 +24,12 @@ impl<H: Host> Runtime<H> {
         let objects =
             (0..attempt.spec.call.options.returns).map(|index| attempt.known_as.0.result(index)).collect();
         let owner = attempt.owner;
-        self.change_attempt(ticket, |state| (state.step, state.follows_itself) = (Some(step), true));
+        self.change_attempt(ticket, |state| {
+            // The step may have been cancelled, and a later one begun, before the tracer's word came.
+            if state.awaits_landing || state.step.is_none_or(|current| current <= step) {
+                (state.step, state.follows_itself) = (Some(step), true);
+            }
+        });
         self.forward_arm(owner, objects, token, self.me);
     }
 
