@@ -100,12 +100,16 @@ impl<H: Host> Runtime<H> {
         let Some(object) = self.objects.get_mut(&id) else { return };
         (object.owner, object.stranded) = (self.me, true);
         let is_pending = object.outcome.is_none();
-        // The lender may come to borrow it from here, and two loans in a ring would never be repaid.
-        if let Some(lender) = object.lender.take() {
-            self.send(lender, Message::Repay(id));
-        }
+        self.repay_lender(id);
         if is_pending && !self.awaits_adoption(id) {
             self.resolve(id, lost(id));
+        }
+    }
+
+    /// For a new owner. The lender may come to borrow from here, and two loans in a ring would never be repaid.
+    pub(crate) fn repay_lender(&mut self, id: ObjectId) {
+        if let Some(lender) = self.objects.get_mut(&id).and_then(|object| object.lender.take()) {
+            self.send(lender, Message::Repay(id));
         }
     }
 }

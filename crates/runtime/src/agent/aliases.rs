@@ -37,6 +37,7 @@ impl<H: Host> Runtime<H> {
                 continue;
             }
             self.revive(old, self.me).debug.handed_out = true;
+            self.repay_lender(old);
             self.hold(new);
             if !self.wait_for(new, Waiter::Alias(old)) {
                 self.resolve_alias(old, new);
@@ -74,6 +75,10 @@ impl<H: Host> Runtime<H> {
             let old =
                 self.objects.get_mut(&loan.object).filter(|it| it.outcome.is_none() && it.owner != self.me);
             old.into_iter().for_each(|object| object.stranded = true);
+            // The new owner may have asked here first, and the two would pass its pace round for ever.
+            self.objects.entry(loan.object).and_modify(|object| {
+                object.waiters.retain(|waiter| !matches!(waiter, Waiter::Borrower(it) if *it == loan.owner));
+            });
             self.borrow(owner, loan);
         }
         if let Some(&ticket) = self.tickets.get(&(owner, task)) {
