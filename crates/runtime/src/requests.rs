@@ -57,7 +57,6 @@ impl<H: Host> Runtime<H> {
         if self.try_finish(key) {
             return;
         }
-        self.debugger_waiting(key);
         if let Some(timeout) = timeout {
             self.timers.set(Alarm::Request(key), self.now.saturating_add(timeout));
         }
@@ -69,6 +68,7 @@ impl<H: Host> Runtime<H> {
             self.wait_for(id, Waiter::Request(key));
         }
         self.requests.entry(key).and_modify(|request| request.objects = objects.unwrap_or_default());
+        self.debugger_waiting(key);
     }
 
     /// The object is pending again, so the requests that had counted it as ready must not.

@@ -1,6 +1,8 @@
 //! A fixed set of seeds. `hopstep-sim replay SEED` shows any that fails.
 
 const SEEDS: u64 = 1500;
+/// Each of these once broke a promise that no seed below 100,000 did.
+const RARE_SEEDS: [u64; 5] = [100_631, 115_047, 169_103, 169_725, 195_132];
 
 #[test]
 fn the_promises_hold() {
@@ -21,6 +23,13 @@ fn the_promises_hold() {
     ] {
         assert!(report.counts.get(what) >= Some(&20), "too few {what}: {:#?}", report.counts);
     }
+}
+
+#[test]
+fn the_promises_hold_in_rare_orders() {
+    let violations: Vec<_> =
+        RARE_SEEDS.into_iter().filter_map(|seed| hopstep_sim::run(seed, false).err()).collect();
+    assert!(violations.is_empty(), "{violations:#?}");
 }
 
 #[test]

@@ -179,6 +179,7 @@ impl<H: Host> Runtime<H> {
                 if let Some(request) = self.requests.get_mut(&key).filter(|request| request.blocks) {
                     request.debug.0.get_or_insert_default().objects.shift(from, to);
                     self.agent.unsettled.push_back(Timed::Request(key));
+                    self.order_unreached_wait(key, id);
                 }
             }
             Waiter::Task(task) => self.change_task(task, |state| state.arguments.shift(from, to)),

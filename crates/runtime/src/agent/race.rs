@@ -54,6 +54,20 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// A catch may hold a task up whose parent no attach reaches. The hold is then all that the parent hears.
+    pub(super) fn order_unreached_wait(&mut self, key: u64, held: ObjectId) {
+        let Some(request) = self.requests.get_mut(&key) else { return };
+        let child = self.objects.get(&held).and_then(|object| self.owned.get(&object.task?));
+        let state = child.filter(|it| it.launcher == Some(request.by)).and_then(|it| it.debug.state.as_ref());
+        // A child that only waits for paused work may be production's.
+        let is_unreached = state.is_some_and(|it| it.marker.is_none() && it.hold.below != Pace::Normal);
+        let is_race = matches!(request.goal, Goal::Ready { .. }) && request.by != Ticket::CLIENT;
+        if is_unreached && is_race && !request.debug.keeps_order() {
+            request.debug.0.get_or_insert_default().ordered_from = Some(self.now);
+            self.debugger_waiting(key);
+        }
+    }
+
     /// A launch after a pause is late by as much, even if the session has detached since.
     pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
         let Some(lag) = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| state.lag)
