@@ -130,23 +130,31 @@ Each was a temporary patch to the agent or the runtime, run on the 1,500 seeds o
 
 The race check is the weakest: it excuses any run with a fault or a recent step.
 
-## 100,000 seeds
+## 300,000 seeds
 
-Seeds 0 to 99,999 break no promise. On 20 busy cores they take 29 s, in an optimised build with overflow checks. They
-hold 1,974,502 tasks, 20 million messages, 67,114 faults, 328,824 stops, 9,488 landings of `into`, 23,209 of `follow` and
-7,242 adoptions. The 285,929 tasks that ran with no session caused no debug message, and no plain task asked the
-control group anything.
+Seeds 0 to 199,999 break no promise. On 20 busy cores they take about 30 s. They hold 3,947,457 tasks, 40 million
+messages, 134,993 faults, 659,211 stops, 19,016 landings of `into`, 46,494 of `follow` and 14,642 adoptions. The 565,481
+tasks that ran with no session caused no debug message, and no plain task asked the control group anything.
 
-Those are the seeds that the fixes were made on, so that is no estimate of what is left. **The next 100,000, run once
-afterwards, had six failures:**
+The fixes above were made on the first 100,000. The second 100,000 then had six failures. In seed 127731 the check was
+wrong: the stop's machine had been evicted. The other five were bugs, and `cargo test` now runs them too:
+
+| seeds | bug | fix |
+|---|---|---|
+| 100631 | A task was adopted, and then its adopter was lost too. A later stop below it was shown, but no retry heard of it, so it ran twice. | A stop that only an adoption has spared is published as a survivor. |
+| 169725 | The tracer's word on a cancelled `follow` came after the next step had begun, and took its place in the agent. A crash then ended neither. | An older step never replaces a newer one. |
+| 195132 | A node took over a lost ref but kept its loan from another, which then borrowed from it. The two also passed the ref's pace back and forth. | The new owner repays its lender, and the lender stops serving it. |
+| 115047, 169103 | A catch took a task whose parent no attach reached, so the pause decided the parent's `wait`. | A hold from an unmarked child orders its parent's `wait`. |
+
+The last fix covers only a parent that waits on its own child while that is held. The attach's limit stays in the manual.
+
+Those are the seeds that the fixes were made on, so that is no estimate of what is left. **Seeds 200,000 to 299,999,
+which no fix has been made on, have four failures.** All four are open, and fail without the last four fixes too.
 
 | seeds | rule | what is known |
 |---|---|---|
-| 127731 | never duplicated | The check was wrong: the stop's machine had been evicted. Corrected. |
-| 115047, 169103 | a pause decides no race | Open. A catch took the short task. Probably the attach did not reach its waiter. |
-| 100631 | never duplicated | Open, and not understood. It follows an adoption. |
-| 169725 | every step ends | Open. A `next` stays armed after its worker crashes, just after a cut link to the session heals. |
-| 195132 | nothing leaks | Open. One node keeps a loan. |
+| 209859, 218921 | every step ends | A step is cancelled too late to keep its thread paused, and another is sent from the same stop at once. The task ends and its worker exits before the tracer has refused that one, so it stays armed. |
+| 288018 | a paused task is never ended | A task whose parent has ended is paused in a `get`. The worker of the ref's maker crashes, the ref reads as lost, and the task is given up. |
+| 280232 | an evicted machine's paused attempt never moves | Not understood. The attempt had been retried, and its machine had not heard from the session for 3 s. The rule breaks in the instant in which it is evicted. |
 
-A seed names a run only at one commit, as any change in the messages draws other numbers. These are at the commit that
-added this section.
+A seed names a run only at one commit, as any change in the messages draws other numbers. These are at `a4647bc`.
