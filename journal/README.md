@@ -10,6 +10,7 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 02 [Who owns a ref, and how it survives](02-ownership-and-refs.md)
 - 03 [Stopping the right timers](03-holds.md)
 - 04 [Never running a paused task twice](04-adoption.md)
+- 05 [Where a small task's time goes](05-scheduling-and-wake-ups.md)
 - 10 [Channels: once and in order, over routes that change](10-channels.md)
 - 11 [Links: no task of their own, and a receipt in every frame](11-links.md)
 - 12 [Telling a dead node from a dead gateway](12-gateways-and-suspicion.md)
