@@ -29,6 +29,7 @@ than shape. The real repeats were too short for it, and **both bugs were in two 
 | `adoption.rs` had 475 lines and three jobs | Three files |
 | Test folders had their own copies of "launch and stop" | `tests/support/sessions.py` |
 | An editor test let the script end while its pause was still on the way, and failed 2 runs of 9 | It waits for the stop; 10 of 10 |
+| A guard against stopping inside an import had been removed as a repeat (f6b17ff), and `debug -m` then hung in its test, 8 runs of 8 | Back, for a script's first stop alone |
 | The architecture page lacked two crates and overstated three invariants. The manual had a transcript and two figures twice | Corrected. Tests follow every link, and hold the table of crates against the manifests |
 
 ## What was left, and why
