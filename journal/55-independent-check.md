@@ -3,11 +3,11 @@
 This is a model-made check. Its author read the promises, the interface, the README and `docs/`, and none of the
 product's source or tests other than the shared fixtures. The promises that it listed are in
 [docs/promises.md](../docs/promises.md). All of it ran on one shared 32-core host, with development builds, at load
-averages of 26 to 177. A sleeping thread in the fault runs woke at most 0.24 s late, so starvation explains no finding.
+averages of 26 to 386. A sleeping thread in the fault runs woke at most 0.24 s late, so starvation explains no finding.
 
 ## Two methods
 
-**Probes.** About 430 cases of a few lines, each aimed at one sentence of the interface, on Python 3.11, and most on 3.14
+**Probes.** About 480 cases of a few lines, each aimed at one sentence of the interface, on Python 3.11, and most on 3.14
 and 3.12 too. They took minutes to write and found the most. Those that found a fault in a promise are kept in
 `tests/promises/test_promise_corners.py`. The rest mostly repeat other tests, and were dropped.
 
@@ -20,6 +20,9 @@ and 3.12 too. They took minutes to write and found the most. Those that found a 
 | 10 to 13 | 34 | e083c28 | void: the host's disk filled up |
 | 10 to 12 | 34 | fe36aec | finding 10 four times |
 | 4, 13 to 15 | 34 | 27d75dc | 13 to 15 clean; finding 14 in seed 4 |
+| 4, with 20 engineers | 3 | 27d75dc, e8cfc45 | finding 14 in 3 of 5 runs before its fix, and in 0 of 11 after |
+| 17 to 20, with 20 engineers | 34 | e8cfc45 | finding 15 in three |
+| 4, 21, 22 | 34 | cdda596 | finding 15 in two |
 
 A run of 34 episodes takes 4 to 5 minutes. It has about 330 debugged jobs, 260 steps by `into` or `follow`, 12,000 reads
 of refs, and 1,100 saved jobs, each read through six nodes at the end. No run had a wrong landing that the reformatting
@@ -41,18 +44,22 @@ does not explain, a changed ref, a lost or changed saved result, a hang, or a li
 | 10 | Losing a paused task together with its grandparent made the orphaned parent retry it 6,527 times in 7 s | fixed, with a test and a rule |
 | 11 | Losing a saved job's owner and a paused task's parent together started a second copy | not seen after the fix of 1 |
 | 12 | `into` a frozen machine gave `TaskFinished`, as the parent's 2 s timeout fired first | fixed, with a test |
-| 13 | A session sees a stop before its holds have reached the callers. Freezing a machine on the way at once let a 2 s timeout fire in 5 of 16 tries, and in 0 of 20 with 0.3 s between | stated as a limit |
-| 14 | Two saved jobs ended for good in `TaskCancelledError`, which nobody asked for. In both, a paused task was adopted, lost its callers again and was adopted again | open: 24 direct tries and 5 short runs of that seed did not repeat it |
+| 13 | A session sees a stop before its holds have reached the callers. Freezing a machine on the way at once let a 2 s timeout fire in 5 of 16 tries, and in 0 of 20 with 0.3 s between | fixed, with a test |
+| 14 | Two saved jobs ended for good in `TaskCancelledError`, which nobody asked for. In both, a paused task was adopted, lost its callers again and was adopted again | fixed; the simulation found it too. 28 direct tries never hit it |
+| 15 | A node that was cut off while a marked task waited there for its breakpoints ran it after 3 s, unmarked, in a production process | FIFTEEN |
+| 16 | After a freeze of every node for 20 s, the session's grace had run out, and the paused task resumed and was also retried | stated as a limit |
 
 ## Where the check itself was wrong
 
-Four rules blamed the product for what no promise forbids. A second model read the changes, and had the last two narrowed.
+Five times a rule blamed the product for what no promise forbids. A second model read the first four changes, and had the
+third and fourth narrowed. The narrower third then found finding 15, which the first attempt would have hidden.
 
 - A grandparent's `get` timed out while the parent waited for a *sibling* of the paused task, on a machine that was cut
   off. The workload now waits for all siblings at once, and the rule covers the parent's timeouts too.
 - Opening a session was held to 5 s while its own machine was cut off. It now has 5 s from the cure.
 - Tasks that started after a detach were blamed for sharing production's processes. They are unmarked by then.
 - Timeouts were blamed when a cut already blocked the way from the paused task. They would have fired undebugged too.
+- A race that a fault had decided was excused for its client, but not for the audit's reads of the same result.
 
 ## Not checked
 
