@@ -7,9 +7,10 @@ averages of 26 to 386. A sleeping thread in the fault runs woke at most 0.24 s l
 
 ## Two methods
 
-**Probes.** About 480 cases of a few lines, each aimed at one sentence of the interface, on Python 3.11, and most on 3.14
+**Probes.** About 450 cases of a few lines, each aimed at one sentence of the interface, on Python 3.11, and most on 3.14
 and 3.12 too. They took minutes to write and found the most. Those that found a fault in a promise are kept in
-`tests/promises/test_promise_corners.py`. The rest mostly repeat other tests, and were dropped.
+`tests/promises/test_promise_corners.py`. The rest mostly repeat other tests, and were dropped. On d6cd8e5, 434 of 441
+passed. Six of the others are stated limits, and in one a `__repr__` that ends its process leaves another value's display plain.
 
 **Fault runs**, judged by their record. They found what needs two faults in one pause, which the probes had not thought of.
 
@@ -23,6 +24,8 @@ and 3.12 too. They took minutes to write and found the most. Those that found a 
 | 4, with 20 engineers | 3 | 27d75dc, e8cfc45 | finding 14 in 3 of 5 runs before its fix, and in 0 of 11 after |
 | 17 to 20, with 20 engineers | 34 | e8cfc45 | finding 15 in three |
 | 4, 21, 22 | 34 | cdda596 | finding 15 in two |
+| 22; and 17, 18, 20 with 20 engineers | 34 | 723a2a5 | finding 15 in two, finding 17 in seed 18 |
+| 4, 22, 23; and 17, 20 with 20 engineers | 34 | d6cd8e5 | four clean; finding 15 once in seed 17 |
 
 A run of 34 episodes takes 4 to 5 minutes. It has about 330 debugged jobs, 260 steps by `into` or `follow`, 12,000 reads
 of refs, and 1,100 saved jobs, each read through six nodes at the end. No run had a wrong landing that the reformatting
@@ -46,8 +49,9 @@ does not explain, a changed ref, a lost or changed saved result, a hang, or a li
 | 12 | `into` a frozen machine gave `TaskFinished`, as the parent's 2 s timeout fired first | fixed, with a test |
 | 13 | A session sees a stop before its holds have reached the callers. Freezing a machine on the way at once let a 2 s timeout fire in 5 of 16 tries, and in 0 of 20 with 0.3 s between | fixed, with a test |
 | 14 | Two saved jobs ended for good in `TaskCancelledError`, which nobody asked for. In both, a paused task was adopted, lost its callers again and was adopted again | fixed; the simulation found it too. 28 direct tries never hit it |
-| 15 | A node that was cut off while a marked task waited there for its breakpoints ran it after 3 s, unmarked, in a production process | FIFTEEN |
+| 15 | A node that was cut off while a marked task waited there for its breakpoints ran it after 3 s, unmarked, in a production process | fixed, with a test. It came once more after that, on a muted leader, and that case is open |
 | 16 | After a freeze of every node for 20 s, the session's grace had run out, and the paused task resumed and was also retried | stated as a limit |
+| 17 | One `next(numbers)` among tens of thousands of expressions timed out after 3 s on a healthy node. The job was unharmed | open, and not repeated |
 
 ## Where the check itself was wrong
 

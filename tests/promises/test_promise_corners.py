@@ -1,14 +1,18 @@
 """Corners of the promises in which a check from outside once found a fault."""
 
+import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from subprocess import PIPE
 
 import corner_tasks as tasks
 import pytest
 
 import hopstep
 from hopstep.exceptions import TaskTimeoutError
-from support import eventually, line_of, location_of
+from support import environment, eventually, line_of, location_of
 
 debug = pytest.importorskip("hopstep.debug", exc_type=ImportError)
 
@@ -147,3 +151,48 @@ def test_follow_lands_in_a_reader_that_uses_a_future(cluster, log):
         _, stop = pause_at(session, "leaf", lambda: tasks.read_by_future.remote(log))
         reader = stop.follow()
         assert (reader.function, reader.line) == ("read_by_future", line_of(tasks, "future"))
+
+
+WAITS_FOR_BREAKPOINTS = """
+    import sys
+    import time
+
+    import hopstep
+    from hopstep.debug import Session
+
+    @hopstep.remote
+    def child(log):
+        with open(log, "a") as file:
+            file.write("ran")
+
+    @hopstep.remote
+    def parent(log):
+        print("started")
+        time.sleep(1)
+        return hopstep.get(child.options(node="n3").remote(log))
+
+    hopstep.init(node="n0")
+    with Session() as session:
+        session.break_at("child")
+        with session.marking():
+            ref = parent.options(node="n1").remote(sys.argv[1])
+        input()
+"""
+
+
+def test_a_node_that_is_cut_off_does_not_run_marked_work_past_its_breakpoint(
+    make_cluster, write_script, log
+):
+    cluster = make_cluster(6, connect=False)
+    command = [sys.executable, "-u", write_script(WAITS_FOR_BREAKPOINTS), log]
+    with subprocess.Popen(command, env=environment(cluster), stdin=PIPE, stdout=PIPE) as debugger:
+        try:
+            assert b"started" in debugger.stdout.readline()
+            # Frozen, it leaves n3 holding the child and waiting to hear of the breakpoints.
+            debugger.send_signal(signal.SIGSTOP)
+            time.sleep(1.5)
+            cluster.freeze("n0", "n1", "n2", "n4", "n5")
+            time.sleep(RETRIED)
+            assert runs(log) == 0
+        finally:
+            debugger.kill()
