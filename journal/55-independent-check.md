@@ -29,7 +29,7 @@ passed. Six of the others are stated limits, and in one a `__repr__` that ends i
 
 A run of 34 episodes takes 4 to 5 minutes. It has about 330 debugged jobs, 260 steps by `into` or `follow`, 12,000 reads
 of refs, and 1,100 saved jobs, each read through six nodes at the end. No run had a wrong landing that the reformatting
-does not explain, a changed ref, a lost or changed saved result, a hang, or a line run by a replaced attempt.
+does not explain, a changed ref, a lost or changed saved result, a hang, or a line run by a paused attempt after it was replaced.
 
 ## Findings
 
