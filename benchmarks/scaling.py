@@ -149,7 +149,7 @@ def under_load(nodes: list[Node], rate: float, args: argparse.Namespace) -> dict
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, nargs="+", default=[8, 64, 256, 1000])
-    parser.add_argument("--rates", type=float, nargs="+", default=[10, 20])
+    parser.add_argument("--rates", type=float, nargs="+", default=[5, 10])
     parser.add_argument("--sessions", type=int, default=0)
     parser.add_argument("--warmup", type=float, default=8)
     parser.add_argument("--seconds", type=float, default=20)
