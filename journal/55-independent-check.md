@@ -65,6 +65,27 @@ third and fourth narrowed. The narrower third then found finding 15, which the f
 - Timeouts were blamed when a cut already blocked the way from the paused task. They would have fired undebugged too.
 - A race that a fault had decided was excused for its client, but not for the audit's reads of the same result.
 
+## A second check, on bb69c42
+
+Another model, which read none of the product's source, ran seeds 4, 22 and 23, and 17 and 20 with 20 engineers. Each ran
+once, for 34 episodes, on a development build. All five ran side by side on 16 of the host's 32 cores, at load averages of up
+to 49, and a sleeping thread woke at most 0.07 s late. **No rule was broken.** A seed does not fix timing, so one clean run
+of seed 17 does not close finding 15, and finding 17 stays open too.
+
+It also reviewed the fifth change of rule, `_disturbed_races` (8e5a4d3). Its model-made verdict:
+
+- **The old rule was wrong.** A lost machine can change who wins a race in an undebugged run too, and promise 4 then requires
+  every client to get that same value. The old rule excused the value for its client and blamed the audit for reading it.
+- **The new rule is not quite as strict.** Any harm excuses a race, even one that touched only the debugger. Promise 4 allows
+  no such excuse. On doctored records of a saved race with the wrong winner, whose debugger was killed, frozen or cut off, the
+  old rule objected through the audit and the new one passed. With no fault, or only a stall, both objected. Errors, and reads
+  that disagree, are still never excused.
+- **Both excuse too much.** A fault on any node counts, whether or not the race used it. Of the 300 races in these runs,
+  249 would have been excused. `test_fault_verdict.py` has no case for a race.
+- **It hid nothing here.** No read of any of the 300 got the wrong winner, and the old rule passes all five records too.
+
+The rule was left as it is. It should excuse only faults of the nodes and links that a race depends on.
+
 ## Not checked
 
 Speed and the two 3% figures; pauses of more than 25 s; a real power cut, as a killed process keeps its unsynced writes; full
