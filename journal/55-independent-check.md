@@ -84,7 +84,8 @@ It also reviewed the fifth change of rule, `_disturbed_races` (8e5a4d3). Its mod
   249 would have been excused. `test_fault_verdict.py` has no case for a race.
 - **It hid nothing here.** No read of any of the 300 got the wrong winner, and the old rule passes all five records too.
 
-The rule was left as it is. It should excuse only faults of the nodes and links that a race depends on.
+The rule now excuses only faults of nodes, never of the debugger, and has a doctored case each way. It should go on to excuse
+only the nodes and links that a race depends on.
 
 ## Not checked
 

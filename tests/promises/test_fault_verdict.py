@@ -69,10 +69,19 @@ def share_a_process(d):
     d.find(mode="production").process = d.find(kind="task", task=d.pause.task).process
 
 
+def lose_a_race(d, whom):
+    read = d.find(op="get")
+    vars(read).update(label=d.pause.label, story="race")
+    replace(d.back("get"), 0, -1)
+    at = d.back("get").at
+    d.add("fault", at + 9, how="kill", whom=whom, names=[read.actor], begun=at - 1, undone=at + 8)
+
+
 DOCTORINGS = {
     "every_answer_is_right": [
         lambda d: replace(d.back("get"), 0, -1),
         lambda d: vars(d.back("get")).update(got=None, error="ObjectLostError"),
+        lambda d: lose_a_race(d, "engineer"),
     ],
     "a_ref_never_changes": [lambda d: replace(d.back("get"), 1, "made again")],
     "a_saved_result_never_changes": [lambda d: replace(d.back("audit"), 1, "made again")],
@@ -120,6 +129,12 @@ def test_the_real_record_passes_and_so_does_a_loss_that_was_reported():
     assert verdict.judge(doctor.rows) == {}
     doctor.lose_machine(told_after=3)
     assert verdict.judge(doctor.rows) == {}
+
+
+def test_a_lost_node_may_decide_a_race():
+    doctor = Doctor()
+    lose_a_race(doctor, "n0")
+    assert "every_answer_is_right" not in verdict.judge(sorted(doctor.rows, key=lambda row: row.at))
 
 
 @pytest.mark.parametrize("rule", verdict.RULES)

@@ -57,14 +57,17 @@ def _safe_until(history: History, pause: Pause) -> float:
 
 
 def _disturbed_races(history: History) -> set[str]:
-    """The refs and saved jobs of races that ran through a fault, which may rightly decide them."""
+    """The refs and saved jobs of races that ran through a node's fault, which may decide them."""
     races = {call.label for call in history.calls if call.story == "race"}
+
+    def is_disturbed(call):
+        harms = history.harms(history.opened(call.label), call.ended, call.actor)
+        return any(fault.whom != "engineer" for fault in harms)
+
     return {
         call.job or call.ref
         for call in history.calls
-        if call.op in READS
-        and call.label in races
-        and history.harms(history.opened(call.label), call.ended, call.actor)
+        if call.op in READS and call.label in races and is_disturbed(call)
     }
 
 
