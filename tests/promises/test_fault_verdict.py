@@ -70,11 +70,22 @@ def share_a_process(d):
 
 
 def lose_a_race(d, whom):
-    read = d.find(op="get")
-    vars(read).update(label=d.pause.label, story="race")
-    replace(d.back("get"), 0, -1)
-    at = d.back("get").at
+    read = next(row for row in d.rows if row.op == "get")
+    vars(read).update(label="a race", story="race")
+    back = d.find(kind="back", call=read.call)
+    replace(back, 0, -1)
+    at = back.at
     d.add("fault", at + 9, how="kill", whom=whom, names=[read.actor], begun=at - 1, undone=at + 8)
+
+
+def lose_a_race_before_a_fault(d):
+    """Its own client never reads it, so only the audit shows when it was over."""
+    audit = d.back("audit")
+    job = d.find(op="audit").job
+    d.add("sent", d.during, op="result", call="unanswered", story="race", job=job, pid=1)
+    replace(audit, 0, -1)
+    at = audit.at + 100
+    d.add("fault", at + 9, how="kill", whom="n0", names=["n0"], begun=at, undone=at + 8)
 
 
 DOCTORINGS = {
@@ -82,6 +93,7 @@ DOCTORINGS = {
         lambda d: replace(d.back("get"), 0, -1),
         lambda d: vars(d.back("get")).update(got=None, error="ObjectLostError"),
         lambda d: lose_a_race(d, "engineer"),
+        lose_a_race_before_a_fault,
     ],
     "a_ref_never_changes": [lambda d: replace(d.back("get"), 1, "made again")],
     "a_saved_result_never_changes": [lambda d: replace(d.back("audit"), 1, "made again")],

@@ -60,15 +60,15 @@ def _disturbed_races(history: History) -> set[str]:
     """The refs and saved jobs of races that ran through a node's fault, which may decide them."""
     races = {call.label for call in history.calls if call.story == "race"}
 
+    reads = [call for call in history.calls if call.op in READS]
+
     def is_disturbed(call):
-        harms = history.harms(history.opened(call.label), call.ended, call.actor)
+        # The race is over by the first read that returns, whoever makes it.
+        decided = min(it.ended for it in reads if (it.job or it.ref) == (call.job or call.ref))
+        harms = history.harms(history.opened(call.label), decided, call.actor)
         return any(fault.whom != "engineer" for fault in harms)
 
-    return {
-        call.job or call.ref
-        for call in history.calls
-        if call.op in READS and call.label in races and is_disturbed(call)
-    }
+    return {call.job or call.ref for call in reads if call.label in races and is_disturbed(call)}
 
 
 @rule
