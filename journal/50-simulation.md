@@ -157,4 +157,4 @@ which no fix has been made on, have four failures.** All four are open, and fail
 | 288018 | a paused task is never ended | A task whose parent has ended is paused in a `get`. The worker of the ref's maker crashes, the ref reads as lost, and the task is given up. |
 | 280232 | an evicted machine's paused attempt never moves | Not understood. The attempt had been retried, and its machine had not heard from the session for 3 s. The rule breaks in the instant in which it is evicted. The attempt is interrupted just before it is let go. Closing the fence whenever a thread is traced, and not only paused, changed nothing. |
 
-A seed names a run only at one commit, as any change in the messages draws other numbers. These are at `a4647bc`.
+A seed names a run only at one commit, as any change in the messages draws other numbers. These are at `a6bb0bf`.

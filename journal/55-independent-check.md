@@ -9,7 +9,7 @@ averages of 26 to 386. A sleeping thread in the fault runs woke at most 0.24 s l
 
 **Probes.** About 450 cases of a few lines, each aimed at one sentence of the interface, on Python 3.11, and most on 3.14
 and 3.12 too. They took minutes to write and found the most. Those that found a fault in a promise are kept in
-`tests/promises/test_promise_corners.py`. The rest mostly repeat other tests, and were dropped. On d6cd8e5, 434 of 441
+`tests/promises/test_promise_corners.py`. The rest mostly repeat other tests, and were dropped. On d76f1a1, 434 of 441
 passed. Six of the others are stated limits, and in one a `__repr__` that ends its process leaves another value's display plain.
 
 **Fault runs**, judged by their record. They found what needs two faults in one pause, which the probes had not thought of.
@@ -23,9 +23,9 @@ passed. Six of the others are stated limits, and in one a `__repr__` that ends i
 | 4, 13 to 15 | 34 | 27d75dc | 13 to 15 clean; finding 14 in seed 4 |
 | 4, with 20 engineers | 3 | 27d75dc, e8cfc45 | finding 14 in 3 of 5 runs before its fix, and in 0 of 11 after |
 | 17 to 20, with 20 engineers | 34 | e8cfc45 | finding 15 in three |
-| 4, 21, 22 | 34 | cdda596 | finding 15 in two |
-| 22; and 17, 18, 20 with 20 engineers | 34 | 723a2a5 | finding 15 in two, finding 17 in seed 18 |
-| 4, 22, 23; and 17, 20 with 20 engineers | 34 | d6cd8e5 | four clean; finding 15 once in seed 17 |
+| 4, 21, 22 | 34 | 72e4301 | finding 15 in two |
+| 22; and 17, 18, 20 with 20 engineers | 34 | 9743537 | finding 15 in two, finding 17 in seed 18 |
+| 4, 22, 23; and 17, 20 with 20 engineers | 34 | d76f1a1 | four clean; finding 15 once in seed 17 |
 
 A run of 34 episodes takes 4 to 5 minutes. It has about 330 debugged jobs, 260 steps by `into` or `follow`, 12,000 reads
 of refs, and 1,100 saved jobs, each read through six nodes at the end. No run had a wrong landing that the reformatting
@@ -65,14 +65,14 @@ third and fourth narrowed. The narrower third then found finding 15, which the f
 - Timeouts were blamed when a cut already blocked the way from the paused task. They would have fired undebugged too.
 - A race that a fault had decided was excused for its client, but not for the audit's reads of the same result.
 
-## A second check, on bb69c42
+## A second check, on 655f901
 
 Another model, which read none of the product's source, ran seeds 4, 22 and 23, and 17 and 20 with 20 engineers. Each ran
 once, for 34 episodes, on a development build. All five ran side by side on 16 of the host's 32 cores, at load averages of up
 to 49, and a sleeping thread woke at most 0.07 s late. **No rule was broken.** A seed does not fix timing, so one clean run
 of seed 17 does not close finding 15, and finding 17 stays open too.
 
-It also reviewed the fifth change of rule, `_disturbed_races` (8e5a4d3). Its model-made verdict:
+It also reviewed the fifth change of rule, `_disturbed_races` (7080660). Its model-made verdict:
 
 - **The old rule was wrong.** A lost machine can change who wins a race in an undebugged run too, and promise 4 then requires
   every client to get that same value. The old rule excused the value for its client and blamed the audit for reading it.

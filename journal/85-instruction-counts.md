@@ -15,7 +15,7 @@ User-space instructions for each task, as medians. x86-64, CPython 3.11, Valgrin
 | before | plain | 3,911 | 22,092 | 30,958 | 56,961 | |
 | | debugger | 3,983 | 23,323 | 31,407 | 58,725 | +3.2% / +3.0% / +3.1% |
 | | after a session | 4,191 | 23,300 | 31,391 | 58,876 | +3.1% / +3.2% / +3.5% |
-| with 8720e2c | plain | 3,877 | 22,103 | 30,964 | 56,945 | |
+| with 4d1210a | plain | 3,877 | 22,103 | 30,964 | 56,945 | |
 | | debugger | 3,964 | 22,883 | 31,385 | 58,204 | +2.2% / +2.2% / +2.6% |
 | | after a session | 4,117 | 22,980 | 31,373 | 58,492 | +2.5% / +2.7% / +2.9% |
 
@@ -29,7 +29,7 @@ large differences, though inlined hooks count under their callers.
 
 | cause | instructions a task | |
 |---|---|---|
-| A `get` collected its values with room for arbiters, and then shrank the list: a `realloc` that the plain build, whose two types have one size, never made | about 440 | Fixed in 8720e2c. |
+| A `get` collected its values with room for arbiters, and then shrank the list: a `realloc` that the plain build, whose two types have one size, never made | about 440 | Fixed in 4d1210a. |
 | More calls of `memcpy`, 7.5 a task. Probably the marker's field takes messages past the size that is moved inline | 540 | Left: it needs smaller messages. |
 | The rest, spread thinly. Some is the compiler's choice: `has_room` is the same code in both builds, and is inlined less in one | about 700 | Left. |
 | After a session, the client looks up the `marking()` context variable in each call | 170 | Left: 2,200 a job, in that process only. |
@@ -43,4 +43,4 @@ instructions from the workers of both builds. It is not adopted, as we did not t
   builds at once, probably because timers and batch sizes follow the clock. Hence each cost is taken against the plain
   build that ran beside it, and is good to about half a point.
 - **That `pidfd_open` was the only obstacle.** Valgrind 3.19 does lack it. Under 3.27 the node crashed instead: rustix
-  asked the kernel for the vDSO's address, and Valgrind had unmapped it. Its `use-libc-auxv` feature cured that (a47eb91).
+  asked the kernel for the vDSO's address, and Valgrind had unmapped it. Its `use-libc-auxv` feature cured that (2d98404).
