@@ -202,3 +202,36 @@ def test_a_saved_jobs_own_paused_task_outlives_the_jobs_owner(cluster, log):
         event(s, "adopted")
         stop.next().resume()
         assert (job.result(PATIENCE), notes(log)) == (8, ["began", "ended"])
+
+
+@hopstep.remote
+def reads_in_the_background(log, boxed):
+    note(log, hopstep.current().task_id)
+    note(log, hopstep.get(boxed[0]))
+
+
+@hopstep.remote
+def launches_and_leaves(log, boxed):
+    reads_in_the_background.options(node="n2").remote(log, boxed)
+
+
+@hopstep.remote
+def makes_a_ref(gate, log, pids):
+    sibling = gated.options(node="n3").remote(gate, 7)
+    hopstep.get(launches_and_leaves.options(node="n4").remote(log, [sibling]))
+    note(pids, os.getpid())
+    return hopstep.get(sibling)
+
+
+def test_a_task_that_is_paused_in_a_get_outlives_the_refs_maker(s, gate, log, tmp_path):
+    pids = tmp_path / "pids"
+    ref = launch(s, makes_a_ref.options(node="n1"), gate, log, pids)
+    eventually(lambda: notes(log) and notes(pids))
+    stop = s.pause(notes(log)[0])
+    os.kill(int(notes(pids)[0]), signal.SIGKILL)
+    event(s, "adopted")
+    assert stop.eval("len(boxed)") == "1"
+    gate.touch()
+    stop.resume()
+    eventually(lambda: "7" in notes(log))
+    assert (result(ref), notes(log)) == (7, [stop.task_id, "7"])

@@ -88,6 +88,7 @@ impl<H: Host> Runtime<H> {
         finish_in_order(u64) -> bool;
         is_too_early(&Request, ObjectId) -> bool;
         must_claim_arguments(Ticket) -> bool;
+        puts_off_lost_read(u64) -> bool;
         sessions_and_pauses() -> (u64, u64);
         spares_children(Ticket) -> bool;
         spread_holds();

@@ -115,8 +115,7 @@ impl<H: Host> Runtime<H> {
                 if request.debug.keeps_order() && read.iter().any(|id| self.is_too_early(request, *id)) {
                     return false;
                 }
-                self.read(key, read);
-                true
+                self.read(key, read)
             }
             Goal::Ready { count, ready } if *ready < (*count).min(request.objects.len() as u32) => false,
             Goal::Ready { .. } if request.debug.keeps_order() => self.finish_in_order(key),
@@ -134,13 +133,17 @@ impl<H: Host> Runtime<H> {
         self.reply(key, Reply::Ready(ready.collect()));
     }
 
-    /// Hands values, or one error, to user code.
-    fn read(&mut self, key: u64, objects: Vec<ObjectId>) {
+    /// Hands values, or one error, to user code. False if that has to wait.
+    fn read(&mut self, key: u64, objects: Vec<ObjectId>) -> bool {
         let by = self.requests[&key].by;
         let ownerless = |id: &ObjectId| self.outcome(*id).is_none_or(is_lost);
         if by != Ticket::CLIENT && self.is_working(by) && objects.iter().any(ownerless) {
+            if self.puts_off_lost_read(key) {
+                return false;
+            }
             // Whoever retries the task gives it refs that work. It must not see this error as an answer.
-            return self.give_up(by, Some(Verdict::LostRef));
+            self.give_up(by, Some(Verdict::LostRef));
+            return true;
         }
         self.debugger_reading(by, &objects);
         #[cfg(feature = "debugger")]
@@ -154,9 +157,11 @@ impl<H: Host> Runtime<H> {
         let outcomes = objects.iter().copied().map(hand_out).collect();
         #[cfg(feature = "debugger")]
         if !arbiters.is_empty() {
-            return self.claim_for_request(key, arbiters, outcomes);
+            self.claim_for_request(key, arbiters, outcomes);
+            return true;
         }
         self.reply(key, Reply::Got(outcomes));
+        true
     }
 
     pub(crate) fn request_timed_out(&mut self, key: u64) {

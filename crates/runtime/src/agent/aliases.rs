@@ -8,6 +8,7 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::adoption::ADOPTION_PATIENCE;
+use super::holds::Timed;
 use crate::executor::Attempt;
 use crate::objects::{Waiter, lost};
 use crate::owner::OwnedState;
@@ -97,6 +98,38 @@ impl<H: Host> Runtime<H> {
             self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
         }
         awaits
+    }
+
+    /// Reading a lost ref ends an attempt, so a paused one does not read it yet. An adoption may still mend the ref.
+    pub(crate) fn puts_off_lost_read(&mut self, key: u64) -> bool {
+        let Some(request) = self.requests.get_mut(&key) else { return false };
+        let is_paused = self.attempts.get(&request.by).is_some_and(|attempt| attempt.debug.is_paused());
+        if is_paused && request.blocks {
+            let state = request.debug.0.get_or_insert_default();
+            if !std::mem::replace(&mut state.put_off, true) {
+                state.objects.shift(Pace::Normal, Pace::Stopped);
+                self.agent.unsettled.push_back(Timed::Request(key));
+            }
+        }
+        is_paused
+    }
+
+    pub(super) fn resume_lost_reads(&mut self, ticket: Ticket) {
+        if self.attempts.get(&ticket).is_none_or(|attempt| attempt.waits == 0) {
+            return;
+        }
+        let mut put_off = Vec::new();
+        for (key, request) in self.requests.iter_mut().filter(|(_, request)| request.by == ticket) {
+            if let Some(state) = request.debug.0.as_mut().filter(|state| state.put_off) {
+                state.put_off = false;
+                state.objects.shift(Pace::Stopped, Pace::Normal);
+                put_off.push(*key);
+            }
+        }
+        for key in put_off {
+            self.agent.unsettled.push_back(Timed::Request(key));
+            self.try_finish(key);
+        }
     }
 
     /// No adoption is to be expected once nothing waits for one.

@@ -197,6 +197,8 @@ pub struct RequestRecord {
     /// And when it would have run out.
     pub ordered_until: Option<Duration>,
     pub claiming: bool,
+    /// It has come to a lost ref, and waits for its task's resume or an adoption.
+    pub put_off: bool,
 }
 
 impl RequestDebug {

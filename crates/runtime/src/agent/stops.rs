@@ -42,6 +42,7 @@ impl<H: Host> Runtime<H> {
             self.end_wait(stop.ticket);
             self.relay(stop.ticket, Notice::Resumed(stop));
             self.cancel_if_free(stop.ticket);
+            self.resume_lost_reads(stop.ticket);
         }
     }
 
