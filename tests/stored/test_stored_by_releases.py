@@ -1,0 +1,82 @@
+"""What a release left on disk opens whole. `record.py` made each archive, and holds its jobs' code."""
+
+import contextlib
+import json
+import shutil
+import socket
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import hopstep
+from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep
+
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+
+
+@contextlib.contextmanager
+def node_on(folder):
+    """Starts the recorded node on a port of our own, with new credentials, and connects to it."""
+    file = folder / "cluster.json"
+    (recorded,) = json.loads(file.read_text())["nodes"]
+    with socket.socket() as port:
+        port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        port.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{port.getsockname()[1]}"
+        run_hopstep("credentials", "create", "--dir", folder / "new", f"--node=n0={address}")
+        for credential in (folder / "new").glob("*.pem"):
+            credential.rename(folder / credential.name)
+        for text in (file, folder / "n0/control/voters"):
+            text.write_text(text.read_text().replace(recorded["address"], address))
+        words = ["node", "--name=n0", "--data-dir", folder / "n0", "--retention=100years"]
+        with subprocess.Popen([*HOPSTEP, *words, "--workers=2"], env=environment(file)) as node:
+            try:
+                eventually(lambda: '"up"' in status(file), PATIENCE)
+                hopstep.init(str(file))
+                yield
+            finally:
+                hopstep.shutdown()
+                node.kill()
+    shutil.rmtree(folder / "n0")
+
+
+def status(file):
+    return run_hopstep("status", "--json", cluster=file, check=False).stdout
+
+
+def result(job_id):
+    return hopstep.job(job_id).result(timeout=PATIENCE)
+
+
+def check_data(batch, jobs):
+    assert result(jobs["script"]) == 73
+    assert result(jobs["marked"]) == {"price": 28}
+    again = hopstep.submit(lambda: "another job", key=f"order {batch}")
+    assert (again.id, result(again.id)) == (jobs["keyed"], {"price": 21})
+    with pytest.raises(LookupError, match=r'(?s)no route on A7.*raise NoRoute\("A7"\)') as raised:
+        result(jobs["raised"])
+    assert raised.value.lane == "A7"
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_results_are_served_and_unfinished_jobs_run(archive, tmp_path):
+    with tarfile.open(archive) as tar:
+        tar.extractall(tmp_path, filter="data")
+    record = json.loads((tmp_path / "jobs.json").read_text())
+    can_run_its_code = tuple(record["python"]) == sys.version_info[:2]
+    assert len(record["jobs"]) == 4
+    with node_on(tmp_path):
+        for batch, jobs in record["jobs"].items():
+            if can_run_its_code:
+                check_data(batch, jobs)
+                leg, boxed = result(jobs["instance"])
+                assert (leg.miles(), hopstep.get(boxed)) == (10, "boxed")
+            elif batch.startswith("finished"):
+                check_data(batch, jobs)
+            else:
+                for job in jobs.values():
+                    with pytest.raises(RuntimeError, match="they must match"):
+                        result(job)
