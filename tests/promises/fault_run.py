@@ -2,6 +2,8 @@
 
     python tests/promises/fault_run.py --seeds 1 2 3 --episodes 17
     python tests/promises/fault_run.py --judge FOLDER
+    python tests/promises/fault_run.py --cluster cluster.json --seconds 120 --dir FOLDER
+    python tests/promises/fault_run.py --judge FOLDER --faults faults.json
 
 As root, each machine gets a network namespace, and is cut off too. Seventeen episodes hold every
 kind of fault. A seed fixes the faults and the jobs, but not their timing.
@@ -17,7 +19,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from faultrun import record, verdict
+from faultrun import outside, record, verdict
 from faultrun.conductor import Conductor
 from faultrun.history import History
 from faultrun.machines import Machines, can_make_namespaces
@@ -26,9 +28,9 @@ from faultrun.schedule import draw_episodes
 SHOWN_OF_A_RULE = 5
 
 
-def report(folder: Path) -> bool:
+def report(folder: Path, faults: Path | None = None) -> bool:
     """Prints what a run did and what it broke, and returns whether it kept every promise."""
-    rows = record.read(folder)
+    rows = record.read(folder) + (outside.faults(faults) if faults else [])
     history, broken = History(rows), verdict.judge(rows)
     loads = history.rows["load"]
     print(f"{folder}: {rows[-1].at - rows[0].at:.0f} s, {len(history.rows['task'])} task rows")
@@ -38,6 +40,10 @@ def report(folder: Path) -> bool:
     print("  calls:", dict(Counter(call.op for call in history.calls)))
     print("  errors:", dict(Counter(call.error for call in history.calls if call.error)))
     print("  events:", dict(Counter(row.event for row in history.rows["event"])))
+    print(f"  pauses: {len(history.pauses)}, of which {len(list(verdict.losses(history)))} lost")
+    harmed = {name for fault in history.faults if fault.whom != "engineer" for name in fault.names}
+    if missing := harmed - {part.stem for part in folder.rglob("*.jsonl")}:
+        print("  harmed nodes whose part of the record is missing:", *sorted(missing))
     for name, cases in broken.items():
         print(f"  BROKEN {len(cases)} times: {name}")
         for case in cases[:SHOWN_OF_A_RULE]:
@@ -45,7 +51,7 @@ def report(folder: Path) -> bool:
     return not broken
 
 
-def main() -> bool:
+def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -57,9 +63,27 @@ def main() -> bool:
     parser.add_argument("--dir", type=Path, help="where each seed's record and logs are kept")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge an earlier run")
     parser.add_argument("--play", type=Path, help=argparse.SUPPRESS)
+    other = parser.add_argument_group("a cluster that someone else runs and harms")
+    other.add_argument("--cluster", type=Path, help="only record its use, in --dir")
+    other.add_argument("--seconds", type=float, default=120)
+    other.add_argument("--on", nargs="+", metavar="NODE", help="the nodes to use; default: all")
+    other.add_argument("--faults", type=Path, help="for --judge: what was done to it")
     options = parser.parse_args()
+    if options.cluster and not options.dir:
+        parser.error("--cluster needs --dir")
+    return options
+
+
+def main() -> bool:
+    options = parse()
     if options.judge:
-        return report(options.judge)
+        return report(options.judge, options.faults)
+    if options.cluster:
+        folder, cluster = options.dir.resolve(), options.cluster.resolve()
+        outside.play(
+            folder, cluster, options.on, options.seeds[0], options.engineers, options.seconds
+        )
+        return True
     routed = not options.loopback and can_make_namespaces()
     if options.play:
         (seed,) = options.seeds

@@ -54,6 +54,12 @@ def death_by_stall(d):
     d.add("event", d.during, event="machine_lost")
 
 
+def expire_too_soon(d):
+    d.fault("freeze", d.pause.actor)
+    d.rows[-1].whom = "engineer"
+    vars(d.back("follow")).update(got=None, error="SessionClosed")
+
+
 def copy_after_the_parents_death(d):
     d.fault("kill", "another")
     d.task_row(d.during, task="a copy", mark="start")
@@ -115,6 +121,7 @@ DOCTORINGS = {
     "errors_are_explicit_and_have_a_cause": [
         lambda d: vars(d.back("follow")).update(got=None, error="MachineLost"),
         death_by_stall,
+        expire_too_soon,
     ],
     "a_paused_task_stands_still_and_is_not_copied": [
         lambda d: d.task_row(d.during, mark="line"),
@@ -126,6 +133,10 @@ DOCTORINGS = {
         lambda d: d.task_row(d.during, role="route", mark="start", task="the retry"),
     ],
     "a_lost_machine_is_reported": [lambda d: d.lose_machine(told_after=5.5)],
+    "only_harmed_nodes_are_lost": [
+        lambda d: (d.fault("kill", "n0"), d.add("lost", d.during, node="n1")),
+        lambda d: (d.fault("stall", "n1"), d.add("lost", d.during, node="n1")),
+    ],
     "a_replaced_attempt_runs_no_further": [zombie],
     "a_dead_debuggers_saved_job_resumes": [paused_for_ever],
     "production_shares_no_process_with_marked_work": [share_a_process],

@@ -11,6 +11,7 @@ from . import clients, engineer, record
 PARTS = {
     "plain": clients.plain,
     "saved": clients.saved,
+    "watch": clients.watch,
     "audit": clients.audit,
     "engineer": engineer.engineer,
 }

@@ -1,4 +1,4 @@
-"""Undebugged clients: plain jobs, saved jobs, and the closing audit of saved jobs."""
+"""Undebugged clients: plain jobs, saved jobs, a watch on the members, and the closing audit."""
 
 import contextlib
 import itertools
@@ -71,6 +71,18 @@ def saved(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) ->
             key = f"key-{int(time.monotonic() / SECONDS_A_KEY)}"
             pool.submit(play, Job(str(caller.folder), key, nodes))
             time.sleep(SECONDS_A_KEY * draw.uniform(0.5, 1.5))
+
+
+def watch(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) -> None:
+    """Records each node that drops out of the cluster."""
+    before = set()
+    while caller.running():
+        with contextlib.suppress(ConnectionError):
+            live = set(hopstep.nodes())
+            for node in before - live:
+                caller.write("lost", node=node)
+            before = live
+        time.sleep(0.1)
 
 
 def audit(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) -> None:

@@ -20,6 +20,8 @@ SIDE_EFFECTS = {
     "noisy": "Noisy",
     "items.clear() or items": "[]",
 }
+LONGEST_GATE = 12
+"""Seconds that a job waits for an attach, in case the word to go on never reaches its machine."""
 STORIES = ("steps", "steps", "steps", "candidates", "sit", "sit", "race", "armed", "uncollected")
 
 
@@ -37,7 +39,7 @@ class Visit:
     def play(self, story: str, saved: bool) -> None:
         # Whatever went wrong is in the record, where the verdict finds it.
         with contextlib.suppress(Exception):
-            self.session = self.call("open", Session, story=story)
+            self.session = self.call("open", Session, story=story, nodes=self.job.nodes)
             try:
                 self.saved = saved
                 getattr(self, story)()
@@ -49,7 +51,8 @@ class Visit:
             self.waiter.join()
 
     def open_gate(self):
-        (self.caller.folder / self.job.label).touch()
+        if self.job.gate_opens:
+            self.opener = workload.open_gate.options(node=self.job.nodes[1]).remote(self.job)
 
     def launch(self, function, answer, marker, condition=None):
         job, session = self.job, self.session
@@ -172,8 +175,8 @@ class Visit:
         self.call("resume", stop.resume)
 
     def race(self):
-        self.launch(workload.race, 0.05, "nap", "seconds < 1")
-        self.land("wait", self.session.wait, "nap", "nap", "nap")
+        self.launch(workload.race, 0.05, "run", "seconds < 1")
+        self.land("wait", self.session.wait, "runner", "run", "fast")
         self.hold(3)
 
 
@@ -189,6 +192,7 @@ def engineer(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...])
             tuple(draw.choices(nodes, k=6)),
             "attached" if attached else "marked",
             draw.choice(("get", "argument")),
+            time.time() + LONGEST_GATE if attached else 0,
         )
         Visit(caller, draw, job).play(story, saved=attached or draw.random() < 0.3)
         time.sleep(0.1)

@@ -32,7 +32,9 @@ class History:
             self.rows[row.kind].append(row)
             self._labelled[row.kind, row.label].append(row)
         self.killed = {row.process: row.at for row in self.rows["killed"]}
-        self.faults = self.rows["fault"]
+        self.skew = max((row.skew for row in self.rows["clocks"]), default=0)
+        # A fault from outside strikes at some time from `begun` to `struck`.
+        self.faults = [Row(**{"struck": row.begun} | vars(row)) for row in self.rows["fault"]]
         self.calls = self._pair()
         self.pauses = [self._pause(call) for call in self.calls if call.op in LANDINGS and call.got]
 
@@ -52,7 +54,8 @@ class History:
         moves = [row.at for row in later if row.op in MOVES and row.at > call.ended]
         ended = min(moves, default=self.killed.get(call.pid, math.inf))
         where = call.got["task"], call.got["attempt"], call.got["node"]
-        return Pause(call.label, call.actor, call.want["role"], *where, call.ended, ended)
+        span = call.ended + self.skew, ended - self.skew
+        return Pause(call.label, call.actor, call.want["role"], *where, *span)
 
     def of(self, kind: str, label: str) -> list[Row]:
         return self._labelled[kind, label]

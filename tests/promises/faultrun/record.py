@@ -1,4 +1,4 @@
-"""The record of a run: rows of JSON, timed by the host's monotonic clock."""
+"""The record of a run: rows of JSON in any number of files, timed by each machine's clock."""
 
 import itertools
 import json
@@ -19,14 +19,16 @@ class Row(SimpleNamespace):
             raise AttributeError(name)
 
 
-def write(folder: str | Path, kind: str, **fields: object) -> None:
-    row = {"kind": kind, "at": time.monotonic(), "pid": os.getpid(), **fields}
-    with open(f"{folder}/record.jsonl", "ab", buffering=0) as file:
+def write(folder: str | Path, kind: str, part: str = "record", **fields: object) -> None:
+    row = {"kind": kind, "at": time.time(), "pid": os.getpid(), **fields}
+    with open(f"{folder}/{part}.jsonl", "ab", buffering=0) as file:
         file.write(json.dumps(row).encode() + b"\n")
 
 
 def read(folder: Path) -> list[Row]:
-    lines = (folder / "record.jsonl").read_text().splitlines()
+    """The rows of every part in or below the folder. A part may be there twice, or end torn."""
+    parts = (part.read_text().split("\n")[:-1] for part in folder.rglob("*.jsonl"))
+    lines = dict.fromkeys(itertools.chain.from_iterable(parts))
     return sorted((Row(**json.loads(line)) for line in lines), key=lambda row: row.at)
 
 

@@ -122,7 +122,7 @@ def commands_answer_in_time(history):
         blocking = [
             f for f in harms if (f.whom, f.how) == ("engineer", "freeze") or call.op == "open"
         ]
-        since = max([call.at, *(f.undone for f in blocking), *(f.begun for f in harms)])
+        since = max([call.at, *(f.undone for f in blocking), *(f.struck for f in harms)])
         if since + BOUND + SLACK < call.ended < math.inf:
             yield f"{call.ended - since:.1f} s", call
 
@@ -151,7 +151,9 @@ def errors_are_explicit_and_have_a_cause(history):
         return history.harms(history.opened(label), at, actor)
 
     for call in _commands(history):
-        fine = call.error in EXPLICIT and excused(call.label, call.actor, call.ended)
+        harms = excused(call.label, call.actor, call.ended)
+        expired = any(f.whom == "engineer" and f.undone - f.begun > GRACE - 1 for f in harms)
+        fine = (call.error in EXPLICIT and harms) or (call.error == "SessionClosed" and expired)
         if call.error not in (None, "StillWaiting") and not fine:
             yield call
     for row in history.rows["event"]:
@@ -193,11 +195,11 @@ def callers_of_a_paused_task_wait(history):
                 yield pause, row
 
 
-def _losses(history: History) -> Iterator[tuple[Pause, Row]]:
+def losses(history: History) -> Iterator[tuple[Pause, Row]]:
     """Paused tasks whose machine was then killed, or silent for long enough to be lost."""
     for pause in history.pauses:
         for fault in history.harms(pause.begun, pause.ended, pause.actor, pause.node):
-            lost = fault.how == "kill" or fault.undone - fault.begun > BOUND
+            lost = fault.how == "kill" or fault.undone - fault.struck > BOUND
             if (
                 lost
                 and pause.node in fault.names
@@ -210,8 +212,8 @@ def _losses(history: History) -> Iterator[tuple[Pause, Row]]:
 
 @rule
 def a_lost_machine_is_reported(history):
-    for pause, fault in _losses(history):
-        due = fault.begun + BOUND
+    for pause, fault in losses(history):
+        due = fault.struck + BOUND
         events = history.of("event", pause.label)
         told = [row for row in events if row.event == "machine_lost" and row.at <= due]
         if pause.ended > due and not told:
@@ -219,11 +221,22 @@ def a_lost_machine_is_reported(history):
 
 
 @rule
+def only_harmed_nodes_are_lost(history):
+    for row in history.rows["lost"]:
+        # The watching client hears late if its own gateway is silent.
+        harms = history.harms(row.at - 2 * BOUND, row.at, row.actor, row.node)
+        if all(fault.whom == "engineer" for fault in harms):
+            yield row
+
+
+@rule
 def a_replaced_attempt_runs_no_further(history):
-    for pause, _ in _losses(history):
+    for pause, _ in losses(history):
         rows = [row for row in history.of("task", pause.label) if row.task == pause.task]
         replaced = min((row.at for row in rows if row.attempt > pause.attempt), default=math.inf)
-        yield from ((pause, r) for r in rows if r.attempt == pause.attempt and r.at > replaced)
+        for row in rows:
+            if row.attempt == pause.attempt and row.at > replaced + history.skew:
+                yield pause, row
 
 
 @rule
@@ -244,9 +257,10 @@ def production_shares_no_process_with_marked_work(history):
             # Work stops being marked when its session ends, or a node cannot reach that session.
             sent = history.of("sent", row.label)
             detached = [call.at for call in sent if call.op == "detach"]
-            ended = min(detached, default=history.killed.get(sent[0].pid, math.inf)) < row.at
+            ended = min(detached, default=history.killed.get(sent[0].pid, math.inf))
             harms = history.harms(sent[0].at, row.at, sent[0].actor)
-            if not ended and not any(min(f.at, row.at) - f.begun > GRACE - BOUND for f in harms):
+            away = any(min(f.at, row.at) - f.begun > GRACE - BOUND for f in harms)
+            if row.at + history.skew < ended and not away:
                 yield row
 
 

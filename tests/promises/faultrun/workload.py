@@ -1,10 +1,11 @@
-"""The jobs of a fault run. Each task writes its own progress to the record."""
+"""The jobs of a fault run. Each task writes its progress to its own node's part of the record."""
 
 import os
 import random
 import time
 import uuid
 from dataclasses import dataclass
+from pathlib import Path
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError, TaskTimeoutError, WorkerCrashedError
@@ -27,13 +28,17 @@ class Job:
     nodes: tuple[str, ...]
     mode: str = "production"
     reader: str = "get"
+    gate_opens: float = 0
+    """When the job stops waiting for its engineer, at the latest."""
 
 
 def note(job: Job, role: str, mark: str) -> None:
     me = hopstep.current()
+    os.makedirs(job.folder, exist_ok=True)
     record.write(
         job.folder,
         "task",
+        me.node,
         label=job.label,
         mode=job.mode,
         role=role,
@@ -43,6 +48,12 @@ def note(job: Job, role: str, mark: str) -> None:
         node=me.node,
         process=f"{os.getpid()}-{IMPORTED}",
     )
+
+
+@task
+def own_part(folder):
+    part = Path(folder, f"{hopstep.current().node}.jsonl")
+    return part.stem, part.read_text() if part.exists() else ""
 
 
 def stamped(answer: object) -> list:
@@ -133,10 +144,9 @@ def fail(value):
 
 @task
 def nap(job, seconds):
-    end = time.monotonic() + seconds  # @nap
+    end = time.monotonic() + seconds
     while time.monotonic() < end:
         time.sleep(0.01)
-    return seconds
 
 
 # The debugged job: route -> leg -> three rates, which `leg` or `add` reads.
@@ -164,6 +174,16 @@ def read(job, role, refs):
 
 
 @task
+def open_gate(job):
+    os.makedirs(f"{job.folder}/gates/{job.label}", exist_ok=True)
+
+
+def wait_at_gate(job):
+    while time.time() < job.gate_opens and not os.path.exists(f"{job.folder}/gates/{job.label}"):
+        time.sleep(0.01)
+
+
+@task
 def route(job):
     note(job, "route", "start")
     return stamped(1 + read(job, "route", placed(leg, job, 1).remote(job)))
@@ -173,8 +193,7 @@ def route(job):
 def leg(job):
     note(job, "leg", "start")
     items, numbers, noisy = [1, 2, 3], iter(range(9)), Noisy()
-    while job.mode == "attached" and not os.path.exists(f"{job.folder}/{job.label}"):
-        time.sleep(0.01)
+    wait_at_gate(job)
     rates = [placed(rate, job, 2 + index).remote(job, index) for index in range(3)]  # @launch
     note(job, "leg", "line")
     if job.reader == "argument":
@@ -198,7 +217,17 @@ def add(job, *rates):
 
 
 @task
+def runner(job, role, seconds):
+    note(job, role, "start")
+    time.sleep(seconds)  # @run
+    note(job, role, "line")
+    return seconds
+
+
+@task
 def race(job):
     note(job, "race", "start")
-    refs = [nap.options(node=job.nodes[1]).remote(job, seconds) for seconds in (2, 0.05)]
-    return stamped(hopstep.get(hopstep.wait(refs)[0][0]))
+    # They take no slot, so the slow one cannot win by being first in a queue.
+    slow = runner.options(node=job.nodes[1], num_cpus=0).remote(job, "slow", 2)
+    fast = runner.options(node=job.nodes[2], num_cpus=0).remote(job, "fast", 0.05)
+    return stamped(hopstep.get(hopstep.wait([slow, fast])[0][0]))

@@ -1,0 +1,105 @@
+"""The processes that use the cluster: clients, engineers and the benchmark."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from support import HOPSTEP, environment
+
+from . import record
+from .machines import DESK, OFFICE, send, spawn
+
+PROMISES = Path(__file__).parents[1]
+PATIENCE = 60
+"""Seconds that the cluster has to heal, and its users to finish once it has."""
+BENCH = "--rate 200 --size short --sessions 0 --generators 1 --warmup 0 --duration 10 --json"
+
+
+class Users:
+    """They pin their tasks to `nodes`. `enter` gives the prefix of a command on their machine."""
+
+    def __init__(
+        self,
+        folder: Path,
+        cluster: Path,
+        nodes: list[str],
+        draw: random.Random,
+        enter: Callable[[str], list[str]] = lambda machine: [],
+    ) -> None:
+        self.folder, self.cluster, self.nodes = folder, cluster, nodes
+        self.draw, self.enter = draw, enter
+        self.actors: dict[str, subprocess.Popen] = {}
+        self.gateways: dict[str, str] = {}
+        self.bench: subprocess.Popen | None = None
+
+    def arrive(self, engineers: int) -> None:
+        threading.Thread(target=self._watch_load, daemon=True).start()
+        for part, count in ("plain", 2), ("saved", 3), ("engineer", engineers):
+            for index in range(count):
+                self.start(f"{part}{index}")
+        self.start("watch0", self.nodes[-1])
+
+    def start(self, name: str, gateway: str | None = None) -> None:
+        part = name.rstrip("0123456789")
+        self.gateways[name] = gateway or self.draw.choice(self.nodes)
+        words = [self.folder, part, name, self.gateways[name], self.draw.random(), *self.nodes]
+        command = [sys.executable, "-m", "faultrun.actor", *words]
+        process = self._run(DESK if part == "engineer" else OFFICE, command, f"{name}.log")
+        self.actors[name] = process
+        record.write(self.folder, "actor", actor=name, process=process.pid)
+
+    def keep_benchmark_running(self) -> None:
+        if self.bench is None or self.bench.poll() is not None:
+            self._end_bench()
+            (self.folder / "bench.log").unlink(missing_ok=True)
+            self.bench = self._run(OFFICE, [*HOPSTEP, "bench", *BENCH.split()], "bench.log")
+
+    def finish(self) -> None:
+        (self.folder / "stop").touch()
+        deadline = time.monotonic() + PATIENCE
+        for process in self._processes():
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(max(0, deadline - time.monotonic()))
+        self.kill()
+        self._end_bench()
+
+    def audit(self, gateways: list[str]) -> None:
+        for index, gateway in enumerate(gateways):
+            self.start(f"audit{index}", gateway)
+        self.finish()
+
+    def kill(self) -> None:
+        for process in self._processes():
+            send(process, signal.SIGKILL)
+
+    def _processes(self) -> list[subprocess.Popen]:
+        return list(filter(None, [*self.actors.values(), self.bench]))
+
+    def _watch_load(self) -> None:
+        """Records how late this thread wakes, so that starvation can be told from a fault."""
+        while True:
+            before = time.monotonic()
+            time.sleep(0.5)
+            late = time.monotonic() - before - 0.5
+            record.write(self.folder, "load", load=os.getloadavg()[0], late=late)
+
+    def _run(self, machine: str, command: list, log: str) -> subprocess.Popen:
+        env = environment(self.cluster, PYTHONPATH=f"{PROMISES}:{PROMISES.parent}")
+        return spawn([*self.enter(machine), *command], self.folder / log, env=env)
+
+    def _end_bench(self) -> None:
+        if self.bench:
+            output = (self.folder / "bench.log").read_text()
+            lines = [line for line in output.splitlines() if line.startswith("{")]
+            report = json.loads(lines[-1]) if lines else {"problems": [output[-2000:]]}
+            kept = {key: report.get(key) for key in ("checks", "problems")}
+            record.write(self.folder, "bench", **kept)
+            self.bench = None
