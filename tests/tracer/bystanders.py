@@ -2,7 +2,10 @@
 
 import os
 import random
+import resource
 import sys
+import threading
+import time
 import warnings
 
 import hopstep
@@ -40,6 +43,38 @@ def recurses_freely():
 def draws():
     random.seed(7)
     return random.random()  # @draws
+
+
+class Guarded:
+    def __init__(self):
+        self.lock = threading.Lock()
+
+    def __repr__(self):
+        with self.lock:
+            return "Guarded()"
+
+
+@hopstep.remote
+def locks_until_forked():
+    def faults_of_ended_copies():
+        return resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+
+    def release():
+        while faults_of_ended_copies() == before:
+            time.sleep(0.001)
+        guarded.lock.release()
+
+    guarded, before = Guarded(), faults_of_ended_copies()
+    guarded.lock.acquire()
+    threading.Thread(target=release, daemon=True).start()
+    return 1  # @briefly
+
+
+@hopstep.remote
+def keeps_a_lock():
+    held, free = Guarded(), Guarded()
+    with held.lock:
+        return free.lock.locked()  # @locked
 
 
 @hopstep.remote

@@ -2,6 +2,7 @@
 
 import random
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 
 import bystanders
 import pytest
@@ -49,6 +50,26 @@ def test_an_expression_draws_what_the_task_will(session):
     foreseen = stop.eval("random.random()")
     stop.resume()
     assert foreseen == repr(hopstep.get(ref, timeout=20))
+
+
+def test_a_lock_that_another_thread_held_at_the_fork_does_not_stop_an_expression(session):
+    stop, _ = stop_at(session, "briefly", bystanders.locks_until_forked)
+    assert stop.eval("repr(guarded)") == "'Guarded()'"
+
+
+def test_a_lock_that_stays_held_hides_no_other_value(session):
+    stop, _ = stop_at(session, "locked", bystanders.keeps_a_lock)
+    shown = stop.locals()
+    assert "takes too long" in shown["held"] and shown["free"] == "Guarded()"
+
+
+def test_expressions_are_answered_while_the_worker_allocates_for_others(session):
+    stop, _ = stop_at(session, "plain", bystanders.plain_data)
+    with ThreadPoolExecutor() as pool:
+        forked = pool.submit(lambda: {stop.eval("next(iter(span))") for _ in range(150)})
+        while not forked.done():
+            assert stop.eval("number" + " " * 3000) == "7"
+    assert forked.result() == {"0"}
 
 
 NAMES = bystanders.plain_data.__wrapped__()

@@ -1,6 +1,7 @@
 //! Looks at values without changing them: in place where no user code would run, otherwise in the sandbox.
 
 pub(crate) mod catch;
+mod deadlock;
 pub(crate) mod display;
 pub(crate) mod expression;
 mod members;

@@ -18,9 +18,13 @@ use seccompiler::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::deadlock::{DEADLOCKED, Trap};
 use crate::guard;
 
 pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(3);
+/// For how long a copy that meets a held lock is followed by another, and how soon.
+const LOCK_PATIENCE: Duration = Duration::from_millis(800);
+const LOCK_PAUSE: Duration = Duration::from_millis(5);
 /// On top of what the process has already mapped.
 const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 const MAX_ANSWER_BYTES: usize = 64 << 20;
@@ -78,33 +82,56 @@ type Answer<T> = Result<T, String>;
 type Dice<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>);
 
 /// What `work` gives in the copy, or why it gave nothing. Other threads run meanwhile.
-pub(crate) fn run<T>(py: Python<'_>, work: impl FnOnce() -> Answer<T>) -> Answer<T>
+pub(crate) fn run<T>(py: Python<'_>, work: impl Fn() -> Answer<T>) -> Answer<T>
 where
     T: Serialize + DeserializeOwned,
 {
-    let cannot = |error: &dyn std::fmt::Display| format!("cannot fork a copy to evaluate in: {error}");
+    let began = Instant::now();
+    let trap = Trap::new().map_err(cannot_fork)?;
+    loop {
+        // A lock that stays held is the task's own. The last copy waits for it, so that `within` can go on.
+        let trap = (began.elapsed() < LOCK_PATIENCE).then_some(&trap);
+        let bytes = run_once(py, trap, began + TIME_LIMIT, &work)?;
+        if bytes != DEADLOCKED {
+            let ended = || "the expression ended or crashed the copy of the task that it ran in".to_owned();
+            return wire::decode_one(&bytes).unwrap_or_else(|_| Err(ended()));
+        }
+        py.detach(|| std::thread::sleep(LOCK_PAUSE));
+    }
+}
+
+fn cannot_fork(error: impl std::fmt::Display) -> String {
+    format!("cannot fork a copy to evaluate in: {error}")
+}
+
+/// All that one copy writes.
+fn run_once<T: Serialize>(
+    py: Python<'_>,
+    trap: Option<&Trap>,
+    deadline: Instant,
+    work: impl FnOnce() -> Answer<T>,
+) -> Answer<Vec<u8>> {
     let dice = random_state(py).ok();
     // The copy's `PyOS_AfterFork_Child` expects to hold this lock. Taking it may let other threads run,
     // so the socket comes after it: no other fork must inherit the copy's end.
-    let imports = py.import("_imp").map_err(|error| cannot(&error))?;
-    imports.call_method0("acquire_lock").map_err(|error| cannot(&error))?;
+    let imports = py.import("_imp").map_err(cannot_fork)?;
+    imports.call_method0("acquire_lock").map_err(cannot_fork)?;
     let forked = UnixStream::pair().and_then(|(ours, theirs)| match fork()? {
-        0 => serve(py, theirs, dice, work),
+        0 => serve(py, theirs, trap, dice, work),
         child => Ok((child, ours)),
     });
-    imports.call_method0("release_lock").map_err(|error| cannot(&error))?;
-    let (child, socket) = forked.map_err(|error| cannot(&error))?;
-    let bytes = py.detach(|| receive(socket));
+    imports.call_method0("release_lock").map_err(cannot_fork)?;
+    let (child, socket) = forked.map_err(cannot_fork)?;
+    let bytes = py.detach(|| receive(socket, deadline));
     reap(child);
-    let ended = || "the expression ended or crashed the copy of the task that it ran in".to_owned();
-    wire::decode_one(&bytes?).unwrap_or_else(|_| Err(ended()))
+    bytes
 }
 
 /// A bare `clone`. It runs no at-fork handler in the job's process (OpenBLAS's can hang it), and the copy's end
 /// sends no `SIGCHLD` and is invisible to the job's `os.wait()`.
 fn fork() -> io::Result<libc::pid_t> {
-    // SAFETY: with no flags and no stack this is `fork`. The child never returns from `serve`, and is killed
-    // at the time limit if it meets a lock that another thread held.
+    // SAFETY: with no flags and no stack this is `fork`. The child never returns from `serve`, and ends
+    // if it meets a lock that another thread held.
     check(unsafe { libc::syscall(libc::SYS_clone, 0usize, 0usize, 0usize, 0usize, 0usize) })
         .map(|child| child as libc::pid_t)
 }
@@ -113,8 +140,7 @@ fn check<T: Into<i64>>(returned: T) -> io::Result<i64> {
     Some(returned.into()).filter(|code| *code >= 0).ok_or_else(io::Error::last_os_error)
 }
 
-fn receive(mut socket: UnixStream) -> Answer<Vec<u8>> {
-    let deadline = Instant::now() + TIME_LIMIT;
+fn receive(mut socket: UnixStream, deadline: Instant) -> Answer<Vec<u8>> {
     let mut bytes = Vec::new();
     let mut chunk = vec![0; 1 << 16];
     while bytes.len() < MAX_ANSWER_BYTES {
@@ -145,13 +171,14 @@ fn reap(child: libc::pid_t) {
 fn serve<T: Serialize>(
     py: Python<'_>,
     socket: UnixStream,
+    trap: Option<&Trap>,
     dice: Option<Dice<'_>>,
     work: impl FnOnce() -> Answer<T>,
 ) -> ! {
     guard::become_sandbox();
     let mut socket = std::fs::File::from(std::os::fd::OwnedFd::from(socket));
     let _ = catch_unwind(AssertUnwindSafe(|| {
-        let ready = confine(socket.as_raw_fd()).and_then(|()| Ok(revive_python(py, dice)?));
+        let ready = confine(socket.as_raw_fd(), trap).and_then(|()| Ok(revive_python(py, dice)?));
         let answer =
             ready.map_err(|error| format!("cannot evaluate safely here: {error}")).and_then(|()| work());
         socket.write_all(&wire::encode_one(&answer))
@@ -161,7 +188,9 @@ fn serve<T: Serialize>(
     unsafe { libc::_exit(0) }
 }
 
-fn confine(answer: RawFd) -> Result<(), Box<dyn std::error::Error>> {
+fn confine(answer: RawFd, trap: Option<&Trap>) -> Result<(), Box<dyn std::error::Error>> {
+    // First, as all else allocates.
+    trap.map(|trap| trap.set(answer)).transpose()?;
     let mapped = protect_shared_memory()?;
     let limits = [
         (libc::RLIMIT_AS, mapped + MEMORY_LIMIT_BYTES),
