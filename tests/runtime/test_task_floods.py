@@ -1,10 +1,12 @@
 """Floods get a bounded answer."""
 
+import mmap
 import signal
 import subprocess
 import sys
 
 import pytest
+from runtime_tasks import add, echo, gated
 
 import hopstep
 from support import eventually
@@ -45,6 +47,39 @@ def test_printing_that_nobody_reads_is_dropped_past_the_limit(write_script, tmp_
     assert 60 << 20 < len(printed) < 140 << 20
     assert b"some text is dropped" in errors
     assert errors.endswith(b"done\n")
+
+
+@pytest.mark.parametrize(
+    ("padding", "fewest", "most"),
+    [(0, 200_000, 202_048), (8 << 20, 64, 68)],
+    ids=["tasks", "bytes"],
+)
+def test_a_task_that_launches_without_end_blocks(make_cluster, tmp_path, padding, fewest, most):
+    tally = tmp_path / "launched"
+    tally.write_bytes(bytes(8))
+
+    @hopstep.remote
+    def flood(boxed):
+        with tally.open("r+b") as file, mmap.mmap(file.fileno(), 8) as shared:
+            for count in range(1, 2 * most):
+                add.remote(boxed[0], bytes(padding))
+                shared[:] = count.to_bytes(8)
+        return count
+
+    @hopstep.remote
+    def modest():
+        return sum(hopstep.get([echo.remote(1) for _ in range(1000)]))
+
+    make_cluster(2, 1)
+    gate = gated.options(node="n1").remote(tmp_path / "go", b"")
+    flooding = flood.options(node="n0").remote([gate])
+    eventually(lambda: int.from_bytes(tally.read_bytes()) >= fewest, 60)
+    # It can start only in the flooder's slot.
+    assert hopstep.get(modest.options(node="n0").remote(), timeout=60) == 1000
+    assert int.from_bytes(tally.read_bytes()) <= most
+    # Children whose argument has failed end at once, which makes room.
+    hopstep.cancel(gate)
+    assert hopstep.get(flooding, timeout=60) == 2 * most - 1
 
 
 def test_endless_recursion_is_refused(make_cluster):

@@ -1,4 +1,4 @@
-"""What a release left on disk opens whole. `record.py` made each archive, and holds its jobs' code."""
+"""What a release left on disk opens whole. `record.py` made each archive, and has its jobs."""
 
 import contextlib
 import json

@@ -15,6 +15,10 @@ pub const MAX_WAITING_PRINT_BYTES: usize = 64 << 20;
 pub const MAX_RETURNS: u32 = 10_000;
 /// How far below its job's top a task may be. Each waiting ancestor keeps a thread, so endless recursion must end.
 pub const MAX_DEPTH: u32 = 10_000;
+/// A task asks its node for room each time that it has launched this many children, or this many bytes of
+/// arguments. With fewer unfinished, it always has room.
+pub const LAUNCH_RATION: usize = 1024;
+pub const LAUNCH_RATION_BYTES: usize = 16 << 20;
 /// The most tasks that one worker has been offered and has not yet started.
 pub const SEATS: usize = 64;
 

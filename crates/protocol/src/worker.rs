@@ -95,6 +95,8 @@ pub enum Reply {
     TimedOut,
     /// For `Submit`.
     Saved(Result<(), String>),
+    /// For `AskRoom`: whether the task may go on launching.
+    Room(bool),
     Nodes(Vec<String>),
     /// Of all live nodes together.
     Slots(u64),
@@ -107,6 +109,7 @@ pub enum FromWorker {
     /// This process will not name the blob again.
     Forget(BlobId),
     Launch(Launch),
+    AskRoom(AskRoom),
     /// `call.task` is the saved job's id, and it has one result. No ref is granted.
     Submit {
         request: RequestId,
@@ -153,6 +156,16 @@ pub struct Launch {
     pub call: Call,
     #[cfg(feature = "debugger")]
     pub debug: Option<Box<debug::LaunchDebug>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AskRoom {
+    pub by: Ticket,
+    pub request: RequestId,
+    /// The task frees its slot, and is answered only when there is room.
+    pub blocks: bool,
+    /// As in `Waiting`.
+    pub aside: bool,
 }
 
 /// Until its reply, this frees the task's slot, unless `timeout` is zero. The runtime keeps the time.

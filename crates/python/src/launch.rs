@@ -1,6 +1,10 @@
 //! Making calls: `.remote()`, and saved jobs.
 
-use hopstep_protocol::worker::{FromWorker, Launch, Reply};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES};
+use hopstep_protocol::worker::{AskRoom, FromWorker, Launch, Reply};
 use hopstep_protocol::{Call, JobId, Options, TaskId};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
@@ -11,6 +15,7 @@ use crate::function::{RemoteFunction, WithOptions};
 use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Pickled};
 use crate::refs::ObjectRef;
+use crate::worker::attempts;
 use crate::{errors, imported, waits};
 
 pub fn launch(
@@ -21,12 +26,11 @@ pub fn launch(
 ) -> PyResult<Py<PyAny>> {
     let py = function.py();
     let caller = Caller::here(py)?;
-    if let Port::Client(client) = &caller.link.port {
-        client.wait_for_room(py)?;
-    }
+    wait_for_room(py, &caller)?;
     let task = caller.link.mint.lock().task(options.returns);
     let invocation = Invocation { function, options, args, kwargs };
     invocation.with_launch(&caller, task, |launch| {
+        caller.attempt.iter().for_each(|attempt| attempt.ration.spend(&launch));
         caller.link.send(FromWorker::Launch(launch));
         Ok(())
     })?;
@@ -36,6 +40,48 @@ pub fn launch(
         1 => result(0).into_py_any(py),
         returns => PyList::new(py, (0..returns).map(result))?.into_py_any(py),
     }
+}
+
+/// What an attempt has launched since its node last said that there was room. It changes only under Python's lock.
+#[derive(Default)]
+pub struct Ration {
+    launches: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+impl Ration {
+    fn spend(&self, launch: &Launch) {
+        self.launches.store(self.launches.load(Relaxed) + 1, Relaxed);
+        self.bytes.store(self.bytes.load(Relaxed) + launch.call.args.bytes.len(), Relaxed);
+    }
+
+    fn is_spent(&self) -> bool {
+        self.launches.load(Relaxed) >= LAUNCH_RATION || self.bytes.load(Relaxed) >= LAUNCH_RATION_BYTES
+    }
+
+    fn renew(&self) {
+        self.launches.store(0, Relaxed);
+        self.bytes.store(0, Relaxed);
+    }
+}
+
+fn wait_for_room(py: Python<'_>, caller: &Caller) -> PyResult<()> {
+    if let Port::Client(client) = &caller.link.port {
+        return client.wait_for_room(py);
+    }
+    let Some(attempt) = caller.attempt.as_ref().filter(|attempt| attempt.ration.is_spent()) else {
+        return Ok(());
+    };
+    // The first question keeps the slot, so that other tasks come between two launches only under overload.
+    for slot in [Slot::Kept, Slot::Freed] {
+        let (by, request) = (attempt.ticket, caller.new_request());
+        let ask = AskRoom { by, request, blocks: slot == Slot::Freed, aside: attempts::is_side_thread() };
+        if matches!(caller.ask(py, request, FromWorker::AskRoom(ask), slot)?, Reply::Room(true)) {
+            break;
+        }
+    }
+    attempt.ration.renew();
+    Ok(())
 }
 
 struct Invocation<'a, 'py> {

@@ -49,6 +49,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Define(blob) => self.define_blob(worker, blob),
             FromWorker::Forget(blob) => self.forget_blob(worker, blob),
             FromWorker::Launch(launch) => self.launch(worker, launch),
+            FromWorker::AskRoom(ask) => self.ask_room(worker, ask),
             FromWorker::Submit { request, launch } => self.submit_job(worker, request, launch),
             FromWorker::OpenJob(job) => self.open_job(worker, job),
             FromWorker::Put { by, object, value } => self.put(worker, by, object, value),

@@ -24,6 +24,7 @@ mod peers;
 mod placement;
 mod queue;
 mod requests;
+mod room;
 mod saved;
 mod seal;
 mod timers;
@@ -33,6 +34,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::worker::AskRoom;
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 pub use host::Host;
 use rand::SeedableRng;
@@ -40,10 +42,6 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
 use crate::timers::Alarm;
-
-/// A client's `.remote()` blocks past this many unfinished tasks, or this many bytes of their arguments.
-const MAX_OWNED_TASKS: usize = 200_000;
-const MAX_OWNED_BYTES: usize = 512 << 20;
 
 pub struct Settings {
     pub me: PeerId,
@@ -96,6 +94,7 @@ pub struct Runtime<H> {
 
     owned: FxHashMap<TaskId, Box<owner::Owned>>,
     owned_bytes: usize,
+    blocked_launchers: Vec<(WorkerId, AskRoom)>,
     /// Owned tasks that have just become free to go.
     unblocked: VecDeque<TaskId>,
     /// Owned tasks for which no node has room.
@@ -135,6 +134,7 @@ impl<H: Host> Runtime<H> {
             saved: Default::default(),
             owned: Default::default(),
             owned_bytes: 0,
+            blocked_launchers: Vec::new(),
             unblocked: VecDeque::new(),
             backlog: Default::default(),
             attempts: Default::default(),
@@ -192,6 +192,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Reap => self.reap_workers(),
             Alarm::Linger(object) => self.release(object),
             Alarm::Unplaceable(task) => self.place_for_the_last_time(task),
+            Alarm::Room => self.wake_launchers(),
             Alarm::Jobs => self.ask_again_for_jobs(),
             #[cfg(feature = "debugger")]
             Alarm::Agent(alarm) => self.ring_agent(alarm),
@@ -200,11 +201,6 @@ impl<H: Host> Runtime<H> {
 
     pub fn next_wake(&self) -> Option<Duration> {
         self.timers.next()
-    }
-
-    /// Whether so many launched tasks are unfinished that a client's `.remote()` should block.
-    pub fn is_overloaded(&self) -> bool {
-        self.owned.len() > MAX_OWNED_TASKS || self.owned_bytes > MAX_OWNED_BYTES
     }
 
     pub fn stats(&self) -> Stats {

@@ -17,6 +17,7 @@ pub enum Alarm {
     Reap,
     Linger(ObjectId),
     Unplaceable(TaskId),
+    Room,
     Jobs,
     #[cfg(feature = "debugger")]
     Agent(crate::agent::Alarm),

@@ -16,6 +16,7 @@ use pyo3::{PyTraverseError, PyVisit, ffi};
 
 use super::Worker;
 use super::output::Unsent;
+use crate::launch::Ration;
 
 /// Its atomics change only under Python's lock.
 pub struct Attempt {
@@ -27,6 +28,7 @@ pub struct Attempt {
     interruptible: AtomicU64,
     interrupted: AtomicBool,
     ended: AtomicBool,
+    pub ration: Ration,
     pub unsent: Mutex<Unsent>,
     #[cfg(feature = "debugger")]
     pub threads: Mutex<crate::debug::Threads>,
@@ -52,6 +54,7 @@ impl Attempt {
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
             ended: AtomicBool::new(false),
+            ration: Ration::default(),
             unsent: Mutex::default(),
             #[cfg(feature = "debugger")]
             threads: Mutex::default(),
