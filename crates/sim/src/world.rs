@@ -197,10 +197,10 @@ impl World {
             _ => ended.iter().for_each(|peer| trace!(self.cx, "{me} has lost {peer}")),
         }
         let now = self.cx.now;
+        self.set_clock(me);
         match &mut self.peer(me).machine {
             Some(Machine::Session(engineer)) => engineer.input(now, input, ended),
             Some(Machine::Runtime(runtime)) => {
-                runtime.set_time(now);
                 runtime.host.sent.retain(|(to, _)| Some(*to) != ended);
                 match input {
                     Input::Message(from, message) => runtime.on_message(from, *message),
@@ -215,13 +215,22 @@ impl World {
         }
     }
 
+    /// A real node reads its lease off the clock, so the two must never disagree.
+    fn set_clock(&mut self, me: PeerId) {
+        let now = self.cx.now;
+        let has_lease = me.is_guest() || now < self.peers[&me].lease_until;
+        if let Some(runtime) = self.peer(me).runtime() {
+            runtime.set_time(now);
+            runtime.host.has_lease = has_lease;
+        }
+    }
+
     fn turn(&mut self, me: PeerId) {
         let now = self.cx.now;
         if !self.peers[&me].is_awake() {
             return;
         }
-        let has_lease = me.is_guest() || now < self.peers[&me].lease_until;
-        self.peer(me).runtime().into_iter().for_each(|runtime| runtime.host.has_lease = has_lease);
+        self.set_clock(me);
         while self.hears_control(me) && !self.peers[&me].is_dead() {
             match self.peer(me).news.pop_front_if(|(at, _)| *at <= now) {
                 Some((_, news)) => self.input(me, news),
@@ -242,7 +251,6 @@ impl World {
         let (Some(runtime), cx) = (self.peers.get_mut(&me).and_then(Peer::runtime), &mut self.cx) else {
             return;
         };
-        runtime.set_time(cx.now);
         for id in runtime.host.workers.keys().copied().collect::<Vec<_>>() {
             let Some(worker) = runtime.host.workers.get_mut(&id) else { continue };
             let is_dead = worker.is_dead;
