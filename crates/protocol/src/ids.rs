@@ -16,12 +16,12 @@ pub struct PeerId(#[serde(with = "postcard::fixint::le")] pub u64);
 pub const CLIENT_NAME: &str = "client";
 
 impl PeerId {
-    pub fn node(random: u64) -> Self {
+    pub const fn node(random: u64) -> Self {
         Self(random & !(GUEST | SAVED))
     }
 
     /// A client or a session: it has no address, and is reached through the node that it connects to.
-    pub fn guest(random: u64) -> Self {
+    pub const fn guest(random: u64) -> Self {
         Self(random & !SAVED | GUEST)
     }
 

@@ -22,6 +22,8 @@ mod host;
 mod net;
 mod oracle;
 mod plan;
+#[cfg(test)]
+mod scenes;
 mod trace;
 mod value;
 mod worker;

@@ -1,14 +1,15 @@
 //! Fencing: a paused thread moves only when this node is sure that its task has not been retried elsewhere.
 //!
 //! A node that wakes from a freeze finds old commands waiting. They wait on, until it has a lease again or the
-//! session answers a question that was asked after the wake.
+//! session answers a question that was asked after the wake. Ending a paused attempt counts as moving it, as the
+//! interrupt runs its `except` and `finally` blocks.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
 use hopstep_protocol::limits::ASSURANCE;
+use hopstep_protocol::{PeerId, Ticket};
 
 use super::Alarm;
 use crate::{Host, Runtime};
@@ -19,6 +20,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(50);
 pub enum Release {
     Move { stop: StopId, motion: Motion, step: StepId },
     Armed(StepId),
+    Discard(Ticket),
     End,
     Lost,
 }
@@ -30,10 +32,31 @@ pub struct Fence {
     sure_until: Duration,
 }
 
+impl Fence {
+    fn push(&mut self, release: Release) {
+        if let Release::Discard(ticket) = release {
+            self.waiting.retain(|it| !matches!(it, Release::Move { stop, .. } if stop.ticket == ticket));
+        }
+        self.waiting.push_back(release);
+    }
+
+    /// What the session's word is enough for. It is no use for an attempt that has been replaced, which the
+    /// session's end would wake too. And a session that has gone holds back no retry.
+    fn can_be_vouched_for(&self) -> impl Fn(&Release) -> bool + use<> {
+        let has_gone = matches!(self.waiting.back(), Some(Release::Lost));
+        let has_replaced = self.waiting.iter().any(|release| matches!(release, Release::Discard(_)));
+        move |release| match release {
+            Release::Move { .. } | Release::Armed(_) => !has_gone,
+            Release::End => !has_gone && !has_replaced,
+            Release::Discard(_) | Release::Lost => false,
+        }
+    }
+}
+
 impl<H: Host> Runtime<H> {
     pub(super) fn pass_fence(&mut self, session: PeerId, release: Release) {
         match self.agent.sessions.get_mut(&session) {
-            Some(subscription) => subscription.fence.waiting.push_back(release),
+            Some(subscription) => subscription.fence.push(release),
             None => return self.let_through(session, release),
         }
         self.open_fence(session);
@@ -48,32 +71,31 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn open_fence(&mut self, session: PeerId) {
-        let Some(fence) = self.agent.sessions.get(&session).map(|it| &it.fence) else { return };
-        // A session that has gone holds back no retry, so its word is worth nothing.
-        let is_assured = self.now < fence.sure_until && !matches!(fence.waiting.back(), Some(Release::Lost));
-        let nothing_paused = || {
-            self.attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty()
-        };
-        let sure = self.host.has_lease() || is_assured || nothing_paused();
+        let is_sure = self.host.has_lease()
+            || self
+                .attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty())
+                .is_empty();
         let nonce = self.next_serial();
         let Some(fence) = self.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
-        if sure {
-            std::mem::take(&mut fence.waiting)
-                .into_iter()
-                .for_each(|release| self.let_through(session, release));
-        } else if !fence.waiting.is_empty() {
-            if fence.asked.is_none() && !matches!(fence.waiting.back(), Some(Release::Lost)) {
+        let (is_assured, can_be_vouched_for) = (self.now < fence.sure_until, fence.can_be_vouched_for());
+        let (free, waiting): (VecDeque<_>, _) =
+            fence.waiting.drain(..).partition(|release| is_sure || is_assured && can_be_vouched_for(release));
+        fence.waiting = waiting;
+        if !fence.waiting.is_empty() {
+            if fence.asked.is_none() && fence.waiting.iter().any(can_be_vouched_for) {
                 fence.asked = Some((nonce, self.now));
                 self.notify(session, Notice::Unsure(nonce));
             }
             self.set_alarm(Alarm::Fence(session), LOOK_AGAIN);
         }
+        free.into_iter().for_each(|release| self.let_through(session, release));
     }
 
     fn let_through(&mut self, session: PeerId, release: Release) {
         match release {
             Release::Move { stop, motion, step } => self.move_thread(session, stop, motion, step),
             Release::Armed(step) => self.tell_armed(session, step, true),
+            Release::Discard(ticket) => self.discard(session, ticket),
             Release::Lost => {
                 self.end_session(session);
                 // If it lives, it may have heard of the loss before it knew that a step had come here.

@@ -11,6 +11,7 @@ use crate::{Host, Runtime};
 impl<H: Host> Runtime<H> {
     pub(super) fn free_launches(&mut self, ticket: Ticket, chosen: Option<(TaskId, StepId)>) {
         if let (Some((task, step)), Some(route)) = (chosen, self.route_of(ticket)) {
+            self.forget_landing(ticket, step);
             self.halt_task(
                 task.result(0),
                 Halt { token: Token { route, step }, reason: Reason::Into, origin: None },
@@ -35,6 +36,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn begin_arming(&mut self, ticket: Ticket, step: StepId) -> Option<Token> {
         let (route, worker) = (self.route_of(ticket)?, self.attempts.get(&ticket)?.worker()?);
         self.agent.arming.insert((route.session, step), worker);
+        self.forget_landing(ticket, step);
         Some(Token { route, step })
     }
 

@@ -94,7 +94,7 @@ impl<H: Host> Runtime<H> {
             Command::Move { stop, motion, step } => {
                 self.pass_fence(session, fence::Release::Move { stop, motion, step })
             }
-            Command::Discard(ticket) => self.discard(session, ticket),
+            Command::Discard(ticket) => self.pass_fence(session, fence::Release::Discard(ticket)),
             Command::Disarm(step) => self.disarm(session, step),
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),

@@ -79,9 +79,15 @@ impl<H: Host> Runtime<H> {
         if motion != Motion::Continue {
             self.change_attempt(stop.ticket, |state| {
                 (state.step, state.follows_itself, state.awaits_landing) = (Some(step), false, false);
+                state.landings.push(step);
             });
         }
         self.tell_tracer(worker, ToTracer::Move { stop, motion, step });
+    }
+
+    /// The step is over, or has gone on to a child or a result, so this attempt's end does not fail it.
+    pub(super) fn forget_landing(&mut self, ticket: Ticket, step: StepId) {
+        self.change_attempt(ticket, |state| state.landings.retain(|other| *other != step));
     }
 
     pub(super) fn disarm(&mut self, session: PeerId, step: StepId) {
@@ -94,6 +100,7 @@ impl<H: Host> Runtime<H> {
         }
         for ticket in self.attempts_where(|state| state.is_marked_by(session) && state.step == Some(step)) {
             self.change_attempt(ticket, |state| (state.step, state.entry) = (None, None));
+            self.forget_landing(ticket, step);
             self.cancel_if_free(ticket);
         }
         let tracers =
@@ -141,9 +148,11 @@ impl<H: Host> Runtime<H> {
         let (Some(route), Some(state)) = (self.route_of(ticket), self.attempt_state(ticket)) else { return };
         let (step, paused) = (state.step, !state.pauses.is_empty());
         let overtaken: Vec<_> = state.landings.iter().copied().filter(|it| Some(*it) != step).collect();
+        // Its tracer has said nothing of the step, and its worker may exit before it does.
+        let is_stranded = state.awaits_landing || step.is_some_and(|step| state.landings.contains(&step));
         let leaves = state.follows_itself && self.attempts[&ticket].owner != self.me;
         let failure = match verdict {
-            Some(Verdict::Returned(_) | Verdict::Raised { .. }) if state.awaits_landing => {
+            Some(Verdict::Returned(_) | Verdict::Raised { .. }) if is_stranded => {
                 Some((StepError::TaskFinished, "the task ended before it came to another line".into()))
             }
             Some(Verdict::Returned(_) | Verdict::Raised { .. } | Verdict::Bounced(_)) => None,

@@ -92,6 +92,11 @@ impl Worker {
                 matches!(**order, ToTracer::Move { motion: Motion::Continue, step, .. } if step.0 == 0);
             moved.filter(|_| !unseen).for_each(|thread| cx.oracle.check_fence(thread.run));
         }
+        // An interrupt wakes a paused thread too, which then runs its `except` and `finally` blocks.
+        if let ToWorker::Interrupt(ticket) = message {
+            let woken = self.threads.iter().filter(|it| it.ticket == ticket && it.trace.is_paused());
+            woken.for_each(|thread| cx.oracle.check_fence(thread.run));
+        }
         let is_starting = matches!(message, ToWorker::Setup { .. });
         let at = if is_starting { cx.within(Duration::from_millis(5)) } else { cx.arrival() };
         self.inbox.push_back((at, message));
