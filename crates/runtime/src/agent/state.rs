@@ -126,7 +126,7 @@ pub struct AttemptRecord {
     pub follows_itself: bool,
     /// That step began in another task, and fails if this one ends without stopping.
     pub awaits_landing: bool,
-    /// Every step that has come to it and has yet to land. Each fails if it ends first.
+    /// Every step that has come to it or begun in it, and has yet to land or go on. Each fails if it ends first.
     pub landings: Vec<StepId>,
     pub held_launches: Vec<TaskId>,
     pub places: Places,
