@@ -72,6 +72,8 @@ impl<H: Host> Runtime<H> {
         debugger_lost_peer(PeerId);
         debugger_lost_worker(WorkerId);
         debugger_mishap(TaskId, Mishap, &Outcome, bool);
+        debugger_job_assigned(JobId);
+        debugger_job_status(JobId, &hopstep_protocol::saved::JobStatus);
         debugger_new_job_watcher(JobId, PeerId);
         debugger_new_waiter(ObjectId, Waiter);
         debugger_put(Ticket, ObjectId, &hopstep_protocol::Payload);

@@ -271,6 +271,7 @@ impl<H: Host> Runtime<H> {
         saved.blobs.into_iter().for_each(|blob| self.store_blob(blob));
         #[cfg(feature = "debugger")]
         self.mark_saved_job(task, saved.marker);
+        self.debugger_job_assigned(job);
         self.await_arguments(task);
     }
 
@@ -293,6 +294,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub fn on_job_status(&mut self, job: JobId, status: JobStatus) {
+        self.debugger_job_status(job, &status);
         // Answers do not say which request they are for, so each asker takes the first that can be its own.
         let mut askers = self.saved.askers.remove(&job).unwrap_or_default();
         askers.retain(|&Asker { peer, saving }| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, SessionRoute, StepError, StepId};
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
@@ -12,7 +12,7 @@ use crate::guard::{contained, is_active};
 use crate::host::send;
 use crate::inspect::{self, display};
 use crate::mode::Mode;
-use crate::search::{self, Reached};
+use crate::search;
 use crate::state::{self, State};
 use crate::stop::{self, Scene, Standing};
 use crate::{ThreadHandle, backend, control};
@@ -114,13 +114,21 @@ fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
     stop::pause_here(py, scene, Reason::Raised(display::exception(py, error)), step)
 }
 
+/// On a thread that gives work to another: the `into` that is running its line, for `thread_started`.
+pub fn searching_step(py: Python<'_>) -> Option<StepId> {
+    let step =
+        |state: &mut State| state.threads.get(&state.searcher_for(ThreadHandle::current(py))?)?.mode.step();
+    is_active().then(|| state::with(step)).flatten()
+}
+
 /// On a thread that an attempt has started, before any of its user code.
-pub fn thread_started(py: Python<'_>, ticket: Ticket) {
+pub fn thread_started(py: Python<'_>, ticket: Ticket, serves: Option<StepId>) {
     if is_active() {
         let me = ThreadHandle::current(py);
         state::with(|state| {
             if state.attempts.contains_key(&ticket) {
                 state.trace(ticket, None, &[me]);
+                state.threads.entry(me).and_modify(|thread| thread.serves = serves);
             }
         });
         let _ = contained(py, || backend::sync(py));
@@ -165,7 +173,13 @@ pub fn launch<T>(
         return Ok(send(None));
     }
     let py = launching.args.py();
-    let sent = send(before_launch(&launching)?);
+    let debug = before_launch(&launching)?;
+    if JobId(launching.task).client().is_none() {
+        // A saved job cannot be held, as `submit` waits until it is saved. So it is chosen before it is sent.
+        contained(py, || after_launch(py).and_then(|()| search::end_round(py)))?;
+        return Ok(send(debug));
+    }
+    let sent = send(debug);
     contained(py, || after_launch(py))?;
     Ok(sent)
 }
@@ -182,13 +196,14 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
     let held = contained(py, || {
         stop::park(py)?;
         state::with(|state| state.search_if_stepping_in(me));
-        if state::with(|state| state.search_mut(me).is_none()) {
+        if state::with(|state| state.searcher_for(me).is_none()) {
             return Ok(false);
         }
         let keywords = kwargs.into_iter().flatten().map(|(name, value)| (name.extract().ok(), value));
         let args = display::arguments(args.iter().map(|value| (None, value)).chain(keywords));
         Ok(state::with(|state| {
-            state.search_mut(me).is_some_and(|search| search.launching(me, task, function, args))
+            let Some(searcher) = state.searcher_for(me) else { return false };
+            state.search_mut(searcher).is_some_and(|search| search.launching(searcher, task, function, args))
         }))
     })?;
     Ok(Some(Box::new(LaunchDebug { marking, frames, held })))
@@ -196,8 +211,8 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
 
 fn after_launch(py: Python<'_>) -> PyResult<()> {
     let me = ThreadHandle::current(py);
-    if state::with(|state| state.search_mut(me).is_some_and(|search| search.launched())) {
-        search::settle(py, Reached::Middle)?;
+    if state::with(|state| Some(state.search_mut(state.searcher_for(me)?)?.launched())) == Some(true) {
+        search::end_round(py)?;
     }
     Ok(())
 }
@@ -211,9 +226,7 @@ pub fn before_wait(py: Python<'_>, objects: &[ObjectId]) -> PyResult<()> {
 fn about_to_wait(py: Python<'_>, objects: &[ObjectId]) -> PyResult<()> {
     let me = ThreadHandle::current(py);
     stop::park(py)?;
-    if state::with(|state| state.search_mut(me).is_some()) {
-        search::settle(py, Reached::Middle)?;
-    }
+    search::end_round(py)?;
     let stepping = state::with(|state| {
         let thread = state.threads.get(&me)?;
         let step = thread.mode.step().or(state.attempts.get(&thread.ticket)?.following.last().copied())?;

@@ -34,8 +34,8 @@ mod stop;
 pub use control::{handle, interrupt};
 pub use guard::{Unseen, in_sandbox, unseen};
 pub use hooks::{
-    Launching, after_wait, before_wait, breakpoint, enlist, enter, launch, leave, thread_ended,
-    thread_started,
+    Launching, after_wait, before_wait, breakpoint, enlist, enter, launch, leave, searching_step,
+    thread_ended, thread_started,
 };
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};

@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use crate::frames::{Live, View, stack_from};
 use crate::host::send;
 use crate::mode::{Anchor, Mode, Stride};
-use crate::state::{self, State};
+use crate::state::{self, State, Thread};
 use crate::stop::{self, Scene, Standing};
 use crate::{ThreadHandle, alarm, backend};
 
@@ -131,14 +131,25 @@ fn time_out(thread: ThreadHandle) {
     };
     let Some(must_pause_now) = state::with(must_pause) else { return };
     alarm::attached(|py| {
-        if must_pause_now && let Some(scene) = or_awaiting(py, thread, Scene::of_running(py, thread)?)? {
-            state::with(|state| match must_pause(state) {
-                Some(true) => state.pause_ambiguous(thread, scene),
-                _ => state.discard(scene),
-            });
+        if must_pause_now {
+            pause_from_outside(py, thread, |state| must_pause(state) == Some(true))?;
         }
         stop::catch_up(py)
     });
+}
+
+/// Reading a thread's frames lets others run, so `must_pause` is asked again afterwards.
+fn pause_from_outside(
+    py: Python<'_>,
+    thread: ThreadHandle,
+    must_pause: impl FnOnce(&mut State) -> bool,
+) -> PyResult<()> {
+    if let Some(scene) = or_awaiting(py, thread, Scene::of_running(py, thread)?)? {
+        state::with(|state| {
+            if must_pause(state) { state.pause_ambiguous(thread, scene) } else { state.discard(scene) }
+        });
+    }
+    Ok(())
 }
 
 /// `scene`, or else the searched frame: while a coroutine awaits, it is on no thread's stack.
@@ -166,6 +177,19 @@ impl State {
             Mode::Searching(search) => Some(search),
             _ => None,
         }
+    }
+
+    /// The thread whose search this one's launches count in: itself, or the one whose line gave it its work.
+    pub fn searcher_for(&self, handle: ThreadHandle) -> Option<ThreadHandle> {
+        let thread = self.threads.get(&handle)?;
+        if let Mode::Searching(_) = thread.mode {
+            return Some(handle);
+        }
+        let step = thread.serves?;
+        let is_served = |other: &Thread| {
+            other.ticket == thread.ticket && matches!(&other.mode, Mode::Searching(it) if it.step == step)
+        };
+        self.threads.iter().find(|(_, other)| is_served(other)).map(|(searcher, _)| *searcher)
     }
 
     /// Acts on what is held, if the thread is searching. True if it must pause, with none or several matching.
@@ -201,6 +225,22 @@ pub(crate) enum Reached<'a, 'py> {
     Middle,
     NextLine,
     Return(&'a Live<'py>),
+}
+
+/// Decides the search that the calling thread's launches count in, though its line is not over.
+pub(crate) fn end_round(py: Python<'_>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    match state::with(|state| state.searcher_for(me)) {
+        None => Ok(()),
+        Some(searcher) if searcher == me => settle(py, Reached::Middle).map(drop),
+        Some(searcher) => {
+            let must_pause = |state: &mut State| state.decide(searcher, false);
+            if state::with(must_pause) {
+                pause_from_outside(py, searcher, must_pause)?;
+            }
+            stop::catch_up(py)
+        }
+    }
 }
 
 /// Decides the calling thread's search, if it has one. True if the thread paused, and has now been resumed.

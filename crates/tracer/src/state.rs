@@ -70,6 +70,8 @@ pub(crate) struct Thread {
     /// The code whose first line comes next, if it has a function breakpoint.
     pub entering: Option<usize>,
     pub meter: Meter,
+    /// The `into` whose line gave this thread its work.
+    pub serves: Option<StepId>,
 }
 
 impl Thread {
@@ -179,8 +181,15 @@ impl State {
             if self.threads.get(handle).is_none_or(|thread| thread.ticket != ticket) {
                 self.remove_thread(*handle);
                 let meter = Meter::default();
-                let fresh =
-                    Thread { ticket, mode: Mode::Run, stop: None, errands: None, entering: None, meter };
+                let fresh = Thread {
+                    ticket,
+                    mode: Mode::Run,
+                    stop: None,
+                    errands: None,
+                    entering: None,
+                    meter,
+                    serves: None,
+                };
                 self.threads.insert(*handle, fresh);
             }
         }

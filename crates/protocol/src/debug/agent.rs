@@ -78,6 +78,11 @@ pub enum AgentMessage {
         task: TaskId,
         halt: Halt,
     },
+    /// To the node that is about to be sent a saved job.
+    HaltJob {
+        job: JobId,
+        halt: Halt,
+    },
     /// Towards the arbiter: give the token to the first reader.
     Arm {
         objects: Vec<ObjectId>,

@@ -4,7 +4,7 @@ pub mod script;
 
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, ToTracer};
+use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
 use hopstep_protocol::worker::{FromWorker, Offer};
 use hopstep_protocol::{ObjectId, PeerId, Ticket};
 use hopstep_tracer::{self as tracer, ThreadHandle};
@@ -130,7 +130,7 @@ pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResu
 pub struct SideThread<'a, 'py>(Python<'py>, &'a Attempt);
 
 impl<'a, 'py> SideThread<'a, 'py> {
-    pub fn start(py: Python<'py>, attempt: &'a Attempt) -> Option<Self> {
+    pub fn start(py: Python<'py>, attempt: &'a Attempt, serves: Option<StepId>) -> Option<Self> {
         let mut threads = attempt.threads.lock();
         let thread = ThreadHandle::current(py);
         if threads.running.is_empty() || threads.running.contains(&thread) {
@@ -138,7 +138,7 @@ impl<'a, 'py> SideThread<'a, 'py> {
         }
         threads.running.push(thread);
         drop(threads);
-        tracer::thread_started(py, attempt.ticket);
+        tracer::thread_started(py, attempt.ticket, serves);
         Some(Self(py, attempt))
     }
 }

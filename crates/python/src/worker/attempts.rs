@@ -160,6 +160,8 @@ pub fn is_side_thread() -> bool {
 struct Owned {
     attempt: Arc<Attempt>,
     callable: Py<PyAny>,
+    #[cfg(feature = "debugger")]
+    serves: Option<hopstep_protocol::debug::StepId>,
 }
 
 #[pymethods]
@@ -169,7 +171,7 @@ impl Owned {
         let py = args.py();
         let _working = Working::on(&self.attempt, true);
         #[cfg(feature = "debugger")]
-        let _traced = crate::debug::SideThread::start(py, &self.attempt);
+        let _traced = crate::debug::SideThread::start(py, &self.attempt, self.serves);
         self.callable.call(py, args, kwargs)
     }
 
@@ -181,10 +183,14 @@ impl Owned {
 /// Binds `callable` to the calling thread's attempt, if it has one.
 #[pyfunction]
 pub fn owned(py: Python<'_>, callable: Py<PyAny>) -> PyResult<Py<PyAny>> {
-    match of_this_thread() {
-        Some(attempt) => Ok(Py::new(py, Owned { attempt, callable })?.into_any()),
-        None => Ok(callable),
-    }
+    let Some(attempt) = of_this_thread() else { return Ok(callable) };
+    let owned = Owned {
+        attempt,
+        callable,
+        #[cfg(feature = "debugger")]
+        serves: hopstep_tracer::searching_step(py),
+    };
+    Ok(Py::new(py, owned)?.into_any())
 }
 
 /// Calls `callable` for no attempt, so that the threads which it starts belong to none.

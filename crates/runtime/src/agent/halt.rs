@@ -1,7 +1,7 @@
 //! Stopping a chosen task: a child that `into` has picked, an earlier child, or a task named by its id.
 
 use hopstep_protocol::debug::{AgentMessage, Halt, Marker, Reason, StepError, StepId, ToTracer, Token};
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use super::fence::Release;
 use super::state::TaskRecord;
@@ -12,10 +12,11 @@ impl<H: Host> Runtime<H> {
     pub(super) fn free_launches(&mut self, ticket: Ticket, chosen: Option<(TaskId, StepId)>) {
         if let (Some((task, step)), Some(route)) = (chosen, self.route_of(ticket)) {
             self.forget_landing(ticket, step);
-            self.halt_task(
-                task.result(0),
-                Halt { token: Token { route, step }, reason: Reason::Into, origin: None },
-            );
+            let halt = Halt { token: Token { route, step }, reason: Reason::Into, origin: None };
+            match JobId(task).client() {
+                Some(_) => self.halt_task(task.result(0), halt),
+                None => self.halt_coming_job(JobId(task), halt),
+            }
         }
         let mut held = Vec::new();
         self.change_attempt(ticket, |state| held = std::mem::take(&mut state.held_launches));

@@ -12,6 +12,7 @@ mod fence;
 mod follow;
 mod halt;
 mod holds;
+mod job_steps;
 mod listing;
 mod marking;
 mod pace;
@@ -27,12 +28,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
-    Admin, AgentMessage, Command, Debug, FromTracer, Notice, Paused, Progress, SessionRoute, StepError,
+    Admin, AgentMessage, Command, Debug, FromTracer, Halt, Notice, Paused, Progress, SessionRoute, StepError,
     StepId, ToTracer, Token,
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{ObjectId, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, ObjectId, PeerId, Ticket, WorkerId};
 pub use retries::Clearance;
 use rustc_hash::FxHashMap;
 pub use state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
@@ -53,6 +54,8 @@ pub struct Agent {
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
     /// Steps that wait for `Armed`, and the workers that they come from.
     arming: FxHashMap<(PeerId, StepId), WorkerId>,
+    /// Steps into saved jobs that are on their way here.
+    coming_jobs: FxHashMap<JobId, Halt>,
     claims: FxHashMap<u64, claims::Claim>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
@@ -118,6 +121,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Ended(session) => self.take_word_of_end(session),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),
+            AgentMessage::HaltJob { job, halt } => self.await_job(job, halt),
             AgentMessage::Arm { objects, token, origin } => self.arm(objects, token, origin),
             AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
             AgentMessage::Claim { claim, object } => self.arbitrate(from, claim, object),
