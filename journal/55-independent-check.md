@@ -49,7 +49,7 @@ does not explain, a changed ref, a lost or changed saved result, a hang, or a li
 | 12 | `into` a frozen machine gave `TaskFinished`, as the parent's 2 s timeout fired first | fixed, with a test |
 | 13 | A session sees a stop before its holds have reached the callers. Freezing a machine on the way at once let a 2 s timeout fire in 5 of 16 tries, and in 0 of 20 with 0.3 s between | fixed, with a test |
 | 14 | Two saved jobs ended for good in `TaskCancelledError`, which nobody asked for. In both, a paused task was adopted, lost its callers again and was adopted again | fixed; the simulation found it too. 28 direct tries never hit it |
-| 15 | A node that was cut off while a marked task waited there for its breakpoints ran it after 3 s, unmarked, in a production process | fixed, with a test. It came once more after that, on a muted leader, and that case is open |
+| 15 | A node that was cut off while a marked task waited there for its breakpoints ran it after 3 s, unmarked, in a production process | fixed, with a test. It came once more after that, on a muted leader: see [14](14-giving-up-on-a-session.md) |
 | 16 | After a freeze of every node for 20 s, the session's grace had run out, and the paused task resumed and was also retried | stated as a limit |
 | 17 | One `next(numbers)` among tens of thousands of expressions timed out after 3 s on a healthy node. The job was unharmed | fixed, with tests: the copy met a lock that another thread held ([23](23-locks-at-the-fork.md)) |
 

@@ -121,6 +121,20 @@ def test_a_debugger_that_is_back_within_the_grace_time_keeps_its_stop(
         assert debugger.communicate("\n", PATIENCE)[0] == "2 attached\n"
 
 
+def test_a_debugger_that_is_back_too_late_is_told_that_its_session_expired(
+    s, cluster, gate, write_script, capfd
+):
+    ref = gated.remote(gate, 7)
+    job_id = running_task(s, "gated").job_id
+    with debugger_process(write_script(DEBUGGER), cluster, job_id) as debugger:
+        debugger.send_signal(signal.SIGSTOP)
+        gate.touch()
+        assert result(ref) == 7
+        debugger.send_signal(signal.SIGCONT)
+        debugger.communicate("\n", PATIENCE)
+    assert "SessionClosed: the session expired" in capfd.readouterr().err
+
+
 def test_an_operator_sees_and_releases_a_session(s):
     ref, stop = stop_in(s, "double", double, 1)
     with Session() as operator:

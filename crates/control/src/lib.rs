@@ -15,7 +15,6 @@ mod serve;
 mod store;
 mod wire;
 
-use hopstep_protocol::Directory;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -91,7 +90,7 @@ impl Control {
     }
 
     /// The guests of the whole cluster, or only this node's if no voter answers.
-    pub fn guests(&self) -> impl Future<Output = Directory> + Send + use<> {
+    pub fn guests(&self) -> impl Future<Output = Vec<Guest>> + Send + use<> {
         let life = self.life.clone();
         let asking = self.runtime.spawn(async move { member::list_guests(&life).await });
         async { asking.await.unwrap_or_default() }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
-use hopstep_protocol::{Directory, Identity, Member, PeerId};
+use hopstep_protocol::{Guest, Identity, Member, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::channel::Segment;
@@ -20,7 +20,7 @@ pub(crate) enum Frame {
     Ping,
     Member(Member),
     ListGuests,
-    Guests(Directory),
+    Guests(Vec<Guest>),
     Request(u64),
     Reply(u64),
 }

@@ -137,7 +137,7 @@ impl Guest {
             Frame::Guests(directory) => {
                 shared.peers.on_directory(&directory);
                 if std::mem::take(&mut self.wants_guests) {
-                    shared.peers.emit(Event::Guests(directory.guests));
+                    shared.peers.emit(Event::Guests(directory));
                 }
             }
             Frame::Reply(request) if self.requests.remove(&request).is_some() => {

@@ -241,7 +241,7 @@ impl Net {
     }
 
     /// For a node: answers `NeedDirectory`.
-    pub fn set_directory(&mut self, directory: hopstep_protocol::Directory) {
+    pub fn set_directory(&mut self, directory: Vec<hopstep_protocol::Guest>) {
         self.as_node(|node, shared| node.set_directory(directory, shared));
     }
 

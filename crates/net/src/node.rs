@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::limits::GRACE;
-use hopstep_protocol::{Directory, Guest, Member, PeerId, Role};
+use hopstep_protocol::{Guest, Member, PeerId, Role};
 use rustc_hash::FxHashMap;
 
 use crate::credential::Holder;
@@ -276,10 +276,10 @@ impl Node {
             || self.revoked.contains(&holder.fingerprint)
     }
 
-    pub fn set_directory(&mut self, mut directory: Directory, shared: &mut Shared) {
+    pub fn set_directory(&mut self, mut directory: Vec<Guest>, shared: &mut Shared) {
         // Our own guests are known here before any heartbeat has told of them.
-        directory.guests.retain(|guest| guest.gateway != self.me && !self.guests.contains_key(&guest.peer));
-        directory.guests.extend(self.guests().cloned());
+        directory.retain(|guest| guest.gateway != self.me && !self.guests.contains_key(&guest.peer));
+        directory.extend(self.guests().cloned());
         shared.peers.on_directory(&directory);
         let frame = Frame::Guests(directory);
         for (link, visit) in &mut self.visits {

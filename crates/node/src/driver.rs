@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hopstep_control as control;
 use hopstep_net::{self as net, Asker};
 use hopstep_protocol::worker::FromWorker;
-use hopstep_protocol::{Directory, PeerId, WorkerId, wire};
+use hopstep_protocol::{Guest, PeerId, WorkerId, wire};
 use hopstep_runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -28,7 +28,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 /// What the control group has answered, for the net to pass on.
 enum Answer {
-    Directory(Directory),
+    Directory(Vec<Guest>),
     Reply(Asker, Bytes),
 }
 

@@ -42,14 +42,6 @@ pub enum Role {
     Node,
 }
 
-/// The cluster's guests.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Directory {
-    pub guests: Vec<Guest>,
-    /// False if no voter answered. It then lists one node's guests, and says nothing of the others.
-    pub complete: bool,
-}
-
 /// A connected client or session, as its gateway node reports it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guest {

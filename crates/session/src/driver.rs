@@ -2,16 +2,17 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use hopstep_net::{Cluster, Event, Net};
+use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::{GuestKind, wire};
 
 use crate::shared::{Shared, State};
 use crate::{Engine, Error, Options, Output, Result};
 
-/// How long the thread sleeps when the engine has no timer.
-const IDLE: Duration = Duration::from_secs(3600);
+/// The thread wakes this often, so a longer gap between its turns shows that the process was frozen.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 /// Returns once a node has answered.
 pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, JoinHandle<()>)> {
@@ -58,8 +59,14 @@ async fn connect(options: &Options) -> std::result::Result<(Net, Arc<Shared>), h
 
 async fn run(mut net: Net, shared: &Shared) {
     let mut woken_by = None;
+    // Unlike `Instant`, it counts the time that the machine was suspended.
+    let mut last_turn = SystemTime::now();
     loop {
+        let gap = std::mem::replace(&mut last_turn, SystemTime::now()).elapsed().unwrap_or_default();
         shared.turn(|state| {
+            if gap + LONGEST_SLEEP >= GRACE {
+                state.engine.on_thaw();
+            }
             while let Some(event) = woken_by.take().or_else(|| net.try_next()) {
                 on_event(state, &mut net, event);
             }
@@ -80,10 +87,11 @@ async fn run(mut net: Net, shared: &Shared) {
         if closed {
             return net.close().await;
         }
+        let due = due.into_iter().fold(Instant::now() + LONGEST_SLEEP, Instant::min);
         tokio::select! {
             event = net.next() => woken_by = Some(event),
             () = shared.wake.notified() => {}
-            () = tokio::time::sleep_until(due.unwrap_or_else(|| Instant::now() + IDLE).into()) => {}
+            () = tokio::time::sleep_until(due.into()) => {}
         }
     }
 }

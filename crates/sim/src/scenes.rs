@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    Command, Config, Debug, FromTracer, Marker, Motion, Notice, Paused, Progress, Reason, SessionRoute,
-    StepId, StopId, ToTracer,
+    AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Paused, Progress, Reason,
+    SessionRoute, StepId, StopId, ToTracer,
 };
 use hopstep_protocol::peer::{Message, Run};
 use hopstep_protocol::worker::{Ending, FromWorker, ToWorker};
@@ -33,8 +33,7 @@ impl Scene {
         Self { node, tasks: Mint::new(CLIENT, WorkerId::CLIENT) }
     }
 
-    /// Starts a marked task, which pauses at once.
-    fn pause_a_task(&mut self) -> (WorkerId, StopId) {
+    fn send_a_marked_task(&mut self) {
         let (task, function) = (self.tasks.task(1), Function { group: CODE, index: 0 });
         let (args, deps, options) = Default::default();
         let spec = Spec {
@@ -45,6 +44,11 @@ impl Scene {
         let marker = Some(Box::new(Marker::new(SessionRoute { session: SESSION, via: NODE })));
         let run = Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: Vec::new(), marker };
         self.node.on_message(CLIENT, Message::Run(run));
+    }
+
+    /// Starts a marked task, which pauses at once.
+    fn pause_a_task(&mut self) -> (WorkerId, StopId) {
+        self.send_a_marked_task();
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
         let offered = self.node.host.told.iter().find_map(|(worker, message)| match message {
             ToWorker::Run(offer) => Some((*worker, offer.ticket)),
@@ -87,6 +91,12 @@ impl Scene {
         let asked =
             self.notices().find_map(|it| if let Notice::Unsure(nonce) = it { Some(*nonce) } else { None });
         self.command(Command::Sure(asked.expect("the node has asked")));
+    }
+
+    fn offers_a_task_by(&mut self, second: u64) -> bool {
+        self.node.set_time(Duration::from_secs(second));
+        self.node.settle();
+        self.orders().iter().any(|order| matches!(order, ToWorker::Run(_)))
     }
 
     /// The orders that workers have had since the last look.
@@ -143,4 +153,22 @@ fn a_step_fails_if_its_task_ends_and_its_worker_exits_before_the_tracer_has_it()
     assert!(
         scene.notices().any(|notice| matches!(notice, Notice::Progress(StepId(2), Progress::Failed(..))))
     );
+}
+
+#[test]
+fn marked_work_is_not_unmarked_on_the_judgement_of_a_node_with_no_lease() {
+    for is_told_by_the_owner in [false, true] {
+        let mut scene = Scene::new();
+        scene.node.host.has_lease = false;
+        scene.send_a_marked_task();
+        scene.node.on_peer_lost(SESSION);
+        assert!(!scene.offers_a_task_by(60));
+        if is_told_by_the_owner {
+            let ended = Debug::Agent(AgentMessage::Ended(SESSION));
+            scene.node.on_message(CLIENT, Message::Debug(Box::new(ended)));
+        } else {
+            scene.node.host.has_lease = true;
+        }
+        assert!(scene.offers_a_task_by(61));
+    }
 }

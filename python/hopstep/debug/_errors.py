@@ -51,4 +51,4 @@ class StepCancelled(DebugError):
 
 
 class SessionClosed(DebugError):
-    """The session has detached, or was released by an operator."""
+    """The session has detached, has expired, or was released by an operator."""

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
-use hopstep_protocol::{BlobId, Directory, Guest, JobId};
+use hopstep_protocol::{BlobId, Guest, JobId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -67,18 +67,17 @@ pub async fn order(life: &Arc<Life>, order: impl Fn() -> Order) {
     }
 }
 
-pub async fn list_guests(life: &Arc<Life>) -> Directory {
+pub async fn list_guests(life: &Arc<Life>) -> Vec<Guest> {
     let asking = async {
         life.dial_replica(route(life).ok_or(io::ErrorKind::NotConnected)?, Service::Guests)
             .await?
             .recv()
             .await
     };
-    let answer: Option<Vec<Guest>> = within(GUESTS_WITHIN, asking).await.ok();
-    let (complete, mut guests) = (answer.is_some(), answer.unwrap_or_default());
+    let mut guests: Vec<Guest> = within(GUESTS_WITHIN, asking).await.unwrap_or_default();
     guests.retain(|guest| guest.gateway != life.config.me.peer);
     guests.extend_from_slice(&life.guests.borrow());
-    Directory { guests, complete }
+    guests
 }
 
 pub async fn forward(life: Arc<Life>, mut requests: mpsc::UnboundedReceiver<JobRequest>) {

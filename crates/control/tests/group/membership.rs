@@ -116,7 +116,7 @@ fn guests_are_listed_everywhere_until_their_gateway_goes() {
     let guest =
         Guest { peer: PeerId::guest(1), gateway: rig.nodes[&3].peer, identity, kind: GuestKind::Session };
     rig.nodes[&3].control.set_guests(vec![guest.clone()]);
-    rig.until(|rig| rig.nodes.values().all(|node| block_on(node.control.guests()).guests == [guest.clone()]));
+    rig.until(|rig| rig.nodes.values().all(|node| block_on(node.control.guests()) == [guest.clone()]));
     rig.kill(3);
-    rig.until(|rig| block_on(rig.nodes[&0].control.guests()).guests.is_empty());
+    rig.until(|rig| block_on(rig.nodes[&0].control.guests()).is_empty());
 }

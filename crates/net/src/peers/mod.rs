@@ -54,6 +54,8 @@ pub(crate) struct Peers {
     pub here: Place,
     pub moves: u32,
     pub has_majority: bool,
+    /// When this peer last had reason to think that it is itself cut off.
+    doubted_self: Duration,
     pub batches_sent: u64,
     pub batches_received: u64,
     table: FxHashMap<PeerId, Peer>,
@@ -78,6 +80,7 @@ impl Peers {
             here: Place::node(me),
             moves: 0,
             has_majority: true,
+            doubted_self: Duration::ZERO,
             batches_sent: 0,
             batches_received: 0,
             table: FxHashMap::default(),

@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::{Directory, PeerId};
+use hopstep_protocol::{Guest, PeerId};
 use rand::seq::IteratorRandom;
 
-use super::{Peer, Peers};
+use super::Peers;
 
 /// Other routes are tried only once the known one has been silent for this long.
 pub(super) const DOUBT_ROUTE_AFTER: Duration = Duration::from_millis(500);
-/// A guest that has never answered, and that the directory does not list, is lost after this long. That
-/// leaves one that was changing gateways the time to turn up.
-const MISSING_AFTER: Duration = Duration::from_millis(2500);
 
 impl Peers {
     pub fn via(&self, guest: PeerId) -> Option<PeerId> {
@@ -49,20 +46,11 @@ impl Peers {
         self.table.entry(guest).and_modify(|peer| peer.scout = scout);
     }
 
-    /// Tries the routes of the whole cluster's guests, and gives up on strangers that are not among them.
-    pub fn on_directory(&mut self, directory: &Directory) {
-        for guest in &directory.guests {
+    /// Tries the routes of the whole cluster's guests. A guest that is not listed may still live: the voter
+    /// that made the list can be cut off from its gateway.
+    pub fn on_directory(&mut self, guests: &[Guest]) {
+        for guest in guests {
             self.repair_route(guest.peer, guest.gateway);
-        }
-        let is_missing = |(id, peer): &(&PeerId, &Peer)| {
-            id.is_guest()
-                && directory.complete
-                && peer.channel.peer_epoch == 0
-                && peer.channel.waited(self.now) >= Some(MISSING_AFTER)
-                && directory.guests.iter().all(|guest| guest.peer != **id)
-        };
-        for id in self.table.iter().filter(is_missing).map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.reset(id);
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::{PeerId, wire};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -186,6 +187,26 @@ fn idle_nodes_fall_silent_unless_nobody_can_evict() {
         pair.transmit(0);
         assert_eq!(pair.sides[0].in_flight.len(), pings);
     }
+}
+
+#[test]
+fn a_guest_that_was_never_reached_is_given_up_only_after_the_grace_time_in_touch() {
+    let (mut peers, session) = (Peers::new(IDS[0]), PeerId::guest(7));
+    wire::encode(&0, peers.open_batch(session).unwrap());
+    let mut is_lost_within = |time: Duration, has_majority| {
+        peers.has_majority = has_majority;
+        for _ in 0..time.as_secs() {
+            peers.transmit(|_, _| {});
+            peers.now += Duration::from_secs(1);
+            peers.on_tick(true);
+            peers.on_directory(&[]);
+        }
+        peers.next_event() == Some(Event::Lost(session))
+    };
+    assert!(!is_lost_within(GRACE / 2, true));
+    assert!(!is_lost_within(4 * GRACE, false));
+    assert!(!is_lost_within(GRACE - Duration::from_secs(1), true));
+    assert!(is_lost_within(Duration::from_secs(1), true));
 }
 
 proptest! {

@@ -40,6 +40,9 @@ impl Peers {
     /// `steady` says that our own way into the cluster works, and has for a while.
     pub fn on_tick(&mut self, steady: bool) -> Findings {
         let now = self.now;
+        if !steady || !self.has_majority {
+            self.doubted_self = now;
+        }
         let keep_all_alive = self.here.peer.is_guest() || !self.has_majority;
         let suspect_after = if steady { SUSPECT_AFTER } else { SUSPECT_AFTER + BENEFIT_OF_DOUBT };
         let mut findings = Findings::default();
@@ -47,7 +50,10 @@ impl Peers {
         let (mut heard, mut silent, mut is_news) = (0, 0, false);
         for (&id, peer) in &mut self.table {
             let waited = peer.channel.waited(now);
-            if waited >= Some(GRACE) || id.is_guest() && now - peer.channel.heard >= GRACE {
+            let is_overdue = waited >= Some(GRACE) || id.is_guest() && now - peer.channel.heard >= GRACE;
+            // A guest that we have never reached would not learn that it was given up, so be sure of it.
+            let is_stranger = id.is_guest() && peer.channel.peer_epoch == 0;
+            if is_overdue && !(is_stranger && now - self.doubted_self < GRACE) {
                 lost.push(id);
                 continue;
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_net::{Cluster, Error, Event, Net};
 use hopstep_protocol::limits::GRACE;
-use hopstep_protocol::{Directory, GuestKind, Identity, Member, Role};
+use hopstep_protocol::{GuestKind, Identity, Member, Role};
 
 use crate::proxy::{Flow, Proxy};
 use crate::world::{PATIENCE, World, exchange};
@@ -83,24 +83,20 @@ async fn a_new_life_of_a_name_ends_the_old_one() {
 }
 
 #[tokio::test]
-async fn the_directory_finds_a_guest_and_gives_up_on_a_stranger() {
+async fn the_directory_finds_a_guest() {
     let (world, [mut gateway, mut far]) = World::start(&[]).await;
     let mut guest = world.guest("ada", "n0").await;
     gateway.expect(PATIENCE, Event::GuestsChanged).await;
     let directory = gateway.ask(|net| net.guests()).await;
-    let stranger = hopstep_protocol::PeerId::guest(7);
     far.send(guest.id, 0..5);
-    far.send(stranger, 0..5);
-    while far.next(PATIENCE, |_| true).await.is_some_and(|event| event != Event::Lost(stranger)) {
-        let directory = directory.clone();
-        far.tell(|net| net.set_directory(Directory { guests: directory, complete: true }));
-    }
-    assert_eq!(far.ask(|net| net.counters().channels).await, 1);
+    far.expect(PATIENCE, Event::NeedDirectory).await;
+    let told = directory.clone();
+    far.tell(|net| net.set_directory(told));
     guest.receive(far.id, 0..5).await;
 
     guest.tell(Net::ask_guests);
     gateway.expect(PATIENCE, Event::NeedDirectory).await;
-    gateway.tell(|net| net.set_directory(Directory { guests: Vec::new(), complete: true }));
+    gateway.tell(|net| net.set_directory(Vec::new()));
     guest.expect(PATIENCE, Event::Guests(directory)).await;
 }
 

@@ -3,6 +3,9 @@
 //! A node that wakes from a freeze finds old commands waiting. They wait on, until it has a lease again or the
 //! session answers a question that was asked after the wake. Ending a paused attempt counts as moving it, as the
 //! interrupt runs its `except` and `finally` blocks.
+//!
+//! A session's silence ends it only on a node with a lease. Any other may itself be the one that is cut off, and
+//! would run a live session's work in production's processes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,11 +21,18 @@ const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 /// Whatever can let a paused thread run.
 pub enum Release {
-    Move { stop: StopId, motion: Motion, step: StepId },
+    Move {
+        stop: StopId,
+        motion: Motion,
+        step: StepId,
+    },
     Armed(StepId),
     Discard(Ticket),
     End,
+    /// Our own channel to the session has ended.
     Lost,
+    /// Another agent has ended the session's work, and was sure of it.
+    LostElsewhere,
 }
 
 #[derive(Default)]
@@ -43,12 +53,12 @@ impl Fence {
     /// What the session's word is enough for. It is no use for an attempt that has been replaced, which the
     /// session's end would wake too. And a session that has gone holds back no retry.
     fn can_be_vouched_for(&self) -> impl Fn(&Release) -> bool + use<> {
-        let has_gone = matches!(self.waiting.back(), Some(Release::Lost));
+        let has_gone = matches!(self.waiting.back(), Some(Release::Lost | Release::LostElsewhere));
         let has_replaced = self.waiting.iter().any(|release| matches!(release, Release::Discard(_)));
         move |release| match release {
             Release::Move { .. } | Release::Armed(_) => !has_gone,
             Release::End => !has_gone && !has_replaced,
-            Release::Discard(_) | Release::Lost => false,
+            Release::Discard(_) | Release::Lost | Release::LostElsewhere => false,
         }
     }
 }
@@ -71,10 +81,12 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn open_fence(&mut self, session: PeerId) {
-        let is_sure = self.host.has_lease()
-            || self
-                .attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty())
-                .is_empty();
+        let Some(fence) = self.agent.sessions.get(&session).map(|it| &it.fence) else { return };
+        let needs_lease = matches!(fence.waiting.back(), Some(Release::Lost));
+        let nothing_paused = || {
+            self.attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty()
+        };
+        let is_sure = self.host.has_lease() || !needs_lease && nothing_paused();
         let nonce = self.next_serial();
         let Some(fence) = self.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
         let (is_assured, can_be_vouched_for) = (self.now < fence.sure_until, fence.can_be_vouched_for());
@@ -96,7 +108,7 @@ impl<H: Host> Runtime<H> {
             Release::Move { stop, motion, step } => self.move_thread(session, stop, motion, step),
             Release::Armed(step) => self.tell_armed(session, step, true),
             Release::Discard(ticket) => self.discard(session, ticket),
-            Release::Lost => {
+            Release::Lost | Release::LostElsewhere => {
                 self.end_session(session);
                 // If it lives, it may have heard of the loss before it knew that a step had come here.
                 self.notify(session, Notice::LostTouch(self.me));

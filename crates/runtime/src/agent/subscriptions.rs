@@ -175,7 +175,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn take_word_of_end(&mut self, session: PeerId) {
         // A subscriber that has heard from the session hears of its end from it too.
         if self.agent.sessions.get(&session).is_some_and(|subscription| subscription.config.is_none()) {
-            self.pass_fence(session, Release::Lost);
+            self.pass_fence(session, Release::LostElsewhere);
         }
     }
 

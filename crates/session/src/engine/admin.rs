@@ -17,7 +17,7 @@ impl Engine {
         self.end("the session has detached".into(), None);
     }
 
-    fn end(&mut self, why: String, releaser: Option<PeerId>) {
+    pub(super) fn end(&mut self, why: String, releaser: Option<PeerId>) {
         if self.ending.is_some() {
             return;
         }

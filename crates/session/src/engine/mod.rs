@@ -171,7 +171,7 @@ impl Engine {
             Notice::Traced { who, lineage } => self.stops.retrace(from, &who, &lineage),
             Notice::Resumed(stop) => self.on_resumed(from, stop),
             Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
-            Notice::LostTouch(peer) => self.fail_steps_between(from, peer),
+            Notice::LostTouch(peer) => self.on_lost_touch(from, peer),
             Notice::Progress(step, progress) => self.on_progress(from, step, progress),
             Notice::Remark(who, remark) => self.on_remark(&who, remark),
             Notice::Retrying { task, place, failed, on, fate, why } => {

@@ -1,7 +1,9 @@
 //! Who is there, who is watched, and what follows when a peer is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::{CLIENT_NAME, Member, PeerId};
 
 use super::Engine;
@@ -17,6 +19,8 @@ pub(super) struct Peers {
     evicted: BTreeSet<PeerId>,
     quiet: BTreeSet<PeerId>,
     watched: BTreeSet<PeerId>,
+    /// When this process last woke from a freeze that may have outlasted the grace time.
+    thawed: Option<Duration>,
 }
 
 impl Peers {
@@ -29,6 +33,7 @@ impl Peers {
             evicted: BTreeSet::new(),
             quiet: BTreeSet::new(),
             watched: BTreeSet::new(),
+            thawed: None,
         }
     }
 
@@ -90,8 +95,24 @@ impl Engine {
         }
     }
 
+    /// This process has not run for about the grace time, or longer.
+    pub fn on_thaw(&mut self) {
+        self.peers.thawed = Some(self.now);
+    }
+
     /// The channel has ended, and with it all that the peer held for this session.
     pub fn on_peer_lost(&mut self, peer: PeerId) {
+        // A freeze alone proves nothing: a laptop's sleep stops its own cluster's clocks too.
+        let gave_up_on_us = self.peers.thawed.is_some_and(|at| self.now - at < GRACE)
+            && !self.peers.is_evicted(peer)
+            && self.needed_peers().any(|needed| needed == peer);
+        if gave_up_on_us {
+            let grace = GRACE.as_secs();
+            let why = format!(
+                "the session expired: this debugger was frozen for over {grace} s, so its tasks ran on"
+            );
+            self.end(why, None);
+        }
         self.report_loss(peer, &format!("{} is lost", self.peers.title(peer)));
         self.forget_stops(peer);
         self.peers.quiet.remove(&peer);
@@ -110,6 +131,19 @@ impl Engine {
         }
     }
 
+    pub(super) fn on_lost_touch(&mut self, from: PeerId, peer: PeerId) {
+        if peer == from {
+            // It takes the session for ended, and would run its next tasks unmarked, until it gets a command.
+            self.probe([from], |_, _| {});
+        }
+        self.fail_steps_between(from, peer);
+    }
+
+    /// Those that hold a stop, or that a step depends on.
+    fn needed_peers(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.stops.peers().chain(self.steps.values().flat_map(|step| &step.depends).copied())
+    }
+
     fn report_loss(&mut self, peer: PeerId, why: &str) {
         let had_stops = self.silence_stops(peer, why);
         self.fail_steps_needing(peer, why, !had_stops);
@@ -118,8 +152,7 @@ impl Engine {
 
     pub(super) fn refresh_watches(&mut self) {
         let mut wanted = self.peers.quiet.clone();
-        wanted.extend(self.stops.peers());
-        wanted.extend(self.steps.values().flat_map(|step| &step.depends));
+        wanted.extend(self.needed_peers());
         wanted.extend(self.errands.iter().flat_map(|errand| &errand.waiting));
         wanted.retain(|peer| *peer != self.me && !self.peers.is_evicted(*peer));
         let changed = wanted.symmetric_difference(&self.peers.watched);

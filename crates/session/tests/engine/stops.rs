@@ -136,3 +136,13 @@ fn a_resting_node_gets_no_edits_until_it_subscribes_again() {
     bench.ask(Request::StopOnRaise(false));
     assert_eq!(bench.sent().len(), 3);
 }
+
+#[test]
+fn a_resting_node_that_gave_the_session_up_hears_that_it_lives() {
+    let mut bench = Bench::new();
+    bench.tell(N2, Notice::Resting);
+    bench.engine.on_peer_lost(N2);
+    bench.sent();
+    bench.tell(N2, Notice::LostTouch(N2));
+    assert!(matches!(bench.sent()[..], [(N2, Command::List { .. })]));
+}
