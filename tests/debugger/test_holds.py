@@ -4,7 +4,7 @@ import threading
 import time
 
 import pytest
-from debuggees import double, gated, nap, noted, notes, relay, triple
+from debuggees import await_file, double, gated, nap, noted, notes, relay, triple
 from debugging import at, event, result
 
 import hopstep
@@ -129,6 +129,71 @@ def test_a_step_goes_ahead_of_a_race_that_it_would_be_stuck_behind(s):
     assert stops["'slow'"].follow(timeout=PATIENCE).function == "race"
     s.detach()
     result(ref)
+
+
+@hopstep.remote
+def calls_a_race(use):
+    ref = relay.options(node="n1").remote(["n2"], race)
+    other = double.remote(1)
+    hopstep.wait([other])
+    if use == "argument":
+        return hopstep.get(triple.remote(ref))  # @takes_the_winner
+    winner = hopstep.get(ref)  # @gets_the_winner
+    return winner * hopstep.get(other)  # @reads_the_other
+
+
+@pytest.mark.parametrize(
+    ("use", "start", "step", "landing"),
+    [
+        ("get", "gets_the_winner", lambda stop: stop.next(timeout=PATIENCE), "calls_a_race"),
+        (
+            "get",
+            "gets_the_winner",
+            lambda stop: stop.follow("ref", timeout=PATIENCE),
+            "calls_a_race",
+        ),
+        (
+            "get",
+            "gets_the_winner",
+            lambda stop: stop.follow("other", timeout=PATIENCE),
+            "calls_a_race",
+        ),
+        ("argument", "takes_the_winner", lambda stop: stop.into(timeout=PATIENCE), "triple"),
+    ],
+    ids=["next", "follow a pending result", "follow a ready result", "into"],
+)
+def test_a_step_goes_ahead_of_a_race_further_down(s, use, start, step, landing):
+    s.break_at(at("nap"), "x == 'quick'")
+    s.break_at(at(start, __file__))
+    ref = launch(s, calls_a_race, use)
+    stops = {stop.function: stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
+    assert step(stops["calls_a_race"]).function == landing
+    assert stops["nap"].eval("x") == "'quick'"
+    s.detach()
+    result(ref)
+
+
+@hopstep.remote
+def reads_when_told(gate, boxed):
+    await_file(gate)
+    return hopstep.get(boxed[0])
+
+
+@hopstep.remote
+def races_beside_a_reader(gate):
+    other = double.remote(1)
+    reader = reads_when_told.options(node="n2").remote(gate, [other])
+    return hopstep.get([race.remote(), reader])  # @beside_a_reader
+
+
+def test_a_step_that_can_land_without_it_leaves_a_race_in_order(s, gate):
+    s.break_at(at("nap"), "x == 'quick'")
+    s.break_at(at("beside_a_reader", __file__))
+    ref = launch(s, races_beside_a_reader.options(node="n1"), gate)
+    threading.Timer(PAUSE + LIMIT, gate.touch).start()
+    assert s.wait(PATIENCE).follow("other", timeout=PATIENCE).function == "reads_when_told"
+    s.detach()
+    assert result(ref) == ["quick", 2]
 
 
 def test_cancelling_a_caller_does_not_take_its_paused_child_down(s, log):

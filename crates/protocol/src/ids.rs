@@ -78,6 +78,11 @@ impl JobId {
     pub fn result(self) -> ObjectId {
         self.0.result(1)
     }
+
+    /// The saved job of which this would be the `result`.
+    pub fn with_result(ObjectId(id): ObjectId) -> Option<Self> {
+        Some(Self(TaskId { serial: id.serial.wrapping_sub(1), ..id })).filter(|job| job.client().is_none())
+    }
 }
 
 /// Mints the ids of one worker or client.

@@ -17,6 +17,10 @@ pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 
 /// The longest wait for peers to acknowledge an edit, an attach or a listing.
 pub(crate) const ACK_WITHIN: Duration = Duration::from_secs(4);
+/// The longest that an attach then waits for all nodes. A silent one does its part when it wakes.
+pub(crate) const SWEEP_WITHIN: Duration = Duration::from_secs(1);
+/// A step that has not landed is urged on after the first of these, and then ever less often, up to the second.
+pub(crate) const URGE_AFTER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 /// The longest wait for a tracer that still answers probes. It is above the evaluator's own time limit.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// The longest wait for a launching frame's live variables, before those of the launch are shown.

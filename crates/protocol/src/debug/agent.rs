@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Marker, Reason, SessionRoute, StepId};
 use crate::peer::Loan;
-use crate::{JobId, ObjectId, PeerId, TaskId};
+use crate::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 /// How fast the timers that depend on a task run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +44,17 @@ pub struct Halt {
     pub origin: Option<PeerId>,
 }
 
+/// A tour of the peers that have a followed result. It ends at the first where something could still read that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReaderSearch {
+    pub object: ObjectId,
+    pub round: u64,
+    /// Each peer on the way adds its borrowers.
+    pub peers: Vec<PeerId>,
+    /// The receiver's index.
+    pub next: u32,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AgentMessage {
     /// Executor to owner.
@@ -51,6 +62,28 @@ pub enum AgentMessage {
         task: TaskId,
         attempt: u32,
         hold: Hold,
+    },
+    /// From the owner of a task whose parent has ended, to a node that runs ancestors of it: its `Hold::below`.
+    Below {
+        ancestors: Vec<Ticket>,
+        stray: TaskId,
+        pace: Pace,
+    },
+    /// Towards the task behind a ref: a step waits for it, so its ordered waits must not wait out a pause.
+    Urge {
+        object: ObjectId,
+        round: u64,
+    },
+    /// The same, from owner to executor.
+    UrgeAttempt {
+        task: TaskId,
+        round: u64,
+    },
+    FindReader(ReaderSearch),
+    /// Ends a `FindReader` that found everyone held up.
+    UrgeHolders {
+        object: ObjectId,
+        round: u64,
     },
     /// Executor to owner, behind a pause's `Hold`, and so on up. The last node answers `origin` with `Probed`.
     Probe {

@@ -29,6 +29,16 @@ pub struct Survivor {
     pub paused: bool,
 }
 
+/// A job that a session has attached to, whose tasks may run where nothing leads to them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sought {
+    pub job: JobId,
+    /// As in `Command::Attach`.
+    pub only: Option<TaskId>,
+    /// Its top-level task, if that runs.
+    pub top: Option<Who>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Answered by `Configured` once the agent's tracers have it.
@@ -60,6 +70,18 @@ pub enum Command {
     Attach {
         job: JobId,
         only: Option<TaskId>,
+    },
+    /// To every node, after `Attach`: mark these jobs' tasks whose parents have ended. Answered by `Swept`.
+    Sweep {
+        id: u64,
+        jobs: Vec<Sought>,
+    },
+    /// The step has yet to land: let it through any ordered wait that it is stuck behind.
+    Urge {
+        step: StepId,
+        /// It has armed a result, and waits for a reader.
+        follows: bool,
+        round: u64,
     },
     /// Answers `Retrying`, once the subscribers have the survivors. It names the last attempt so far.
     Retry(TaskId, u32),
@@ -138,7 +160,11 @@ pub enum Notice {
         task: Option<TaskId>,
         next: Vec<TaskId>,
     },
+    /// An attach has reached the job's top-level task. It comes just before that hop's `Attached`.
+    Top(Who),
     AttachRefused(JobId, Refusal),
+    /// For each job that had any such task there: those on which an `Attached` is to come.
+    Swept(u64, Vec<(JobId, Result<Vec<TaskId>, Refusal>)>),
     Matched {
         ticket: Ticket,
         catch: u32,
@@ -177,16 +203,12 @@ pub struct Stopped {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
+    /// The peer has no task of the job. If it is the job's client, the asker may look elsewhere.
     Finished,
     /// Another session has the job.
-    Taken {
-        session: PeerId,
-        user: String,
-    },
+    Taken { session: PeerId, user: String },
     /// The job is this user's, and the asker lacks the role.
-    Forbidden {
-        user: String,
-    },
+    Forbidden { user: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

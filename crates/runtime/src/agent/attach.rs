@@ -6,7 +6,7 @@ use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{JobId, PeerId, Role, TaskId, Ticket, wire};
 
-use crate::owner::OwnedState;
+use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
 
 /// What is saved with a job: its session, and whether the marker is passive.
@@ -18,8 +18,8 @@ fn encode(marker: &SavedMarker) -> Bytes {
 
 impl<H: Host> Runtime<H> {
     pub(super) fn attach(&mut self, session: PeerId, job: JobId, only: Option<TaskId>) {
-        let has_parent = |launcher| launcher != Ticket::CLIENT && self.is_working(launcher);
-        let tops = self.tasks_where(|owned| owned.spec.job == job && !owned.launcher.is_some_and(has_parent));
+        let is_top = |owned: &Owned| owned.launcher.is_none_or(|launcher| launcher == Ticket::CLIENT);
+        let tops = self.tasks_where(|owned| owned.spec.job == job && is_top(owned));
         if let Some(refusal) = self.refuse_attach(session, job, &tops) {
             return self.notify(session, Notice::AttachRefused(job, refusal));
         }
@@ -38,25 +38,27 @@ impl<H: Host> Runtime<H> {
             None if job.client() == Some(self.me) => self.user.clone(),
             None => return Some(Refusal::Finished),
         };
-        if tops.is_empty() {
-            return Some(Refusal::Finished);
-        }
         if !self.host.identity(session).is_some_and(|asker| asker.user == user || asker.role >= Role::Oncall)
         {
             return Some(Refusal::Forbidden { user });
         }
-        let other = tops
-            .iter()
-            .filter_map(|task| self.owned[task].debug.session())
-            .find(|other| *other != session)?;
-        Some(Refusal::Taken {
-            session: other,
-            user: self.host.identity(other).map_or(user, |holder| holder.user),
-        })
+        if tops.is_empty() { Some(Refusal::Finished) } else { self.taken_by_another(session, tops) }
+    }
+
+    pub(super) fn taken_by_another(&self, session: PeerId, tasks: &[TaskId]) -> Option<Refusal> {
+        let mut sessions = tasks.iter().filter_map(|task| self.owned[task].debug.session());
+        let other = sessions.find(|other| *other != session)?;
+        let user = self.host.identity(other).map_or_else(|| self.user.clone(), |holder| holder.user);
+        Some(Refusal::Taken { session: other, user })
     }
 
     /// Marks an owned task with its parent's marker, and says whether another peer will report on it.
-    fn mark_running_task(&mut self, task: TaskId, mut marker: Marker, only: Option<TaskId>) -> bool {
+    pub(super) fn mark_running_task(
+        &mut self,
+        task: TaskId,
+        mut marker: Marker,
+        only: Option<TaskId>,
+    ) -> bool {
         let Some(owned) = self.owned.get(&task) else { return false };
         let (job, state) = (owned.spec.job, owned.state);
         let old = owned.debug.marker().cloned();
@@ -121,6 +123,9 @@ impl<H: Host> Runtime<H> {
         self.change_attempt(ticket, |state| state.marker = Some(marker));
         if !was_active {
             self.apply_marker(ticket);
+        }
+        if let Some(who) = self.who(ticket).filter(|_| self.attempts[&ticket].spec.depth == 0) {
+            self.relay(ticket, Notice::Top(who));
         }
         if let Some(who) = self.who(ticket).filter(|_| is_paused && is_news) {
             self.relay(ticket, Notice::Traced { who, lineage });

@@ -82,14 +82,17 @@ impl<H: Host> Runtime<H> {
             let watch = object.debug.watch_mut();
             (watch.arbiter, watch.token) = (Some(self.me), Some(token));
             producer = object.task;
-            let borrowers = self.peers.loans.iter().filter(|(_, loans)| loans.contains_key(&id));
-            for peer in borrowers.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            for peer in self.borrowers(id) {
                 self.debugger_sent_value(id, peer);
             }
         }
         self.agent.followed.insert((token.route.session, token.step), objects);
         producer.into_iter().for_each(|task| self.report_producer(task));
         self.review_ordered_waits();
+    }
+
+    pub(super) fn borrowers(&self, id: ObjectId) -> Vec<PeerId> {
+        self.peers.loans.iter().filter(|(_, loans)| loans.contains_key(&id)).map(|(peer, _)| *peer).collect()
     }
 
     pub(super) fn tokens_on_results(&self, task: TaskId) -> Vec<Token> {

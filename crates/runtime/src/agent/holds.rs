@@ -93,6 +93,7 @@ impl<H: Host> Runtime<H> {
         let old = std::mem::replace(&mut state.hold, hold);
         let (launcher, results) = (owned.launcher, owned.spec.call.results());
         self.shift_child(launcher, old.below, hold.below);
+        self.hold_ancestors(task);
         if old.result != hold.result {
             results.for_each(|id| self.set_object_pace(id, hold.result));
         }
@@ -112,6 +113,14 @@ impl<H: Host> Runtime<H> {
         };
         self.shift_child(old, below, Pace::Normal);
         self.shift_child(new, Pace::Normal, below);
+        self.agent.unsettled.push_back(Timed::Task(task));
+    }
+
+    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace) {
+        self.take_pace(id, pace);
+        if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
+            watch.paced_by = Some(from);
+        }
     }
 
     pub(crate) fn take_pace(&mut self, id: ObjectId, pace: Pace) {
@@ -179,7 +188,6 @@ impl<H: Host> Runtime<H> {
                 if let Some(request) = self.requests.get_mut(&key).filter(|request| request.blocks) {
                     request.debug.0.get_or_insert_default().objects.shift(from, to);
                     self.agent.unsettled.push_back(Timed::Request(key));
-                    self.order_unreached_wait(key, id);
                 }
             }
             Waiter::Task(task) => self.change_task(task, |state| state.arguments.shift(from, to)),

@@ -129,11 +129,19 @@ impl<H: Host> Runtime<H> {
     /// Moves a newly marked attempt to its session's workers or, if it has started, traces it where it is.
     pub(super) fn apply_marker(&mut self, ticket: Ticket) {
         self.begin_keeping_order(ticket);
-        let Some(session) = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.lane()) else {
+        let marker = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.marker());
+        let Some(&Marker { route: SessionRoute { session, .. }, passive, version, .. }) = marker else {
             return;
         };
+        // Passive work needs no breakpoints, but below a retry it needs the survivors.
+        if passive && (version == 0 || !self.lacks_config(ticket)) {
+            return;
+        }
         if !self.unschedule(ticket) {
-            return self.trace_in_place(ticket, session);
+            if !passive {
+                self.trace_in_place(ticket, session);
+            }
+            return;
         }
         if let Some(AttemptState::Preparing(missing)) =
             self.attempts.get_mut(&ticket).map(|attempt| &mut attempt.state)

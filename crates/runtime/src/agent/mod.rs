@@ -22,14 +22,16 @@ mod retries;
 mod showing;
 mod state;
 mod stops;
+mod strays;
 mod subscriptions;
+mod urge;
 
 use std::collections::{BTreeMap, VecDeque};
 
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
-    Admin, AgentMessage, Command, Debug, FromTracer, Halt, Notice, Paused, Progress, SessionRoute, StepError,
-    StepId, ToTracer, Token,
+    Admin, AgentMessage, Command, Debug, FromTracer, Halt, Notice, Paused, Progress, SessionRoute, Sought,
+    StepError, StepId, ToTracer, Token,
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
@@ -59,6 +61,8 @@ pub struct Agent {
     claims: FxHashMap<u64, claims::Claim>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
+    /// The jobs that were swept for lately.
+    sought: FxHashMap<JobId, (SessionRoute, Sought)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,6 +76,7 @@ pub enum Alarm {
     Stranded(ObjectId),
     Catches(PeerId),
     Untaken(Ticket),
+    Sought(JobId),
 }
 
 impl<H: Host> Runtime<H> {
@@ -102,6 +107,8 @@ impl<H: Host> Runtime<H> {
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),
             Command::Attach { job, only } => self.attach(session, job, only),
+            Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
+            Command::Urge { step, follows, round } => self.urge_step(session, step, follows, round),
             Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
@@ -114,9 +121,14 @@ impl<H: Host> Runtime<H> {
     fn on_agent_message(&mut self, from: PeerId, message: AgentMessage) {
         match message {
             AgentMessage::Hold { task, attempt, hold } => self.take_hold(from, task, attempt, hold),
+            AgentMessage::Below { ancestors, stray, pace } => self.take_below(from, ancestors, stray, pace),
+            AgentMessage::Urge { object, round } => self.urge_object(object, round),
+            AgentMessage::UrgeAttempt { task, round } => self.urge_producer(from, task, round),
+            AgentMessage::FindReader(search) => self.search_for_reader(search),
+            AgentMessage::UrgeHolders { object, round } => self.urge_holders(object, round),
             AgentMessage::Probe { task, origin, id } => self.take_probe(task, origin, id),
             AgentMessage::Probed(id) => self.show(id),
-            AgentMessage::Pace { object, pace } => self.take_pace(object, pace),
+            AgentMessage::Pace { object, pace } => self.hear_pace(from, object, pace),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::Ended(session) => self.take_word_of_end(session),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
@@ -169,11 +181,13 @@ impl<H: Host> Runtime<H> {
             Alarm::Stranded(object) => self.give_up_on_adoption(object),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
             Alarm::Untaken(ticket) => self.let_caught_go(ticket),
+            Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
         }
     }
 
     pub(crate) fn debugger_lost_peer(&mut self, peer: PeerId) {
         self.claims_lost_peer(peer);
+        self.strays_lost_peer(peer);
         self.agent.kept.values_mut().for_each(|kept| kept.undelivered |= kept.owner == peer);
         if self.agent.sessions.contains_key(&peer) {
             self.pass_fence(peer, fence::Release::Lost);

@@ -20,6 +20,11 @@ pub struct Places {
 }
 
 impl Places {
+    /// Whether the attempt is known to have had this ref.
+    pub fn knows(&self, id: ObjectId) -> bool {
+        self.names.contains_key(&id)
+    }
+
     /// For another session, which marks the children that are left afresh.
     pub fn forget_children(&mut self) {
         self.calls.clear();

@@ -54,20 +54,6 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// A catch may hold a task up whose parent no attach reaches. The hold is then all that the parent hears.
-    pub(super) fn order_unreached_wait(&mut self, key: u64, held: ObjectId) {
-        let Some(request) = self.requests.get_mut(&key) else { return };
-        let child = self.objects.get(&held).and_then(|object| self.owned.get(&object.task?));
-        let state = child.filter(|it| it.launcher == Some(request.by)).and_then(|it| it.debug.state.as_ref());
-        // A child that only waits for paused work may be production's.
-        let is_unreached = state.is_some_and(|it| it.marker.is_none() && it.hold.below != Pace::Normal);
-        let is_race = matches!(request.goal, Goal::Ready { .. }) && request.by != Ticket::CLIENT;
-        if is_unreached && is_race && !request.debug.keeps_order() {
-            request.debug.0.get_or_insert_default().ordered_from = Some(self.now);
-            self.debugger_waiting(key);
-        }
-    }
-
     /// A launch after a pause is late by as much, even if the session has detached since.
     pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
         let Some(lag) = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| state.lag)
@@ -123,7 +109,7 @@ impl<H: Host> Runtime<H> {
         let (Goal::Ready { count, .. }, Some(state)) = (request.goal, &request.debug.0) else { return false };
         let began = state.ordered_from.unwrap_or_default();
         // A step that leads through this wait would be stuck behind the pause, so it goes first.
-        let mut hurried = self.attempt_state(request.by).is_some_and(|state| state.step.is_some());
+        let mut hurried = state.urged || self.attempt_state(request.by).is_some_and(|it| it.step.is_some());
         let mut order = Vec::with_capacity(request.objects.len());
         for (index, id) in (0u32..).zip(&request.objects).filter(|(_, id)| !self.is_too_early(request, **id))
         {

@@ -5,10 +5,12 @@ use std::time::Duration;
 use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::{PeerId, TaskId, Ticket};
+use rustc_hash::FxHashMap;
 
 use super::holds::Timed;
 use super::pace::{Lag, PacedTimer, Tally};
 use super::places::Places;
+use super::strays::Told;
 use crate::{Host, Runtime};
 
 #[derive(Default)]
@@ -29,6 +31,10 @@ pub struct Watch {
     /// The attempt whose clock `lag` counts from.
     pub launcher: Option<Ticket>,
     pub made_on: Option<PeerId>,
+    /// The peer that last said how it goes.
+    pub paced_by: Option<PeerId>,
+    /// The last round of urging that came through.
+    pub urged: Option<u64>,
 }
 
 impl ObjectDebug {
@@ -83,6 +89,7 @@ pub struct TaskRecord {
     pub arguments: Tally,
     /// What its launcher and its results have been told.
     pub hold: Hold,
+    pub told: Told,
 }
 
 impl OwnedDebug {
@@ -136,6 +143,8 @@ pub struct AttemptRecord {
     /// It is a retry, and has yet to reach a descendant that is paused.
     pub replaying: bool,
     pub children: Tally,
+    /// Descendants whose parents have ended and that are not at the normal pace, by owner. They count as children.
+    pub strays: FxHashMap<(PeerId, TaskId), Pace>,
     pub waits: Tally,
     pub hold: Hold,
     /// The owner may believe another `Hold`.
@@ -196,6 +205,8 @@ pub struct RequestRecord {
     pub ordered_from: Option<Duration>,
     /// And when it would have run out.
     pub ordered_until: Option<Duration>,
+    /// A step is stuck behind it, so it takes what is ready.
+    pub urged: bool,
     pub claiming: bool,
     /// It has come to a lost ref, and waits for its task's resume or an adoption.
     pub put_off: bool,

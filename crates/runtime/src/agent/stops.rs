@@ -28,7 +28,8 @@ impl<H: Host> Runtime<H> {
         });
         // A thread that was paused in a sleep still has the worker's slot.
         self.make_way_for_pause(worker, ticket);
-        if self.is_working(ticket) && self.route_of(ticket).is_some() {
+        // Its session may have ended since, and another may have marked it as passive.
+        if self.is_working(ticket) && self.attempts[&ticket].debug.lane().is_some() {
             self.show_when_held(paused);
         } else {
             self.tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
@@ -135,7 +136,11 @@ impl<H: Host> Runtime<H> {
         ticket: Ticket,
         verdict: Option<Verdict>,
     ) -> Option<Verdict> {
-        if self.attempt_state(ticket).is_none() {
+        let is_touched = self.attempt_state(ticket).is_some();
+        if is_touched || !self.agent.sought.is_empty() {
+            self.leave_children(ticket);
+        }
+        if !is_touched {
             return verdict;
         }
         self.show_stops_of(ticket);
@@ -188,6 +193,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_disowned(&mut self, owned: &crate::owner::Owned) {
         let Some(state) = &owned.debug.state else { return };
         self.shift_child(owned.launcher, state.hold.below, Pace::Normal);
+        self.release_ancestors(owned.spec.call.task, &state.told);
         if let Some(token) = owned.debug.token() {
             let why = format!(
                 "{} ended before it could stop: it was cancelled, one of its arguments failed, or it could not be loaded",

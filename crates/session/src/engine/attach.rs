@@ -2,32 +2,40 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::debug::{Command, Notice, Refusal};
+use hopstep_protocol::debug::{Command, Notice, Refusal, Sought, Who};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{JobRequest, JobStatus};
-use hopstep_protocol::{JobId, PeerId, TaskId};
+use hopstep_protocol::{JobId, PeerId, Role, TaskId};
 
 use super::Engine;
 use super::errands::{Expect, Gathered, Heard};
 use crate::limits::ACK_WITHIN;
 use crate::{Error, EventKind, Result};
 
+/// A peer that the session asked, or a task that the marker was passed on to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reporter {
+    Peer(PeerId),
+    Task(TaskId),
+}
+
 /// Which hops of an attach have reported. A child's report may overtake the one that names it.
 pub(super) struct Coverage {
-    due: BTreeSet<Option<TaskId>>,
-    seen: BTreeSet<Option<TaskId>>,
+    due: BTreeSet<Reporter>,
+    seen: BTreeSet<Reporter>,
 }
 
 impl Coverage {
-    fn new() -> Self {
-        Self { due: BTreeSet::from([None]), seen: BTreeSet::new() }
+    pub fn new(asked: impl IntoIterator<Item = PeerId>) -> Self {
+        Self { due: asked.into_iter().map(Reporter::Peer).collect(), seen: BTreeSet::new() }
     }
 
     /// Returns whether every hop has now reported.
-    pub fn add(&mut self, task: Option<TaskId>, next: &[TaskId]) -> bool {
-        self.due.remove(&task);
-        self.seen.insert(task);
-        self.due.extend(next.iter().map(|task| Some(*task)).filter(|task| !self.seen.contains(task)));
+    pub fn add<'a>(&mut self, hop: Reporter, next: impl IntoIterator<Item = &'a TaskId>) -> bool {
+        self.due.remove(&hop);
+        self.seen.insert(hop);
+        self.due
+            .extend(next.into_iter().map(|task| Reporter::Task(*task)).filter(|it| !self.seen.contains(it)));
         self.due.is_empty()
     }
 }
@@ -74,7 +82,13 @@ impl Engine {
         only: Option<TaskId>,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
+        let sought = Sought { job, only, top: None };
+        // Only its owner knows whose job it is.
+        let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
+            Err(ended @ Error::TaskFinished(_)) if needs_no_leave => {
+                engine.finish_attach(sought, Err(ended), then)
+            }
             Err(error) => then(engine, Err(error)),
             Ok(owner) if job.client().is_some() && !owner.is_guest() => {
                 let why = format!("{job} is a task's id; a job has the id of its top-level task");
@@ -82,13 +96,41 @@ impl Engine {
             }
             Ok(owner) => {
                 engine.command(owner, Command::Attach { job, only });
-                let expect = Expect::Attached(job, Coverage::new());
+                let expect = Expect::Attached(job, Coverage::new([owner]));
                 engine.gather([owner], expect, ACK_WITHIN, move |engine, gathered| {
-                    let attached = engine.judge_attach(job, owner, gathered);
-                    then(engine, attached);
+                    let sought = Sought { top: top_in(&gathered), ..sought };
+                    match engine.judge_attach(job, owner, gathered) {
+                        Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
+                            engine.finish_attach(sought, Err(ended), then)
+                        }
+                        Err(error) => then(engine, Err(error)),
+                        Ok(()) => engine.finish_attach(sought, Ok(()), then),
+                    }
                 });
             }
         });
+    }
+
+    /// A job lasts for as long as any of its tasks does, so the sweep can succeed where the owner had none.
+    fn finish_attach(
+        &mut self,
+        sought: Sought,
+        at_owner: Result<()>,
+        then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
+    ) {
+        let job = sought.job;
+        let judge = move |engine: &mut Self, found| {
+            let attached = at_owner.or_else(|ended| match found {
+                Ok(()) => Ok(()),
+                Err(Refusal::Finished) => Err(ended),
+                Err(refusal) => Err(refused(job, refusal)),
+            });
+            if attached.is_ok() && engine.attached.insert(job) {
+                engine.event(EventKind::Attached, Some(job.0), None, format!("attached to job {job}"));
+            }
+            then(engine, attached);
+        };
+        self.sweep(sought, Box::new(judge));
     }
 
     /// For a job that a `follow` or a catch has led into.
@@ -107,30 +149,36 @@ impl Engine {
         });
     }
 
-    fn judge_attach(&mut self, job: JobId, owner: PeerId, mut gathered: Gathered) -> Result<()> {
+    fn judge_attach(&self, job: JobId, owner: PeerId, mut gathered: Gathered) -> Result<()> {
         match gathered.answers.pop() {
-            Some((_, Heard::Notice(Notice::AttachRefused(_, refusal)))) => Err(match refusal {
-                Refusal::Finished => Error::TaskFinished(format!("job {job} has ended")),
-                Refusal::Taken { session, user } => {
-                    Error::Taken(format!("job {job} is being debugged by {user}, in session {session}"))
-                }
-                Refusal::Forbidden { user } => Error::Forbidden(format!(
-                    "job {job} is {user}'s, and attaching to others' jobs needs the oncall role"
-                )),
-            }),
+            Some((_, Heard::Notice(Notice::AttachRefused(_, refusal)))) => Err(refused(job, refusal)),
             // A hop that never reported is on a lost machine, and its retry carries the marker.
-            Some(_) => {
-                if self.attached.insert(job) {
-                    self.event(EventKind::Attached, Some(job.0), None, format!("attached to job {job}"));
-                }
-                Ok(())
-            }
+            Some(_) => Ok(()),
             None => Err(Error::MachineLost(format!(
                 "{}, which owns job {job}, does not answer",
                 self.peers.title(owner)
             ))),
         }
     }
+}
+
+fn refused(job: JobId, refusal: Refusal) -> Error {
+    match refusal {
+        Refusal::Finished => Error::TaskFinished(format!("job {job} has ended")),
+        Refusal::Taken { session, user } => {
+            Error::Taken(format!("job {job} is being debugged by {user}, in session {session}"))
+        }
+        Refusal::Forbidden { user } => Error::Forbidden(format!(
+            "job {job} is {user}'s, and attaching to others' jobs needs the oncall role"
+        )),
+    }
+}
+
+fn top_in(gathered: &Gathered) -> Option<Who> {
+    gathered.answers.iter().find_map(|(_, heard)| match heard {
+        Heard::Notice(Notice::Top(who)) => Some(who.clone()),
+        _ => None,
+    })
 }
 
 fn saved_owner(job: JobId, heard: Option<Heard>) -> Result<PeerId> {

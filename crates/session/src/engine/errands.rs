@@ -8,7 +8,7 @@ use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::{Guest, JobId, PeerId, TaskId};
 
 use super::Engine;
-use super::attach::Coverage;
+use super::attach::{Coverage, Reporter};
 use crate::limits::ACK_WITHIN;
 use crate::{Output, StopKey};
 
@@ -35,6 +35,7 @@ pub(super) enum Expect {
     Guests,
     Description,
     Attached(JobId, Coverage),
+    Swept(u64, Coverage),
     Spent(BTreeSet<StopKey>),
     Nothing,
 }
@@ -48,7 +49,7 @@ enum Bearing {
 }
 
 impl Expect {
-    fn accept(&mut self, heard: &Heard) -> Bearing {
+    fn accept(&mut self, from: PeerId, heard: &Heard) -> Bearing {
         let all_if = |done| if done { Bearing::AllDone } else { Bearing::Partial };
         match (self, heard) {
             (Self::Configured(wanted), Heard::Notice(Notice::Configured(has))) if has >= wanted => {
@@ -71,7 +72,17 @@ impl Expect {
             (Self::Attached(asked, coverage), Heard::Notice(Notice::Attached { job, task, next }))
                 if job == asked =>
             {
-                all_if(coverage.add(*task, next))
+                all_if(coverage.add(task.map_or(Reporter::Peer(from), Reporter::Task), next))
+            }
+            (Self::Attached(asked, _), Heard::Notice(Notice::Top(who))) if who.task == asked.0 => {
+                Bearing::Partial
+            }
+            (Self::Swept(asked, coverage), Heard::Notice(Notice::Swept(id, jobs))) if id == asked => {
+                let next = jobs.iter().flat_map(|(_, tasks)| tasks.iter().flatten());
+                all_if(coverage.add(Reporter::Peer(from), next))
+            }
+            (Self::Swept(_, coverage), Heard::Notice(Notice::Attached { task: Some(task), next, .. })) => {
+                all_if(coverage.add(Reporter::Task(*task), next))
             }
             (Self::Spent(keys), Heard::Resumed(key) | Heard::Lost(key)) if keys.contains(key) => {
                 keys.remove(key);
@@ -158,7 +169,7 @@ impl Engine {
 
     pub(super) fn hear(&mut self, from: PeerId, heard: Heard) {
         for errand in self.errands.iter_mut().filter(|errand| !errand.waiting.is_empty()) {
-            match errand.expect.accept(&heard) {
+            match errand.expect.accept(from, &heard) {
                 Bearing::Unrelated => continue,
                 Bearing::SenderDone if !errand.waiting.remove(&from) => continue,
                 Bearing::Partial | Bearing::SenderDone => {}

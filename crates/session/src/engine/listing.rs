@@ -64,20 +64,26 @@ impl Engine {
     pub(super) fn list_tasks(&mut self, call: CallId, job: JobId) {
         self.locate(job, move |engine, owner| match owner {
             Ok(owner) => engine.crawl(call, job, Rows::default(), BTreeSet::new(), BTreeSet::from([owner])),
-            Err(Error::TaskFinished(_)) => engine.reply(call, Ok(Reply::Tasks(Vec::new()))),
+            Err(Error::TaskFinished(_)) => {
+                engine.crawl(call, job, Rows::default(), BTreeSet::new(), BTreeSet::new())
+            }
             Err(error) => engine.reply(call, Err(error)),
         });
     }
 
-    /// Asks `next`, then each peer that their rows name, until no new one is named.
+    /// Asks `next`, then each peer that their rows name. Last come all other nodes, as no row leads to a task whose
+    /// parent has ended.
     fn crawl(
         &mut self,
         call: CallId,
         job: JobId,
         mut rows: Rows,
         mut asked: BTreeSet<PeerId>,
-        next: BTreeSet<PeerId>,
+        mut next: BTreeSet<PeerId>,
     ) {
+        if next.is_empty() {
+            next.extend(self.peers.live_nodes().filter(|node| !asked.contains(node)));
+        }
         if next.is_empty() {
             return self.reply(call, Ok(Reply::Tasks(self.tree(rows))));
         }

@@ -14,6 +14,7 @@ mod points;
 mod retries;
 mod steps;
 mod stops;
+mod sweeps;
 mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -47,6 +48,7 @@ pub struct Engine {
     waiters: waiters::Waiters,
     retries: retries::Retries,
     attached: BTreeSet<JobId>,
+    sweeps: sweeps::Sweeps,
 }
 
 impl Engine {
@@ -68,6 +70,7 @@ impl Engine {
             waiters: waiters::Waiters::default(),
             retries: retries::Retries::default(),
             attached: BTreeSet::new(),
+            sweeps: sweeps::Sweeps::default(),
         }
     }
 
@@ -104,6 +107,7 @@ impl Engine {
     pub fn settle(&mut self) {
         self.expire_catches();
         self.expire_waiters();
+        self.urge_steps();
         self.finish_errands();
         self.refresh_survivors();
         self.refresh_watches();
@@ -115,7 +119,8 @@ impl Engine {
 
     pub fn next_wake(&self) -> Option<Duration> {
         let errands = self.errands.iter().map(|errand| errand.deadline);
-        errands.chain(self.waiters.next_deadline()).chain(self.catches.next_deadline()).min()
+        let urges = self.steps.values().map(|step| step.urge_at);
+        errands.chain(urges).chain(self.waiters.next_deadline()).chain(self.catches.next_deadline()).min()
     }
 
     /// What marks work as this session's.
@@ -199,7 +204,9 @@ impl Engine {
             | Notice::Ended
             | Notice::Answer(..)
             | Notice::Attached { .. }
+            | Notice::Top(_)
             | Notice::AttachRefused(..)
+            | Notice::Swept(..)
             | Notice::Tasks(..)
             | Notice::Object(..) => self.hear(from, Heard::Notice(notice)),
         }

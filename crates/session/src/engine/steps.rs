@@ -11,7 +11,7 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
 use super::errands::Expect;
-use crate::limits::ACK_WITHIN;
+use crate::limits::{ACK_WITHIN, URGE_AFTER};
 use crate::{ArmedStep, CallId, Error, EventKind, Reply, Result, Stop, StopKey, Update};
 
 /// An error names at most this many candidates.
@@ -21,6 +21,8 @@ pub(super) struct Step {
     /// The peers whose loss ends the step.
     pub depends: BTreeSet<PeerId>,
     pub waiting_for: String,
+    began: Duration,
+    pub urge_at: Duration,
     /// `None` for a `pause`.
     from: Option<(Arc<Stop>, Motion)>,
     task: TaskId,
@@ -49,10 +51,22 @@ impl Landing {
 }
 
 impl Step {
-    fn new(task: TaskId, from: Option<(Arc<Stop>, Motion)>, waiting_for: String) -> Self {
+    fn new(task: TaskId, from: Option<(Arc<Stop>, Motion)>, waiting_for: String, began: Duration) -> Self {
         let depends: BTreeSet<_> = from.iter().map(|(stop, _)| stop.at().peer).collect();
         let (involved, left_early) = (depends.clone(), BTreeSet::new());
-        Self { depends, waiting_for, from, task, involved, left_early, followed: None, dropped: 0 }
+        let urge_at = began + URGE_AFTER.0;
+        Self {
+            depends,
+            waiting_for,
+            began,
+            urge_at,
+            from,
+            task,
+            involved,
+            left_early,
+            followed: None,
+            dropped: 0,
+        }
     }
 
     fn stop(&self) -> Option<&Stop> {
@@ -92,7 +106,7 @@ impl Engine {
         };
         let waiting_for = format!("{stop} {goal}: its own code is still running");
         let id = self.start_moving(&stop, motion.clone());
-        self.steps.insert(id, Step::new(stop.task, Some((stop, motion)), waiting_for));
+        self.steps.insert(id, Step::new(stop.task, Some((stop, motion)), waiting_for, self.now));
         self.await_step(call, id, timeout);
         Ok(())
     }
@@ -104,7 +118,7 @@ impl Engine {
             return self.reply(call, Ok(Reply::Stop(stop)));
         }
         let id = StepId(self.next_serial());
-        self.steps.insert(id, Step::new(task, None, format!("task {task} to reach its next line")));
+        self.steps.insert(id, Step::new(task, None, format!("task {task} to reach its next line"), self.now));
         self.await_step(call, id, timeout);
         self.locate(JobId(task), move |engine, owner| match owner {
             Err(error) => engine.fail_step(id, error),
@@ -126,6 +140,19 @@ impl Engine {
         if let Some(task) = self.steps.get(&id).map(|step| step.task) {
             self.command(owner, Command::Pause { task, step: id });
             self.depend_on(id, [owner]);
+        }
+    }
+
+    /// A step can come to be stuck behind an ordered wait at any time, so this goes on until it ends.
+    pub(super) fn urge_steps(&mut self) {
+        let (now, mut due) = (self.now, Vec::new());
+        for (id, step) in self.steps.iter_mut().filter(|(_, step)| step.urge_at <= now) {
+            step.urge_at = now + (now - step.began).min(URGE_AFTER.1);
+            due.push((*id, step.followed.is_some(), step.depends.clone()));
+        }
+        for (step, follows, peers) in due {
+            let round = self.next_serial();
+            peers.into_iter().for_each(|peer| self.command(peer, Command::Urge { step, follows, round }));
         }
     }
 

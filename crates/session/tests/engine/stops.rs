@@ -80,6 +80,18 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
     bench.tell(N1, Notice::Attached { job: JOB, task: Some(top), next: vec![child] });
     assert!(bench.reply(call).is_none());
     bench.tell(N3, Notice::Attached { job: JOB, task: Some(grandchild), next: Vec::new() });
+
+    let sweeps = bench.sent().into_iter().filter_map(|(_, command)| match command {
+        Command::Sweep { id, .. } => Some(id),
+        _ => None,
+    });
+    let [id, _, _] = sweeps.collect::<Vec<_>>()[..] else { panic!("each node is asked once") };
+    let stray = who(4, N1).task;
+    bench.tell(N1, Notice::Swept(id, Vec::new()));
+    bench.tell(N2, Notice::Swept(id, vec![(JOB, Ok(vec![stray]))]));
+    bench.tell(N3, Notice::Swept(id, Vec::new()));
+    assert!(bench.reply(call).is_none());
+    bench.tell(N1, Notice::Attached { job: JOB, task: Some(stray), next: Vec::new() });
     assert!(matches!(bench.reply(call), Some(Ok(Reply::Done))));
 }
 

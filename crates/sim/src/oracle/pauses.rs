@@ -138,7 +138,7 @@ impl Oracle {
         std::iter::successors(launch_of(run), move |launch| launch_of(launch.by))
     }
 
-    /// An attach goes down through tasks that still run, and knows nothing of how they came by their refs.
+    /// An attach knows nothing of ancestors that have ended, or of how tasks came by their refs.
     fn has_a_known_place(&self, run: RunId) -> bool {
         let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
         let started = self.runs[run].started.at;
@@ -211,8 +211,8 @@ impl Oracle {
             (_, Some((session, at))) => (Some(*session), *at),
             _ => return false,
         };
-        // An attach does not reach what has been cut off from the job, by a fault or by its parent's end.
-        let is_whole = since.is_zero() || !self.has_had_faults() && self.is_reachable(id, since);
+        // An attach does not reach what a fault has cut off from the job.
+        let is_whole = since.is_zero() || !self.has_had_faults();
         let is_sound = |session| self.sessions[&session] && !self.severed.contains_key(&session);
         is_whole
             && session.is_some_and(is_sound)

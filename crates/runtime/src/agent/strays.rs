@@ -1,0 +1,131 @@
+//! Strays: tasks whose parent has ended. No running task leads to them, so an attach sweeps every node for them,
+//! and their holds go straight to their ancestors' nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{
+    AgentMessage, AttemptAt, Hop, Marker, Notice, Pace, Place, SessionRoute, Sought,
+};
+use hopstep_protocol::{PeerId, TaskId, Ticket};
+
+use super::Alarm;
+use super::holds::Timed;
+use crate::owner::Owned;
+use crate::{Host, Runtime};
+
+/// A sweep gets to the nodes at different times, and a job can hop from one that it has yet to reach to one that
+/// it has passed. So a node goes on looking for this long.
+const SOUGHT_FOR: Duration = Duration::from_secs(5);
+
+/// What a stray's ancestors have been told.
+#[derive(Default)]
+pub struct Told {
+    pace: Pace,
+    ancestors: Vec<AttemptAt>,
+}
+
+impl<H: Host> Runtime<H> {
+    fn is_stray(&self, owned: &Owned) -> bool {
+        owned.launcher.is_some_and(|launcher| !self.is_working(launcher))
+    }
+
+    pub(super) fn sweep(&mut self, session: PeerId, id: u64, jobs: Vec<Sought>) {
+        let route = self.route_to(session);
+        let mut swept = Vec::new();
+        for sought in jobs {
+            let job = sought.job;
+            let strays = self.tasks_where(|owned| owned.spec.job == job && self.is_stray(owned));
+            if !strays.is_empty() {
+                let taken = self.taken_by_another(session, &strays);
+                swept.push((job, taken.map_or_else(|| Ok(self.mark_strays(strays, route, &sought)), Err)));
+            }
+            self.agent.sought.insert(job, (route, sought));
+            self.cancel_alarm(Alarm::Sought(job));
+            self.set_alarm(Alarm::Sought(job), SOUGHT_FOR);
+        }
+        self.notify(session, Notice::Swept(id, swept));
+    }
+
+    /// Gives those on which another peer will report.
+    fn mark_strays(&mut self, mut strays: Vec<TaskId>, route: SessionRoute, sought: &Sought) -> Vec<TaskId> {
+        // Unmarked work keeps no record of who launched it, so the top-level task is the only known ancestor.
+        let lineage: Vec<_> =
+            sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
+        let marker = Marker { lineage, passive: sought.only.is_some(), ..Marker::new(route) };
+        strays.retain(|task| {
+            let marker = Marker { place: Place(task.to_bytes()), ..marker.clone() };
+            self.subscribe(route) && self.mark_running_task(*task, marker, sought.only)
+        });
+        strays
+    }
+
+    /// The attempt is about to end, which makes strays of its children.
+    pub(super) fn leave_children(&mut self, ticket: Ticket) {
+        let Some(attempt) = self.attempts.get(&ticket) else { return };
+        let is_left = |child: &TaskId| self.owned.get(child).is_some_and(|it| it.launcher == Some(ticket));
+        let children: Vec<_> = attempt.children.iter().copied().filter(is_left).collect();
+        self.agent.unsettled.extend(children.iter().copied().map(Timed::Task));
+        let sought = self.agent.sought.get(&attempt.spec.job).filter(|_| attempt.debug.lane().is_none());
+        if let Some((route, sought)) = sought.cloned() {
+            self.mark_strays(children, route, &sought);
+        }
+    }
+
+    /// Does for a stray what its parent would have done: passes `Hold::below` up.
+    pub(super) fn hold_ancestors(&mut self, task: TaskId) {
+        let is_stray = self.is_stray(&self.owned[&task]);
+        let Some(state) = self.owned.get_mut(&task).and_then(|it| it.debug.state.as_mut()) else { return };
+        let pace = if is_stray { state.hold.below } else { Pace::Normal };
+        if pace == state.told.pace {
+            return;
+        }
+        let mut told = Told { pace, ..std::mem::take(&mut state.told) };
+        if let Some(marker) = state.marker.as_ref().filter(|_| told.ancestors.is_empty()) {
+            let line = marker.lineage.iter().map(|hop| hop.who.at);
+            told.ancestors = line.filter(|at| !at.peer.is_guest()).collect();
+        }
+        // An attach may yet say who they are.
+        if !told.ancestors.is_empty() {
+            self.tell_ancestors(task, &told, pace);
+            self.change_task(task, |state| state.told = told);
+        }
+    }
+
+    pub(super) fn release_ancestors(&mut self, task: TaskId, told: &Told) {
+        if told.pace != Pace::Normal {
+            self.tell_ancestors(task, told, Pace::Normal);
+        }
+    }
+
+    /// All of them, as any may have ended too.
+    fn tell_ancestors(&mut self, stray: TaskId, told: &Told, pace: Pace) {
+        let mut by_peer: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        told.ancestors.iter().for_each(|at| by_peer.entry(at.peer).or_default().push(at.ticket));
+        for (peer, ancestors) in by_peer {
+            self.tell_agent(peer, AgentMessage::Below { ancestors, stray, pace });
+        }
+    }
+
+    pub(super) fn take_below(&mut self, owner: PeerId, ancestors: Vec<Ticket>, stray: TaskId, pace: Pace) {
+        for ticket in ancestors {
+            self.change_attempt(ticket, |state| {
+                let old = state.strays.remove(&(owner, stray)).unwrap_or_default();
+                state.strays.extend((pace != Pace::Normal).then_some(((owner, stray), pace)));
+                state.children.shift(old, pace);
+            });
+        }
+    }
+
+    pub(super) fn strays_lost_peer(&mut self, peer: PeerId) {
+        self.agent.sought.retain(|_, (route, _)| route.session != peer);
+        for ticket in self.attempts_where(|state| !state.strays.is_empty()) {
+            self.change_attempt(ticket, |state| {
+                for (_, pace) in state.strays.extract_if(|(owner, _), _| *owner == peer) {
+                    state.children.shift(pace, Pace::Normal);
+                }
+            });
+        }
+    }
+}
