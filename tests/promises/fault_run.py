@@ -23,7 +23,8 @@ from faultrun import outside, record, verdict
 from faultrun.conductor import Conductor
 from faultrun.history import History
 from faultrun.machines import Machines, can_make_namespaces
-from faultrun.schedule import draw_episodes
+from faultrun.schedule import draw_episodes, with_the_leader
+from faultrun.users import LIGHT, SATURATING
 
 SHOWN_OF_A_RULE = 5
 
@@ -59,6 +60,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--episodes", type=int, default=17)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--engineers", type=int, default=8)
+    parser.add_argument("--saturate", action="store_true", help="keep every slot busy")
+    parser.add_argument("--leader", action="store_true", help="harm the leader with every fault")
     parser.add_argument("--loopback", action="store_true", help="use no namespaces, even as root")
     parser.add_argument("--dir", type=Path, help="where each seed's record and logs are kept")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge an earlier run")
@@ -89,7 +92,10 @@ def main() -> bool:
         (seed,) = options.seeds
         machines = Machines(options.play, options.nodes, routed)
         episodes = draw_episodes(seed, options.episodes, machines.names, routed)
-        Conductor(machines, seed).play(episodes, options.engineers)
+        if options.leader:
+            episodes = with_the_leader(seed, episodes, routed)
+        load = SATURATING if options.saturate else LIGHT
+        Conductor(machines, seed).play(episodes, options.engineers, load)
         return True
     kept = True
     for seed in options.seeds:

@@ -1,6 +1,7 @@
-"""Each rule of the verdict catches a record that was doctored to break it.
+"""Each rule of the verdict catches a record that was doctored to break it, and no other.
 
 `sample/record.jsonl` is cut from a real run: one debugged job, one saved job and one ref.
+The debugged job runs on n0, n1 and n4, and its engineer connects through n5.
 """
 
 from pathlib import Path
@@ -30,13 +31,24 @@ class Doctor:
         own = vars(self.find(kind="task", task=self.pause.task))
         self.rows.append(Row(**own | {"at": at} | changes))
 
-    def fault(self, how, node):
-        at = self.pause.begun + 0.1
-        self.add("fault", at + 9, how=how, whom=node, names=[node], begun=at, undone=at + 8)
+    def fault(self, how, *names, whom=None, after=0.1, lasts=8):
+        at = self.pause.begun + after
+        what = {"how": how, "whom": whom or names[0], "names": names}
+        self.add("fault", at + lasts + 1, begun=at, undone=at + lasts, **what)
 
-    def lose_machine(self, told_after):
+    def report_loss(self, node, after=2):
+        report = {"event": "machine_lost", "node": node, "detail": f"machine {node} is lost"}
+        self.add("event", self.pause.begun + after, **report)
+
+    def lose_machine(self, told_after, named=None):
         self.fault("freeze", self.pause.node)
-        self.add("event", self.pause.begun + told_after, event="machine_lost")
+        self.report_loss(named or self.pause.node, told_after)
+
+    def fail(self, op, error, text=""):
+        vars(self.back(op)).update(got=None, error=error, text=text)
+
+    def verdict(self):
+        return verdict.judge(sorted(self.rows, key=lambda row: row.at))
 
 
 def replace(row, index, value):
@@ -51,18 +63,41 @@ def zombie(d):
 
 def death_by_stall(d):
     d.fault("stall", d.pause.node)
-    d.add("event", d.during, event="machine_lost")
+    d.report_loss(d.pause.node)
 
 
-def expire_too_soon(d):
-    d.fault("freeze", d.pause.actor)
-    d.rows[-1].whom = "engineer"
-    vars(d.back("follow")).update(got=None, error="SessionClosed")
+def expire(d, frozen_for):
+    d.fault("freeze", d.pause.actor, whom="engineer", after=-frozen_for, lasts=frozen_for)
+    d.fail("detach", "SessionClosed")
 
 
-def copy_after_the_parents_death(d):
-    d.fault("kill", "another")
+def copy_after(d, *fault, **when):
+    d.fault(*fault, **when)
     d.task_row(d.during, task="a copy", mark="start")
+
+
+def copy_in_a_job_that_was_retried_before(d):
+    d.task_row(d.pause.begun - 0.01, role="route", mark="start", task="the retry")
+    d.task_row(d.during, task="a copy", mark="start")
+
+
+def time_out_behind(d, node):
+    d.fault("freeze", node, after=-0.5)
+    d.add("timeout", d.during, role="client")
+
+
+def restart_after_killing(d, node):
+    d.fault("kill", node)
+    d.task_row(d.during, role="route", mark="start", task="the retry")
+
+
+def cancel(d, told, ends_get):
+    d.add("sent", d.pause.begun + 0.1, op="cancel", call="cancel")
+    d.add("back", d.pause.begun + 0.1, call="cancel")
+    if told:
+        d.add("event", d.during, event="cancel_waits")
+    get = d.find(kind="back", call=d.find(op="get", label=d.pause.label).call)
+    vars(get).update(got=None, error="TaskCancelledError", at=d.during if ends_get else get.at)
 
 
 def paused_for_ever(d):
@@ -75,31 +110,33 @@ def share_a_process(d):
     d.find(mode="production").process = d.find(kind="task", task=d.pause.task).process
 
 
-def lose_a_race(d, whom):
-    read = next(row for row in d.rows if row.op == "get")
-    vars(read).update(label="a race", story="race")
-    back = d.find(kind="back", call=read.call)
-    replace(back, 0, -1)
-    at = back.at
-    d.add("fault", at + 9, how="kill", whom=whom, names=[read.actor], begun=at - 1, undone=at + 8)
-
-
-def lose_a_race_before_a_fault(d):
-    """Its own client never reads it, so only the audit shows when it was over."""
-    audit = d.back("audit")
-    job = d.find(op="audit").job
-    d.add("sent", d.during, op="result", call="unanswered", story="race", job=job, pid=1)
-    replace(audit, 0, -1)
-    at = audit.at + 100
-    d.add("fault", at + 9, how="kill", whom="n0", names=["n0"], begun=at, undone=at + 8)
+def lose_a_race(d, *fault, **when):
+    """Its judge is on n0, the slow task on n1 and the fast one on n2. It takes six seconds."""
+    label, begun = "a race", d.pause.begun
+    opened = {"story": "race", "nodes": ["n0", "n1", "n2"] * 2, "actor": "racer"}
+    d.add("sent", begun, label=label, op="open", call="open", **opened)
+    d.add("back", begun, call="open")
+    d.add("sent", begun, label=label, op="get", call="race", ref=label, answer=0.05)
+    d.task_row(begun, label=label, role="race", mark="start", task="judge", node="n0")
+    d.add("back", begun + 6, call="race", got=[2, "the slow one"])
+    if fault:
+        d.fault(*fault, **when)
 
 
 DOCTORINGS = {
     "every_answer_is_right": [
         lambda d: replace(d.back("get"), 0, -1),
         lambda d: vars(d.back("get")).update(got=None, error="ObjectLostError"),
-        lambda d: lose_a_race(d, "engineer"),
-        lose_a_race_before_a_fault,
+        lambda d: d.fail("get", "TaskCancelledError"),
+        lose_a_race,
+        lambda d: lose_a_race(d, "kill", "racer", whom="engineer"),
+        lambda d: lose_a_race(d, "freeze", "n3"),
+        lambda d: lose_a_race(d, "freeze", "n1"),
+        lambda d: lose_a_race(d, "kill", "n0"),
+        lambda d: lose_a_race(d, "freeze", "n0", after=2.5),
+        lambda d: lose_a_race(d, "kill", "n2", after=7),
+        lambda d: lose_a_race(d, "stall", "n2"),
+        lambda d: lose_a_race(d, "link", "n2", "n1"),
     ],
     "a_ref_never_changes": [lambda d: replace(d.back("get"), 1, "made again")],
     "a_saved_result_never_changes": [lambda d: replace(d.back("audit"), 1, "made again")],
@@ -110,7 +147,13 @@ DOCTORINGS = {
         lambda d: d.rows.remove(d.find(kind="done")),
     ],
     "commands_answer_in_time": [
-        lambda d: vars(d.back("detach")).update(at=d.back("detach").at + 6)
+        lambda d: vars(d.back("detach")).update(at=d.back("detach").at + 6),
+        lambda d: (d.fault("kill", "n3", after=8), vars(d.back("detach")).update(at=d.during + 10)),
+    ],
+    "no_stop_is_missed": [
+        lambda d: d.fail("into", "StillWaiting"),
+        lambda d: (d.fault("kill", "n3", after=-1), d.fail("into", "StillWaiting")),
+        lambda d: (d.fault("kill", "n0"), d.add("missed", d.during)),
     ],
     "landings_are_exact": [
         lambda d: d.back("into").got.update(task=d.find(role="route").task),
@@ -119,20 +162,35 @@ DOCTORINGS = {
         lambda d: vars(d.back("eval")).update(got="'another job'"),
     ],
     "errors_are_explicit_and_have_a_cause": [
-        lambda d: vars(d.back("follow")).update(got=None, error="MachineLost"),
+        lambda d: d.fail("follow", "MachineLost"),
+        lambda d: (d.fault("kill", "n3"), d.fail("detach", "TaskFinished")),
+        lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n1 is lost")),
+        lambda d: (d.fault("kill", "n0"), d.fail("detach", "ConnectionError")),
+        lambda d: (d.fault("kill", "n0"), d.report_loss("n1")),
+        lambda d: d.fail("submit", "ConnectionError"),
+        lambda d: expire(d, frozen_for=8),
         death_by_stall,
-        expire_too_soon,
     ],
     "a_paused_task_stands_still_and_is_not_copied": [
         lambda d: d.task_row(d.during, mark="line"),
-        copy_after_the_parents_death,
+        lambda d: copy_after(d, "kill", "n0"),
+        lambda d: copy_after(d, "freeze", d.pause.actor, whom="engineer"),
+        copy_in_a_job_that_was_retried_before,
     ],
     "callers_of_a_paused_task_wait": [
         lambda d: d.add("timeout", d.during, role="client"),
         lambda d: d.task_row(d.during, role="route", mark="timeout"),
-        lambda d: d.task_row(d.during, role="route", mark="start", task="the retry"),
+        lambda d: time_out_behind(d, "n3"),
+        lambda d: restart_after_killing(d, "n3"),
     ],
-    "a_lost_machine_is_reported": [lambda d: d.lose_machine(told_after=5.5)],
+    "cancelling_waits_for_the_resume": [
+        lambda d: cancel(d, told=False, ends_get=False),
+        lambda d: cancel(d, told=True, ends_get=True),
+    ],
+    "a_lost_machine_is_reported": [
+        lambda d: d.lose_machine(told_after=5.5),
+        lambda d: d.lose_machine(told_after=3, named="n0"),
+    ],
     "only_harmed_nodes_are_lost": [
         lambda d: (d.fault("kill", "n0"), d.add("lost", d.during, node="n1")),
         lambda d: (d.fault("stall", "n1"), d.add("lost", d.during, node="n1")),
@@ -147,22 +205,31 @@ DOCTORINGS = {
 }
 
 
-def test_the_real_record_passes_and_so_does_a_loss_that_was_reported():
-    doctor = Doctor()
-    assert verdict.judge(doctor.rows) == {}
-    doctor.lose_machine(told_after=3)
-    assert verdict.judge(doctor.rows) == {}
+ALLOWED = [
+    lambda d: None,
+    lambda d: d.lose_machine(told_after=3),
+    lambda d: lose_a_race(d, "kill", "n2"),
+    lambda d: lose_a_race(d, "freeze", "n0"),
+    lambda d: lose_a_race(d, "link", "n2", "n0"),
+    lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n0 is lost")),
+    lambda d: (d.add("event", d.during, event="breakpoints_dropped"), d.add("missed", d.during)),
+    lambda d: expire(d, frozen_for=18),
+    lambda d: time_out_behind(d, "n5"),
+    lambda d: restart_after_killing(d, "n0"),
+    lambda d: cancel(d, told=True, ends_get=False),
+]
 
 
-def test_a_lost_node_may_decide_a_race():
+@pytest.mark.parametrize("doctoring", ALLOWED, ids=range(len(ALLOWED)))
+def test_what_a_fault_explains_passes(doctoring):
     doctor = Doctor()
-    lose_a_race(doctor, "n0")
-    assert "every_answer_is_right" not in verdict.judge(sorted(doctor.rows, key=lambda row: row.at))
+    doctoring(doctor)
+    assert doctor.verdict() == {}
 
 
 @pytest.mark.parametrize("rule", verdict.RULES)
 def test_a_doctored_record_is_caught(rule):
-    for doctoring in DOCTORINGS[rule]:
+    for index, doctoring in enumerate(DOCTORINGS[rule]):
         doctor = Doctor()
         doctoring(doctor)
-        assert rule in verdict.judge(sorted(doctor.rows, key=lambda row: row.at))
+        assert rule in doctor.verdict(), index

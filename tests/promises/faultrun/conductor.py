@@ -23,7 +23,7 @@ class Conductor:
         enter = machines.network.enter
         self.users = Users(self.folder, machines.file, machines.names, self.draw, enter)
 
-    def play(self, episodes: list[Episode], engineers: int) -> None:
+    def play(self, episodes: list[Episode], engineers: int, load: str) -> None:
         machines, users = self.machines, self.users
         try:
             for name in machines.names:
@@ -35,7 +35,7 @@ class Conductor:
                 machines.signal([name], signal.SIGCONT)
             users.arrive(engineers)
             for episode in episodes:
-                users.keep_benchmark_running()
+                users.keep_benchmark_running(load)
                 time.sleep(CALM)
                 self._strike(episode)
             users.finish()
@@ -77,13 +77,13 @@ class Conductor:
             case "leader":
                 return [eventually(self.machines.leader, PATIENCE, "a leader")]
             case "gateway":
-                return [self.users.gateways[engineer]]
+                return self.users.gateways(engineer)[:1]
             case "engineer":
                 return [engineer]
         return [whom]
 
     def _harm(self, fault: Fault, names: list[str]) -> Callable[[], object]:
-        """Does the harm, and returns its cure."""
+        """Does the harm, and returns its cure. A link's other end is added to `names`."""
         machines, name = self.machines, names[0]
         if fault.how in ("freeze", "stall"):
             group = [(machines.processes | self.users.actors)[name] for name in names]
@@ -100,6 +100,8 @@ class Conductor:
             return lambda: [self._restart(name, fault.disk) for name in names]
         name = DESK if fault.whom == "engineer" else name
         other = self.draw.choice([node for node in machines.names if node != name])
+        if fault.how == "link":
+            names.append(other)
         drops = {
             "cut": [(name, None), (None, name)],
             "mute": [(name, None)],

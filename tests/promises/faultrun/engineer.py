@@ -7,7 +7,7 @@ import threading
 import time
 
 import hopstep
-from hopstep.debug import AmbiguousTarget, Session, StillWaiting
+from hopstep.debug import AmbiguousTarget, MachineLost, Session, StillWaiting
 from hopstep.exceptions import GetTimeoutError
 from support import line_of, location_of
 
@@ -22,7 +22,12 @@ SIDE_EFFECTS = {
 }
 LONGEST_GATE = 12
 """Seconds that a job waits for an attach, in case the word to go on never reaches its machine."""
-STORIES = ("steps", "steps", "steps", "candidates", "sit", "sit", "race", "armed", "uncollected")
+LONGEST_WAIT = 40
+"""Seconds to wait for a stop, which is more than two outages in a row."""
+STORIES = (
+    *("steps", "steps", "steps", "candidates", "sit", "sit", "race", "race"),
+    *("armed", "uncollected", "catch", "catch", "cancel"),
+)
 
 
 class Visit:
@@ -39,7 +44,9 @@ class Visit:
     def play(self, story: str, saved: bool) -> None:
         # Whatever went wrong is in the record, where the verdict finds it.
         with contextlib.suppress(Exception):
-            self.session = self.call("open", Session, story=story, nodes=self.job.nodes)
+            self.session = self.call(
+                "open", Session, story=story, nodes=self.job.nodes, saved=saved
+            )
             try:
                 self.saved = saved
                 getattr(self, story)()
@@ -54,50 +61,63 @@ class Visit:
         if self.job.gate_opens:
             self.opener = workload.open_gate.options(node=self.job.nodes[1]).remote(self.job)
 
-    def launch(self, function, answer, marker, condition=None):
-        job, session = self.job, self.session
+    def break_at(self, marker, condition=None):
         place = location_of(workload, marker)
-        self.point = self.call("break", lambda: session.break_at(place, condition))
-        timed = workload.placed(function, job, 0) if function is workload.route else function
+        self.point = self.call("break", lambda: self.session.break_at(place, condition))
+
+    def launch(self, function=workload.route, answer=workload.ROUTE_ANSWER):
+        job, session = self.job, self.session
+        timeout = workload.TASK_TIMEOUT if function is workload.route else None
+        timed = function.options(node=job.nodes[0], timeout=timeout)
         with session.marking() if job.mode == "marked" else contextlib.nullcontext():
             if self.saved:
                 handle = self.call(
                     "submit", lambda: hopstep.submit(timed, job), lambda got: got.id, answer=answer
                 )
             else:
-                ref = timed.remote(job)
+                self.ref = timed.remote(job)
 
         def read():
             while True:
                 try:
                     if self.saved:
                         return handle.result(timeout=workload.GET_TIMEOUT)
-                    return hopstep.get(ref, timeout=workload.GET_TIMEOUT)
+                    return hopstep.get(self.ref, timeout=workload.GET_TIMEOUT)
                 except GetTimeoutError:
                     self.caller.write("timeout", label=job.label, role="client")
 
         sent = {"job": handle.id} if self.saved else {"ref": job.label}
         op = "result" if self.saved else "get"
-        self.waiter = threading.Thread(
-            target=lambda: self.call(op, read, lambda got: got, answer=answer, **sent)
-        )
+
+        def wait():
+            with contextlib.suppress(Exception):
+                self.call(op, read, lambda got: got, answer=answer, **sent)
+
+        self.waiter = threading.Thread(target=wait)
         self.waiter.start()
         if job.mode == "attached":
             self.call("attach", lambda: session.attach(handle.id))
             self.open_gate()
 
     def land(self, op, action, function, marker, role):
-        """Runs a command that should end at that place, and waits a little more if told to."""
+        """Runs a command that should end at that place, and waits on while its job runs."""
         want = {"function": function, "line": line_of(workload, marker), "role": role}
 
         def show(stop):
             where = {"function": stop.function, "line": stop.line, "node": stop.node}
             return where | {"task": stop.task_id, "attempt": stop.attempt}
 
-        try:
-            stop = self.call(op, action, show, want=want)
-        except StillWaiting:
-            stop = self.call("wait", self.session.wait, show, want=want)
+        give_up = time.monotonic() + LONGEST_WAIT
+        while True:
+            running = self.waiter.is_alive()
+            try:
+                stop = self.call(op, action, show, want=want)
+                break
+            except StillWaiting:
+                if not running or time.monotonic() > give_up:
+                    self.caller.write("missed", label=self.job.label, running=running)
+                    raise
+                op, action = "wait", self.session.wait
         self.look(stop, "job.label", repr(self.job.label))
         return stop
 
@@ -121,7 +141,8 @@ class Visit:
             self.caller.write("event", label=self.job.label, detail=event.detail, **seen)
 
     def reach_leg(self):
-        self.launch(workload.route, workload.ROUTE_ANSWER, "launch")
+        self.break_at("launch")
+        self.launch()
         stop = self.land("wait", self.session.wait, "leg", "launch", "leg")
         self.call("remove", self.point.remove)
         self.call("locals", stop.locals)
@@ -141,9 +162,32 @@ class Visit:
         child = self.go_into(stop)
         self.call("backtrace", child.backtrace)
         self.dwell()
+        self.follow(child)
+
+    def follow(self, child):
         place = ("add", "add", "add") if self.job.reader == "argument" else ("read", "read", "leg")
         self.land("follow", child.follow, *place)
         self.dwell()
+
+    def catch(self):
+        """Takes a leaf out of an unmarked job, and follows its result back into that job."""
+        condition = f"job.label == {self.job.label!r} and index == 1"
+        self.call("catch", lambda: self.session.catch("rate", condition))
+        self.launch()
+        stop = self.land("wait", self.session.wait, "rate", "rate", "rate1")
+        self.hold(6)
+        self.follow(stop)
+
+    def cancel(self):
+        """Cancels a job whose own task is paused, and sits there."""
+        self.break_at("route")
+        self.launch()
+        stop = self.land("wait", self.session.wait, "route", "route", "route")
+        self.dwell()
+        self.call("cancel", lambda: hopstep.cancel(self.ref))
+        self.hold(6)
+        self.look(stop, "job.label", repr(self.job.label))
+        self.call("resume", stop.resume)
 
     def candidates(self):
         stop = self.reach_leg()
@@ -164,18 +208,24 @@ class Visit:
         self.call("arm", lambda: child.follow(timeout=0))
 
     def uncollected(self):
-        self.launch(workload.route, workload.ROUTE_ANSWER, "priced")
+        self.break_at("priced")
+        self.launch()
         self.hold(1)
 
     def sit(self):
-        """Stays at a leaf for long enough to see a whole fault, with the breakpoint still set."""
-        self.launch(workload.route, workload.ROUTE_ANSWER, "priced", "index == 1")
+        """Stays at a leaf for long enough to see a whole fault, and sees a lost one stop again."""
+        self.break_at("priced", "index == 1")
+        self.launch()
         stop = self.land("wait", self.session.wait, "rate", "priced", "rate1")
         self.hold(9)
-        self.call("resume", stop.resume)
+        try:
+            self.call("resume", stop.resume)
+        except MachineLost:
+            self.land("wait", self.session.wait, "rate", "priced", "rate1")
 
     def race(self):
-        self.launch(workload.race, 0.05, "run", "seconds < 1")
+        self.break_at("run", "seconds < 1")
+        self.launch(workload.race, 0.05)
         self.land("wait", self.session.wait, "runner", "run", "fast")
         self.hold(3)
 
@@ -185,14 +235,15 @@ def engineer(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...])
     while caller.running():
         number += 1
         story = draw.choice(STORIES)
-        attached = story != "race" and draw.random() < 0.2
+        attached = story not in ("race", "catch", "cancel") and draw.random() < 0.2
         job = Job(
             str(caller.folder),
             f"{caller.actor}-{os.getpid()}-{number}",
             tuple(draw.choices(nodes, k=6)),
-            "attached" if attached else "marked",
+            "attached" if attached else "caught" if story == "catch" else "marked",
             draw.choice(("get", "argument")),
             time.time() + LONGEST_GATE if attached else 0,
         )
-        Visit(caller, draw, job).play(story, saved=attached or draw.random() < 0.3)
+        saved = attached or (story != "cancel" and draw.random() < 0.3)
+        Visit(caller, draw, job).play(story, saved)
         time.sleep(0.1)

@@ -2,12 +2,16 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from .record import Row
 
 LANDINGS = ("wait", "into", "follow")
 MOVES = ("into", "follow", "candidates", "arm", "resume", "detach")
+PLACES = {"route": 0, "leg": 1, "rate0": 2, "rate1": 3, "rate2": 4, "add": 5}
+PLACES |= {"race": 0, "slow": 1, "fast": 2}
+"""The index in a job's `nodes` of each role's machine."""
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,8 @@ class History:
         # A fault from outside strikes at some time from `begun` to `struck`.
         self.faults = [Row(**{"struck": row.begun} | vars(row)) for row in self.rows["fault"]]
         self.calls = self._pair()
+        for call in self.calls:
+            self._labelled["call", call.label].append(call)
         self.pauses = [self._pause(call) for call in self.calls if call.op in LANDINGS and call.got]
 
     def _pair(self) -> list[Row]:
@@ -60,21 +66,53 @@ class History:
     def of(self, kind: str, label: str) -> list[Row]:
         return self._labelled[kind, label]
 
-    def harms(self, begun: float, ended: float, actor: str, node: str | None = None) -> list[Row]:
-        """Faults, from their start until the cluster was whole again, that overlap the span.
+    def harms(self, begun: float, ended: float, nodes: Collection[str] | None = None) -> list[Row]:
+        """Faults of these nodes, or of any, from their start until the cluster was whole again.
 
-        A stall is no harm. Nor is a fault of another engineer, or with `node`, of another node.
+        A stall is no harm.
         """
+        return [
+            fault
+            for fault in self._overlapping(begun, ended)
+            if fault.whom != "engineer"
+            and (nodes is None or not set(nodes).isdisjoint(fault.names))
+        ]
 
-        def concerns(fault):
-            if fault.whom == "engineer":
-                return fault.how == "cut" or actor in fault.names
-            return fault.how != "stall" and (node is None or node in fault.names)
+    def absences(self, begun: float, ended: float, actor: str) -> list[Row]:
+        """Faults that took an engineer out of reach. They all share one machine."""
+        return [
+            fault
+            for fault in self._overlapping(begun, ended)
+            if fault.whom == "engineer" and (fault.how == "cut" or actor in fault.names)
+        ]
 
-        return [f for f in self.faults if f.begun <= ended and begun <= f.at and concerns(f)]
+    def _overlapping(self, begun: float, ended: float) -> list[Row]:
+        return [f for f in self.faults if f.begun <= ended and begun <= f.at and f.how != "stall"]
 
-    def opened(self, label: str) -> float:
-        return self.of("sent", label)[0].at
+    def visit(self, label: str) -> Row:
+        """The call that opened the session of a debugged job."""
+        return self.of("sent", label)[0]
+
+    def gateways(self, label: str, until: float) -> set[str]:
+        """The nodes that a job's engineer has been connected to since the session opened."""
+        visit = self.visit(label)
+        rows = [row for row in self.rows["gateways"] if row.pid == visit.pid and row.at < until]
+        rows = rows[max(0, sum(row.at < visit.at for row in rows) - 1) :]
+        names = self.rows["names"][0].names
+        return {names.get(address) for row in rows for address in row.addresses}
+
+    def machines(self, label: str, *roles: str) -> set[str]:
+        """Where a debugged job's tasks in those roles were sent, and where they ran."""
+        pinned = {self.visit(label).nodes[PLACES[role]] for role in roles}
+        return pinned | {row.node for row in self.of("task", label) if row.role in roles}
+
+    def troubles(self, label: str, until: float) -> list[Row]:
+        """Faults so far of a debugged job's machines, its gateways or its engineer."""
+        visit = self.visit(label)
+        used = self.machines(label, *PLACES) | self.gateways(label, until)
+        # A saved job also depends on the voters, whom the record does not name.
+        harms = self.harms(visit.at, until, None if visit.saved else used)
+        return harms + self.absences(visit.at, until, visit.actor)
 
     def restarts(self, label: str) -> list[Row]:
         """Every start of a role in a debugged job but its first."""

@@ -25,9 +25,9 @@ def write(folder: str | Path, kind: str, part: str = "record", **fields: object)
         file.write(json.dumps(row).encode() + b"\n")
 
 
-def read(folder: Path) -> list[Row]:
+def read(folder: Path, part: str = "*") -> list[Row]:
     """The rows of every part in or below the folder. A part may be there twice, or end torn."""
-    parts = (part.read_text().split("\n")[:-1] for part in folder.rglob("*.jsonl"))
+    parts = (file.read_text().split("\n")[:-1] for file in folder.rglob(f"{part}.jsonl"))
     lines = dict.fromkeys(itertools.chain.from_iterable(parts))
     return sorted((Row(**json.loads(line)) for line in lines), key=lambda row: row.at)
 

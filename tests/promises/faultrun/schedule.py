@@ -63,3 +63,16 @@ def draw_episodes(seed: int, count: int, nodes: list[str], routed: bool) -> list
     while len(episodes) < count:
         episodes += deck()
     return episodes[:count]
+
+
+def with_the_leader(seed: int, episodes: list[Episode], routed: bool) -> list[Episode]:
+    """Adds a fault of the control group's leader to each episode that harms one machine."""
+    draw = random.Random(seed)
+
+    def add(episode):
+        if episode.faults[1:] or episode.faults[0].whom == "all":
+            return episode
+        how = draw.choice(["kill", "freeze", *(CUTS if routed else ())])
+        return Episode((Fault(how, "leader"), *episode.faults), episode.seconds)
+
+    return [add(episode) for episode in episodes]

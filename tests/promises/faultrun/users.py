@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from support import HOPSTEP, environment
+from support import HOPSTEP, environment, run_hopstep
 
 from . import record
 from .machines import DESK, OFFICE, send, spawn
@@ -20,7 +20,8 @@ from .machines import DESK, OFFICE, send, spawn
 PROMISES = Path(__file__).parents[1]
 PATIENCE = 60
 """Seconds that the cluster has to heal, and its users to finish once it has."""
-BENCH = "--rate 200 --size short --sessions 0 --generators 1 --warmup 0 --duration 10 --json"
+BENCH = "--size short --sessions 0 --generators 1 --warmup 0 --duration 10 --json"
+LIGHT, SATURATING = "--rate 200", "--closed --depth 48"
 
 
 class Users:
@@ -37,10 +38,14 @@ class Users:
         self.folder, self.cluster, self.nodes = folder, cluster, nodes
         self.draw, self.enter = draw, enter
         self.actors: dict[str, subprocess.Popen] = {}
-        self.gateways: dict[str, str] = {}
+        self.names: dict[str, str] = {}
+        """Of the nodes, by address."""
         self.bench: subprocess.Popen | None = None
 
     def arrive(self, engineers: int) -> None:
+        status = json.loads(run_hopstep("status", "--json", cluster=self.cluster).stdout)
+        self.names = {node["address"]: node["name"] for node in status["nodes"]}
+        record.write(self.folder, "names", names=self.names)
         threading.Thread(target=self._watch_load, daemon=True).start()
         for part, count in ("plain", 2), ("saved", 3), ("engineer", engineers):
             for index in range(count):
@@ -49,18 +54,23 @@ class Users:
 
     def start(self, name: str, gateway: str | None = None) -> None:
         part = name.rstrip("0123456789")
-        self.gateways[name] = gateway or self.draw.choice(self.nodes)
-        words = [self.folder, part, name, self.gateways[name], self.draw.random(), *self.nodes]
+        gateway = gateway or self.draw.choice(self.nodes)
+        words = [self.folder, part, name, gateway, self.draw.random(), *self.nodes]
         command = [sys.executable, "-m", "faultrun.actor", *words]
         process = self._run(DESK if part == "engineer" else OFFICE, command, f"{name}.log")
         self.actors[name] = process
         record.write(self.folder, "actor", actor=name, process=process.pid)
 
-    def keep_benchmark_running(self) -> None:
+    def gateways(self, engineer: str) -> list[str]:
+        rows = [row for row in record.read(self.folder, "gateways") if row.actor == engineer]
+        return [self.names[address] for row in rows[-1:] for address in row.addresses]
+
+    def keep_benchmark_running(self, load: str) -> None:
         if self.bench is None or self.bench.poll() is not None:
             self._end_bench()
             (self.folder / "bench.log").unlink(missing_ok=True)
-            self.bench = self._run(OFFICE, [*HOPSTEP, "bench", *BENCH.split()], "bench.log")
+            command = [*HOPSTEP, "bench", *load.split(), *BENCH.split()]
+            self.bench = self._run(OFFICE, command, "bench.log")
 
     def finish(self) -> None:
         (self.folder / "stop").touch()

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
@@ -18,10 +19,12 @@ IN_FLIGHT = 0.5
 """A timer that fired just before a pause began can be recorded this much after."""
 RESEND = 2.0
 """Seconds that TCP may take to send again, after a cut too short to cost a node its life."""
+RACE = 2.0
+"""Seconds that the slow task of a race takes."""
 MOST_ATTEMPTS = 20
 """More than the longest outage can explain, at one for each timeout."""
 READS = ("get", "result", "audit", "bequeath")
-EXPLICIT = ("MachineLost", "TaskFinished", "ConnectionError")
+NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering)")
 
 RULES: dict[str, Callable[[History], Iterator[object]]] = {}
 
@@ -48,36 +51,64 @@ def _commands(history: History) -> list[Row]:
     return [call for call in history.calls if call.label and call.op not in (*READS, "submit")]
 
 
+def _expired(history: History, label: str, at: float) -> bool:
+    """Whether the session may have been out of reach for its grace time by then."""
+    visit = history.visit(label)
+    absences = history.absences(visit.at, at, visit.actor)
+    return any(min(fault.undone, at) - fault.begun > GRACE - RESEND for fault in absences)
+
+
 def _safe_until(history: History, pause: Pause) -> float:
-    """When the pause ended, or a fault struck its own machine or its debugger."""
-    harms = history.harms(history.opened(pause.label), pause.ended, pause.actor, pause.node)
-    if any(row.at < pause.begun + IN_FLIGHT for row in history.restarts(pause.label)):
-        return pause.begun  # The job was retried before the pause, so this may be a stray attempt.
-    return min([pause.ended, *(fault.begun for fault in harms if fault.how != "link")])
+    """When the pause ended, or its own machine was harmed, or its session may have expired."""
+    harms = history.harms(pause.begun - RESEND, pause.ended, [pause.node])
+    absences = history.absences(history.visit(pause.label).at, pause.ended, pause.actor)
+    return min(
+        [
+            pause.ended,
+            *(fault.begun for fault in harms if fault.how != "link"),
+            *(f.begun + GRACE - RESEND for f in absences if _expired(history, pause.label, f.at)),
+        ]
+    )
 
 
-def _disturbed_races(history: History) -> set[str]:
-    """The refs and saved jobs of races that ran through a node's fault, which may decide them."""
-    races = {call.label for call in history.calls if call.story == "race"}
+def _is_decided_by_a_fault(history: History, label: str, decided: float) -> bool:
+    """Whether a fault delayed the fast task or its news, as it would have done undebugged."""
+    judge, fast = history.machines(label, "race"), history.machines(label, "fast")
+    starts = [row.at for row in history.of("task", label) if row.role == "race"]
+    for fault in history.harms(history.visit(label).at, decided, judge | fast):
+        hits_judge, hits_fast = judge.intersection(fault.names), fast.intersection(fault.names)
+        # Killing the judge only starts the race again, and a later fault finds it over.
+        in_time = fault.how != "kill" and fault.begun < max(starts, default=math.inf) + RACE
+        if (
+            (hits_judge and hits_fast and in_time)
+            if fault.how == "link"
+            else (hits_fast or in_time)
+        ):
+            return True
+    return False
 
+
+def _disturbed_races(history: History) -> Iterator[str]:
+    """The refs and saved jobs of races that either task may win."""
     reads = [call for call in history.calls if call.op in READS]
-
-    def is_disturbed(call):
-        # The race is over by the first read that returns, whoever makes it.
-        decided = min(it.ended for it in reads if (it.job or it.ref) == (call.job or call.ref))
-        harms = history.harms(history.opened(call.label), decided, call.actor)
-        return any(fault.whom != "engineer" for fault in harms)
-
-    return {call.job or call.ref for call in reads if call.label in races and is_disturbed(call)}
+    for call in reads:
+        if call.label and history.visit(call.label).story == "race":
+            # The race is over by the first read that returns, whoever makes it.
+            decided = min(it.ended for it in reads if (it.job or it.ref) == (call.job or call.ref))
+            if _is_decided_by_a_fault(history, call.label, decided):
+                yield call.job or call.ref
 
 
 @rule
 def every_answer_is_right(history):
-    disturbed = _disturbed_races(history)
+    disturbed = set(_disturbed_races(history))
+    cancelled = {call.label: call.at for call in history.calls if call.op == "cancel"}
     for call in history.calls:
         if call.op in READS:
+            asked = cancelled.get(call.label, math.inf) < call.ended
+            failed = call.error and not (asked and call.error == "TaskCancelledError")
             wrong = call.got and call.answer not in (None, call.got[0])
-            if call.error or (wrong and (call.job or call.ref) not in disturbed):
+            if failed or (wrong and (call.job or call.ref) not in disturbed):
                 yield call
 
 
@@ -117,12 +148,12 @@ def nothing_hangs(history):
 @rule
 def commands_answer_in_time(history):
     for call in _commands(history):
-        harms = history.harms(call.at, call.ended, call.actor)
+        faults = [f for f in history.troubles(call.label, call.ended) if f.at >= call.at]
         # A frozen debugger answers when it thaws, and a new session opens when it can connect.
         blocking = [
-            f for f in harms if (f.whom, f.how) == ("engineer", "freeze") or call.op == "open"
+            f for f in faults if (f.whom, f.how) == ("engineer", "freeze") or call.op == "open"
         ]
-        since = max([call.at, *(f.undone for f in blocking), *(f.struck for f in harms)])
+        since = max([call.at, *(f.undone for f in blocking), *(f.struck for f in faults)])
         if since + BOUND + SLACK < call.ended < math.inf:
             yield f"{call.ended - since:.1f} s", call
 
@@ -144,20 +175,53 @@ def landings_are_exact(history):
 
 
 @rule
+def no_stop_is_missed(history):
+    """The workload's own code never keeps a stop waiting, so only a fault can."""
+    for call in _commands(history):
+        waiting = call.error == "StillWaiting" and call.op != "arm"
+        if waiting and not history.troubles(call.label, call.ended):
+            yield call
+    for row in history.rows["missed"]:
+        events = {event.event for event in history.of("event", row.label)}
+        # A resume that fails can still arrive, if the machine was only out of reach.
+        resumed = any(call.op == "resume" for call in history.of("call", row.label))
+        told = "breakpoints_dropped" in events or (resumed and "machine_back" in events)
+        if not told and not _expired(history, row.label, row.at):
+            yield row
+
+
+def _has_a_cause(history: History, label: str, at: float, text: str) -> bool:
+    """Whether the machine that a report names was harmed, or if it names none, any of the job's."""
+    visit, named = history.visit(label), NAMED.findall(text)
+    if not named:
+        return bool(history.troubles(label, at))
+    # To a debugger that is cut off, or whose every gateway is, no machine answers.
+    return bool(history.harms(visit.at, at, named) or history.absences(visit.at, at, visit.actor))
+
+
+@rule
 def errors_are_explicit_and_have_a_cause(history):
     """So a half-second stall is not a death."""
-
-    def excused(label, actor, at):
-        return history.harms(history.opened(label), at, actor)
-
     for call in _commands(history):
-        harms = excused(call.label, call.actor, call.ended)
-        expired = any(f.whom == "engineer" and f.undone - f.begun > GRACE - 1 for f in harms)
-        fine = (call.error in EXPLICIT and harms) or (call.error == "SessionClosed" and expired)
-        if call.error not in (None, "StillWaiting") and not fine:
+        match call.error:
+            case None | "StillWaiting":
+                continue
+            case "MachineLost" | "TaskFinished":
+                fine = _has_a_cause(history, call.label, call.ended, call.text or "")
+            case "ConnectionError":
+                fine = call.op == "open" and history.troubles(call.label, call.ended)
+            case "SessionClosed":
+                fine = _expired(history, call.label, call.ended)
+            case _:
+                fine = False
+        if not fine:
+            yield call
+    for call in history.calls:
+        unreachable = call.error == "ConnectionError" and history.harms(call.at, call.ended)
+        if call.op == "submit" and call.error and not unreachable:
             yield call
     for row in history.rows["event"]:
-        if row.event == "machine_lost" and not excused(row.label, row.actor, row.at):
+        if row.event == "machine_lost" and not _has_a_cause(history, row.label, row.at, row.detail):
             yield row
 
 
@@ -172,13 +236,13 @@ def a_paused_task_stands_still_and_is_not_copied(history):
 
 def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
     """Whether a fault kept news of the pause from a caller. It would keep the result away too."""
-    way = {row.node for row in history.of("task", pause.label) if row.role in ("route", "leg")}
-    for fault in history.harms(pause.begun - RESEND, pause.begun, pause.actor):
-        # The record does not say which node a client has moved to, or which link is cut.
-        unknown = fault.how == "link" or (timeout.role == "client" and fault.how != "kill")
-        if timeout.at < fault.at + RESEND and (unknown or way.intersection(fault.names)):
-            return True
-    return False
+    way = history.machines(pause.label, "route", "leg") | {pause.node}
+    faults = []
+    if timeout.role == "client":
+        way |= history.gateways(pause.label, timeout.at)
+        faults = history.absences(pause.begun - RESEND, pause.begun, pause.actor)
+    faults += history.harms(pause.begun - RESEND, pause.begun, way)
+    return any(timeout.at < fault.at + RESEND for fault in faults)
 
 
 @rule
@@ -190,32 +254,40 @@ def callers_of_a_paused_task_wait(history):
             if fired and not _way_blocked(history, pause, row):
                 yield pause, row
         for row in history.restarts(pause.label):
-            faulty = history.harms(history.opened(pause.label), row.at, pause.actor)
-            if begun < row.at < until and not faulty:
+            if begun < row.at < until and not history.troubles(pause.label, row.at):
                 yield pause, row
+
+
+@rule
+def cancelling_waits_for_the_resume(history):
+    for pause in history.pauses:
+        calls, until = history.of("call", pause.label), _safe_until(history, pause)
+        for cancel in (call for call in calls if call.op == "cancel"):
+            yield from (c for c in calls if c.op == "get" and cancel.at < c.ended < until)
+            told = any(row.event == "cancel_waits" for row in history.of("event", pause.label))
+            if cancel.at + BOUND < until and not told:
+                yield cancel
 
 
 def losses(history: History) -> Iterator[tuple[Pause, Row]]:
     """Paused tasks whose machine was then killed, or silent for long enough to be lost."""
     for pause in history.pauses:
-        for fault in history.harms(pause.begun, pause.ended, pause.actor, pause.node):
+        for fault in history.harms(pause.begun, pause.ended, [pause.node]):
             lost = fault.how == "kill" or fault.undone - fault.struck > BOUND
-            if (
-                lost
-                and pause.node in fault.names
-                and fault.how != "link"
-                and pause.begun < fault.begun
-            ):
+            if lost and fault.how != "link" and pause.begun < fault.begun:
                 yield pause, fault
-            break
+                break
 
 
 @rule
 def a_lost_machine_is_reported(history):
     for pause, fault in losses(history):
-        due = fault.struck + BOUND
-        events = history.of("event", pause.label)
-        told = [row for row in events if row.event == "machine_lost" and row.at <= due]
+        away = history.absences(fault.begun, fault.struck + BOUND, pause.actor)
+        due = max([fault.struck, *(f.undone for f in away)]) + BOUND
+        told = any(
+            (row.event, row.node) == ("machine_lost", pause.node) and pause.begun < row.at <= due
+            for row in history.of("event", pause.label)
+        )
         if pause.ended > due and not told:
             yield pause, fault
 
@@ -224,14 +296,13 @@ def a_lost_machine_is_reported(history):
 def only_harmed_nodes_are_lost(history):
     for row in history.rows["lost"]:
         # The watching client hears late if its own gateway is silent.
-        harms = history.harms(row.at - 2 * BOUND, row.at, row.actor, row.node)
-        if all(fault.whom == "engineer" for fault in harms):
+        if not history.harms(row.at - 2 * BOUND, row.at, [row.node]):
             yield row
 
 
 @rule
 def a_replaced_attempt_runs_no_further(history):
-    for pause, _ in losses(history):
+    for pause in history.pauses:
         rows = [row for row in history.of("task", pause.label) if row.task == pause.task]
         replaced = min((row.at for row in rows if row.attempt > pause.attempt), default=math.inf)
         for row in rows:
@@ -245,7 +316,7 @@ def a_dead_debuggers_saved_job_resumes(history):
         if call.op == "result" and call.ended == math.inf and call.pid in history.killed:
             due = history.killed[call.pid] + GRACE + BOUND
             late = [row for row in history.of("task", call.label) if row.at > due]
-            if late and not history.harms(due - BOUND * 2, late[0].at, "nobody"):
+            if late and not history.harms(due - BOUND * 2, late[0].at):
                 yield late[0]
 
 
@@ -254,13 +325,11 @@ def production_shares_no_process_with_marked_work(history):
     production = {row.process for row in history.rows["task"] if row.mode == "production"}
     for row in history.rows["task"]:
         if row.mode == "marked" and row.process in production:
-            # Work stops being marked when its session ends, or a node cannot reach that session.
+            # Work stops being marked when its session ends.
             sent = history.of("sent", row.label)
             detached = [call.at for call in sent if call.op == "detach"]
             ended = min(detached, default=history.killed.get(sent[0].pid, math.inf))
-            harms = history.harms(sent[0].at, row.at, sent[0].actor)
-            away = any(min(f.at, row.at) - f.begun > GRACE - BOUND for f in harms)
-            if row.at + history.skew < ended and not away:
+            if row.at + history.skew < ended and not _expired(history, row.label, row.at):
                 yield row
 
 

@@ -186,7 +186,9 @@ def wait_at_gate(job):
 @task
 def route(job):
     note(job, "route", "start")
-    return stamped(1 + read(job, "route", placed(leg, job, 1).remote(job)))
+    priced = placed(leg, job, 1).remote(job)  # @route
+    note(job, "route", "line")
+    return stamped(1 + read(job, "route", priced))
 
 
 @task
