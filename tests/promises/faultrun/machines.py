@@ -106,7 +106,9 @@ class Routed:
     def drop(self, verb: str, source: str | None, target: str | None) -> None:
         """Adds or deletes a silent drop at the router. None stands for every machine."""
         ends = [self._hosts.get(name, "all") for name in (source, target)]
-        self._ip([], "rule {} from {} to {} blackhole".format(verb, *ends))
+        # A deletion takes "all" as a wildcard, and without the priority could take a link's rule.
+        priority = 1 + ends.count("all")
+        self._ip([], "rule {} priority {} from {} to {} blackhole".format(verb, priority, *ends))
 
 
 class Machines:
