@@ -9,7 +9,7 @@ TEST_JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test bench overhead instructions lint format build release tools clean
+.PHONY: help demo test bench overhead sessions instructions lint format build release tools clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
@@ -26,6 +26,9 @@ bench: release ## Run the Kestrel benchmark (options in ARGS)
 
 overhead: tools ## Compare the builds with and without the debugger (options in ARGS)
 	$(BIN)/python benchmarks/overhead.py $(ARGS)
+
+sessions: release ## Compare production beside 60 sessions with the same run undebugged (options in ARGS)
+	$(BIN)/python benchmarks/overhead.py --sessions 60 --sizes short --duration 15 $(ARGS)
 
 instructions: tools ## Count their instructions for each task, with Valgrind (options in ARGS)
 	$(BIN)/python benchmarks/instructions.py $(ARGS)
