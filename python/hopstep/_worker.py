@@ -1,5 +1,6 @@
 """The fork server, which a node starts. All that is imported here is shared by its workers."""
 
+import contextvars  # noqa: F401
 import gc
 import os
 import sys

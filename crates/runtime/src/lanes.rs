@@ -102,7 +102,10 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn fill_lanes(&mut self) {
         let mut index = 0;
         while index < self.lanes.len() {
-            self.fill(index);
+            // A session's workers are offered nothing ahead, so there is nothing to steal.
+            if index == 0 || !self.lanes[index].queue.is_empty() {
+                self.fill(index);
+            }
             let lane = &self.lanes[index];
             if index > 0 && lane.queue.is_empty() && lane.workers.is_empty() {
                 self.lanes.swap_remove(index);

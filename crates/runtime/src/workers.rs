@@ -55,7 +55,7 @@ pub struct Worker {
     pub has_woken_tasks: bool,
     /// How many checks have gone by since an interrupt that it has not answered.
     deaf_checks: Option<u32>,
-    idle_since: Duration,
+    pub idle_since: Duration,
 }
 
 impl Worker {
@@ -65,6 +65,11 @@ impl Worker {
 
     pub fn takes_offers(&self) -> bool {
         !(self.exclusive || self.draining || self.interrupted > 0 || self.offers.len() == SEATS)
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn is_vacant_for(&self, code: BlobId) -> bool {
+        self.alive == 0 && self.code == Some(code) && self.takes_offers()
     }
 
     pub fn has_work_waiting(&self) -> bool {
@@ -110,6 +115,10 @@ impl Worker {
 
 impl<H: Host> Runtime<H> {
     pub(crate) fn start_worker(&mut self, lane: usize, code: BlobId) -> WorkerId {
+        #[cfg(feature = "debugger")]
+        if let Some(vacant) = self.take_vacant_worker(lane, code) {
+            return vacant;
+        }
         // Every run of an edited script leaves workers that nothing will use again.
         let empty = self.lanes[lane].workers.iter().filter(|id| self.workers[id].alive == 0).copied();
         if empty.clone().count() as u32 > self.slots + 2 {

@@ -25,6 +25,7 @@ mod stops;
 mod strays;
 mod subscriptions;
 mod urge;
+mod vacancies;
 
 use std::collections::{BTreeMap, VecDeque};
 

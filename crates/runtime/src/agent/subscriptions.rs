@@ -1,5 +1,7 @@
 //! The sessions that have work here: their breakpoints, and what happens when they end.
 
+use std::time::Duration;
+
 use hopstep_protocol::debug::{AgentMessage, Answer, Config, Notice, Pace, SessionRoute, ToTracer};
 use hopstep_protocol::{JobId, PeerId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -9,6 +11,8 @@ use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
 const ENDED_REMEMBERED: usize = 1024;
+/// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
+const REST_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Subscription {
@@ -19,6 +23,8 @@ pub struct Subscription {
     is_resting: bool,
     /// Until the session has heard of that, what it sends is of no use.
     rest_unheard: bool,
+    /// When one of its tasks was last offered to a worker.
+    used_at: Option<Duration>,
     /// Attempts that must not start before the config is here.
     pub waiting: Vec<Ticket>,
     /// The tracers that know the session, and the version that each has confirmed.
@@ -75,6 +81,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn configure(&mut self, session: PeerId, config: Config) {
+        self.forget_vacant_tracers(session);
         self.rest_if_unused(session);
         let Some(subscription) = self.agent.sessions.get_mut(&session).filter(|it| !it.rest_unheard) else {
             return self.notify(session, Notice::Configured(config.version));
@@ -101,9 +108,13 @@ impl<H: Host> Runtime<H> {
 
     /// A long session's work passes through every node, and its edits must not go on reaching them all.
     fn rest_if_unused(&mut self, session: PeerId) {
-        let has_no_tracer = |it: &Subscription| it.config.is_some() && it.tracers.is_empty();
+        let is_idle = |it: &Subscription| {
+            it.config.is_some()
+                && it.tracers.is_empty()
+                && it.used_at.is_none_or(|at| self.now >= at + REST_AFTER)
+        };
         let is_unused = !self.me.is_guest()
-            && self.agent.sessions.get(&session).is_some_and(has_no_tracer)
+            && self.agent.sessions.get(&session).is_some_and(is_idle)
             && self.agent.catches.iter().all(|catching| catching.session != session)
             && self.attempts_where(|state| state.is_marked_by(session)).is_empty()
             && self.tasks_where(|owned| owned.debug.session() == Some(session)).is_empty();
@@ -132,6 +143,7 @@ impl<H: Host> Runtime<H> {
     /// Makes the session known to a worker's tracer, and says whether that has yet to answer.
     pub(super) fn introduce(&mut self, session: PeerId, worker: WorkerId) -> bool {
         let Some(subscription) = self.agent.sessions.get_mut(&session) else { return false };
+        subscription.used_at = Some(self.now);
         if let Some(confirmed) = subscription.tracers.get(&worker) {
             return confirmed.is_none();
         }
@@ -148,6 +160,14 @@ impl<H: Host> Runtime<H> {
         self.acknowledge(session);
     }
 
+    pub(super) fn forget_tracer(&mut self, session: PeerId, worker: WorkerId) {
+        self.agent
+            .sessions
+            .entry(session)
+            .and_modify(|subscription| _ = subscription.tracers.remove(&worker));
+        self.acknowledge(session);
+    }
+
     fn acknowledge(&mut self, session: PeerId) {
         let Some(subscription) = self.agent.sessions.get_mut(&session) else { return };
         let Some(version) = subscription.config.as_ref().map(|config| config.version) else { return };
@@ -161,13 +181,12 @@ impl<H: Host> Runtime<H> {
         self.agent.arming.retain(|_, from| *from != worker);
         for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
             let Some(subscription) = self.agent.sessions.get_mut(&session) else { continue };
-            subscription.tracers.remove(&worker);
             let unanswered: Vec<_> =
                 subscription.queries.extract_if(|_, (_, asked)| *asked == worker).collect();
             for (_, (id, _)) in unanswered {
                 self.notify(session, Notice::Answer(id, Answer::Gone));
             }
-            self.acknowledge(session);
+            self.forget_tracer(session, worker);
         }
         self.fail_follows_held_by(worker);
     }

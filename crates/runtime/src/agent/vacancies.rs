@@ -1,0 +1,35 @@
+//! Debug workers between tasks.
+//!
+//! A debug worker serves one session at a time. While it is empty, any session with the same code may take it, so a
+//! node forks as many as it has marked tasks at once, however many sessions pass through.
+
+use hopstep_protocol::debug::ToTracer;
+use hopstep_protocol::{BlobId, PeerId, WorkerId};
+
+use crate::{Host, Runtime};
+
+impl<H: Host> Runtime<H> {
+    /// Moves another session's empty worker to this lane, unless that is production's.
+    pub(crate) fn take_vacant_worker(&mut self, lane: usize, code: BlobId) -> Option<WorkerId> {
+        let taker = self.lanes[lane].session?;
+        let others = self.lanes.iter().filter_map(|it| Some((it.session.filter(|it| *it != taker)?, it)));
+        let theirs = others.flat_map(|(session, lane)| lane.workers.iter().map(move |id| (session, *id)));
+        let vacant = theirs.filter(|(_, id)| self.workers[id].is_vacant_for(code));
+        // The latest is the warmest, and any surplus grows old enough to be reaped.
+        let (session, id) = vacant.max_by_key(|(_, id)| self.workers[id].idle_since)?;
+        self.lane_mut(Some(session)).workers.retain(|other| *other != id);
+        self.lanes[lane].workers.push(id);
+        self.tell_tracer(id, ToTracer::End { session });
+        self.forget_tracer(session, id);
+        Some(id)
+    }
+
+    /// An edit need not wake an empty worker, which is introduced again with its next task.
+    pub(super) fn forget_vacant_tracers(&mut self, session: PeerId) {
+        let lane = self.lanes.iter().find(|lane| lane.session == Some(session));
+        let (Some(lane), Some(subscription)) = (lane, self.agent.sessions.get_mut(&session)) else { return };
+        for id in lane.workers.iter().filter(|id| self.workers[id].alive == 0) {
+            subscription.tracers.remove(id);
+        }
+    }
+}
