@@ -3,6 +3,7 @@
 //! It knows protocols 2 to 5. Any other input, or one past a limit, is treated as plain bytes.
 
 mod digest;
+pub mod op;
 mod read;
 mod show;
 mod value;

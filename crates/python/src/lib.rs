@@ -86,6 +86,7 @@ mod _core {
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
         main,
+        pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},
         waits::{cancel, cluster_resources, get, nodes, put, wait, when_ready, withdraw},
         worker::attempts::{TaskContext, current, owned, unowned},

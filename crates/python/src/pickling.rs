@@ -4,25 +4,19 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hopstep_plain::{LONG_BYTES, PROTOCOL};
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
-use hopstep_protocol::{ObjectId, Payload};
+use hopstep_protocol::{ObjectId, Payload, TaskId};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use pyo3::types::PyBytes;
 use rustc_hash::FxHashMap;
 
 use crate::imported;
 use crate::link::Link;
 use crate::pickle_files::{Sink, Source};
 use crate::refs::ObjectRef;
-
-const PROTOCOL: u8 = 5;
-/// Past this many objects, looking for plain data costs more than setting up cloudpickle does.
-const PLAIN_OBJECTS: u32 = 256;
-
-/// A pickle or a `bytes` of this size goes through `pickle_files`, which saves a copy.
-const LONG_BYTES: usize = 64 << 10;
 
 enum Loading {
     /// A payload, whose refs have been granted.
@@ -54,25 +48,39 @@ pub fn ids(refs: &[Py<ObjectRef>]) -> impl Iterator<Item = ObjectId> + '_ {
 
 /// Pickles `value`. Errors call it `what`.
 pub fn dump(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pickled> {
-    let py = value.py();
-    let outer = DUMPING.replace(Some(Vec::new()));
-    let bytes = pickle(value);
-    let refs = DUMPING.replace(outer).unwrap_or_default();
-    let bytes = bytes.map_err(|error| explain(py, error, &what()))?;
-    if bytes.len() > MAX_VALUE_BYTES {
-        let (size, limit) = (bytes.len() >> 20, MAX_VALUE_BYTES >> 20);
+    let pickled = match dump_plain(value) {
+        Some(pickled) => pickled,
+        None => dump_any(value).map_err(|error| explain(value.py(), error, &what()))?,
+    };
+    if pickled.bytes.len() > MAX_VALUE_BYTES {
+        let (size, limit) = (pickled.bytes.len() >> 20, MAX_VALUE_BYTES >> 20);
         let problem = format!("{} would take {size} MiB, and the limit is {limit} MiB", what());
         return Err(PyValueError::new_err(problem));
     }
-    Ok(Pickled { bytes, refs })
+    Ok(pickled)
+}
+
+fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
+    let mut refs = Vec::new();
+    let ref_id = |other: &Bound<'_, PyAny>| {
+        let found = other.cast_exact::<ObjectRef>().ok().filter(|found| found.get().link.is_open())?;
+        refs.push(found.clone().unbind());
+        Some(found.get().id.0.to_bytes())
+    };
+    // SAFETY: `ref_id` runs no Python code.
+    let bytes = unsafe { hopstep_plain::write(value, ref_id) }?;
+    Some(Pickled { bytes, refs })
+}
+
+fn dump_any(value: &Bound<'_, PyAny>) -> PyResult<Pickled> {
+    let outer = DUMPING.replace(Some(Vec::new()));
+    let bytes = pickle(value);
+    let refs = DUMPING.replace(outer).unwrap_or_default();
+    Ok(Pickled { bytes: bytes?, refs })
 }
 
 fn pickle(value: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     let py = value.py();
-    if is_plain(value, &mut { PLAIN_OBJECTS }) {
-        let pickle = imported!(py, "_pickle", "dumps")?.call1((value, PROTOCOL))?;
-        return Ok(Bytes::copy_from_slice(pickle.cast::<PyBytes>()?.as_bytes()));
-    }
     let sink = Bound::new(py, Sink::default())?;
     let pickler = imported!(py, "hopstep._pickler", "Pickler")?.call1((&sink, PROTOCOL))?;
     pickler.call_method1(intern!(py, "dump"), (value,))?;
@@ -86,29 +94,6 @@ fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {
     let explained = PyTypeError::new_err(format!("could not pickle {what}: {}", error.value(py)));
     explained.set_cause(py, Some(error));
     explained
-}
-
-/// Whether `value` holds only built-in data and refs, so that it needs nothing of cloudpickle's.
-fn is_plain(value: &Bound<'_, PyAny>, budget: &mut u32) -> bool {
-    let Some(left) = budget.checked_sub(1) else { return false };
-    *budget = left;
-    if value.is_exact_instance_of::<PyString>()
-        || value.is_exact_instance_of::<PyInt>()
-        || value.is_exact_instance_of::<PyFloat>()
-        || value.is_none()
-    {
-        true
-    } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
-        tuple.iter_borrowed().all(|item| is_plain(&item, budget))
-    } else if let Ok(dict) = value.cast_exact::<PyDict>() {
-        dict.iter().all(|(key, item)| is_plain(&key, budget) && is_plain(&item, budget))
-    } else if let Ok(list) = value.cast_exact::<PyList>() {
-        list.iter().all(|item| is_plain(&item, budget))
-    } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
-        bytes.as_bytes().len() < LONG_BYTES
-    } else {
-        value.is_exact_instance_of::<PyBool>() || value.is_exact_instance_of::<ObjectRef>()
-    }
 }
 
 /// A payload whose grants this process has taken over. They last while it does, or what it loaded.
@@ -125,8 +110,12 @@ impl Received {
 
     /// Unpickles it. This works once.
     pub fn load<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let scope = Loading::Payload(std::mem::take(&mut self.refs));
-        let (value, scope) = load_in(py, std::mem::take(&mut self.bytes), scope);
+        let bytes = std::mem::take(&mut self.bytes);
+        let granted = |id| Some(self.refs.get(&ObjectId(TaskId::from_bytes(id)))?.bind(py).as_any().clone());
+        if let Some(value) = hopstep_plain::read(py, &bytes, granted) {
+            return Ok(value);
+        }
+        let (value, scope) = load_in(py, bytes, Loading::Payload(std::mem::take(&mut self.refs)));
         if let Some(Loading::Payload(refs)) = scope {
             self.refs = refs;
         }
@@ -188,4 +177,16 @@ pub fn restore_ref(py: Python<'_>, id: ObjectId) -> PyResult<Py<ObjectRef>> {
             "ObjectRef({id}) was pickled or unpickled outside hopstep, so nothing has kept its value alive"
         )))
     })
+}
+
+/// For tests: the pickle of plain data, or else `None`.
+#[pyfunction]
+pub fn _dump_plain<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyBytes>> {
+    dump_plain(value).map(|pickled| PyBytes::new(value.py(), &pickled.bytes))
+}
+
+/// For tests: `(value,)`, or `None` for a pickle that is left to Python.
+#[pyfunction]
+pub fn _load_plain<'py>(py: Python<'py>, pickle: &[u8]) -> Option<(Bound<'py, PyAny>,)> {
+    hopstep_plain::read(py, pickle, |_| None).map(|value| (value,))
 }

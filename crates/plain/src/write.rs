@@ -1,0 +1,221 @@
+//! Values to pickles. No Python code runs meanwhile, so nothing can change, and no object needs to be held.
+
+use bytes::Bytes;
+use hopstep_pickled::op;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use pyo3::{Borrowed, ffi};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::strings::SHORT_BYTES;
+use crate::{AFTER_REF, BEFORE_REF, LONG_BYTES, PROTOCOL, RefId};
+
+const MAX_DEPTH: u32 = 64;
+/// Until a pickle is this long, repeating a short string costs less than remembering it.
+const REPEATING_BYTES: usize = 2 << 10;
+/// The most room that is kept for the next value.
+const KEPT_BYTES: usize = 64 << 10;
+const KEPT_OBJECTS: usize = 256;
+
+static ROOM: Mutex<Room> =
+    Mutex::new(Room { pickle: Vec::new(), memo: FxHashMap::with_hasher(FxBuildHasher) });
+
+struct Room {
+    pickle: Vec<u8>,
+    /// By an object's address, its place in the reader's memo. `None` while a tuple's items are being written.
+    memo: FxHashMap<usize, Option<u32>>,
+}
+
+struct Writer<'a, F> {
+    room: &'a mut Room,
+    memoized: u32,
+    ref_id: F,
+}
+
+/// `ref_id` is asked once about each object of another type, and gives `None` unless that is a ref.
+///
+/// # Safety
+///
+/// `ref_id` must run no Python code, unless it then gives `None`.
+pub unsafe fn write(
+    value: &Bound<'_, PyAny>,
+    ref_id: impl FnMut(&Bound<'_, PyAny>) -> Option<RefId>,
+) -> Option<Bytes> {
+    // It is taken if making an exception has run a finaliser.
+    let room = &mut *ROOM.try_lock()?;
+    room.pickle.extend([op::PROTO, PROTOCOL]);
+    let written = Writer { room, memoized: 0, ref_id }.value(value, 0);
+    room.pickle.push(op::STOP);
+    if room.memo.capacity() > KEPT_OBJECTS {
+        room.memo = FxHashMap::default();
+    }
+    room.memo.clear();
+    if room.pickle.capacity() > KEPT_BYTES {
+        let pickle = std::mem::take(&mut room.pickle);
+        return written.map(|()| pickle.into_boxed_slice().into());
+    }
+    let pickle = written.map(|()| Bytes::copy_from_slice(&room.pickle));
+    room.pickle.clear();
+    pickle
+}
+
+impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
+    fn value(&mut self, value: &Bound<'_, PyAny>, depth: u32) -> Option<()> {
+        if let Ok(string) = value.cast_exact::<PyString>() {
+            let text = string.to_str().ok()?.as_bytes();
+            if text.len() > SHORT_BYTES || self.room.pickle.len() > REPEATING_BYTES {
+                return self.object(value, depth);
+            }
+            self.counted([op::SHORT_BINUNICODE, op::BINUNICODE], text)?;
+        } else if let Ok(int) = value.cast_exact::<PyInt>() {
+            self.int(small(int)?);
+        } else if let Ok(float) = value.cast_exact::<PyFloat>() {
+            self.put(op::BINFLOAT, &float.value().to_be_bytes());
+        } else if let Ok(flag) = value.cast_exact::<PyBool>() {
+            self.op(if flag.is_true() { op::NEWTRUE } else { op::NEWFALSE });
+        } else if value.is_none() {
+            self.op(op::NONE);
+        } else {
+            return self.object(value, depth);
+        }
+        Some(())
+    }
+
+    /// Writes a value whose identity is kept.
+    fn object(&mut self, value: &Bound<'_, PyAny>, depth: u32) -> Option<()> {
+        // SAFETY: the object is alive.
+        let is_shared = unsafe { ffi::Py_REFCNT(value.as_ptr()) } != 1;
+        let address = is_shared.then(|| value.as_ptr().addr());
+        if let Some(place) = address.and_then(|address| self.room.memo.get(&address)) {
+            // A tuple that holds itself is left to Python.
+            return place.map(|place| self.recall(place));
+        }
+        let inside = Some(depth + 1).filter(|depth| *depth <= MAX_DEPTH)?;
+        if let Ok(dict) = value.cast_exact::<PyDict>() {
+            self.op(op::EMPTY_DICT);
+            self.memoize(address);
+            return self.entries(dict, inside);
+        } else if let Ok(list) = value.cast_exact::<PyList>() {
+            self.op(op::EMPTY_LIST);
+            self.memoize(address);
+            return self.items(list, inside);
+        } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+            if tuple.is_empty() {
+                self.op(op::EMPTY_TUPLE);
+                return Some(());
+            }
+            self.room.memo.extend(address.map(|address| (address, None)));
+            self.tuple(tuple, inside)?;
+        } else if let Ok(string) = value.cast_exact::<PyString>() {
+            self.counted([op::SHORT_BINUNICODE, op::BINUNICODE], string.to_str().ok()?.as_bytes())?;
+        } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
+            let bytes = Some(bytes.as_bytes()).filter(|bytes| bytes.len() < LONG_BYTES)?;
+            self.counted([op::SHORT_BINBYTES, op::BINBYTES], bytes)?;
+        } else {
+            let id = (self.ref_id)(value)?;
+            self.put(op::GLOBAL, &[BEFORE_REF, &id, AFTER_REF].concat());
+        }
+        self.memoize(address);
+        Some(())
+    }
+
+    fn tuple(&mut self, tuple: &Bound<'_, PyTuple>, depth: u32) -> Option<()> {
+        let mut items = tuple.iter_borrowed();
+        let code = [op::TUPLE1, op::TUPLE2, op::TUPLE3].get(items.len() - 1).copied().unwrap_or(op::TUPLE);
+        if code == op::TUPLE {
+            self.op(op::MARK);
+        }
+        items.try_for_each(|item| self.value(&item, depth))?;
+        self.op(code);
+        Some(())
+    }
+
+    fn items(&mut self, list: &Bound<'_, PyList>, depth: u32) -> Option<()> {
+        self.op(op::MARK);
+        for index in 0..list.len() as ffi::Py_ssize_t {
+            // SAFETY: the list does not change, so the index is inside it and it keeps its item alive.
+            let item = unsafe { Borrowed::from_ptr(list.py(), ffi::PyList_GetItem(list.as_ptr(), index)) };
+            self.value(&item, depth)?;
+        }
+        self.op(op::APPENDS);
+        Some(())
+    }
+
+    fn entries(&mut self, dict: &Bound<'_, PyDict>, depth: u32) -> Option<()> {
+        if dict.is_empty() {
+            return Some(());
+        }
+        self.op(op::MARK);
+        let (mut position, mut key, mut item) = (0, std::ptr::null_mut(), std::ptr::null_mut());
+        // SAFETY: the dict does not change, so it keeps alive the key and the item that it gives.
+        unsafe {
+            while ffi::PyDict_Next(dict.as_ptr(), &mut position, &mut key, &mut item) != 0 {
+                self.value(&Borrowed::from_ptr(dict.py(), key), depth)?;
+                self.value(&Borrowed::from_ptr(dict.py(), item), depth)?;
+            }
+        }
+        self.op(op::SETITEMS);
+        Some(())
+    }
+
+    fn int(&mut self, number: i64) {
+        let bytes = number.to_le_bytes();
+        match number {
+            0..0x100 => self.put(op::BININT1, &bytes[..1]),
+            0x100..0x1_0000 => self.put(op::BININT2, &bytes[..2]),
+            -0x8000_0000..0x8000_0000 => self.put(op::BININT, &bytes[..4]),
+            _ => {
+                let bits_below_sign = (number ^ (number >> 63)).ilog2() as usize + 1;
+                let width = bits_below_sign / 8 + 1;
+                self.put(op::LONG1, &[width as u8]);
+                self.room.pickle.extend_from_slice(&bytes[..width]);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn counted(&mut self, [short, long]: [u8; 2], bytes: &[u8]) -> Option<()> {
+        match u8::try_from(bytes.len()) {
+            Ok(length) => self.put(short, &[length]),
+            Err(_) => self.put(long, &u32::try_from(bytes.len()).ok()?.to_le_bytes()),
+        }
+        self.room.pickle.extend_from_slice(bytes);
+        Some(())
+    }
+
+    /// An object that only one other holds is never met again, and has no `address`.
+    fn memoize(&mut self, address: Option<usize>) {
+        if let Some(address) = address {
+            self.op(op::MEMOIZE);
+            self.room.memo.insert(address, Some(self.memoized));
+            self.memoized += 1;
+        }
+    }
+
+    fn recall(&mut self, place: u32) {
+        match u8::try_from(place) {
+            Ok(place) => self.put(op::BINGET, &[place]),
+            Err(_) => self.put(op::LONG_BINGET, &place.to_le_bytes()),
+        }
+    }
+
+    #[inline(always)]
+    fn op(&mut self, code: u8) {
+        self.room.pickle.push(code);
+    }
+
+    #[inline(always)]
+    fn put(&mut self, code: u8, argument: &[u8]) {
+        self.op(code);
+        self.room.pickle.extend_from_slice(argument);
+    }
+}
+
+/// Unlike `extract`, this makes no exception for a large number.
+fn small(int: &Bound<'_, PyInt>) -> Option<i64> {
+    let mut overflow = 0;
+    // SAFETY: the object is a live `int`.
+    let number = unsafe { ffi::PyLong_AsLongLongAndOverflow(int.as_ptr(), &mut overflow) };
+    (overflow == 0).then_some(number)
+}
