@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 from debuggees import await_file, gated, gated_noted, note, noted, notes, relay
@@ -52,6 +53,31 @@ def passes_a_ref(gate, log):
 def tells_its_pid(log):
     pid = os.getpid()
     return hopstep.get(noted.options(node="n2").remote(log, 4))  # @tells_its_pid
+
+
+@hopstep.remote
+def racer(seconds):
+    time.sleep(seconds)
+    return seconds  # @racer
+
+
+@hopstep.remote(retry_exceptions=True)
+def races_when_retried(gate):
+    refs = [racer.remote(4.0), racer.remote(1.0)]
+    if hopstep.current().attempt == 1:
+        await_file(gate)
+        raise KeyError
+    return hopstep.get(hopstep.wait(refs, num_returns=1)[0][0])
+
+
+def test_an_adopted_task_has_no_head_start_in_a_race(s, gate):
+    s.break_at(at("racer", __file__), "seconds == 4.0")
+    ref = launch(s, races_when_retried, gate)
+    stop = s.wait(PATIENCE)
+    gate.touch()
+    event(s, "adopted")
+    stop.resume()
+    assert result(ref) == 1.0
 
 
 @both_ways

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from debuggees import await_file, double, gated, nap, noted, notes, relay, triple
-from debugging import at, event, result
+from debugging import at, event, result, running_task
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError, TaskCancelledError, TaskTimeoutError
@@ -24,8 +24,8 @@ def impatient(boxed, how):
 
 
 @hopstep.remote
-def race():
-    quick, slow = nap.remote(0.05, "quick"), nap.options(name="slow").remote(2.0, "slow")
+def race(short=0.05, long=2.0):
+    quick, slow = nap.remote(short, "quick"), nap.options(name="slow").remote(long, "slow")
     (first,), _ = hopstep.wait([quick, slow], num_returns=1)
     return hopstep.get(first)
 
@@ -118,6 +118,14 @@ def test_a_pause_does_not_decide_a_race(s):
     ref = launch(s, race)
     stop = s.wait(PATIENCE)
     time.sleep(PAUSE)
+    stop.resume()
+    assert result(ref) == "quick"
+
+
+def test_a_sleep_that_runs_out_during_a_pause_does_not_win_a_race(s):
+    ref = launch(s, race, 2.0, 5.0)
+    stop = s.pause(running_task(s, "slow").task_id)
+    time.sleep(5.0)
     stop.resume()
     assert result(ref) == "quick"
 

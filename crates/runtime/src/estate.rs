@@ -1,7 +1,7 @@
 //! Refs inside a result. Those that the task made pass to its caller's owner, so that they outlive the machine.
 //!
 //! A pending one passes with its call. The old owner sees the task through and sends the value on; the heir
-//! runs the call itself only if the old owner is lost first.
+//! runs the call itself only if the old owner is lost first, or loses a ref that the call needs.
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message};
@@ -162,7 +162,7 @@ impl<H: Host> Runtime<H> {
                     self.mark_inherited(task, marker);
                 }
                 #[cfg(feature = "debugger")]
-                self.take_pace(id, pace);
+                self.take_pace(from, id, pace);
                 self.prune_inherited(Some(task));
             }
         }

@@ -159,6 +159,8 @@ impl<H: Host> Runtime<H> {
 
     /// Fires due timers, places ready tasks and fills workers.
     pub fn settle(&mut self) {
+        // After a stall, a hold and the timer that it should have stopped come due in the same turn.
+        self.spread_holds();
         while let Some(alarm) = self.timers.pop_due(self.now) {
             self.ring(alarm);
         }

@@ -67,6 +67,7 @@ impl<H: Host> Runtime<H> {
         debug_request(&Waiting) -> RequestDebug;
         debugger_changed_launcher(TaskId, Option<Ticket>);
         debugger_closed_request(&Request);
+        debugger_timed_out(u64);
         debugger_disowned(&Owned);
         debugger_freed(&Object);
         debugger_lost_peer(PeerId);

@@ -268,6 +268,9 @@ impl<H: Host> Runtime<H> {
             self.objects.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
         let Some(object) = awaited else { return self.decline(from, estate) };
         let (maker, borrowed) = (object.maker, object.owner != self.me);
+        if is_lost(&value.outcome) && self.takes_over_lost(object.task, from) {
+            return;
+        }
         self.inherit(from, maker, estate);
         if borrowed
             && value.outcome.size() > INLINE_BYTES

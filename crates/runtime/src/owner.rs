@@ -192,6 +192,20 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// Runs an inherited call here if its maker has lost one of its refs, but this runtime has not.
+    pub(crate) fn takes_over_lost(&mut self, task: Option<TaskId>, maker: PeerId) -> bool {
+        let Some(task) = task.filter(|task| !self.was_given_lost_ref(*task)) else { return false };
+        let is_wanted = |owned: &&Box<Owned>| owned.state == OwnedState::Inherited(maker) && !owned.cancelled;
+        let Some(owned) = self.owned.get(&task).filter(is_wanted) else { return false };
+        for id in owned.spec.call.results() {
+            self.objects.entry(id).and_modify(|object| object.asked = None);
+            self.repay_lender(id);
+        }
+        let why = format!("task {task} lost a ref that it needed on {}", self.peers.name_of(maker));
+        self.retry_or_fail(task, Mishap::Bystander, Outcome::Failed(Failure::Crashed, why));
+        true
+    }
+
     fn was_given_lost_ref(&self, task: TaskId) -> bool {
         self.owned.get(&task).is_some_and(|owned| self.leads_to_lost_ref(owned.spec.call.refs()))
     }

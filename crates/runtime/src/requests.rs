@@ -165,6 +165,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn request_timed_out(&mut self, key: u64) {
+        self.debugger_timed_out(key);
         match self.requests.get(&key).map(|request| request.goal) {
             Some(Goal::Values { .. }) => self.reply(key, Reply::TimedOut),
             Some(Goal::Ready { .. }) => self.reply_ready(key),

@@ -8,14 +8,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::plan::{
-    Audience, BRIEF, FUNCTIONS, Fate, GENEROUS, Op, Plan, Script, ScriptId, Thing, ThingId, Var,
+    Audience, BRIEF, FUNCTIONS, Fate, GENEROUS, LONG_RACER, Op, Plan, SHORT_RACER, Script, ScriptId, Thing,
+    ThingId, Var,
 };
 
 /// More than any run's faults use up.
 const RETRIES: u32 = 30;
 const MAX_DEPTH: u32 = 4;
-const SHORT_RACER: Duration = Duration::from_millis(20);
-const LONG_RACER: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy)]
 enum Feature {

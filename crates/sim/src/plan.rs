@@ -3,6 +3,7 @@
 //! Each script is launched by one operation of one other script, so it names a task across all retries of its
 //! ancestors. Each thing names a result or a `put` in the same way.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::Options;
@@ -16,6 +17,8 @@ pub type Var = usize;
 pub const GENEROUS: Duration = Duration::from_secs(24);
 /// The timeout on a task that never ends.
 pub const BRIEF: Duration = Duration::from_millis(200);
+pub const SHORT_RACER: Duration = Duration::from_millis(20);
+pub const LONG_RACER: Duration = Duration::from_secs(8);
 pub const FUNCTIONS: [&str; 4] = ["f0", "f1", "f2", "f3"];
 
 #[derive(Default)]
@@ -115,6 +118,23 @@ pub enum Op {
 }
 
 impl Plan {
+    /// The scripts that make what this one has refs to.
+    pub fn makers_for(&self, id: ScriptId) -> impl Iterator<Item = ScriptId> {
+        let Script { vars, deps, .. } = &self.scripts[id];
+        vars.iter().chain(deps).map(|thing| self.things[*thing].maker)
+    }
+
+    /// Whether any of these scripts may wait for `other`, directly or not.
+    pub fn needs(&self, mut scripts: Vec<ScriptId>, other: ScriptId) -> bool {
+        let mut seen = BTreeSet::new();
+        while let Some(id) = scripts.pop() {
+            if seen.insert(id) {
+                scripts.extend(self.makers_for(id));
+            }
+        }
+        seen.contains(&other)
+    }
+
     pub fn print(&self) {
         for (id, script) in self.scripts.iter().enumerate() {
             let Script { job, audience, flaky, deps, vars, options, .. } = script;

@@ -6,7 +6,7 @@ use hopstep_protocol::debug::{FromTracer, Pace};
 use pyo3::prelude::*;
 
 use crate::host::send;
-use crate::state::{self, State};
+use crate::state::{self, State, Thread};
 use crate::{ThreadHandle, alarm};
 
 /// A thread is slowed while it has at least this many events in each window.
@@ -57,9 +57,15 @@ impl Meter {
         (self.cost, self.attended_cost) = (0, 0);
         self.tracing != Pace::Normal
     }
+}
 
+impl Thread {
     fn pace(&self) -> Pace {
-        if self.is_in_sandbox { Pace::Stopped } else { self.tracing }
+        match self.meter {
+            Meter { is_in_sandbox: true, .. } => Pace::Stopped,
+            _ if self.is_unparked() => Pace::Sleeping,
+            Meter { tracing, .. } => tracing,
+        }
     }
 }
 
@@ -69,7 +75,7 @@ impl State {
         let thread = self.threads.get_mut(&handle)?;
         let (ticket, result) = (thread.ticket, change(&mut thread.meter));
         let threads = self.threads.values().filter(|thread| thread.ticket == ticket);
-        let pace = threads.map(|thread| thread.meter.pace()).max().unwrap_or_default();
+        let pace = threads.map(Thread::pace).max().unwrap_or_default();
         if let Some(attempt) = self.attempts.get_mut(&ticket).filter(|attempt| attempt.pace != pace) {
             attempt.pace = pace;
             send(FromTracer::Pace { ticket, pace });
@@ -77,9 +83,13 @@ impl State {
         Some(result)
     }
 
+    pub fn review_pace(&mut self, handle: ThreadHandle) {
+        self.with_meter(handle, |_| ());
+    }
+
     /// Reports a thread that has become slowed, and goes on until a window passes with few events.
     pub fn slow_down(&mut self, handle: ThreadHandle) {
-        self.with_meter(handle, |_| ());
+        self.review_pace(handle);
         alarm::after(WINDOW, move || {
             for window in 1.. {
                 if state::with(|state| state.with_meter(handle, |meter| meter.end_window(window)))

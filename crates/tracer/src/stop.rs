@@ -124,6 +124,7 @@ impl State {
             stop.held.free(thread.ticket, chosen);
             thread.errands = None;
             self.discard(stop);
+            self.review_pace(handle);
         }
         self.set_mode(handle, mode);
     }
@@ -148,7 +149,10 @@ pub(crate) fn pause_here(py: Python<'_>, scene: Scene, reason: Reason, step: Opt
 
 /// Makes a thread that another has just paused park at its next event.
 pub(crate) fn catch_up(py: Python<'_>) -> PyResult<()> {
-    state::with(|state| state.wants_more = true);
+    state::with(|state| {
+        state.wants_more = true;
+        state.threads.keys().copied().collect::<Vec<_>>().into_iter().for_each(|it| state.review_pace(it));
+    });
     backend::sync(py)
 }
 
@@ -159,7 +163,9 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
         let thread = state.threads.get_mut(&me).filter(|thread| thread.stop.is_some())?;
         let (sender, errands) = mpsc::channel();
         thread.errands = Some(sender);
-        Some((thread.ticket, errands, host()?))
+        let ticket = thread.ticket;
+        state.review_pace(me);
+        Some((ticket, errands, host()?))
     };
     while let Some((ticket, mut errands, host)) = state::with(begin) {
         let _unseen = guard::unseen();

@@ -1,5 +1,7 @@
 //! Messages between agents.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Marker, Reason, SessionRoute, StepId};
@@ -13,6 +15,8 @@ pub enum Pace {
     Normal,
     /// Tracing slows the task's own code.
     Slow,
+    /// A thread is shown as paused, but is still in a sleep or a blocking call. So it is not yet falling behind.
+    Sleeping,
     /// The debugger is at work: setting up, or testing a condition.
     Stopped,
     /// As `Stopped`, because a thread is paused.
@@ -143,6 +147,11 @@ pub enum AgentMessage {
         task: TaskId,
         marker: Marker,
         only: Option<TaskId>,
+    },
+    /// To an adopter: the attempt had run for this long, its pauses left out. That must not win it a race.
+    HeadStart {
+        task: TaskId,
+        by: Duration,
     },
     /// After an adoption: borrow these refs from me, as their old owner is gone.
     Relend {

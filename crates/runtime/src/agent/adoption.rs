@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Notice, Pace, Place, Survivor};
+use hopstep_protocol::debug::{AgentMessage, Notice, Pace, Place, Survivor};
 use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::peer::{Abort, Run, Verdict};
 use hopstep_protocol::{Failure, PeerId, TaskId, Ticket};
@@ -31,6 +31,7 @@ pub struct Kept {
     pub owner: PeerId,
     pub undelivered: bool,
     verdict: Verdict,
+    took: Duration,
 }
 
 impl<H: Host> Runtime<H> {
@@ -159,9 +160,10 @@ impl<H: Host> Runtime<H> {
                 outcomes.iter().all(|outcome| outcome.refs().is_empty() && outcome.size() <= KEPT_BYTES);
             if orphan || light && self.was_protected(ticket) {
                 refs_in(ending).for_each(|id| self.hold(id));
+                let took = self.undebugged_age(ticket);
                 self.agent.kept.insert(
                     ticket,
-                    Kept { session, place, owner, undelivered: orphan, verdict: ending.clone() },
+                    Kept { session, place, owner, undelivered: orphan, verdict: ending.clone(), took },
                 );
                 self.set_alarm(Alarm::Kept(ticket), ADOPTION_PATIENCE);
             }
@@ -208,12 +210,13 @@ impl<H: Host> Runtime<H> {
             return false;
         };
         let known_as = (run.spec.call.task, run.attempt);
-        let usable = |kept: &Kept| {
+        let usable = |kept: &&Kept| {
             kept.place == marker.place
                 && (kept.undelivered || marker.after_loss && run.attempt == 1)
                 && !self.leads_to_lost_ref(refs_in(&kept.verdict))
         };
-        if self.agent.kept.get(&ticket).is_some_and(usable) {
+        if let Some(by) = self.agent.kept.get(&ticket).filter(usable).map(|kept| kept.took) {
+            self.tell_agent(owner, AgentMessage::HeadStart { task: known_as.0, by });
             self.take_kept(ticket)
                 .into_iter()
                 .for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));
@@ -228,6 +231,7 @@ impl<H: Host> Runtime<H> {
         if !same_place || !self.is_working(ticket) {
             return false;
         }
+        self.tell_agent(owner, AgentMessage::HeadStart { task: known_as.0, by: self.undebugged_age(ticket) });
         self.rebind(ticket, owner, known_as);
         self.alias_refs(ticket, run);
         [run.spec.call.code, run.spec.call.function.group]

@@ -83,10 +83,10 @@ impl<H: Host> Runtime<H> {
     pub(super) fn open_fence(&mut self, session: PeerId) {
         let Some(fence) = self.agent.sessions.get(&session).map(|it| &it.fence) else { return };
         let needs_lease = matches!(fence.waiting.back(), Some(Release::Lost));
-        let nothing_paused = || {
-            self.attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty()
-        };
-        let is_sure = self.host.has_lease() || !needs_lease && nothing_paused();
+        // A traced thread may have paused in this very instant.
+        let nothing_traced =
+            || self.attempts_where(|state| state.is_marked_by(session) && state.traced).is_empty();
+        let is_sure = self.host.has_lease() || !needs_lease && nothing_traced();
         let nonce = self.next_serial();
         let Some(fence) = self.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
         let (is_assured, can_be_vouched_for) = (self.now < fence.sure_until, fence.can_be_vouched_for());

@@ -43,7 +43,10 @@ impl<H: Host> Runtime<H> {
         let Some(state) = &mut attempt.debug.0 else { return };
         let paused = pace_if(!state.pauses.is_empty() || state.replaying, Pace::Paused);
         let own = paused.max(pace_if(state.setting_up || state.cancelled, Pace::Stopped)).max(state.tracing);
-        let hold = Hold { below: own.max(state.children.slowest()), result: own.max(state.waits.slowest()) };
+        // A sleep goes on through a pause, so the result falls behind only once that is over.
+        let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1 && !state.replaying;
+        let result = if is_sleeping { Pace::Sleeping } else { own }.max(state.waits.slowest());
+        let hold = Hold { below: own.max(state.children.slowest()), result };
         let old = std::mem::replace(&mut state.hold, hold);
         if old.below.max(hold.below) == Pace::Paused {
             state.paused_at = Some(self.now);
@@ -117,25 +120,20 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace) {
-        self.take_pace(id, pace);
+        self.take_pace(from, id, pace);
         if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
             watch.paced_by = Some(from);
         }
     }
 
-    pub(crate) fn take_pace(&mut self, id: ObjectId, pace: Pace) {
-        match self.objects.get(&id).and_then(|object| object.task) {
-            // An inherited task: its maker's node speaks for it.
-            Some(task)
-                if self
-                    .owned
-                    .get(&task)
-                    .is_some_and(|owned| owned.debug.state.is_some() || pace != Pace::Normal) =>
-            {
-                self.change_task(task, |state| state.reported = Hold { below: pace, result: pace });
-            }
-            Some(_) => {}
-            None => self.set_object_pace(id, pace),
+    pub(crate) fn take_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace) {
+        let Some(task) = self.objects.get(&id).and_then(|object| object.task) else {
+            return self.set_object_pace(id, pace);
+        };
+        // Only its maker speaks for an inherited task. The ref can come round to us again, and its pace with it.
+        let owned = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Inherited(from));
+        if owned.is_some_and(|owned| owned.debug.state.is_some() || pace != Pace::Normal) {
+            self.change_task(task, |state| state.reported = Hold { below: pace, result: pace });
         }
     }
 

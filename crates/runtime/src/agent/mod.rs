@@ -140,6 +140,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Claim { claim, object } => self.arbitrate(from, claim, object),
             AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
             AgentMessage::Mark { job, task, marker, only } => self.take_mark(from, job, task, marker, only),
+            AgentMessage::HeadStart { task, by } => self.take_head_start(task, by),
             AgentMessage::Relend { task, loans } => self.take_relent(from, task, loans),
             AgentMessage::Describe { id, object, route } => self.describe(route, id, object),
         }

@@ -11,7 +11,7 @@ const SLOWDOWN: u32 = 8;
 
 /// How many things go at each pace.
 #[derive(Default)]
-pub struct Tally([u32; 4]);
+pub struct Tally([u32; 5]);
 
 impl Tally {
     pub fn shift(&mut self, from: Pace, to: Pace) {
@@ -20,9 +20,8 @@ impl Tally {
     }
 
     pub fn slowest(&self) -> Pace {
-        let found =
-            [Pace::Paused, Pace::Stopped, Pace::Slow].into_iter().find(|pace| self.0[*pace as usize] > 0);
-        found.unwrap_or_default()
+        let paces = [Pace::Paused, Pace::Stopped, Pace::Sleeping, Pace::Slow];
+        paces.into_iter().find(|pace| self.0[*pace as usize] > 0).unwrap_or_default()
     }
 }
 
@@ -31,7 +30,7 @@ fn counted(pace: Pace, real: Duration) -> Duration {
     match pace {
         Pace::Normal => real,
         Pace::Slow => real / SLOWDOWN,
-        Pace::Stopped | Pace::Paused => Duration::ZERO,
+        Pace::Sleeping | Pace::Stopped | Pace::Paused => Duration::ZERO,
     }
 }
 
@@ -53,7 +52,7 @@ impl PacedTimer {
         match pace {
             Pace::Normal => _ = timers.set(alarm, now.saturating_add(left)),
             Pace::Slow => _ = timers.set(alarm, now.saturating_add(left.saturating_mul(SLOWDOWN))),
-            Pace::Stopped | Pace::Paused => self.left_while_stopped = Some(left),
+            Pace::Sleeping | Pace::Stopped | Pace::Paused => self.left_while_stopped = Some(left),
         }
     }
 }
@@ -64,6 +63,8 @@ pub struct Lag {
     pub pace: Pace,
     since: Duration,
     before: Duration,
+    /// How long an adopted attempt had run before its new launch.
+    pub head_start: Duration,
 }
 
 impl Lag {
@@ -73,7 +74,8 @@ impl Lag {
 
     pub fn at(&self, now: Duration) -> Duration {
         let real = now.saturating_sub(self.since);
-        self.before + real - counted(self.pace, real)
+        self.before
+            + if self.pace == Pace::Sleeping { Duration::ZERO } else { real - counted(self.pace, real) }
     }
 
     pub fn limit(&mut self, most: Duration, now: Duration) {
@@ -81,6 +83,6 @@ impl Lag {
     }
 
     pub fn set_pace(&mut self, pace: Pace, now: Duration) {
-        *self = Self { pace, since: now, before: self.at(now) };
+        *self = Self { pace, since: now, before: self.at(now), ..*self };
     }
 }

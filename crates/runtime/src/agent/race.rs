@@ -69,6 +69,18 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// For how long an attempt would have run by now with no debugger.
+    pub(super) fn undebugged_age(&self, ticket: Ticket) -> Duration {
+        let lag = self.attempt_state(ticket).map(|state| state.lag).unwrap_or_default();
+        (self.now - self.attempts[&ticket].arrived).saturating_sub(lag.at(self.now))
+    }
+
+    pub(super) fn take_head_start(&mut self, task: TaskId, by: Duration) {
+        for id in self.owned.get(&task).into_iter().flat_map(|owned| owned.spec.call.results()) {
+            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().lag.head_start = by);
+        }
+    }
+
     /// When a result would have come with no debugger. That is known only by the clock of the attempt that launched
     /// it, and not for a failure, which may be a cancellation that the pause delayed.
     fn undebugged_arrival(&self, by: Ticket, id: ObjectId) -> Option<Duration> {
@@ -103,6 +115,15 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// With no debugger the wait would have lasted until its timeout too.
+    pub(crate) fn debugger_timed_out(&mut self, key: u64) {
+        let request = self.requests.get(&key);
+        if let Some((by, until)) = request.and_then(|it| Some((it.by, it.debug.0.as_ref()?.ordered_until?))) {
+            let now = self.now;
+            self.change_attempt(by, |state| state.lag.limit(now.saturating_sub(until), now));
+        }
+    }
+
     /// For a wait that has enough results. Replies and returns true, unless a pending one may be ahead of them.
     pub(crate) fn finish_in_order(&mut self, key: u64) -> bool {
         let request = &self.requests[&key];
@@ -117,7 +138,8 @@ impl<H: Host> Runtime<H> {
             let pending = self.is_pending(*id);
             let lag = watch.map(|watch| watch.lag).unwrap_or_default();
             let real = if pending { Some(self.now) } else { watch.and_then(|watch| watch.resolved_at) };
-            let time = real.unwrap_or_default().saturating_sub(lag.at(self.now));
+            let time =
+                real.unwrap_or_default().saturating_add(lag.head_start).saturating_sub(lag.at(self.now));
             hurried |= !pending && watch.is_some_and(|watch| watch.token.is_some());
             // What was ready when the wait began goes in list order, as it does with no debugger.
             order.push((time.max(began), pending && time >= began, index, pending.then_some(lag.pace)));

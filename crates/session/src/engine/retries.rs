@@ -78,6 +78,11 @@ impl Retries {
         }
     }
 
+    /// Whether the attempt has been given up for lost, and so must never move again.
+    pub fn is_lost(&self, who: &Who) -> bool {
+        self.fate(who) == Some(Fate::Lost)
+    }
+
     /// Whether the stop is in work that a retry does again: below a replaced attempt, and not spared.
     pub fn is_stale(&self, stop: &Stop) -> bool {
         // An attempt on the way to a survivor spares nothing else until it is adopted, as it may have ended.

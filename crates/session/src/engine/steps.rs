@@ -30,6 +30,8 @@ pub(super) struct Step {
     involved: BTreeSet<PeerId>,
     /// Peers whose `Left` overtook another peer's word that the step depends on them.
     left_early: BTreeSet<PeerId>,
+    /// Channels that were lost while it was armed. Word that it depended on one may come later.
+    severed: Vec<[PeerId; 2]>,
     followed: Option<u32>,
     dropped: u32,
 }
@@ -64,6 +66,7 @@ impl Step {
             task,
             involved,
             left_early,
+            severed: Vec::new(),
             followed: None,
             dropped: 0,
         }
@@ -231,6 +234,8 @@ impl Engine {
         step.involved.extend(&step.depends);
         if let Some(&peer) = step.depends.iter().find(|peer| self.peers.is_lost(**peer)) {
             self.fail_steps_needing(peer, &format!("{} is lost", self.peers.title(peer)), true);
+        } else {
+            self.fail_if_severed(id);
         }
     }
 
@@ -279,10 +284,17 @@ impl Engine {
     }
 
     pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {
-        let why = format!("{} has lost a connection that the step needed", self.peers.title(one));
-        let between = self.steps.iter().filter(|(_, step)| step.depends.is_superset(&[one, other].into()));
-        for id in between.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.fail_step(id, Error::MachineLost(why.clone()));
+        for id in self.steps.keys().copied().collect::<Vec<_>>() {
+            self.steps.entry(id).and_modify(|step| step.severed.push([one, other]));
+            self.fail_if_severed(id);
+        }
+    }
+
+    fn fail_if_severed(&mut self, id: StepId) {
+        let Some(Step { severed, depends, .. }) = self.steps.get(&id) else { return };
+        if let Some(&[one, _]) = severed.iter().find(|ends| ends.iter().all(|end| depends.contains(end))) {
+            let why = format!("{} has lost a connection that the step needed", self.peers.title(one));
+            self.fail_step(id, Error::MachineLost(why));
         }
     }
 

@@ -115,8 +115,12 @@ impl Engine {
             return self.let_go(from, id);
         };
         if self.retries.is_stale(&stop) {
-            // Ending it would cost it a retry, and something that is adopted may yet want its result.
-            self.let_go(from, id);
+            if self.retries.is_lost(&stop.raw.who) {
+                self.command(from, Command::Discard(id.ticket));
+            } else {
+                // Ending it would cost it a retry, and something that is adopted may yet want its result.
+                self.let_go(from, id);
+            }
             if let Some(step) = stop.step {
                 let why = format!("a task that launched {stop} was lost, and runs again from its start");
                 self.fail_step(step, Error::MachineLost(why));
@@ -168,6 +172,10 @@ impl Engine {
         let stop = Arc::new(stop);
         self.stops.held.insert(key, Held { stop: stop.clone(), moving: None, shown: false });
         self.note_held(&stop);
+        // Word of it was long on the way, and its machine has been reported silent since.
+        if self.peers.is_lost(stop.at().peer) {
+            self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
+        }
         if !unattached {
             return self.show(key, landing);
         }
@@ -263,8 +271,11 @@ impl Engine {
             self.waiters.unqueue(stop.key);
             self.retries.note_resumed(&stop, self.now);
             self.hear(from, Heard::Resumed(stop.key));
-            if !self.stops.lost.contains_key(&stop.key) {
+            if self.stops.lost.remove(&stop.key).is_none() {
                 self.update(Update::Resumed(stop));
+            } else {
+                let detail = format!("{} answers again, and {stop} has run on", self.peers.title(from));
+                self.event(EventKind::MachineBack, Some(stop.task), Some(stop.node.clone()), detail);
             }
         }
     }

@@ -118,3 +118,14 @@ fn a_step_onto_a_task_that_is_already_paused_takes_its_stop_from_the_queue() {
     assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(stop))) if stop.node == "n2"));
     assert!(bench.collect().is_none());
 }
+
+#[test]
+fn a_step_fails_if_it_turns_out_to_have_needed_a_channel_that_was_lost() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let (call, step) = bench.step(&stop, Motion::Follow(None));
+    bench.tell(N2, Notice::LostTouch(N2));
+    assert!(bench.reply(call).is_none());
+    bench.tell(N1, Notice::Progress(step, Progress::Waiting { on: vec![N2], what: String::new() }));
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}

@@ -158,3 +158,35 @@ fn a_resting_node_that_gave_the_session_up_hears_that_it_lives() {
     bench.tell(N2, Notice::LostTouch(N2));
     assert!(matches!(bench.sent()[..], [(N2, Command::List { .. })]));
 }
+
+#[test]
+fn a_stop_that_is_heard_of_after_its_machine_fell_silent_is_reported_lost() {
+    let mut bench = Bench::new();
+    let _watched = bench.stop_at(&[who(1, N2)]);
+    bench.quiet(N2, true);
+    bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Hardcoded, None));
+    assert!(bench.engine.stops().is_empty());
+    assert_eq!(bench.events(), [EventKind::MachineLost, EventKind::MachineLost]);
+}
+
+#[test]
+fn a_resume_that_arrives_after_its_machine_was_reported_lost_is_reported_too() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N2)]);
+    let call = bench.ask(Request::Resume(stop.key));
+    bench.quiet(N2, true);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+    bench.tell(N2, Notice::Resumed(StopId { ticket: who(1, N2).at.ticket, serial: 1 }));
+    assert_eq!(bench.events(), [EventKind::MachineLost, EventKind::MachineBack]);
+}
+
+#[test]
+fn an_attempt_that_pauses_after_it_was_given_up_for_lost_is_ended_and_not_resumed() {
+    let mut bench = Bench::new();
+    let Who { task, place, .. } = who(1, N2);
+    let why = String::new();
+    bench.tell(N1, Notice::Retrying { task, place, failed: 1, on: Some(N2), fate: Fate::Lost, why });
+    bench.sent();
+    bench.tell(N2, paused(&[who(1, N2)], 1, Reason::Hardcoded, None));
+    assert!(matches!(bench.sent()[..], [(N2, Command::Discard(_))]));
+}

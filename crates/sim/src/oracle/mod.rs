@@ -73,8 +73,8 @@ pub struct Oracle {
     completions: BTreeMap<ScriptId, u32>,
     launches: BTreeMap<TaskId, Launch>,
     first_reads: BTreeMap<ObjectId, Duration>,
-    /// What each ref was last read as, and when.
-    values: BTreeMap<ObjectId, (Value, Duration)>,
+    /// What each ref was last read as, by anyone and by each run.
+    values: BTreeMap<(ObjectId, Option<RunId>), Value>,
     /// The latest task that read something it did not expect.
     surprise: String,
 
@@ -266,8 +266,7 @@ impl Oracle {
     pub fn note_read(&mut self, run: RunId, object: ObjectId, outcome: &Outcome, landing: Option<StepId>) {
         self.count("reads checked");
         // After a loss, an adoption gives the refs in a task's arguments the values of the retry's.
-        let is_repeated =
-            |old: &Launch| self.launches.values().any(|new| new.script == old.script && new.at > old.at);
+        let is_repeated = |launch| self.is_repeated(launch);
         let may_be_alias =
             self.has_had_faults() && self.ancestry(run).any(is_repeated) && !self.pauses.touched.is_empty();
         self.check_reader(run, object, landing, may_be_alias);
@@ -276,12 +275,26 @@ impl Oracle {
         }
         self.first_reads.entry(object).or_insert(self.now);
         let Some(value) = outcome.payload().map(Value::of) else { return };
-        let Some((earlier, at)) = self.values.insert(object, (value, self.now)) else { return };
-        // An heir runs a task again if its maker is lost, and only what was lost with it has seen the old value.
-        let was_lost = self.severed.values().any(|severed| *severed + DEADLINE * 4 >= at);
-        if earlier != value && !was_lost {
+        let mut differs = |reader| self.values.insert((object, reader), value).is_some_and(|it| it != value);
+        let (for_itself, for_others) = (differs(Some(run)), differs(None));
+        if for_itself || for_others && !self.may_have_two_owners(object) {
             self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
         }
+    }
+
+    /// An heir runs a returned task again if it loses the maker, and what is left on the maker's side sees the
+    /// other copy. A ref that an adopted task returns may likewise be its old one, or stand for the retry's.
+    fn may_have_two_owners(&self, object: ObjectId) -> bool {
+        let Some(launch) = self.producer_of(object).map(|task| &self.launches[&task]) else { return false };
+        let things = &self.plan.things;
+        let is_returned = things.iter().flat_map(|it| &it.inner).any(|it| things[*it].maker == launch.script);
+        let was_severed = self.severed.values().any(|at| *at >= launch.at);
+        let was_adopted = self.has_had_faults() && self.counts.contains_key("paused tasks adopted");
+        is_returned && (was_severed || was_adopted && self.is_repeated(launch))
+    }
+
+    fn is_repeated(&self, old: &Launch) -> bool {
+        self.launches.values().any(|new| new.script == old.script && new.at > old.at)
     }
 
     pub fn note_surprise(&mut self, run: RunId, what: &str) {

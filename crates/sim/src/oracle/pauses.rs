@@ -101,6 +101,8 @@ impl Oracle {
                 EventKind::MachineLost => self.count("losses reported"),
                 EventKind::Adopted => self.count("paused tasks adopted"),
                 EventKind::BreakpointsKept => self.pauses.last_retry = self.now,
+                // A fault may keep an attach from a part of the job, or from the store.
+                EventKind::Attached if self.last_trouble.is_some_and(|at| self.now < at + HEARD_WITHIN) => {}
                 EventKind::Attached => self.pauses.reached.extend(event.task),
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}

@@ -6,6 +6,7 @@ use hopstep_protocol::debug::{Reason, StepId};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 use hopstep_session::{ArmedStep, Error};
 
+use super::timers::LATENESS;
 use super::{Launch, Oracle, RunId};
 use crate::plan::ScriptId;
 
@@ -14,6 +15,8 @@ pub struct Step {
     /// The session, for as long as it has the step armed.
     armed_in: Option<PeerId>,
     last_armed: Duration,
+    /// The runs that it has moved, or asked to stop.
+    through: Vec<RunId>,
     goal: Goal,
     landings: u32,
     /// When its target was read or ended, after which it cannot be long.
@@ -46,8 +49,33 @@ impl Oracle {
         armed.iter().for_each(|step| self.step(step.id).armed_in = Some(session));
     }
 
-    pub(super) fn steps_were_armed_since(&self, then: Duration) -> bool {
-        self.steps.values().any(|step| step.armed_in.is_some() || step.last_armed + super::DEADLINE > then)
+    pub fn note_step_through(&mut self, step: StepId, run: RunId) {
+        self.step(step).through.push(run);
+    }
+
+    /// Whether a step could be stuck behind a run's race, as its way leads through a task that needs that run.
+    pub(super) fn step_goes_first(&self, run: RunId, slow: ObjectId) -> bool {
+        let since = self.runs[run].wait.since.at;
+        let mut armed =
+            self.steps.values().filter(|step| step.armed_in.is_some() || step.last_armed + LATENESS > since);
+        armed.any(|step| {
+            let mut way: Vec<_> = step.through.iter().map(|run| self.runs[*run].script).collect();
+            match &step.goal {
+                Goal::Line => {}
+                Goal::Child { task, .. } => way.extend(self.launches.get(task).map(|launch| launch.script)),
+                Goal::Reader { objects, .. } if objects.contains(&slow) => return true,
+                Goal::Reader { objects, .. } => way.extend(objects.iter().flat_map(|it| self.may_read(*it))),
+            }
+            self.plan.needs(way, self.runs[run].script)
+        })
+    }
+
+    /// The scripts that have the ref, if it is a task's result. Otherwise all of them.
+    fn may_read(&self, object: ObjectId) -> impl Iterator<Item = ScriptId> {
+        let maker = self.producer_of(object).map(|task| self.launches[&task].script);
+        let has_it =
+            move |id: &ScriptId| maker.is_none_or(|it| self.plan.makers_for(*id).any(|other| other == it));
+        (0..self.plan.scripts.len()).filter(has_it)
     }
 
     pub fn note_chosen_child(&mut self, step: StepId, task: TaskId) {
@@ -59,7 +87,7 @@ impl Oracle {
         self.step(step).goal = Goal::Child { task, fresh: false };
     }
 
-    fn producer_of(&self, result: ObjectId) -> Option<TaskId> {
+    pub(super) fn producer_of(&self, result: ObjectId) -> Option<TaskId> {
         let (task, Launch { script, .. }) = self.launches.range(..=result.0).next_back()?;
         (0..self.plan.scripts[*script].options.returns)
             .any(|index| task.result(index) == result)
@@ -102,6 +130,7 @@ impl Oracle {
             |step: &&Step| matches!(&step.goal, Goal::Reader { objects, .. } if objects.contains(&object));
         // A result that two steps ask for goes to one, and the other keeps the task's other results.
         let is_contested = self.steps.values().filter(follows_it).count() > 1;
+        let is_one_copy = !may_be_alias && !self.may_have_two_owners(object);
         let mut late = None;
         for (id, step) in &mut self.steps {
             let Goal::Reader { objects, producer, .. } = &step.goal else { continue };
@@ -115,7 +144,7 @@ impl Oracle {
             // Of a task that was launched twice, only the results for its newest owner are followed.
             if objects.contains(&object)
                 && !is_contested
-                && !may_be_alias
+                && is_one_copy
                 && producer.is_none_or(|it| {
                     objects.len() as u32 == self.plan.scripts[self.runs[it].script].options.returns
                 })

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::TaskId;
+use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
-use super::{Moment, Oracle, RunId};
-use crate::plan::{BRIEF, GENEROUS, Op, ScriptId};
+use super::{Moment, Oracle, Run, RunId};
+use crate::plan::{Audience, BRIEF, GENEROUS, LONG_RACER, Op, ScriptId};
 
 /// What late messages can add to a timeout.
-const LATENESS: Duration = Duration::from_secs(1);
+pub(super) const LATENESS: Duration = Duration::from_secs(1);
 
 /// A run's latest `get` or `wait`.
 #[derive(Default)]
@@ -53,11 +53,17 @@ impl Oracle {
         }
     }
 
+    fn marking_session(&self, script: ScriptId) -> Option<PeerId> {
+        let Audience::Marked(index) = self.plan.scripts[script].audience else { return None };
+        self.sessions.keys().nth(index).copied()
+    }
+
     pub(super) fn check_timers(&mut self) {
         let is_late = |since: Moment, timeout: Duration, script| {
             let is_exempt = !timeout.is_zero() && self.pauses.touched.contains(&script);
             // Setting up for a session that has gone silent counts as the debugger's time.
-            let is_troubled = self.last_trouble.is_some_and(|at| at + GENEROUS > since.at);
+            let is_troubled = self.last_trouble.is_some_and(|at| at + GENEROUS > since.at)
+                || self.marking_session(script).is_some_and(|it| self.silent_since.contains_key(&it));
             !is_exempt && !is_troubled && self.now > since.at + timeout + LATENESS
         };
         for &id in &self.live {
@@ -71,14 +77,22 @@ impl Oracle {
         }
     }
 
-    pub fn check_race(&mut self, run: RunId, fast: ScriptId, fast_won: bool) {
+    pub fn check_race(&mut self, run: RunId, slow: ObjectId, fast: ScriptId, fast_won: bool) {
         if self.pauses.touched.contains(&fast) {
             self.count("races over a paused task");
         }
-        // A step goes first, where it would be stuck behind the race.
-        let was_stepped = !self.steps.is_empty() && self.steps_were_armed_since(self.runs[run].wait.since.at);
-        let was_cancelled = self.plan.scripts[fast].completions.is_none();
-        if !fast_won && !was_stepped && !was_cancelled && !self.has_had_faults() {
+        let Run { started, peer, .. } = self.runs[run];
+        // The short task may wait for its code from a client that has gone.
+        let is_client = |peer: &PeerId| peer.is_guest() && !self.sessions.contains_key(peer);
+        let is_late_by_faults = self.troubled - started.troubled > LONG_RACER / 2
+            || self.evicted.contains(&peer)
+            || self.silent_since.keys().any(is_client);
+        if fast_won {
+        } else if self.step_goes_first(run, slow) {
+            self.count("races that a step decided");
+        } else if is_late_by_faults {
+            self.count("races that a fault decided");
+        } else {
             self.broken("a pause decides no race", self.name(run));
         }
     }

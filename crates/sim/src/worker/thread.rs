@@ -61,7 +61,11 @@ impl Thread {
     }
 
     pub fn busy_until(&self) -> Option<Duration> {
-        if let (State::Busy(until), true) = (&self.state, self.has_slot) { Some(*until) } else { None }
+        if let (State::Busy(until), true) = (&self.state, self.has_slot || self.trace.is_sleeping) {
+            Some(*until)
+        } else {
+            None
+        }
     }
 }
 
@@ -82,6 +86,9 @@ impl Turn<'_> {
     }
 
     pub fn advance(&mut self) {
+        if self.thread.busy_until().is_some_and(|until| until <= self.cx.now) {
+            self.set_sleeping(false);
+        }
         while self.thread.has_slot {
             match std::mem::replace(&mut self.thread.state, State::Ready) {
                 State::Ready => self.step(),
@@ -241,9 +248,9 @@ impl Turn<'_> {
                     self.cx.oracle.check_timed_out_wait(run);
                 }
             }
-            (Op::Race { fast, .. }, Reply::Ready(ready)) => {
+            (Op::Race { slow, fast }, Reply::Ready(ready)) => {
                 let fast = self.cx.plan.things[self.script().vars[fast]].maker;
-                self.cx.oracle.check_race(run, fast, ready == [1]);
+                self.cx.oracle.check_race(run, self.thread.vars[slow], fast, ready == [1]);
             }
             (op, reply) => self.cx.oracle.broken("answers are right", format!("{op:?} got {reply:?}")),
         }

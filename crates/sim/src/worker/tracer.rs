@@ -1,8 +1,8 @@
 //! The tracer, as far as the agent and the session can tell: it sends what the real one sends, in that order.
 
 use hopstep_protocol::debug::{
-    Answer, Candidate, Frame, FromTracer, LaunchDebug, Location, Motion, Paused, Progress, Reason, StepError,
-    StepId, StopId, Target, ToTracer,
+    Answer, Candidate, Frame, FromTracer, LaunchDebug, Location, Motion, Pace, Paused, Progress, Reason,
+    StepError, StepId, StopId, Target, ToTracer,
 };
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 
@@ -20,6 +20,8 @@ pub struct Trace {
     arming: Option<(StepId, bool)>,
     following: Vec<StepId>,
     held: Vec<Candidate>,
+    /// It was paused in the middle of its work, which stands for a sleep and so goes on.
+    pub is_sleeping: bool,
 }
 
 #[derive(Default)]
@@ -126,6 +128,7 @@ impl Turn<'_> {
     fn depart(&mut self, motion: Motion, step: StepId) {
         let ticket = self.thread.ticket;
         self.thread.trace.arming = None;
+        self.cx.oracle.note_step_through(step, self.thread.run);
         let mut follow = |object: Option<ObjectId>| {
             self.thread.trace.arming = Some((step, true));
             self.cx.oracle.note_follow(step, self.thread.run, object);
@@ -188,6 +191,7 @@ impl Turn<'_> {
     }
 
     fn halt(&mut self, step: StepId, reason: Reason) {
+        self.cx.oracle.note_step_through(step, self.thread.run);
         if let Some(stop) = self.thread.trace.stop.clone() {
             self.cx.oracle.note_landing(self.thread.run, step, &reason, false);
             return self.process.report(FromTracer::Paused(Paused { reason, step: Some(step), ..stop }));
@@ -197,6 +201,14 @@ impl Turn<'_> {
             self.thread.trace.mode = Mode::Halt(Some(step), reason);
         } else {
             self.pause(reason, Some(step));
+            self.set_sleeping(matches!(self.thread.state, State::Busy(_)));
+        }
+    }
+
+    pub(super) fn set_sleeping(&mut self, is_sleeping: bool) {
+        if std::mem::replace(&mut self.thread.trace.is_sleeping, is_sleeping) != is_sleeping {
+            let pace = if is_sleeping { Pace::Sleeping } else { Pace::Normal };
+            self.process.report(FromTracer::Pace { ticket: self.thread.ticket, pace });
         }
     }
 
@@ -245,6 +257,7 @@ impl Turn<'_> {
         self.thread.trace.arming = None;
         self.cx.oracle.note_resumed(self.thread.run);
         self.process.report(FromTracer::Resumed(paused.stop));
+        self.set_sleeping(false);
         true
     }
 

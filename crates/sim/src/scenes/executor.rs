@@ -1,23 +1,19 @@
-//! Rare orders of events that a seed once found, played to one node by hand, as seeds drift with the code.
+//! A node that runs paused tasks.
 
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Paused, Progress, Reason,
+    AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Pace, Paused, Progress, Reason,
     SessionRoute, StepId, StopId, ToTracer,
 };
 use hopstep_protocol::peer::{Message, Run};
-use hopstep_protocol::worker::{Ending, FromWorker, ToWorker};
-use hopstep_protocol::{Blob, BlobId, Call, Function, JobId, Mint, PeerId, Spec, WorkerId};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
+use hopstep_protocol::{Blob, JobId, Mint, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
+use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
 use crate::host::SimHost;
 use crate::value::Value;
-
-const NODE: PeerId = PeerId::node(1);
-const CLIENT: PeerId = PeerId::guest(0xa1);
-const SESSION: PeerId = PeerId::guest(0xe1);
-const CODE: BlobId = BlobId([1; 16]);
 
 struct Scene {
     node: Runtime<SimHost>,
@@ -29,18 +25,14 @@ impl Scene {
         let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
         let mut node = Runtime::new(settings, SimHost::new(NODE, NODE));
         let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
+        node.on_member(&the_node());
         node.on_message(CLIENT, Message::Blob(code));
         Self { node, tasks: Mint::new(CLIENT, WorkerId::CLIENT) }
     }
 
     fn send_a_marked_task(&mut self) {
-        let (task, function) = (self.tasks.task(1), Function { group: CODE, index: 0 });
-        let (args, deps, options) = Default::default();
-        let spec = Spec {
-            call: Call { task, code: CODE, function, args, deps, options },
-            job: JobId(task),
-            depth: 0,
-        };
+        let task = self.tasks.task(1);
+        let spec = Spec { call: call(task), job: JobId(task), depth: 0 };
         let marker = Some(Box::new(Marker::new(SessionRoute { session: SESSION, via: NODE })));
         let run = Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: Vec::new(), marker };
         self.node.on_message(CLIENT, Message::Run(run));
@@ -50,11 +42,8 @@ impl Scene {
     fn pause_a_task(&mut self) -> (WorkerId, StopId) {
         self.send_a_marked_task();
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
-        let offered = self.node.host.told.iter().find_map(|(worker, message)| match message {
-            ToWorker::Run(offer) => Some((*worker, offer.ticket)),
-            _ => None,
-        });
-        let (worker, ticket) = offered.expect("the task is offered");
+        let (worker, ticket) = self.offered();
+        self.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
         let stop = StopId { ticket, serial: 1 };
         let paused =
             Paused { stop, reason: Reason::Hardcoded, step: None, frames: Vec::new(), args: String::new() };
@@ -63,14 +52,36 @@ impl Scene {
         (worker, stop)
     }
 
+    fn offered(&self) -> (WorkerId, Ticket) {
+        let offered = self.node.host.told.iter().find_map(|(worker, message)| match message {
+            ToWorker::Run(offer) => Some((*worker, offer.ticket)),
+            _ => None,
+        });
+        offered.expect("a task is offered")
+    }
+
+    fn worker_says(&mut self, worker: WorkerId, message: FromWorker) {
+        self.node.on_worker(worker, message);
+        self.node.settle();
+    }
+
+    fn returns(&mut self, worker: WorkerId, ticket: Ticket) {
+        let ending = Ending::Returned([Value::plain(0).pickle(Vec::new(), false)].into_iter().collect());
+        self.worker_says(worker, FromWorker::Finished { ticket, ending });
+    }
+
+    fn pass(&mut self, until: Duration) {
+        self.node.set_time(until);
+        self.node.settle();
+    }
+
     fn command(&mut self, command: Command) {
         self.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
         self.node.settle();
     }
 
     fn tracer_says(&mut self, worker: WorkerId, message: FromTracer) {
-        self.node.on_worker(worker, FromWorker::Debug(Box::new(message)));
-        self.node.settle();
+        self.worker_says(worker, FromWorker::Debug(Box::new(message)));
     }
 
     fn notices(&self) -> impl Iterator<Item = &Notice> {
@@ -118,8 +129,7 @@ fn a_replaced_attempt_is_woken_by_nothing_until_its_node_has_a_lease() {
     assert!(orders.is_empty(), "{orders:?}");
 
     scene.node.host.has_lease = true;
-    scene.node.set_time(Duration::from_secs(1));
-    scene.node.settle();
+    scene.pass(SECOND);
     let orders = scene.orders();
     assert!(matches!(orders[0], ToWorker::Interrupt(ticket) if ticket == stop.ticket), "{orders:?}");
 }
@@ -146,8 +156,7 @@ fn a_step_fails_if_its_task_ends_and_its_worker_exits_before_the_tracer_has_it()
     scene.command(Command::Disarm(StepId(1)));
     scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(2) });
     scene.tracer_says(worker, FromTracer::Resumed(stop));
-    let ending = Ending::Returned([Value::plain(0).pickle(Vec::new(), false)].into_iter().collect());
-    scene.node.on_worker(worker, FromWorker::Finished { ticket: stop.ticket, ending });
+    scene.returns(worker, stop.ticket);
     scene.node.on_worker_exit(worker, "killed");
     scene.node.settle();
     assert!(
@@ -171,4 +180,31 @@ fn marked_work_is_not_unmarked_on_the_judgement_of_a_node_with_no_lease() {
         }
         assert!(scene.offers_a_task_by(61));
     }
+}
+
+#[test]
+fn a_task_that_fell_behind_in_a_wait_that_timed_out_gets_its_result_in_the_next() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    let (by, child) = (stop.ticket, Mint::new(NODE, worker).task(1));
+    let get = |request| {
+        let (objects, timeout) = (vec![child.result(0)], Some(SECOND));
+        FromWorker::Get(Waiting { by, request, objects, timeout, aside: false, marking: false })
+    };
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    scene.worker_says(worker, FromWorker::Launch(Launch { by, call: call(child), debug: None }));
+    scene.worker_says(worker, get(1));
+    let (childs_worker, childs_ticket) = scene.offered();
+    scene.worker_says(childs_worker, FromWorker::Started(childs_ticket));
+    scene.tracer_says(worker, FromTracer::Pace { ticket: by, pace: Pace::Stopped });
+    scene.pass(SECOND);
+    scene.tracer_says(worker, FromTracer::Pace { ticket: by, pace: Pace::Normal });
+
+    scene.worker_says(worker, get(2));
+    scene.pass(SECOND * 3 / 2);
+    scene.returns(childs_worker, childs_ticket);
+    let orders = scene.orders();
+    let is_answer =
+        |order: &ToWorker| matches!(order, ToWorker::Reply { request: 2, reply: Reply::Got(_), .. });
+    assert!(orders.iter().any(is_answer), "{orders:?}");
 }

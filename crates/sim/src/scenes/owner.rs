@@ -1,0 +1,103 @@
+//! A client whose task has returned the ref of a child that is still running.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Debug, Pace};
+use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Resolved, Verdict};
+use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
+use hopstep_protocol::{Failure, JobId, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
+use hopstep_runtime::{Runtime, Settings};
+
+use super::{CLIENT, NODE, SECOND, call, the_node};
+use crate::host::SimHost;
+use crate::value::Value;
+
+struct Scene {
+    client: Runtime<SimHost>,
+    heirloom: ObjectId,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+        let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+        client.on_member(&the_node());
+        let [task, child] = [CLIENT, NODE].map(|origin| Mint::new(origin, WorkerId::CLIENT).task(1));
+        let launch = Launch { by: Ticket::CLIENT, call: call(task), debug: None };
+        client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
+        client.settle();
+
+        let (heirloom, spec) =
+            (child.result(0), Box::new(Spec { call: call(child), job: JobId(task), depth: 1 }));
+        let state = HeirloomState::Pending { spec, attempt: 1, debug: Default::default() };
+        let estate = Estate { heirlooms: vec![Heirloom { object: heirloom, state }], ..Estate::default() };
+        let verdict =
+            Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![heirloom], false))].into());
+        client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
+        client.settle();
+        client.host.sent.clear();
+        Self { client, heirloom }
+    }
+
+    /// The client begins a `get` of the child's result, for a second.
+    fn get(&mut self, marking: bool) {
+        let (by, objects, timeout) = (Ticket::CLIENT, vec![self.heirloom], Some(SECOND));
+        let waiting = Waiting { by, request: 1, objects, timeout, aside: false, marking };
+        self.client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
+        self.client.settle();
+    }
+
+    fn hear_pace(&mut self, from: PeerId, pace: Pace) {
+        let message = AgentMessage::Pace { object: self.heirloom, pace };
+        self.client.on_message(from, Message::Debug(Box::new(Debug::Agent(message))));
+    }
+
+    fn reply_by(&mut self, time: Duration) -> Option<&Reply> {
+        self.client.set_time(time);
+        self.client.settle();
+        let mut told = self.client.host.told.iter();
+        told.find_map(
+            |(_, message)| if let ToWorker::Reply { reply, .. } = message { Some(reply) } else { None },
+        )
+    }
+}
+
+#[test]
+fn with_no_pause_the_get_times_out() {
+    let mut scene = Scene::new();
+    scene.get(true);
+    assert!(matches!(scene.reply_by(SECOND), Some(Reply::TimedOut)));
+}
+
+#[test]
+fn a_hold_that_waited_out_a_stall_stops_a_timer_that_is_due() {
+    let mut scene = Scene::new();
+    scene.get(true);
+    scene.client.set_time(2 * SECOND);
+    scene.hear_pace(NODE, Pace::Paused);
+    assert!(scene.reply_by(2 * SECOND).is_none());
+}
+
+#[test]
+fn a_pace_that_comes_round_from_another_node_starts_no_timer() {
+    let mut scene = Scene::new();
+    scene.get(true);
+    scene.hear_pace(NODE, Pace::Paused);
+    scene.hear_pace(PeerId::node(2), Pace::Normal);
+    scene.client.settle();
+    assert!(scene.reply_by(2 * SECOND).is_none());
+}
+
+#[test]
+fn an_heir_runs_a_call_whose_maker_has_lost_one_of_its_refs() {
+    let mut scene = Scene::new();
+    scene.get(false);
+    let value = Resolved { outcome: Outcome::Failed(Failure::Lost, "ref 1 is lost".into()), arbiter: None };
+    scene
+        .client
+        .on_message(NODE, Message::Value { object: scene.heirloom, value, estate: Estate::default() });
+    assert!(scene.reply_by(Duration::ZERO).is_none());
+    let is_rerun =
+        |message: &Message| matches!(message, Message::Run(run) if run.spec.call.task == scene.heirloom.0);
+    assert!(scene.client.host.sent.iter().any(|(_, message)| is_rerun(message)));
+}
