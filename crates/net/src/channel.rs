@@ -45,6 +45,13 @@ pub(crate) struct Segment {
     pub introduce: bool,
 }
 
+impl Segment {
+    /// Whether, with no chunk, it says nothing but how far its sender has read.
+    pub fn only_acknowledges(&self) -> bool {
+        !self.ping && !self.pong && self.gap.is_none()
+    }
+}
+
 /// The peer acknowledged what was never sent, or its batch is over the limit.
 #[derive(Debug)]
 pub(crate) struct Violation;

@@ -25,6 +25,15 @@ pub(crate) enum Frame {
     Reply(u64),
 }
 
+impl Frame {
+    /// A bare acknowledgement gets none, which would be one more packet for every exchange on a quiet link.
+    /// If it is lost, a ping follows, and the answer to that does get one.
+    pub fn needs_receipt(&self, body: &[u8]) -> bool {
+        !matches!(self, Self::Packet(Packet { signal: Signal::Segment(segment), .. })
+            if body.is_empty() && segment.only_acknowledges())
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Packet {
     pub from: Place,

@@ -161,8 +161,10 @@ impl Link {
         }
         self.heard = now;
         if let Some((frame, body)) = content {
-            self.received = self.received.wrapping_add(1);
-            self.owes_receipt = true;
+            if frame.needs_receipt(&body) {
+                self.received = self.received.wrapping_add(1);
+                self.owes_receipt = true;
+            }
             self.used = now;
             if matches!(frame, Frame::Ping) && self.backlog() < MAX_BACKLOG_BYTES {
                 self.append(None, &[]);
@@ -305,9 +307,11 @@ impl Links {
         let before = link.outbox.len();
         link.append(Some(frame), body);
         self.bytes_sent += (link.outbox.len() - before) as u64;
-        link.sent = link.sent.wrapping_add(1);
         link.used = self.now;
-        link.waiting_since.get_or_insert(self.now);
+        if frame.needs_receipt(body) {
+            link.sent = link.sent.wrapping_add(1);
+            link.waiting_since.get_or_insert(self.now);
+        }
         if link.backlog() >= WRITE_AT_BYTES {
             link.write();
         } else if !std::mem::replace(&mut link.dirty, true) {

@@ -69,6 +69,7 @@ impl Net {
     ) -> Result<Self, Error> {
         let guest = Guest::new(cluster.nodes.clone(), credential.clone(), kind);
         let mut net = Self::new(guest.me, Side::Guest(guest));
+        net.shared.peers.is_session = kind == GuestKind::Session;
         let listed = cluster.nodes.iter().find(|node| Some(node.name.as_str()) == preferred);
         net.connect(listed.map(|node| node.address.as_str()), CONNECT_WITHIN).await?;
         if let Some(name) = preferred.filter(|_| listed.is_none()) {
@@ -218,6 +219,11 @@ impl Net {
     /// Starts or stops probing a peer, for `Suspected` and `Recovered`.
     pub fn watch(&mut self, peer: PeerId, on: bool) {
         self.shared.peers.watch(peer, on);
+    }
+
+    /// While nothing depends on a guest, it is pinged only once a minute. This ends with its channel.
+    pub fn set_idle(&mut self, guest: PeerId, idle: bool) {
+        self.shared.peers.set_idle(guest, idle);
     }
 
     /// For a node: a change of membership, its own included. Its guests are told.

@@ -50,6 +50,10 @@ impl Host for NodeHost {
         self.net.route_hint(guest, via);
     }
 
+    fn set_idle(&mut self, peer: PeerId, idle: bool) {
+        self.net.set_idle(peer, idle);
+    }
+
     fn route_to(&self, guest: PeerId) -> Option<PeerId> {
         self.net.route_to(guest)
     }

@@ -26,6 +26,9 @@ pub trait Host {
         None
     }
 
+    /// Whether nothing here depends on this peer, so that its silence need not be noticed soon.
+    fn set_idle(&mut self, _peer: PeerId, _idle: bool) {}
+
     /// Whose credential a guest that has sent us something holds.
     fn identity(&self, guest: PeerId) -> Option<Identity>;
 

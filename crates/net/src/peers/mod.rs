@@ -34,6 +34,8 @@ struct Peer {
     /// Whether it is listed in `Peers::dirty`.
     dirty: bool,
     quiet: bool,
+    /// Nothing here depends on it.
+    idle: bool,
     watched_since: Option<Duration>,
     suspected: bool,
     /// Nothing listens at its address.
@@ -54,6 +56,8 @@ pub(crate) struct Peers {
     pub here: Place,
     pub moves: u32,
     pub has_majority: bool,
+    /// A session watches the nodes that it depends on, and leaves the hundreds of others alone.
+    pub is_session: bool,
     /// When this peer last had reason to think that it is itself cut off.
     doubted_self: Duration,
     pub batches_sent: u64,
@@ -80,6 +84,7 @@ impl Peers {
             here: Place::node(me),
             moves: 0,
             has_majority: true,
+            is_session: false,
             doubted_self: Duration::ZERO,
             batches_sent: 0,
             batches_received: 0,
@@ -323,6 +328,13 @@ impl Peers {
         if let Some(peer) = self.table.get_mut(&id) {
             peer.watched_since = on.then(|| peer.watched_since.unwrap_or(self.now));
             peer.suspected &= on;
+        }
+    }
+
+    pub fn set_idle(&mut self, id: PeerId, idle: bool) {
+        if let Some(peer) = self.table.get_mut(&id) {
+            // Its silence counts from now.
+            (peer.idle, peer.channel.heard) = (idle, self.now);
         }
     }
 

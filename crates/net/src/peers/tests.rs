@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::limits::GRACE;
-use hopstep_protocol::{PeerId, wire};
+use hopstep_protocol::{Identity, PeerId, Role, wire};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::rngs::StdRng;
@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use super::Peers;
 use crate::channel::CHUNK_BYTES;
 use crate::event::Event;
-use crate::frame::{self, Frame, Packet};
+use crate::frame::{self, Frame, Packet, Signal};
 
 /// The life of the channel as its sender's driver counts them, the number within it, the sender's `voided`,
 /// and some padding.
@@ -207,6 +207,37 @@ fn a_guest_that_was_never_reached_is_given_up_only_after_the_grace_time_in_touch
     assert!(!is_lost_within(4 * GRACE, false));
     assert!(!is_lost_within(GRACE - Duration::from_secs(1), true));
     assert!(is_lost_within(Duration::from_secs(1), true));
+}
+
+#[test]
+fn a_resting_node_and_its_session_ping_once_a_minute() {
+    let (node, guest) = (IDS[0], PeerId::guest(7));
+    let (mut ours, mut session) = (Peers::new(node), Peers::new(guest));
+    (session.is_session, session.here.node) = (true, node);
+    wire::encode(&0, session.open_batch(node).unwrap());
+    let identity = Some(Identity { user: "ada".into(), role: Role::Engineer });
+    let mut pings_within = |seconds, idle| {
+        ours.set_idle(guest, idle);
+        let mut pings = 0;
+        let mut count = |it: &Packet| pings += u32::from(matches!(it.signal, Signal::Segment(it) if it.ping));
+        for _ in 0..seconds * 10 {
+            for peers in [&mut ours, &mut session] {
+                peers.now += Duration::from_millis(100);
+                peers.on_tick(true);
+            }
+            ours.transmit(|packet, body| {
+                count(&packet);
+                session.on_packet(packet, Bytes::copy_from_slice(body));
+            });
+            session.transmit(|packet, body| {
+                count(&packet);
+                ours.on_packet(Packet { identity: identity.clone(), ..packet }, Bytes::copy_from_slice(body));
+            });
+        }
+        assert!(ours.take_event(|event| matches!(event, Event::Lost(_))).is_none());
+        pings
+    };
+    assert_eq!([pings_within(31, false), pings_within(150, true), pings_within(31, false)], [10, 2, 10]);
 }
 
 proptest! {

@@ -43,14 +43,15 @@ impl Peers {
         if !steady || !self.has_majority {
             self.doubted_self = now;
         }
-        let keep_all_alive = self.here.peer.is_guest() || !self.has_majority;
+        let ping_nodes_for = self.ping_nodes_for();
         let suspect_after = if steady { SUSPECT_AFTER } else { SUSPECT_AFTER + BENEFIT_OF_DOUBT };
         let mut findings = Findings::default();
         let (mut lost, mut strayed) = (Vec::new(), Vec::new());
         let (mut heard, mut silent, mut is_news) = (0, 0, false);
         for (&id, peer) in &mut self.table {
             let waited = peer.channel.waited(now);
-            let is_overdue = waited >= Some(GRACE) || id.is_guest() && now - peer.channel.heard >= GRACE;
+            let is_overdue =
+                waited >= Some(GRACE) || id.is_guest() && !peer.idle && now - peer.channel.heard >= GRACE;
             // A guest that we have never reached would not learn that it was given up, so be sure of it.
             let is_stranger = id.is_guest() && peer.channel.peer_epoch == 0;
             if is_overdue && !(is_stranger && now - self.doubted_self < GRACE) {
@@ -58,7 +59,7 @@ impl Peers {
                 continue;
             }
             peer.channel.on_tick(now);
-            if peer.is_ping_due(id, keep_all_alive, now) {
+            if peer.is_ping_due(id, ping_nodes_for, now) {
                 peer.channel.ping();
                 strayed.extend((id.is_guest() && waited >= Some(DOUBT_ROUTE_AFTER)).then_some(id));
             }
@@ -101,18 +102,30 @@ impl Peers {
         self.hints.retain(|_, (_, heard)| now - *heard < HINT_LIFE);
         findings
     }
+
+    /// How long after its last data the channel to a node is kept alive.
+    fn ping_nodes_for(&self) -> Duration {
+        if self.is_session {
+            Duration::ZERO
+        } else if self.here.peer.is_guest() || !self.has_majority {
+            Duration::MAX
+        } else {
+            DORMANT_AFTER
+        }
+    }
 }
 
 impl Peer {
-    fn is_ping_due(&self, id: PeerId, keep_all_alive: bool, now: Duration) -> bool {
+    fn is_ping_due(&self, id: PeerId, ping_nodes_for: Duration, now: Duration) -> bool {
         let channel = &self.channel;
         let since_ping = now - channel.pinged;
         match channel.waited(now) {
             Some(waited) if waited >= SUSPECT_AFTER => since_ping >= SLOW_PROBE_EVERY,
             Some(waited) => waited.min(since_ping) >= PROBE_EVERY,
             None if self.watched_since.is_some() => since_ping >= PROBE_EVERY,
+            None if self.idle => now - channel.heard >= DORMANT_AFTER,
             None => {
-                let awake = keep_all_alive || id.is_guest() || now - channel.used < DORMANT_AFTER;
+                let awake = id.is_guest() || now - channel.used < ping_nodes_for;
                 awake && now - channel.heard >= KEEP_ALIVE_AFTER
             }
         }

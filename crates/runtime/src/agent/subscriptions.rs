@@ -51,6 +51,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn subscribe(&mut self, route: SessionRoute) -> bool {
         if let Some(subscription) = self.agent.sessions.get_mut(&route.session) {
             if std::mem::take(&mut subscription.is_resting) {
+                self.host.set_idle(route.session, false);
                 self.notify(route.session, Notice::Subscribe);
             }
             return true;
@@ -120,6 +121,7 @@ impl<H: Host> Runtime<H> {
             && self.tasks_where(|owned| owned.debug.session() == Some(session)).is_empty();
         if let Some(subscription) = self.agent.sessions.get_mut(&session).filter(|_| is_unused) {
             (subscription.config, subscription.is_resting, subscription.rest_unheard) = (None, true, true);
+            self.host.set_idle(session, true);
             self.notify(session, Notice::Resting);
         }
     }
