@@ -23,7 +23,7 @@ from faultrun import outside, record, verdict
 from faultrun.conductor import Conductor
 from faultrun.history import History
 from faultrun.machines import Machines, can_make_namespaces
-from faultrun.schedule import draw_episodes, with_the_leader
+from faultrun.schedule import draw_episodes, with_crashes, with_the_leader
 from faultrun.users import LIGHT, SATURATING
 
 SHOWN_OF_A_RULE = 5
@@ -62,6 +62,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--engineers", type=int, default=8)
     parser.add_argument("--saturate", action="store_true", help="keep every slot busy")
     parser.add_argument("--leader", action="store_true", help="harm the leader with every fault")
+    parser.add_argument("--crashes", action="store_true", help="kill workers between faults")
     parser.add_argument("--loopback", action="store_true", help="use no namespaces, even as root")
     parser.add_argument("--dir", type=Path, help="where each seed's record and logs are kept")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge an earlier run")
@@ -94,6 +95,8 @@ def main() -> bool:
         episodes = draw_episodes(seed, options.episodes, machines.names, routed)
         if options.leader:
             episodes = with_the_leader(seed, episodes, routed)
+        if options.crashes:
+            episodes = with_crashes(seed, episodes, machines.names)
         load = SATURATING if options.saturate else LIGHT
         Conductor(machines, seed).play(episodes, options.engineers, load)
         return True

@@ -81,6 +81,11 @@ def copy_in_a_job_that_was_retried_before(d):
     d.task_row(d.during, task="a copy", mark="start")
 
 
+def start_elsewhere(d, how, **when):
+    d.fault(how, "n3", **when)
+    d.task_row(d.during, task="a copy", mark="start", node="n3")
+
+
 def time_out_behind(d, node):
     d.fault("freeze", node, after=-0.5)
     d.add("timeout", d.during, role="client")
@@ -176,6 +181,8 @@ DOCTORINGS = {
         lambda d: copy_after(d, "kill", "n0"),
         lambda d: copy_after(d, "freeze", d.pause.actor, whom="engineer"),
         copy_in_a_job_that_was_retried_before,
+        lambda d: start_elsewhere(d, "freeze"),
+        lambda d: start_elsewhere(d, "kill", after=-1),
     ],
     "callers_of_a_paused_task_wait": [
         lambda d: d.add("timeout", d.during, role="client"),
@@ -194,6 +201,8 @@ DOCTORINGS = {
     "only_harmed_nodes_are_lost": [
         lambda d: (d.fault("kill", "n0"), d.add("lost", d.during, node="n1")),
         lambda d: (d.fault("stall", "n1"), d.add("lost", d.during, node="n1")),
+        lambda d: (d.fault("crash", "n1"), d.add("lost", d.during, node="n1")),
+        lambda d: (d.fault("link", "n1", "n2"), d.add("lost", d.during, node="n1")),
     ],
     "a_replaced_attempt_runs_no_further": [zombie],
     "a_dead_debuggers_saved_job_resumes": [paused_for_ever],
@@ -214,6 +223,7 @@ ALLOWED = [
     lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n0 is lost")),
     lambda d: (d.add("event", d.during, event="breakpoints_dropped"), d.add("missed", d.during)),
     lambda d: expire(d, frozen_for=18),
+    lambda d: start_elsewhere(d, "freeze", after=-1),
     lambda d: time_out_behind(d, "n5"),
     lambda d: restart_after_killing(d, "n0"),
     lambda d: cancel(d, told=True, ends_get=False),

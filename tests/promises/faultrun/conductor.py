@@ -85,6 +85,9 @@ class Conductor:
     def _harm(self, fault: Fault, names: list[str]) -> Callable[[], object]:
         """Does the harm, and returns its cure. A link's other end is added to `names`."""
         machines, name = self.machines, names[0]
+        if fault.how == "crash":
+            machines.kill_workers(name)
+            return lambda: None
         if fault.how in ("freeze", "stall"):
             group = [(machines.processes | self.users.actors)[name] for name in names]
             for process in group:

@@ -11,6 +11,8 @@ import subprocess
 import urllib.request
 from pathlib import Path
 
+import psutil
+
 from support import HOPSTEP, environment, eventually, run_hopstep
 
 DESK = "desk"
@@ -141,6 +143,11 @@ class Machines:
     def signal(self, names: list[str], number: signal.Signals) -> None:
         for name in names:
             send(self.processes[name], number)
+
+    def kill_workers(self, name: str) -> None:
+        for process in psutil.Process(self.processes[name].pid).children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
 
     def back_up(self, name: str) -> None:
         shutil.rmtree(self.folder / f"{name}.old", ignore_errors=True)

@@ -65,6 +65,13 @@ def draw_episodes(seed: int, count: int, nodes: list[str], routed: bool) -> list
     return episodes[:count]
 
 
+def with_crashes(seed: int, episodes: list[Episode], nodes: list[str]) -> list[Episode]:
+    """Before each episode, kills the workers of a node that itself lives on."""
+    draw = random.Random(seed)
+    crashes = (Episode((Fault("crash", draw.choice(nodes)),), 0) for _ in episodes)
+    return [episode for pair in zip(crashes, episodes, strict=True) for episode in pair]
+
+
 def with_the_leader(seed: int, episodes: list[Episode], routed: bool) -> list[Episode]:
     """Adds a fault of the control group's leader to each episode that harms one machine."""
     draw = random.Random(seed)

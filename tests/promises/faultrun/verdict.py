@@ -24,6 +24,7 @@ RACE = 2.0
 MOST_ATTEMPTS = 20
 """More than the longest outage can explain, at one for each timeout."""
 READS = ("get", "result", "audit", "bequeath")
+KILLS = ("kill", "crash")
 NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering)")
 
 RULES: dict[str, Callable[[History], Iterator[object]]] = {}
@@ -78,7 +79,7 @@ def _is_decided_by_a_fault(history: History, label: str, decided: float) -> bool
     for fault in history.harms(history.visit(label).at, decided, judge | fast):
         hits_judge, hits_fast = judge.intersection(fault.names), fast.intersection(fault.names)
         # Killing the judge only starts the race again, and a later fault finds it over.
-        in_time = fault.how != "kill" and fault.begun < max(starts, default=math.inf) + RACE
+        in_time = fault.how not in KILLS and fault.begun < max(starts, default=math.inf) + RACE
         if (
             (hits_judge and hits_fast and in_time)
             if fault.how == "link"
@@ -225,12 +226,25 @@ def errors_are_explicit_and_have_a_cause(history):
             yield row
 
 
+def _is_left_over(history: History, pause: Pause, row: Row) -> bool:
+    """Whether the row is of other work, which a fault replaced before the pause began."""
+    if (row.task, row.attempt) == (pause.task, pause.attempt):
+        return False
+    retried = any(start.at < pause.begun for start in history.restarts(pause.label))
+    if retried and row.at < pause.begun + IN_FLIGHT:
+        return True
+    # A machine that wakes runs what it had until it learns of its eviction.
+    harms = history.harms(history.visit(pause.label).at, pause.begun, [row.node])
+    return any(fault.how not in KILLS and row.at < fault.at for fault in harms)
+
+
 @rule
 def a_paused_task_stands_still_and_is_not_copied(history):
     for pause in history.pauses:
         until = _safe_until(history, pause)
         for row in history.of("task", pause.label):
-            if row.role == pause.role and pause.begun < row.at < until:
+            moved = row.role == pause.role and pause.begun < row.at < until
+            if moved and not _is_left_over(history, pause, row):
                 yield pause, row
 
 
@@ -273,7 +287,7 @@ def losses(history: History) -> Iterator[tuple[Pause, Row]]:
     """Paused tasks whose machine was then killed, or silent for long enough to be lost."""
     for pause in history.pauses:
         for fault in history.harms(pause.begun, pause.ended, [pause.node]):
-            lost = fault.how == "kill" or fault.undone - fault.struck > BOUND
+            lost = fault.how in KILLS or fault.undone - fault.struck > BOUND
             if lost and fault.how != "link" and pause.begun < fault.begun:
                 yield pause, fault
                 break
@@ -296,7 +310,8 @@ def a_lost_machine_is_reported(history):
 def only_harmed_nodes_are_lost(history):
     for row in history.rows["lost"]:
         # The watching client hears late if its own gateway is silent.
-        if not history.harms(row.at - 2 * BOUND, row.at, [row.node]):
+        harms = history.harms(row.at - 2 * BOUND, row.at, [row.node])
+        if all(fault.how in ("crash", "link") for fault in harms):
             yield row
 
 
