@@ -73,6 +73,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
         deserialize_u8() |it, visitor| visitor.visit_u8(it.below(256) as u8);
         deserialize_u32() |it, visitor| visitor.visit_u64(it.number(u32::MAX.into()));
         deserialize_u64() |it, visitor| visitor.visit_u64(it.number(u64::MAX));
+        deserialize_f64() |it, visitor| visitor.visit_f64(f64::from_le_bytes([(); 8].map(|()| it.below(256) as u8)));
         deserialize_string() |it, visitor| visitor.visit_str(TEXTS[it.below(TEXTS.len())]);
         deserialize_byte_buf() |it, visitor| visitor.visit_bytes(TEXTS[it.below(TEXTS.len())].as_bytes());
         deserialize_option() |it, visitor| match it.below(2) {
@@ -98,7 +99,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 u16 f32 f64 char str bytes unit unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i32 i64 u16 f32 char str bytes unit unit_struct tuple_struct map identifier ignored_any
     }
 }
 

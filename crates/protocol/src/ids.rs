@@ -10,7 +10,7 @@ const SAVED: u64 = 1 << 62;
 
 /// One life of a node, a client or a session. A process that restarts is a new peer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PeerId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct PeerId(#[serde(with = "crate::wire::word")] pub u64);
 
 /// What stands for a node's name when the peer is a client.
 pub const CLIENT_NAME: &str = "client";
@@ -33,9 +33,9 @@ impl PeerId {
 /// A task. Every launch mints a new one, so the children of two attempts never share an id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId {
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::wire::word")]
     pub origin: u64,
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::wire::word")]
     pub serial: u64,
 }
 
@@ -108,7 +108,7 @@ impl Mint {
 
 /// The content hash of a code bundle or of a pickled group of functions.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BlobId(pub [u8; 16]);
+pub struct BlobId(#[serde(with = "crate::wire::two_words")] pub [u8; 16]);
 
 impl BlobId {
     pub fn of(content: &[u8]) -> Self {

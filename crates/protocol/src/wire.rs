@@ -26,7 +26,28 @@ pub struct Malformed(#[from] postcard::Error);
 
 /// Appends `message` to a `Vec` or a `Batch`.
 pub fn encode<T: Serialize>(message: &T, batch: &mut impl io::Write) {
-    postcard::to_io(message, batch).expect("every message has an encoding");
+    postcard::to_io(message, ShortWrites(batch)).expect("every message has an encoding");
+}
+
+/// Most numbers take one byte, which is cheaper to store than to hand to `memcpy`.
+struct ShortWrites<'a, W>(&'a mut W);
+
+impl<W: io::Write> io::Write for ShortWrites<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match *bytes {
+            [byte] => self.0.write_all(&[byte]),
+            _ => self.0.write_all(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Encoded messages that share their large values, so that a value with many readers is in memory once.
@@ -132,10 +153,51 @@ pub(crate) mod value {
     }
 }
 
+/// Serde's view of a `u64` as 8 little-endian bytes. postcard moves an array a byte at a time, but a float's
+/// bits all at once.
+pub(crate) mod word {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(word: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_f64(f64::from_bits(*word))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        f64::deserialize(deserializer).map(f64::to_bits)
+    }
+}
+
+/// The same for 16 bytes.
+pub(crate) mod two_words {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8; 16], serializer: S) -> Result<S::Ok, S::Error> {
+        let both = u128::from_le_bytes(*bytes);
+        [both as u64, (both >> 64) as u64].map(f64::from_bits).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 16], D::Error> {
+        let [low, high] = <[f64; 2]>::deserialize(deserializer)?.map(|word| u128::from(word.to_bits()));
+        Ok((high << 64 | low).to_le_bytes())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Payload;
+    use crate::{BlobId, Payload, PeerId};
+
+    #[test]
+    fn an_id_is_its_own_bytes_whatever_float_they_spell() {
+        let signalling_nan = 0x7ff0_0000_0000_0001;
+        for word in [0, 1, 1 << 63, signalling_nan, u64::MAX, 0x0102_0304_0506_0708] {
+            let bytes = [word.to_le_bytes(), (!word).to_le_bytes()].concat();
+            let ids = (PeerId(word), BlobId(bytes[..].try_into().unwrap()));
+            let encoded = encode_one(&ids);
+            assert_eq!(encoded, [&bytes[..8], &bytes].concat());
+            assert_eq!(decode_one::<(PeerId, BlobId)>(&encoded).unwrap(), ids);
+        }
+    }
 
     #[test]
     fn a_batch_shares_large_values_and_encodes_as_usual() {
