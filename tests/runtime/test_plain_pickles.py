@@ -70,7 +70,7 @@ def samples(count):
 
 def test_both_unpicklers_read_back_what_was_written():
     written = 0
-    for value in [INTS, [[]] * 3, [[n] for n in range(300)] * 2, *samples(1500)]:
+    for value in [INTS, [[]] * 3, [[n] for n in range(1100)] * 2, *samples(1500)]:
         if (data := _dump_plain(value)) is not None:
             written += 1
             assert shape(pickle.loads(data), {}) == shape(value, {})

@@ -14,6 +14,8 @@ use crate::{AFTER_REF, BEFORE_REF, LONG_BYTES, PROTOCOL, RefId};
 const MAX_DEPTH: u32 = 64;
 /// Until a pickle is this long, repeating a short string costs less than remembering it.
 const REPEATING_BYTES: usize = 2 << 10;
+/// A long list goes in batches of this many items, so that they are still in the reader's cache when it adds them.
+const BATCH_ITEMS: isize = 1024;
 /// The most room that is kept for the next value.
 const KEPT_BYTES: usize = 64 << 10;
 const KEPT_OBJECTS: usize = 256;
@@ -61,6 +63,7 @@ pub unsafe fn write(
 }
 
 impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
+    #[inline(always)]
     fn value(&mut self, value: &Bound<'_, PyAny>, depth: u32) -> Option<()> {
         if let Ok(string) = value.cast_exact::<PyString>() {
             let text = string.to_str().ok()?.as_bytes();
@@ -71,7 +74,7 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
         } else if let Ok(int) = value.cast_exact::<PyInt>() {
             self.int(small(int)?);
         } else if let Ok(float) = value.cast_exact::<PyFloat>() {
-            self.put(op::BINFLOAT, &float.value().to_be_bytes());
+            self.put(op::BINFLOAT, float.value().to_be_bytes());
         } else if let Ok(flag) = value.cast_exact::<PyBool>() {
             self.op(if flag.is_true() { op::NEWTRUE } else { op::NEWFALSE });
         } else if value.is_none() {
@@ -114,7 +117,8 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
             self.counted([op::SHORT_BINBYTES, op::BINBYTES], bytes)?;
         } else {
             let id = (self.ref_id)(value)?;
-            self.put(op::GLOBAL, &[BEFORE_REF, &id, AFTER_REF].concat());
+            self.op(op::GLOBAL);
+            self.room.pickle.extend([BEFORE_REF, &id, AFTER_REF].concat());
         }
         self.memoize(address);
         Some(())
@@ -133,7 +137,10 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
 
     fn items(&mut self, list: &Bound<'_, PyList>, depth: u32) -> Option<()> {
         self.op(op::MARK);
-        for index in 0..list.len() as ffi::Py_ssize_t {
+        for index in 0..list.len().cast_signed() {
+            if index % BATCH_ITEMS == BATCH_ITEMS - 1 {
+                self.put(op::APPENDS, [op::MARK]);
+            }
             // SAFETY: the list does not change, so the index is inside it and it keeps its item alive.
             let item = unsafe { Borrowed::from_ptr(list.py(), ffi::PyList_GetItem(list.as_ptr(), index)) };
             self.value(&item, depth)?;
@@ -143,33 +150,35 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
     }
 
     fn entries(&mut self, dict: &Bound<'_, PyDict>, depth: u32) -> Option<()> {
-        if dict.is_empty() {
+        let count = dict.len();
+        if count == 0 {
             return Some(());
         }
         self.op(op::MARK);
         let (mut position, mut key, mut item) = (0, std::ptr::null_mut(), std::ptr::null_mut());
-        // SAFETY: the dict does not change, so it keeps alive the key and the item that it gives.
-        unsafe {
-            while ffi::PyDict_Next(dict.as_ptr(), &mut position, &mut key, &mut item) != 0 {
-                self.value(&Borrowed::from_ptr(dict.py(), key), depth)?;
-                self.value(&Borrowed::from_ptr(dict.py(), item), depth)?;
-            }
+        for _ in 0..count {
+            // SAFETY: the dict does not change, so it has this entry, and keeps both its parts alive.
+            let entry = unsafe {
+                ffi::PyDict_Next(dict.as_ptr(), &mut position, &mut key, &mut item);
+                [key, item].map(|part| Borrowed::from_ptr(dict.py(), part))
+            };
+            entry.iter().try_for_each(|part| self.value(part, depth))?;
         }
         self.op(op::SETITEMS);
         Some(())
     }
 
+    #[inline(always)]
     fn int(&mut self, number: i64) {
-        let bytes = number.to_le_bytes();
         match number {
-            0..0x100 => self.put(op::BININT1, &bytes[..1]),
-            0x100..0x1_0000 => self.put(op::BININT2, &bytes[..2]),
-            -0x8000_0000..0x8000_0000 => self.put(op::BININT, &bytes[..4]),
+            0..0x100 => self.put(op::BININT1, [number as u8]),
+            0x100..0x1_0000 => self.put(op::BININT2, (number as u16).to_le_bytes()),
+            -0x8000_0000..0x8000_0000 => self.put(op::BININT, (number as i32).to_le_bytes()),
             _ => {
                 let bits_below_sign = (number ^ (number >> 63)).ilog2() as usize + 1;
                 let width = bits_below_sign / 8 + 1;
-                self.put(op::LONG1, &[width as u8]);
-                self.room.pickle.extend_from_slice(&bytes[..width]);
+                self.put(op::LONG1, [width as u8]);
+                self.room.pickle.extend_from_slice(&number.to_le_bytes()[..width]);
             }
         }
     }
@@ -177,8 +186,8 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
     #[inline(always)]
     fn counted(&mut self, [short, long]: [u8; 2], bytes: &[u8]) -> Option<()> {
         match u8::try_from(bytes.len()) {
-            Ok(length) => self.put(short, &[length]),
-            Err(_) => self.put(long, &u32::try_from(bytes.len()).ok()?.to_le_bytes()),
+            Ok(length) => self.put(short, [length]),
+            Err(_) => self.put(long, u32::try_from(bytes.len()).ok()?.to_le_bytes()),
         }
         self.room.pickle.extend_from_slice(bytes);
         Some(())
@@ -195,8 +204,8 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
 
     fn recall(&mut self, place: u32) {
         match u8::try_from(place) {
-            Ok(place) => self.put(op::BINGET, &[place]),
-            Err(_) => self.put(op::LONG_BINGET, &place.to_le_bytes()),
+            Ok(place) => self.put(op::BINGET, [place]),
+            Err(_) => self.put(op::LONG_BINGET, place.to_le_bytes()),
         }
     }
 
@@ -206,9 +215,10 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
     }
 
     #[inline(always)]
-    fn put(&mut self, code: u8, argument: &[u8]) {
-        self.op(code);
-        self.room.pickle.extend_from_slice(argument);
+    fn put<const N: usize>(&mut self, code: u8, argument: [u8; N]) {
+        let mut both = [code; 1 + size_of::<u64>()];
+        both[1..=N].copy_from_slice(&argument);
+        self.room.pickle.extend_from_slice(&both[..=N]);
     }
 }
 

@@ -144,15 +144,15 @@ impl Invocation<'_, '_> {
             }
             args = list.to_tuple();
         }
-        let kwargs = PyDict::new(py);
-        for (key, arg) in self.kwargs.into_iter().flatten() {
-            match arg.cast_exact::<ObjectRef>() {
-                Ok(dep) => {
-                    deps.push(dep.clone().unbind());
+        let mut kwargs = self.kwargs.map_or_else(|| PyDict::new(py), Bound::clone);
+        if kwargs.iter().any(|(_, arg)| arg.is_exact_instance_of::<ObjectRef>()) {
+            kwargs = kwargs.copy()?;
+            for (key, arg) in self.kwargs.into_iter().flatten() {
+                if let Ok(dep) = arg.cast_into_exact::<ObjectRef>() {
+                    deps.push(dep.unbind());
                     kwargs.set_item(&key, py.None())?;
                     places.push(key.unbind());
                 }
-                Err(_) => kwargs.set_item(key, arg)?,
             }
         }
         let all = (args, kwargs, PyTuple::new(py, places)?).into_pyobject(py)?;

@@ -51,7 +51,7 @@ struct Found {
 /// The bundle for a launch. Unless something has been imported since the last, this only counts modules.
 pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     notice_imports(py)?;
-    COLLECTOR.lock().blob(python_version(py))
+    COLLECTOR.lock().blob(py)
 }
 
 /// Like `notice_imports`, but it also sees that the function's module has been loaded afresh.
@@ -175,14 +175,14 @@ impl Collector {
         }
     }
 
-    fn blob(&mut self, python: (u8, u8)) -> PyResult<Arc<Blob>> {
+    fn blob(&mut self, py: Python<'_>) -> PyResult<Arc<Blob>> {
         if let Some(blob) = &self.blob {
             return Ok(blob.clone());
         }
         self.nearby.search(&self.roots, &self.imported, &self.libraries);
         let mut modules = self.nearby.modules.clone();
         modules.extend(self.imported.clone());
-        let bytes = wire::encode_one(&Bundle { python, modules });
+        let bytes = wire::encode_one(&Bundle { python: python_version(py), modules });
         if bytes.len() > MAX_CODE_BYTES {
             return Err(PyValueError::new_err(format!(
                 "this program's own modules take {} MiB, and at most {} MiB is shipped: \

@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hopstep_protocol::worker::Offer;
-use hopstep_protocol::{JobId, TaskId, Ticket};
+use hopstep_protocol::{BadId, JobId, TaskId, Ticket};
 use parking_lot::Mutex;
-use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError};
+use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyTuple};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyString, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, ffi};
 
 use super::Worker;
@@ -206,41 +207,56 @@ pub fn unowned<'py>(
 }
 
 /// The task that is running.
-#[pyclass(frozen, get_all, module = "hopstep")]
+#[pyclass(frozen, module = "hopstep")]
 pub struct TaskContext {
-    task_id: String,
-    job_id: String,
-    node: String,
+    task: TaskId,
+    job: JobId,
+    #[pyo3(get)]
+    node: Py<PyString>,
+    #[pyo3(get)]
     attempt: u32,
 }
 
 #[pymethods]
 impl TaskContext {
     #[new]
-    fn new(task_id: String, job_id: String, node: String, attempt: u32) -> Self {
-        Self { task_id, job_id, node, attempt }
+    fn new(task_id: &str, job_id: &str, node: Py<PyString>, attempt: u32) -> PyResult<Self> {
+        let invalid = |error: BadId| PyValueError::new_err(error.to_string());
+        Ok(Self {
+            task: task_id.parse().map_err(invalid)?,
+            job: job_id.parse().map_err(invalid)?,
+            node,
+            attempt,
+        })
     }
 
-    fn __getnewargs__(&self) -> (&str, &str, &str, u32) {
-        (&self.task_id, &self.job_id, &self.node, self.attempt)
+    #[getter]
+    fn task_id(&self) -> String {
+        self.task.to_string()
+    }
+
+    #[getter]
+    fn job_id(&self) -> String {
+        self.job.to_string()
+    }
+
+    fn __getnewargs__(&self) -> (String, String, &Py<PyString>, u32) {
+        (self.task_id(), self.job_id(), &self.node, self.attempt)
     }
 
     fn __repr__(&self) -> String {
-        let Self { task_id, job_id, node, attempt } = self;
-        format!("TaskContext(task_id='{task_id}', job_id='{job_id}', node='{node}', attempt={attempt})")
+        let Self { task, job, node, attempt } = self;
+        format!("TaskContext(task_id='{task}', job_id='{job}', node='{node}', attempt={attempt})")
     }
 }
 
 /// The task that this thread works for.
 #[pyfunction]
-pub fn current() -> PyResult<TaskContext> {
+pub fn current(py: Python<'_>) -> PyResult<TaskContext> {
+    static NODE: PyOnceLock<Py<PyString>> = PyOnceLock::new();
     let (Some(attempt), Some(worker)) = (of_this_thread(), Worker::get()) else {
         return Err(PyRuntimeError::new_err("current() works only inside a task"));
     };
-    Ok(TaskContext::new(
-        attempt.task.to_string(),
-        attempt.job.to_string(),
-        worker.node.clone(),
-        attempt.number,
-    ))
+    let node = NODE.get_or_init(py, || PyString::new(py, &worker.node).unbind()).clone_ref(py);
+    Ok(TaskContext { task: attempt.task, job: attempt.job, node, attempt: attempt.number })
 }

@@ -28,6 +28,9 @@ pub fn print_for_task(is_stderr: bool, text: &Bound<'_, PyString>, flush: bool) 
 }
 
 pub fn flush(worker: &Worker, attempt: &Attempt) {
+    if attempt.unsent.lock().0.iter().all(String::is_empty) {
+        return;
+    }
     write(worker, attempt, Stream::Stdout, "", true);
     write(worker, attempt, Stream::Stderr, "", true);
 }

@@ -6,8 +6,8 @@ use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::worker::{Ending, FromWorker, Offer};
 use hopstep_protocol::{Blob, Options, Payload, Ticket};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
-use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyInt, PyTuple};
 use smallvec::SmallVec;
 
@@ -144,9 +144,12 @@ impl<'py> Task<'py> {
     /// Calls the function in a context of its own, so that no `ContextVar` outlives a task.
     fn call(&self, loaded: Loaded<'py>) -> PyResult<Bound<'py, PyAny>> {
         let (py, offer) = (self.py, &self.started.offer);
-        let context = imported!(py, "_contextvars", "Context")?.call0()?;
-        let mut call = SmallVec::<[_; 8]>::from_iter([loaded.function.clone()]);
-        call.extend(&loaded.args);
+        static RUN: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let class = imported!(py, "_contextvars", "Context")?;
+        let run = RUN.get_or_try_init(py, || class.getattr("run").map(Bound::unbind))?.bind(py);
+        let context = class.call0()?;
+        let mut call = SmallVec::<[_; 8]>::from_iter([context.as_borrowed(), loaded.function.as_borrowed()]);
+        call.extend(loaded.args.iter_borrowed());
         let call = PyTuple::new(py, call)?;
         let is_timed = self.options().timeout.is_some();
         #[cfg(feature = "debugger")]
@@ -157,14 +160,14 @@ impl<'py> Task<'py> {
         #[cfg(feature = "debugger")]
         crate::debug::enter(offer, &loaded.function);
         let kwargs = (!loaded.kwargs.is_empty()).then_some(&loaded.kwargs);
-        let value = context.call_method(intern!(py, "run"), call, kwargs)?;
+        let value = run.call(call, kwargs)?;
         let kind = value.get_type();
         if kind.is(imported!(py, "types", "CoroutineType")?) {
-            context.call_method1("run", (imported!(py, "hopstep._futures", "run")?, value))
+            run.call1((context, imported!(py, "hopstep._futures", "run")?, value))
         } else if kind.is(imported!(py, "types", "GeneratorType")?) && self.options().returns > 1 {
             // One more than is wanted shows that there are too many.
             let most = imported!(py, "itertools", "islice")?.call1((value, self.options().returns + 1))?;
-            context.call_method1("run", (py.get_type::<PyTuple>(), most))
+            run.call1((context, py.get_type::<PyTuple>(), most))
         } else {
             Ok(value)
         }
