@@ -261,3 +261,17 @@ def test_a_task_that_is_paused_in_a_get_outlives_the_refs_maker(s, gate, log, tm
     stop.resume()
     eventually(lambda: "7" in notes(log))
     assert (result(ref), notes(log)) == (7, [stop.task_id, "7"])
+
+
+def test_a_caught_task_is_adopted_through_a_node_that_is_new_to_the_session(cluster, log):
+    with Session(node="n4") as s:
+        s.catch("noted")
+        ref = relay.options(node="n0").remote(["n1", "n2"], noted, log, 4)
+        stop = s.wait(PATIENCE)
+        for victim in ["n4", "n1"]:
+            cluster.kill(victim)
+            cluster.up()
+        event(s, "adopted")
+        stop.resume()
+        assert result(ref) == 8
+        assert notes(log) == ["began", "ended"]

@@ -327,3 +327,81 @@ def test_a_frozen_node_does_not_hang_an_attach(make_cluster, gate, log):
             s.attach(job)
         gate.touch()
         assert s.wait(PATIENCE).job_id == job
+
+
+@hopstep.remote
+def touches(boxed, how, log):
+    getattr(hopstep, how)(boxed)
+    note(log, "touched")
+
+
+@hopstep.remote
+def waits_and_reads_later(boxed, gate, log):
+    hopstep.wait(boxed)
+    note(log, "waited")
+    await_file(gate)
+    (ref,) = boxed
+    return hopstep.get(ref)  # @reads_later
+
+
+@hopstep.remote
+def shares(boxed, how, gate, log):
+    """The value goes to two other nodes. One has given its copy up again before the attach."""
+    boxed = boxed or [double.remote(1)]
+    hopstep.get(touches.options(node="n3").remote(boxed, how, log))
+    return hopstep.get(waits_and_reads_later.options(node="n2").remote(boxed, gate, log))
+
+
+@pytest.mark.parametrize("owner", ["client", "node"])
+@pytest.mark.parametrize("how", ["wait", "get"])
+def test_a_wait_before_the_attach_is_not_a_read(s, gate, log, owner, how):
+    boxed = [double.remote(1)] if owner == "client" else []
+    ref = shares.options(node="n1").remote(boxed, how, gate, log)
+    eventually(lambda: notes(log) == ["touched", "waited"])
+    s.attach(running_task(s, "waits_and_reads_later").job_id)
+    s.break_at(at("reads_later", __file__))
+    gate.touch()
+    stop = s.wait(PATIENCE)
+    if how == "wait":
+        assert stop.follow("ref").reason == "follow"
+    else:
+        with pytest.raises(TaskFinished, match="already been read"):
+            stop.follow("ref")
+    s.detach()
+    assert result(ref) == 2
+
+
+@hopstep.remote
+def reads_a_copy(boxed, first, gate, log):
+    first(boxed)
+    note(log, "has a copy")
+    await_file(gate)
+    return hopstep.get(boxed[0])  # @reads_a_copy
+
+
+@hopstep.remote
+def lends(first, gate, log):
+    ref = double.remote(1)
+    reader = reads_a_copy.options(node="n2").remote([ref], first, gate, log)
+    while "attached" not in notes(log):
+        time.sleep(0.01)
+    gate.touch()  # @lends
+    return hopstep.get(reader)
+
+
+@pytest.mark.parametrize("first", ["wait", "get"])
+def test_follow_asks_those_who_got_a_copy_before_the_attach(s, gate, log, first):
+    ref = lends.options(node="n1").remote(getattr(hopstep, first), gate, log)
+    eventually(lambda: notes(log))
+    s.attach(running_task(s, "lends").job_id)
+    s.break_at(at("lends", __file__))
+    note(log, "attached")
+    stop = s.wait(PATIENCE)
+    if first == "wait":
+        reader = stop.follow("ref")
+        assert (reader.node, reader.line) == ("n2", line("reads_a_copy", __file__))
+    else:
+        with pytest.raises(TaskFinished, match="already been read"):
+            stop.follow("ref")
+    s.detach()
+    assert result(ref) == 2

@@ -75,20 +75,20 @@ DEBUGGER = """
     session = Session(sys.argv[1])
     session.attach(sys.argv[2])
     stop = session.pause(sys.argv[2], timeout=30)
-    print("paused", flush=True)
+    print("ready", flush=True)
     input()
     print(stop.eval("1 + 1"), *(event.kind for event in session.events()))
 """
 
 
 @contextmanager
-def debugger_process(script, cluster, job_id):
-    """Another process, which has paused the job's top-level task."""
-    command = [sys.executable, script, cluster.file, job_id]
+def debugger_process(script, cluster, target):
+    """Another process, which has taken hold of a job or a function."""
+    command = [sys.executable, script, cluster.file, target]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen(command, env=environment(), **pipes) as debugger:
         try:
-            assert debugger.stdout.readline() == "paused\n"
+            assert debugger.stdout.readline() == "ready\n"
             yield debugger
         finally:
             debugger.kill()
@@ -133,6 +133,29 @@ def test_a_debugger_that_is_back_too_late_is_told_that_its_session_expired(
         debugger.send_signal(signal.SIGCONT)
         debugger.communicate("\n", PATIENCE)
     assert "SessionClosed: the session expired" in capfd.readouterr().err
+
+
+CATCHER = """
+    import sys
+    import time
+    from hopstep.debug import Session
+
+    session = Session(sys.argv[1])
+    session.catch(sys.argv[2])
+    print("ready", flush=True)
+    input()
+    while not any(event.kind == "breakpoints_dropped" for event in session.events()):
+        time.sleep(0.01)
+    print(*(event.detail for event in session.events()))
+"""
+
+
+def test_a_debugger_that_missed_its_catch_is_told(cluster, write_script):
+    with debugger_process(write_script(CATCHER), cluster, "double") as debugger:
+        debugger.send_signal(signal.SIGSTOP)
+        assert result(double.remote(1)) == 2
+        debugger.send_signal(signal.SIGCONT)
+        assert "matched a catch, but ran on" in debugger.communicate("\n", PATIENCE)[0]
 
 
 def test_an_operator_sees_and_releases_a_session(s):

@@ -43,6 +43,9 @@ pub enum Message {
     Lent(ObjectId),
     /// Repays one loan.
     Repay(ObjectId),
+    /// The same, from a peer where the value has been read.
+    #[cfg(feature = "debugger")]
+    RepayRead(ObjectId),
     /// To a ref's owner.
     Cancel {
         object: ObjectId,

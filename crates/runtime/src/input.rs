@@ -29,6 +29,11 @@ impl<H: Host> Runtime<H> {
             Message::Borrow(object) => self.lend_directly(from, object),
             Message::Lent(object) => self.switch_lender(from, object),
             Message::Repay(object) => self.take_repayment(from, object),
+            #[cfg(feature = "debugger")]
+            Message::RepayRead(object) => {
+                self.note_handed_out(object);
+                self.take_repayment(from, object);
+            }
             Message::Cancel { object, why } => self.abort_producer(object, why),
             Message::Output { job, below, printed } => self.pass_output_up(job, below, printed),
             Message::JobRequest(request) => self.relay_job_request(from, request),

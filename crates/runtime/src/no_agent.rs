@@ -1,6 +1,6 @@
 //! The agent's seam in the build without the debugger: every state is empty, and every hook does nothing.
 
-use hopstep_protocol::peer::{Abort, Resolved, Verdict};
+use hopstep_protocol::peer::{Abort, Message, Resolved, Verdict};
 use hopstep_protocol::worker::Waiting;
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 
@@ -34,6 +34,10 @@ pub fn needs_claim(_: &Resolved) -> bool {
 }
 
 impl ObjectDebug {
+    pub fn repayment(&self, id: ObjectId) -> Message {
+        Message::Repay(id)
+    }
+
     absent! {
         is_watched() -> bool;
         arrive(&Resolved) -> bool;

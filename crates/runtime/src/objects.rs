@@ -148,7 +148,7 @@ impl<H: Host> Runtime<H> {
             self.debugger_freed(&object);
             self.release_all(object.outcome.iter().flat_map(Outcome::refs).copied());
             if let Some(lender) = object.lender {
-                self.send(lender, Message::Repay(id));
+                self.send(lender, object.debug.repayment(id));
                 self.prune_inherited(object.task);
             }
         }
@@ -226,8 +226,8 @@ impl<H: Host> Runtime<H> {
                 Waiter::Request(request) => self.advance_request(request),
                 Waiter::Task(task) => self.argument_ready(task),
                 Waiter::Attempt(ticket) => self.prerequisite_ready(ticket),
-                Waiter::Borrower(peer) => self.send_value(peer, id, None),
-                Waiter::Heir(peer) => self.send_value(peer, id, self.objects[&id].maker),
+                Waiter::Borrower(peer) => self.send_value(peer, id, false),
+                Waiter::Heir(peer) => self.send_value(peer, id, true),
                 Waiter::Seal(seal) => self.advance_seal(seal),
                 Waiter::Job(job) => self.seal_result(job),
                 #[cfg(feature = "debugger")]
@@ -238,23 +238,30 @@ impl<H: Host> Runtime<H> {
 
     /// The outcome, for someone who may go on to read it.
     pub(crate) fn hand_out(&mut self, id: ObjectId) -> Resolved {
+        self.resolved(id, false)
+    }
+
+    fn resolved(&mut self, id: ObjectId, _is_copy: bool) -> Resolved {
         let object = self.objects.get_mut(&id);
         Resolved {
             outcome: object.as_ref().and_then(|object| object.outcome.clone()).unwrap_or_else(|| lost(id)),
             #[cfg(feature = "debugger")]
-            arbiter: object.and_then(|object| object.debug.hand_out()),
+            arbiter: object.and_then(|object| object.debug.hand_out(_is_copy)),
         }
     }
 
     pub(crate) fn serve_value(&mut self, to: PeerId, id: ObjectId) {
         if !self.wait_for(id, Waiter::Borrower(to)) {
-            self.send_value(to, id, None);
+            self.send_value(to, id, false);
         }
     }
 
-    /// With `maker`, the refs that this attempt made go along as heirlooms.
-    fn send_value(&mut self, to: PeerId, id: ObjectId, maker: Option<Ticket>) {
-        let mut value = self.hand_out(id);
+    /// An heir also gets the refs that the object's maker made, as heirlooms.
+    fn send_value(&mut self, to: PeerId, id: ObjectId, is_heir: bool) {
+        let maker = if is_heir { self.objects[&id].maker } else { None };
+        // Any other borrower serves only the arguments of its own tasks.
+        let speaks_for_it = |object: &Object| object.owner == self.me || object.owner.is_guest();
+        let mut value = self.resolved(id, !is_heir && self.objects.get(&id).is_some_and(speaks_for_it));
         let estate = self.bequeath(to, maker, std::slice::from_ref(&value.outcome)).unwrap_or_else(|why| {
             value.outcome = Outcome::Failed(Failure::Refused, why);
             Estate::default()

@@ -1,6 +1,5 @@
 //! Gathering every value that some refs can reach, so that a saved job or its result stands alone.
 
-use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::SavedJob;
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{JobId, ObjectId, Outcome, WorkerId};
@@ -86,7 +85,8 @@ impl<H: Host> Runtime<H> {
             let object = self.object_or_new(*id, me);
             if let Some(lender) = object.lender.take_if(|_| object.task.is_none()) {
                 object.owner = me;
-                self.send(lender, Message::Repay(*id));
+                let repayment = object.debug.repayment(*id);
+                self.send(lender, repayment);
             }
         }
         for (id, outcome) in objects {

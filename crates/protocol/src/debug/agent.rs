@@ -141,6 +141,16 @@ pub enum AgentMessage {
         object: ObjectId,
         token: Option<Token>,
     },
+    /// Owner to borrower: claim reads of your copies from now on. Answered by `Recalled`.
+    Recall {
+        id: u64,
+        objects: Vec<ObjectId>,
+        arbiter: PeerId,
+    },
+    Recalled {
+        id: u64,
+        read: Vec<ObjectId>,
+    },
     /// Owner to executor: an attach, on its way down.
     Mark {
         job: JobId,

@@ -171,6 +171,8 @@ pub enum Notice {
         job: JobId,
         task: TaskId,
     },
+    /// No `Take` came in time for a task that had matched, so it runs on.
+    Untaken(TaskId),
     CatchRefused(String),
     /// This catch's condition names something that is no parameter of the task.
     CatchFailed(u32, String),

@@ -86,7 +86,15 @@ impl<H: Host> Runtime<H> {
         self.let_caught_go(ticket);
     }
 
-    pub(super) fn let_caught_go(&mut self, ticket: Ticket) {
+    /// Production must not wait for a session that is out of reach. That has counted the task, so it has to be told.
+    pub(super) fn give_up_on_taker(&mut self, ticket: Ticket) {
+        if let Some(session) = self.attempt_state(ticket).and_then(|state| state.caught_by) {
+            self.notify(session, Notice::Untaken(self.attempts[&ticket].spec.call.task));
+        }
+        self.let_caught_go(ticket);
+    }
+
+    fn let_caught_go(&mut self, ticket: Ticket) {
         self.cancel_alarm(Alarm::Untaken(ticket));
         if self.attempt_state(ticket).is_some_and(|state| state.caught_by.is_some()) {
             self.change_attempt(ticket, |state| (state.caught_by, state.setting_up) = (None, false));

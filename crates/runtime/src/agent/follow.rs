@@ -3,6 +3,7 @@
 use hopstep_protocol::debug::{AgentMessage, Progress, StepError, StepId, Token};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
+use super::recall::Asker;
 use crate::objects::Object;
 use crate::{Host, Runtime};
 
@@ -41,7 +42,7 @@ impl<H: Host> Runtime<H> {
     /// The next peer on the way to an object's arbiter.
     fn nearer_the_arbiter(&self, object: &Object) -> Option<PeerId> {
         let next = match &object.outcome {
-            Some(_) => object.debug.arbiter(),
+            Some(_) => object.debug.arbiter().or(object.debug.is_loose_copy.then_some(object.owner)),
             None if object.owner == self.me => object.lender,
             None => Some(object.owner),
         };
@@ -59,13 +60,16 @@ impl<H: Host> Runtime<H> {
             refusal = match debug.watch.as_deref() {
                 Some(watch) if watch.read => "the result has already been read",
                 Some(watch) if watch.token.is_some() => "another step is following the result",
-                _ if debug.handed_out => {
+                _ if debug.handed_out || debug.is_loose_copy => {
                     "the result has already been read, or went to a reader before the attach"
                 }
                 _ => return true,
             };
             false
         });
+        if objects.iter().any(|id| self.objects[id].debug.has_loose_copies) {
+            return self.recall(objects, self.me, Asker::Step { token, origin });
+        }
         let armed = !objects.is_empty() && self.subscribe(token.route);
         if armed {
             self.set_tokens(objects, token);

@@ -18,6 +18,7 @@ mod marking;
 mod pace;
 mod places;
 mod race;
+mod recall;
 mod retries;
 mod showing;
 mod state;
@@ -60,6 +61,7 @@ pub struct Agent {
     /// Steps into saved jobs that are on their way here.
     coming_jobs: FxHashMap<JobId, Halt>,
     claims: FxHashMap<u64, claims::Claim>,
+    recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
     /// The jobs that were swept for lately.
@@ -139,6 +141,8 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
             AgentMessage::Claim { claim, object } => self.arbitrate(from, claim, object),
             AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
+            AgentMessage::Recall { id, objects, arbiter } => self.take_recall(from, id, objects, arbiter),
+            AgentMessage::Recalled { id, read } => self.take_recalled(from, id, read),
             AgentMessage::Mark { job, task, marker, only } => self.take_mark(from, job, task, marker, only),
             AgentMessage::HeadStart { task, by } => self.take_head_start(task, by),
             AgentMessage::Relend { task, loans } => self.take_relent(from, task, loans),
@@ -182,13 +186,14 @@ impl<H: Host> Runtime<H> {
             Alarm::Kept(ticket) => _ = self.take_kept(ticket),
             Alarm::Stranded(object) => self.give_up_on_adoption(object),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
-            Alarm::Untaken(ticket) => self.let_caught_go(ticket),
+            Alarm::Untaken(ticket) => self.give_up_on_taker(ticket),
             Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
         }
     }
 
     pub(crate) fn debugger_lost_peer(&mut self, peer: PeerId) {
         self.claims_lost_peer(peer);
+        self.recalls_lost_peer(peer);
         self.strays_lost_peer(peer);
         self.agent.kept.values_mut().for_each(|kept| kept.undelivered |= kept.owner == peer);
         if self.agent.sessions.contains_key(&peer) {

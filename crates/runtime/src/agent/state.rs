@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
-use hopstep_protocol::peer::Resolved;
-use hopstep_protocol::{PeerId, TaskId, Ticket};
+use hopstep_protocol::peer::{Message, Resolved};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::holds::Timed;
@@ -15,8 +15,12 @@ use crate::{Host, Runtime};
 
 #[derive(Default)]
 pub struct ObjectDebug {
-    /// It has left here without an arbiter, so it may have been read.
+    /// It has gone to a reader or an heir without an arbiter, here or at a borrower.
     pub(super) handed_out: bool,
+    /// It has gone to a borrower without one.
+    pub(super) has_loose_copies: bool,
+    /// It came without one, so only the sender can find out whether it has been read.
+    pub(super) is_loose_copy: bool,
     pub(super) watch: Option<Box<Watch>>,
 }
 
@@ -54,16 +58,21 @@ impl ObjectDebug {
         self.watch.as_ref()?.token
     }
 
-    /// The arbiter that must go with the value.
-    pub fn hand_out(&mut self) -> Option<PeerId> {
+    /// The arbiter that must go with the value. `is_copy` is for a borrower, who answers for its own reads.
+    pub fn hand_out(&mut self, is_copy: bool) -> Option<PeerId> {
         let arbiter = self.arbiter();
-        self.handed_out |= arbiter.is_none();
+        *(if is_copy { &mut self.has_loose_copies } else { &mut self.handed_out }) |= arbiter.is_none();
         arbiter
+    }
+
+    /// What ends the loan under which the value came.
+    pub fn repayment(&self, id: ObjectId) -> Message {
+        if self.handed_out { Message::RepayRead(id) } else { Message::Repay(id) }
     }
 
     /// Takes note of a value from another peer, and says whether its reads must be claimed.
     pub fn arrive(&mut self, value: &Resolved) -> bool {
-        self.handed_out |= value.arbiter.is_none();
+        self.is_loose_copy = value.arbiter.is_none();
         if value.arbiter.is_some() || self.is_watched() {
             self.watch_mut().arbiter = value.arbiter;
         }
