@@ -29,6 +29,9 @@ pub struct Survivor {
     pub paused: bool,
 }
 
+/// An attach has been passed on to this peer, which will report on this task.
+pub type Due = (PeerId, TaskId);
+
 /// A job that a session has attached to, whose tasks may run where nothing leads to them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sought {
@@ -158,13 +161,13 @@ pub enum Notice {
     Attached {
         job: JobId,
         task: Option<TaskId>,
-        next: Vec<TaskId>,
+        next: Vec<Due>,
     },
     /// An attach has reached the job's top-level task. It comes just before that hop's `Attached`.
     Top(Who),
     AttachRefused(JobId, Refusal),
     /// For each job that had any such task there: those on which an `Attached` is to come.
-    Swept(u64, Vec<(JobId, Result<Vec<TaskId>, Refusal>)>),
+    Swept(u64, Vec<(JobId, Result<Vec<Due>, Refusal>)>),
     Matched {
         ticket: Ticket,
         catch: u32,

@@ -1,7 +1,7 @@
 //! Attaching: sending the marker down the tree of a job that is already running.
 
 use bytes::Bytes;
-use hopstep_protocol::debug::{AgentMessage, Fate, Marker, Notice, Refusal, SessionRoute};
+use hopstep_protocol::debug::{AgentMessage, Due, Fate, Marker, Notice, Refusal, SessionRoute};
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{JobId, PeerId, Role, TaskId, Ticket, wire};
@@ -25,7 +25,7 @@ impl<H: Host> Runtime<H> {
         }
         let marker = Marker { passive: only.is_some(), ..Marker::new(self.welcome(session)) };
         let next =
-            tops.into_iter().filter(|task| self.mark_running_task(*task, marker.clone(), only)).collect();
+            tops.into_iter().filter_map(|task| self.mark_running_task(task, marker.clone(), only)).collect();
         // The top-level task may have ended while the refs in its result are still awaited.
         let top = self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).unwrap_or(&marker);
         self.save_marker(job.0, Some((top.route, top.passive)));
@@ -52,18 +52,18 @@ impl<H: Host> Runtime<H> {
         Some(Refusal::Taken { session: other, user })
     }
 
-    /// Marks an owned task with its parent's marker, and says whether another peer will report on it.
+    /// Marks an owned task with its parent's marker, and gives the report that is to follow, if it has been sent.
     pub(super) fn mark_running_task(
         &mut self,
         task: TaskId,
         mut marker: Marker,
         only: Option<TaskId>,
-    ) -> bool {
-        let Some(owned) = self.owned.get(&task) else { return false };
+    ) -> Option<Due> {
+        let owned = self.owned.get(&task)?;
         let (job, state) = (owned.spec.job, owned.state);
         let old = owned.debug.marker().cloned();
         if old.as_ref().is_some_and(|old| old.route.session != marker.route.session) {
-            return false;
+            return None;
         }
         marker.passive &= only != Some(task) && old.as_ref().is_none_or(|old| old.passive);
         marker.step = old.as_ref().and_then(|old| old.step);
@@ -75,17 +75,15 @@ impl<H: Host> Runtime<H> {
             None => self.mark_task(task, marker),
         }
         let (peer, marker) = match state {
-            OwnedState::Needs(_) | OwnedState::Ready => return false,
-            OwnedState::Inherited(maker) => (maker, Some(parents)),
+            OwnedState::Needs(_) | OwnedState::Ready => return None,
+            OwnedState::Inherited(maker) => (maker, parents),
             OwnedState::Sent(executor) => {
                 self.find_place(task);
-                (executor, self.owned[&task].debug.marker().cloned())
+                (executor, self.owned[&task].debug.marker()?.clone())
             }
         };
-        marker
-            .into_iter()
-            .for_each(|marker| self.tell_agent(peer, AgentMessage::Mark { job, task, marker, only }));
-        true
+        self.tell_agent(peer, AgentMessage::Mark { job, task, marker, only });
+        Some((peer, task))
     }
 
     pub(super) fn take_mark(
@@ -103,13 +101,16 @@ impl<H: Host> Runtime<H> {
         let next = match self.tickets.get(&(from, task)).copied() {
             Some(ticket) => self.mark_running_attempt(ticket, marker, only),
             // From an heir: the task is ours to see through.
-            None if from != self.me && self.mark_running_task(task, marker, only) => return,
+            None if from != self.me => match self.mark_running_task(task, marker, only) {
+                Some((executor, _)) if executor == self.me => return,
+                onward => onward.into_iter().collect(),
+            },
             None => Vec::new(),
         };
         self.notify(session, Notice::Attached { job, task: Some(task), next });
     }
 
-    fn mark_running_attempt(&mut self, ticket: Ticket, marker: Marker, only: Option<TaskId>) -> Vec<TaskId> {
+    fn mark_running_attempt(&mut self, ticket: Ticket, marker: Marker, only: Option<TaskId>) -> Vec<Due> {
         let debug = &self.attempts[&ticket].debug;
         if debug.session().is_some_and(|other| other != marker.route.session) {
             return Vec::new();
@@ -131,9 +132,8 @@ impl<H: Host> Runtime<H> {
             self.relay(ticket, Notice::Traced { who, lineage });
         }
         let Some(marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
-        let mut children = self.attempts[&ticket].children.clone();
-        children.retain(|child| self.mark_running_task(*child, marker.clone(), only));
-        children
+        let children = self.attempts[&ticket].children.clone();
+        children.into_iter().filter_map(|child| self.mark_running_task(child, marker.clone(), only)).collect()
     }
 
     /// Records a saved job's session with the job, for whichever node owns it next.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Hop, Marker, Notice, Pace, Place, SessionRoute, Sought,
+    AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Pace, Place, SessionRoute, Sought,
 };
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
@@ -48,17 +48,19 @@ impl<H: Host> Runtime<H> {
         self.notify(session, Notice::Swept(id, swept));
     }
 
-    /// Gives those on which another peer will report.
-    fn mark_strays(&mut self, mut strays: Vec<TaskId>, route: SessionRoute, sought: &Sought) -> Vec<TaskId> {
+    fn mark_strays(&mut self, strays: Vec<TaskId>, route: SessionRoute, sought: &Sought) -> Vec<Due> {
+        if strays.is_empty() || !self.subscribe(route) {
+            return Vec::new();
+        }
         // Unmarked work keeps no record of who launched it, so the top-level task is the only known ancestor.
         let lineage: Vec<_> =
             sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
         let marker = Marker { lineage, passive: sought.only.is_some(), ..Marker::new(route) };
-        strays.retain(|task| {
+        let mark = |task: TaskId| {
             let marker = Marker { place: Place(task.to_bytes()), ..marker.clone() };
-            self.subscribe(route) && self.mark_running_task(*task, marker, sought.only)
-        });
-        strays
+            self.mark_running_task(task, marker, sought.only)
+        };
+        strays.into_iter().filter_map(mark).collect()
     }
 
     /// The attempt is about to end, which makes strays of its children.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::debug::{Command, Notice, Refusal, Sought, Who};
+use hopstep_protocol::debug::{Command, Due, Notice, Refusal, Sought, Who};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{JobRequest, JobStatus};
 use hopstep_protocol::{JobId, PeerId, Role, TaskId};
@@ -12,31 +12,27 @@ use super::errands::{Expect, Gathered, Heard};
 use crate::limits::ACK_WITHIN;
 use crate::{Error, EventKind, Result};
 
-/// A peer that the session asked, or a task that the marker was passed on to.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Reporter {
-    Peer(PeerId),
-    Task(TaskId),
-}
-
 /// Which hops of an attach have reported. A child's report may overtake the one that names it.
 pub(super) struct Coverage {
-    due: BTreeSet<Reporter>,
-    seen: BTreeSet<Reporter>,
+    /// A peer that the session asked itself has no task.
+    due: BTreeSet<(PeerId, Option<TaskId>)>,
+    seen: BTreeSet<(PeerId, Option<TaskId>)>,
 }
 
 impl Coverage {
     pub fn new(asked: impl IntoIterator<Item = PeerId>) -> Self {
-        Self { due: asked.into_iter().map(Reporter::Peer).collect(), seen: BTreeSet::new() }
+        Self { due: asked.into_iter().map(|peer| (peer, None)).collect(), seen: BTreeSet::new() }
     }
 
-    /// Returns whether every hop has now reported.
-    pub fn add<'a>(&mut self, hop: Reporter, next: impl IntoIterator<Item = &'a TaskId>) -> bool {
-        self.due.remove(&hop);
-        self.seen.insert(hop);
-        self.due
-            .extend(next.into_iter().map(|task| Reporter::Task(*task)).filter(|it| !self.seen.contains(it)));
-        self.due.is_empty()
+    pub fn add<'a>(&mut self, from: PeerId, task: Option<TaskId>, next: impl IntoIterator<Item = &'a Due>) {
+        self.due.remove(&(from, task));
+        self.seen.insert((from, task));
+        let next = next.into_iter().map(|&(peer, task)| (peer, Some(task)));
+        self.due.extend(next.filter(|hop| !self.seen.contains(hop)));
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.due.iter().map(|(peer, _)| *peer)
     }
 }
 

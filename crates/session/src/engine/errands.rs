@@ -8,7 +8,7 @@ use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::{Guest, JobId, PeerId, TaskId};
 
 use super::Engine;
-use super::attach::{Coverage, Reporter};
+use super::attach::Coverage;
 use crate::limits::ACK_WITHIN;
 use crate::{Output, StopKey};
 
@@ -72,17 +72,20 @@ impl Expect {
             (Self::Attached(asked, coverage), Heard::Notice(Notice::Attached { job, task, next }))
                 if job == asked =>
             {
-                all_if(coverage.add(task.map_or(Reporter::Peer(from), Reporter::Task), next))
+                coverage.add(from, *task, next);
+                Bearing::Partial
             }
             (Self::Attached(asked, _), Heard::Notice(Notice::Top(who))) if who.task == asked.0 => {
                 Bearing::Partial
             }
             (Self::Swept(asked, coverage), Heard::Notice(Notice::Swept(id, jobs))) if id == asked => {
                 let next = jobs.iter().flat_map(|(_, tasks)| tasks.iter().flatten());
-                all_if(coverage.add(Reporter::Peer(from), next))
+                coverage.add(from, None, next);
+                Bearing::Partial
             }
             (Self::Swept(_, coverage), Heard::Notice(Notice::Attached { task: Some(task), next, .. })) => {
-                all_if(coverage.add(Reporter::Task(*task), next))
+                coverage.add(from, Some(*task), next);
+                Bearing::Partial
             }
             (Self::Spent(keys), Heard::Resumed(key) | Heard::Lost(key)) if keys.contains(key) => {
                 keys.remove(key);
@@ -187,10 +190,18 @@ impl Engine {
         }
     }
 
+    fn is_over(&self, errand: &Errand) -> bool {
+        let is_covered = match &errand.expect {
+            Expect::Attached(_, coverage) | Expect::Swept(_, coverage) => {
+                coverage.awaited().all(|peer| self.peers.is_lost(peer))
+            }
+            _ => false,
+        };
+        is_covered || errand.waiting.is_empty() || errand.deadline <= self.now
+    }
+
     pub(super) fn finish_errands(&mut self) {
-        let now = self.now;
-        let is_over = |errand: &Errand| errand.waiting.is_empty() || errand.deadline <= now;
-        while let Some(index) = self.errands.iter().position(is_over) {
+        while let Some(index) = self.errands.iter().position(|errand| self.is_over(errand)) {
             let errand = self.errands.remove(index);
             (errand.then)(self, errand.gathered);
         }

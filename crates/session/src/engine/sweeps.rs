@@ -34,9 +34,8 @@ impl Engine {
         let batch = std::mem::take(&mut self.sweeps.next);
         let jobs: Vec<_> = batch.iter().map(|(sought, _)| sought.clone()).collect();
         let id = self.next_serial();
-        let mut nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
+        let nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
         nodes.iter().for_each(|node| self.command(*node, Command::Sweep { id, jobs: jobs.clone() }));
-        nodes.retain(|node| !self.peers.is_lost(*node));
         let expect = Expect::Swept(id, Coverage::new(nodes.iter().copied()));
         self.gather(nodes, expect, SWEEP_WITHIN, |engine, gathered| {
             engine.sweeps.is_under_way = false;

@@ -75,9 +75,9 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
     bench.tell(client, Notice::Subscribe);
     let call = bench.ask(Request::Attach(JOB));
     let [top, child, grandchild] = [1, 2, 3].map(|number| who(number, N1).task);
-    bench.tell(N2, Notice::Attached { job: JOB, task: Some(child), next: vec![grandchild] });
-    bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![top] });
-    bench.tell(N1, Notice::Attached { job: JOB, task: Some(top), next: vec![child] });
+    bench.tell(N2, Notice::Attached { job: JOB, task: Some(child), next: vec![(N3, grandchild)] });
+    bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N1, top)] });
+    bench.tell(N1, Notice::Attached { job: JOB, task: Some(top), next: vec![(N2, child)] });
     assert!(bench.reply(call).is_none());
     bench.tell(N3, Notice::Attached { job: JOB, task: Some(grandchild), next: Vec::new() });
 
@@ -88,11 +88,25 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
     let [id, _, _] = sweeps.collect::<Vec<_>>()[..] else { panic!("each node is asked once") };
     let stray = who(4, N1).task;
     bench.tell(N1, Notice::Swept(id, Vec::new()));
-    bench.tell(N2, Notice::Swept(id, vec![(JOB, Ok(vec![stray]))]));
+    bench.tell(N2, Notice::Swept(id, vec![(JOB, Ok(vec![(N1, stray)]))]));
     bench.tell(N3, Notice::Swept(id, Vec::new()));
     assert!(bench.reply(call).is_none());
     bench.tell(N1, Notice::Attached { job: JOB, task: Some(stray), next: Vec::new() });
     assert!(matches!(bench.reply(call), Some(Ok(Reply::Done))));
+}
+
+#[test]
+fn an_attach_does_not_wait_for_a_hop_on_a_lost_machine() {
+    let mut bench = Bench::new();
+    let client = JOB.client().unwrap();
+    bench.tell(client, Notice::Subscribe);
+    bench.ask(Request::Attach(JOB));
+    bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N1, who(1, N1).task)] });
+    let is_sweep = |(_, command): &(_, Command)| matches!(command, Command::Sweep { .. });
+    assert!(!bench.sent().iter().any(is_sweep));
+    bench.engine.on_member(&member(N1, false));
+    bench.collect();
+    assert!(bench.sent().iter().any(is_sweep));
 }
 
 #[test]
