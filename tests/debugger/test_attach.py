@@ -1,5 +1,7 @@
 """Attaching to running jobs, catching live traffic, and listing what runs."""
 
+import ctypes
+import sys
 import time
 
 import pytest
@@ -405,3 +407,24 @@ def test_follow_asks_those_who_got_a_copy_before_the_attach(s, gate, log, first)
             stop.follow("ref")
     s.detach()
     assert result(ref) == 2
+
+
+@hopstep.remote
+def hogs_the_lock(gate, log):
+    """It keeps the interpreter's lock, so its tracer takes half a second over each message."""
+    usual, access = sys.getswitchinterval(), ctypes.PyDLL(None).access
+    sys.setswitchinterval(0.5)
+    note(log, hopstep.current().job_id)
+    while access(bytes(gate), 0):
+        pass
+    sys.setswitchinterval(usual)
+    return 1  # @hogs_the_lock
+
+
+def test_attach_returns_only_when_running_tasks_have_the_breakpoints(s, gate, log):
+    s.break_at(at("hogs_the_lock", __file__))
+    _ref = hogs_the_lock.remote(gate, log)
+    [job] = eventually(lambda: notes(log))
+    s.attach(job)
+    gate.touch()
+    assert s.wait(PATIENCE).job_id == job

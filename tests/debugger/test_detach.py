@@ -155,7 +155,7 @@ def test_a_debugger_that_missed_its_catch_is_told(cluster, write_script):
         debugger.send_signal(signal.SIGSTOP)
         assert result(double.remote(1)) == 2
         debugger.send_signal(signal.SIGCONT)
-        assert "matched a catch, but ran on" in debugger.communicate("\n", PATIENCE)[0]
+        assert "did not answer in time" in debugger.communicate("\n", PATIENCE)[0]
 
 
 def test_an_operator_sees_and_releases_a_session(s):

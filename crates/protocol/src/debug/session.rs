@@ -174,8 +174,8 @@ pub enum Notice {
         job: JobId,
         task: TaskId,
     },
-    /// No `Take` came in time for a task that had matched, so it runs on.
-    Untaken(TaskId),
+    /// A task that had matched can no longer stop for that, and why.
+    Untaken(TaskId, String),
     CatchRefused(String),
     /// This catch's condition names something that is no parameter of the task.
     CatchFailed(u32, String),

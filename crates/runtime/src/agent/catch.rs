@@ -82,16 +82,25 @@ impl<H: Host> Runtime<H> {
         }
         if take && self.take_attempt(ticket, self.route_to(session)) {
             self.change_attempt(ticket, |state| _ = state.entry.get_or_insert((None, Reason::Caught)));
+        } else if take {
+            self.report_untaken(ticket, "another session has it");
         }
         self.let_caught_go(ticket);
     }
 
-    /// Production must not wait for a session that is out of reach. That has counted the task, so it has to be told.
+    /// Production must not wait for a session that is out of reach.
     pub(super) fn give_up_on_taker(&mut self, ticket: Ticket) {
-        if let Some(session) = self.attempt_state(ticket).and_then(|state| state.caught_by) {
-            self.notify(session, Notice::Untaken(self.attempts[&ticket].spec.call.task));
-        }
+        self.report_untaken(ticket, "the session did not answer in time");
         self.let_caught_go(ticket);
+    }
+
+    /// The session ignores this if the task has stopped.
+    pub(super) fn report_untaken(&mut self, ticket: Ticket, why: &str) {
+        let Some(state) = self.attempt_state(ticket).filter(|state| state.tested) else { return };
+        let attempt = &self.attempts[&ticket];
+        if let Some(session) = state.caught_by.or(attempt.debug.lane()) {
+            self.notify(session, Notice::Untaken(attempt.spec.call.task, why.into()));
+        }
     }
 
     fn let_caught_go(&mut self, ticket: Ticket) {

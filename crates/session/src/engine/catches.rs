@@ -16,6 +16,8 @@ pub(super) struct Catches {
     set: BTreeMap<u32, (CatchPoint, Duration)>,
     /// The nodes that have been sent any.
     pub holders: BTreeSet<PeerId>,
+    /// Tasks that were taken, and have yet to stop.
+    pub coming: BTreeSet<(PeerId, TaskId)>,
     /// Why a node refused the latest list.
     refusal: Option<String>,
 }
@@ -98,6 +100,7 @@ impl Engine {
         self.command(from, Command::Take { ticket, take: self.catches.has(id) });
         let Some((point, _)) = self.catches.set.get_mut(&id) else { return };
         point.taken += 1;
+        self.catches.coming.insert((from, task));
         let CatchPoint { spec, taken, .. } = point;
         let detail = format!("catch {id} took {} of job {job} ({taken} of {})", spec.function, spec.count);
         if *taken == spec.count {
@@ -106,6 +109,15 @@ impl Engine {
         }
         self.event(EventKind::Caught, Some(task), Some(self.peers.name(from)), detail);
         self.attach_unasked(job, Some(task), |_| {});
+    }
+
+    /// The catch has been spent on these, so their stops must not just fail to come. `None` is all on the node.
+    pub(super) fn miss_caught(&mut self, node: PeerId, which: Option<TaskId>, why: &str) {
+        let is_missed = |it: &(PeerId, TaskId)| it.0 == node && which.is_none_or(|task| task == it.1);
+        for (_, task) in self.catches.coming.extract_if(.., is_missed).collect::<Vec<_>>() {
+            let detail = format!("task {task} was caught, but will not stop: {why}");
+            self.event(EventKind::BreakpointsDropped, Some(task), Some(self.peers.name(node)), detail);
+        }
     }
 
     pub(super) fn on_catch_refused(&mut self, why: &str) {

@@ -199,11 +199,7 @@ impl Engine {
             Notice::CatchFailed(catch, error) => {
                 self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
             }
-            Notice::Untaken(task) => {
-                let detail =
-                    format!("task {task} matched a catch, but ran on: the session did not answer in time");
-                self.event(EventKind::BreakpointsDropped, Some(task), Some(self.peers.name(from)), detail);
-            }
+            Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Configured(_)
             | Notice::Ended

@@ -145,6 +145,7 @@ impl Engine {
     }
 
     fn report_loss(&mut self, peer: PeerId, why: &str) {
+        self.miss_caught(peer, None, why);
         let had_stops = self.silence_stops(peer, why);
         self.fail_steps_needing(peer, why, !had_stops);
         self.stop_waiting_for(peer);

@@ -114,7 +114,12 @@ impl Engine {
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
-        if self.retries.is_stale(&stop) {
+        let is_stale = self.retries.is_stale(&stop);
+        if is_stale {
+            self.miss_caught(from, Some(stop.task), "a task that launched it was lost, and runs again");
+        }
+        self.catches.coming.remove(&(from, stop.task));
+        if is_stale {
             if self.retries.is_lost(&stop.raw.who) {
                 self.command(from, Command::Discard(id.ticket));
             } else {

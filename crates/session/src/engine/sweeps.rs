@@ -40,7 +40,10 @@ impl Engine {
         self.gather(nodes, expect, SWEEP_WITHIN, |engine, gathered| {
             engine.sweeps.is_under_way = false;
             engine.begin_sweep();
-            batch.into_iter().for_each(|(sought, then)| then(engine, found(sought.job, &gathered)));
+            // A node has reported before its tracers have acted. They answer an edit only after that.
+            engine.push_config(move |engine| {
+                batch.into_iter().for_each(|(sought, then)| then(engine, found(sought.job, &gathered)));
+            });
         });
     }
 }

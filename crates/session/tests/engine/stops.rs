@@ -90,8 +90,11 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
     bench.tell(N1, Notice::Swept(id, Vec::new()));
     bench.tell(N2, Notice::Swept(id, vec![(JOB, Ok(vec![(N1, stray)]))]));
     bench.tell(N3, Notice::Swept(id, Vec::new()));
-    assert!(bench.reply(call).is_none());
     bench.tell(N1, Notice::Attached { job: JOB, task: Some(stray), next: Vec::new() });
+    assert!(bench.reply(call).is_none(), "the tracers have yet to answer");
+    for peer in [client, N1, N2, N3] {
+        bench.tell(peer, Notice::Configured(u64::MAX));
+    }
     assert!(matches!(bench.reply(call), Some(Ok(Reply::Done))));
 }
 
@@ -107,6 +110,16 @@ fn an_attach_does_not_wait_for_a_hop_on_a_lost_machine() {
     bench.engine.on_member(&member(N1, false));
     bench.collect();
     assert!(bench.sent().iter().any(is_sweep));
+}
+
+#[test]
+fn a_caught_task_that_is_lost_before_it_stops_is_reported() {
+    let mut bench = Bench::new();
+    bench.ask(Request::Catch(CatchSpec::next("price")));
+    let (catch, who) = (bench.engine.catches()[0].id, who(1, N1));
+    bench.tell(N1, Notice::Matched { ticket: who.at.ticket, catch, job: JOB, task: who.task });
+    bench.engine.on_member(&member(N1, false));
+    assert!(bench.engine.events().iter().any(|event| event.detail.contains("will not stop")));
 }
 
 #[test]
