@@ -63,6 +63,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn debugger_started(&mut self, ticket: Ticket) {
         if self.attempt_state(ticket).is_some() {
+            self.note_warm(ticket);
             self.change_attempt(ticket, |state| {
                 // Its timeout has just been set, at the normal pace.
                 state.timer = Default::default();

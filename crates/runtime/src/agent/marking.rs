@@ -172,7 +172,8 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn debug_offer(&mut self, worker: WorkerId, ticket: Ticket) -> Option<Box<OfferDebug>> {
         let Some(session) = self.attempts[&ticket].debug.lane() else { return self.catches_to_test(ticket) };
-        let cold = self.introduce(session, worker);
+        self.introduce(session, worker);
+        let cold = !self.is_warm_for(ticket);
         let mut stop = None;
         self.change_attempt(ticket, |state| {
             (state.traced, state.setting_up) = (true, cold);

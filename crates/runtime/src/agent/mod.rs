@@ -37,9 +37,9 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{JobId, ObjectId, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, Ticket, WorkerId};
 pub use retries::Clearance;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 pub use state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
 
 use crate::{Host, Runtime};
@@ -60,6 +60,8 @@ pub struct Agent {
     arming: FxHashMap<(PeerId, StepId), WorkerId>,
     /// Steps into saved jobs that are on their way here.
     coming_jobs: FxHashMap<JobId, Halt>,
+    /// The function groups that each worker has loaded for marked tasks.
+    warm: FxHashMap<WorkerId, FxHashSet<BlobId>>,
     claims: FxHashMap<u64, claims::Claim>,
     recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,

@@ -106,7 +106,11 @@ impl<H: Host> Runtime<H> {
         }
         let tracers =
             self.agent.sessions.get(&session).map(|it| it.tracers.keys().copied().collect::<Vec<_>>());
-        tracers.into_iter().flatten().for_each(|worker| self.tell_tracer(worker, ToTracer::Disarm(step)));
+        for worker in tracers.into_iter().flatten() {
+            if self.workers.get(&worker).is_some_and(|it| it.alive > 0) {
+                self.tell_tracer(worker, ToTracer::Disarm(step));
+            }
+        }
     }
 
     pub(super) fn ask(&mut self, session: PeerId, id: u64, ticket: Ticket, query: Query) {

@@ -1,5 +1,6 @@
 //! The sessions that have work here: their breakpoints, and what happens when they end.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Answer, Config, Notice, Pace, SessionRoute, ToTracer};
@@ -142,16 +143,14 @@ impl<H: Host> Runtime<H> {
         self.tell_tracer(worker, ToTracer::Configure { session, version, breakpoints });
     }
 
-    /// Makes the session known to a worker's tracer, and says whether that has yet to answer.
-    pub(super) fn introduce(&mut self, session: PeerId, worker: WorkerId) -> bool {
-        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return false };
+    /// Makes the session known to a worker's tracer.
+    pub(super) fn introduce(&mut self, session: PeerId, worker: WorkerId) {
+        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return };
         subscription.used_at = Some(self.now);
-        if let Some(confirmed) = subscription.tracers.get(&worker) {
-            return confirmed.is_none();
+        if let Entry::Vacant(unknown) = subscription.tracers.entry(worker) {
+            unknown.insert(None);
+            self.send_config(session, worker);
         }
-        subscription.tracers.insert(worker, None);
-        self.send_config(session, worker);
-        true
     }
 
     pub(super) fn note_configured(&mut self, session: PeerId, worker: WorkerId, version: u64) {
@@ -181,6 +180,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn debugger_lost_worker(&mut self, worker: WorkerId) {
         self.agent.arming.retain(|_, from| *from != worker);
+        self.agent.warm.remove(&worker);
         for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
             let Some(subscription) = self.agent.sessions.get_mut(&session) else { continue };
             let unanswered: Vec<_> =

@@ -4,7 +4,7 @@
 //! node forks as many as it has marked tasks at once, however many sessions pass through.
 
 use hopstep_protocol::debug::ToTracer;
-use hopstep_protocol::{BlobId, PeerId, WorkerId};
+use hopstep_protocol::{BlobId, PeerId, Ticket, WorkerId};
 
 use crate::{Host, Runtime};
 
@@ -22,6 +22,20 @@ impl<H: Host> Runtime<H> {
         self.tell_tracer(id, ToTracer::End { session });
         self.forget_tracer(session, id);
         Some(id)
+    }
+
+    /// Whether an attempt's worker has its function loaded, so that its callers' timers need not stop meanwhile.
+    pub(super) fn is_warm_for(&self, ticket: Ticket) -> bool {
+        let attempt = &self.attempts[&ticket];
+        let groups = attempt.worker().and_then(|worker| self.agent.warm.get(&worker));
+        groups.is_some_and(|groups| groups.contains(&attempt.spec.call.function.group))
+    }
+
+    pub(super) fn note_warm(&mut self, ticket: Ticket) {
+        let attempt = &self.attempts[&ticket];
+        if let Some(worker) = attempt.worker() {
+            self.agent.warm.entry(worker).or_default().insert(attempt.spec.call.function.group);
+        }
     }
 
     /// An edit need not wake an empty worker, which is introduced again with its next task.
