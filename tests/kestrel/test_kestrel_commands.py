@@ -56,6 +56,7 @@ def test_sessions_land_right_beside_production_a_pause_and_an_attach(shared_clus
     report = bench(*options, cluster=shared_cluster)
     assert report["correct"]
     steps = [report["commands"][name]["count"] for name in ("breakpoint", "into", "follow", "next")]
+    assert report["first_steps"]["count"] + report["later_steps"]["count"] == sum(steps[1:3])
     assert all(steps)
     assert report["checks"]["right_landings"] == sum(steps) + 2
     assert any("ran once" in event for event in report["events"])

@@ -34,6 +34,8 @@ class Engineer:
         self._book = OrderBook(f"engineer {plan.seed} {index}", median_steps=0)
         self._due = window.opens
         self._doing = "connect"
+        self._took = 0.0
+        self._visited: set[str] = set()
         self._tally = Tally()
 
     def work(self) -> Tally:
@@ -71,6 +73,7 @@ class Engineer:
         from hopstep.debug import MachineLost, Session, TaskFinished
 
         probe = None
+        self._visited.clear()
         try:
             with Session() as session:
                 while True:
@@ -104,6 +107,7 @@ class Engineer:
             with session.marking():
                 probe.launch()
             stop = probe.landed(probes.wait_for_landing(session), start)
+        self._visited.add(stop.node)
         point.remove()
         stop = self._step("into", session, probe, lambda at: at.into(target), stop, child)
         stop = self._step("follow", session, probe, lambda at: at.follow(), stop, reader)
@@ -132,6 +136,10 @@ class Engineer:
                 stop = probes.wait_for_landing(session)
             probe.landed(stop, spot)
         self._tally.counts[f"{name}_hops"] += stop.node != start.node
+        if name != "next":
+            visit = "later_steps" if stop.node in self._visited else "first_steps"
+            self._tally.times[visit].add(self._took)
+            self._visited.add(stop.node)
         return stop
 
     def _evaluate(self, stop: "Stop", probe: Probe) -> None:
@@ -151,4 +159,5 @@ class Engineer:
             self._tally.times[name].add(max(MISS_S, time.monotonic() - started))
             self._tally.counts[f"{name}_misses"] += 1
             raise
-        self._tally.times[name].add(time.monotonic() - started)
+        self._took = time.monotonic() - started
+        self._tally.times[name].add(self._took)

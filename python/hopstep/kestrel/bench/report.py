@@ -9,6 +9,8 @@ JOB_P99_LIMIT_MS = 100
 STEP_P99_LIMIT_MS = 50
 STEPS = ("into", "follow", "next")
 COMMANDS = ("breakpoint", *STEPS, "eval")
+VISITS = ("first_steps", "later_steps")
+"""Each `into` and `follow` that landed, by whether its session had stopped on that node before."""
 ERRORS = ("wrong_answers", "wrong_landings", "failed_jobs", "failed_drills", "failed_commands")
 
 Report = dict[str, Any]
@@ -54,6 +56,7 @@ def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
             | {"misses": counts[f"{name}_misses"], "changed_node": counts[f"{name}_hops"]}
             for name in COMMANDS
         },
+        **{name: _spread(tally.times[name]) for name in VISITS},
         "checks": {
             name: counts[name]
             for name in ("right_answers", "right_landings", "unchecked_landings", *ERRORS)

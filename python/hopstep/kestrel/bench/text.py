@@ -3,7 +3,7 @@
 import textwrap
 from collections.abc import Iterator
 
-from .report import ERRORS, Report
+from .report import ERRORS, VISITS, Report
 
 WIDTH = 100
 
@@ -68,6 +68,10 @@ def _engineers(report: Report) -> Iterator[str]:
         moved = row["changed_node"] if name in ("into", "follow") else ""
         cells = (row["count"], *times, row["misses"], moved)
         yield (f"{'':12}{name:<12}" + "".join(f"{cell:>10}" for cell in cells)).rstrip()
+    first, later = (_ms(report[name]["p99_ms"]) for name in VISITS)
+    yield _row(
+        "", f"into and follow: p99 {first} ms if the session is new to the node, else {later}"
+    )
 
 
 def _verdict(report: Report) -> Iterator[str]:
