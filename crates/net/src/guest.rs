@@ -16,7 +16,7 @@ use crate::frame::Frame;
 use crate::handshake::{Hello, Welcome, guest_id};
 use crate::link::{Input, LinkId};
 use crate::node::LOOK_UP_EVERY;
-use crate::peers::PROBE_EVERY;
+use crate::peers::CHECK_AFTER;
 use crate::shared::Shared;
 
 /// A gateway that leaves a frame unanswered for this long is no longer relied on to judge other peers.
@@ -277,11 +277,12 @@ impl Guest {
         }
     }
 
-    pub fn on_tick(&mut self, shared: &mut Shared) {
+    /// Returns whether a timer is running.
+    pub fn on_tick(&mut self, shared: &mut Shared) -> bool {
         let now = shared.links.now;
         let link = self.link.and_then(|id| Some((id, shared.links.get(id)?)));
         let waited = link.map(|(_, link)| link.waited(now).unwrap_or_default());
-        if let Some((id, _)) = link.filter(|(_, link)| now - link.answered >= PROBE_EVERY) {
+        if let Some((id, _)) = link.filter(|(_, link)| now - link.answered >= CHECK_AFTER) {
             shared.links.ping(id);
         }
         if waited.is_none_or(|waited| waited >= DOUBT_AFTER) {
@@ -289,7 +290,7 @@ impl Guest {
         }
         let findings = shared.peers.on_tick(now - self.steady_since >= DOUBT_AFTER);
         if self.stopped {
-            return;
+            return false;
         }
         match waited {
             Some(waited) if waited >= LEAVE_AFTER => self.begin_search(false, shared),
@@ -309,6 +310,7 @@ impl Guest {
             self.next_look_up = now + LOOK_UP_EVERY;
             self.send(&Frame::ListGuests, &[], shared);
         }
+        findings.busy || self.is_searching()
     }
 
     pub fn transmit(&self, Shared { links, peers, .. }: &mut Shared) {

@@ -26,6 +26,8 @@ use crate::shared::Shared;
 const TICK: Duration = Duration::from_millis(125);
 /// A node with nothing in flight ticks this rarely.
 const IDLE_TICK: Duration = Duration::from_secs(1);
+/// The same for a guest. It sets how often its gateway, and the peers that it watches, are pinged while they answer.
+const CALM_TICK: Duration = Duration::from_millis(500);
 /// A tick that is later than this shows that we were frozen. That time is not held against any peer.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
 const CONNECT_WITHIN: Duration = Duration::from_secs(15);
@@ -307,18 +309,15 @@ impl Net {
     }
 
     fn on_tick(&mut self) {
-        let busy = match &mut self.side {
-            Side::Node(node) => node.on_tick(&mut self.shared),
-            Side::Guest(guest) => {
-                guest.on_tick(&mut self.shared);
-                true
-            }
+        let (busy, rest) = match &mut self.side {
+            Side::Node(node) => (node.on_tick(&mut self.shared), IDLE_TICK),
+            Side::Guest(guest) => (guest.on_tick(&mut self.shared), CALM_TICK),
         };
         // Packets first, so that receipts ride on them.
         self.transmit();
         let busy = self.shared.links.on_tick() || busy;
         self.traffic = self.shared.links.bytes_sent + self.shared.links.bytes_received;
-        self.set_tick(if busy { TICK } else { IDLE_TICK });
+        self.set_tick(if busy { TICK } else { rest });
     }
 
     fn transmit(&mut self) {
@@ -331,8 +330,8 @@ impl Net {
     fn write(&mut self) {
         self.transmit();
         self.shared.links.flush();
-        if self.tick > TICK && self.shared.links.bytes_sent + self.shared.links.bytes_received != self.traffic
-        {
+        let has_traffic = self.shared.links.bytes_sent + self.shared.links.bytes_received != self.traffic;
+        if self.tick > TICK && (has_traffic || matches!(&self.side, Side::Guest(it) if it.is_searching())) {
             self.set_tick(TICK);
         }
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hopstep_protocol::wire::Batch;
 use hopstep_protocol::{Identity, PeerId};
 use rustc_hash::{FxHashMap, FxHashSet};
-pub(crate) use timers::PROBE_EVERY;
+pub(crate) use timers::{CHECK_AFTER, PROBE_EVERY};
 
 use crate::channel::{Channel, Segment};
 use crate::event::Event;

@@ -9,7 +9,9 @@ use super::routes::DOUBT_ROUTE_AFTER;
 use super::{Peer, Peers};
 use crate::event::Event;
 
-/// Between pings of a peer that is watched or owes an answer.
+/// A gateway or a watched peer is pinged at the first tick that comes this long after its last answer.
+pub(crate) const CHECK_AFTER: Duration = Duration::from_millis(360);
+/// Between pings of a peer that owes an answer.
 pub(crate) const PROBE_EVERY: Duration = Duration::from_millis(240);
 /// The same, once it has been silent for `SUSPECT_AFTER`.
 const SLOW_PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -66,11 +68,13 @@ impl Peers {
             if peer.channel.has_output() {
                 peer.mark_dirty(id, &mut self.dirty);
             }
+            // However late it was asked, it has the time to answer by another route.
             if peer.watched_since.is_some_and(|since| now - since.max(peer.channel.answered) >= suspect_after)
+                && waited >= Some(suspect_after - PROBE_EVERY)
             {
                 peer.suspect(id, &mut self.events);
             }
-            findings.busy |= waited.is_some() || peer.watched_since.is_some();
+            findings.busy |= waited.is_some();
             heard += usize::from(!id.is_guest() && now - peer.channel.heard < QUIET_AFTER);
             let Some(waited) = waited else { continue };
             if id.is_guest() {
@@ -122,7 +126,7 @@ impl Peer {
         match channel.waited(now) {
             Some(waited) if waited >= SUSPECT_AFTER => since_ping >= SLOW_PROBE_EVERY,
             Some(waited) => waited.min(since_ping) >= PROBE_EVERY,
-            None if self.watched_since.is_some() => since_ping >= PROBE_EVERY,
+            None if self.watched_since.is_some() => now - channel.answered >= CHECK_AFTER,
             None if self.idle => now - channel.heard >= DORMANT_AFTER,
             None => {
                 let awake = id.is_guest() || now - channel.used < ping_nodes_for;
