@@ -32,6 +32,12 @@ enum Plan {
     Answer(Answer),
 }
 
+impl Plan {
+    fn into_answer(self) -> Option<Answer> {
+        if let Self::Answer(answer) = self { Some(answer) } else { None }
+    }
+}
+
 /// Counts a batch against the store's room until it is applied, or given up.
 struct Admitted<'a>(&'a AtomicU64, u64);
 
@@ -105,6 +111,10 @@ impl Replica {
             }
         }
         drop(admitted);
+        if inherited_after.is_none() && plans.iter().all(|(_, plan)| matches!(plan, Plan::Answer(_))) {
+            let answers = plans.into_iter().filter_map(|(_, plan)| plan.into_answer()).collect();
+            return Ok(Receipt { answers, ..Receipt::default() });
+        }
         let machine = self.store.machine.clone();
         blocking(move || {
             let mut clerk = Clerk { jobs: machine.lookup(), asker, receipt: Receipt::default(), bytes: 0 };

@@ -21,6 +21,8 @@ pub(super) const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("fac
 
 /// One message to a follower holds about this much, or a single larger entry.
 const REPLICATION_BYTES: u64 = 4 << 20;
+/// This much of the synced log stays in memory, as it is about to be replicated and applied.
+const RECENT_BYTES: u64 = 512 << 10;
 
 enum Change {
     Append(Vec<Entry>),
@@ -34,11 +36,32 @@ enum Change {
 struct Memory {
     vote: Option<Vote>,
     sealed: Option<FileId>,
-    /// Entries that are readable but not yet on disk.
-    unsynced: BTreeMap<u64, Entry>,
+    /// The end of the log, with all that is readable but not yet on disk.
+    tail: BTreeMap<u64, Entry>,
+    /// The size of its first entries, which are on disk.
+    synced_bytes: u64,
     queue: Vec<(Change, IOFlushed<Types>)>,
     is_writing: bool,
     appended_bytes: u64,
+}
+
+impl Memory {
+    /// Follows a change that has reached the disk.
+    fn note_synced(&mut self, change: &Change) {
+        match change {
+            Change::Append(new) => self.synced_bytes += new.iter().map(size_of).sum::<u64>(),
+            Change::Truncate { .. } | Change::Purge(_) => self.forget_synced(0),
+            Change::Vote(_) | Change::Seal(_) => {}
+        }
+    }
+
+    fn forget_synced(&mut self, kept_bytes: u64) {
+        while self.synced_bytes > kept_bytes
+            && let Some((_, entry)) = self.tail.pop_first()
+        {
+            self.synced_bytes -= size_of(&entry);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -124,13 +147,11 @@ impl Log {
     fn sync(&self, changes: &[Change]) -> Fallible<()> {
         let writing = self.file.begin_write()?;
         let (mut entries, mut facts) = (writing.open_table(ENTRIES)?, writing.open_table(FACTS)?);
-        let mut appended = Vec::new();
         for change in changes {
             match change {
                 Change::Append(new) => {
                     for entry in new {
                         entries.insert(entry.log_id.index, &encode(entry)?[..])?;
-                        appended.push(entry.log_id.index);
                     }
                 }
                 Change::Truncate { from } => entries.retain_in(*from.., |_, _| false)?,
@@ -145,9 +166,8 @@ impl Log {
         drop((entries, facts));
         writing.commit()?;
         let mut memory = self.memory.lock();
-        for index in appended {
-            memory.unsynced.remove(&index);
-        }
+        changes.iter().for_each(|change| memory.note_synced(change));
+        memory.forget_synced(RECENT_BYTES);
         Ok(())
     }
 
@@ -157,7 +177,7 @@ impl Log {
             return Ok(Vec::new());
         }
         // Memory comes first: an entry leaves it only once it is on disk.
-        let tail: Vec<_> = self.memory.lock().unsynced.range(start..end).map(|(_, e)| e.clone()).collect();
+        let tail: Vec<_> = self.memory.lock().tail.range(start..end).map(|(_, e)| e.clone()).collect();
         let tail_start = tail.first().map_or(end, |entry| entry.log_id.index);
         let mut entries = Vec::new();
         if start < tail_start {
@@ -220,13 +240,13 @@ impl RaftLogStorage<Types> for Log {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        let unsynced = self.memory.lock().unsynced.last_key_value().map(|(_, entry)| entry.log_id);
+        let in_memory = self.memory.lock().tail.last_key_value().map(|(_, entry)| entry.log_id);
         let file = self.file.clone();
         blocking(move || {
             let last_purged_log_id = fact(&file, "purged")?;
             let entries = file.begin_read()?.open_table(ENTRIES)?;
             let last = entries.last()?.map(|(_, bytes)| decode::<Entry>(bytes.value())).transpose()?;
-            let last_log_id = unsynced.or(last.map(|entry| entry.log_id)).or(last_purged_log_id);
+            let last_log_id = in_memory.or(last.map(|entry| entry.log_id)).or(last_purged_log_id);
             Ok(LogState { last_purged_log_id, last_log_id })
         })
         .await
@@ -250,7 +270,7 @@ impl RaftLogStorage<Types> for Log {
         {
             let mut memory = self.memory.lock();
             memory.appended_bytes += size_of(&entries);
-            memory.unsynced.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+            memory.tail.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
         }
         self.enqueue(Change::Append(entries), done);
         Ok(())

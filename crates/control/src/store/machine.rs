@@ -8,7 +8,7 @@ use hopstep_protocol::PeerId;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use redb::{Database, ReadableDatabase, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -40,6 +40,8 @@ struct Head {
 pub struct Machine {
     rows: Arc<RwLock<Rows>>,
     file: Arc<Database>,
+    /// Held while the file is changed. It is taken before `rows`.
+    writer: Arc<Mutex<()>>,
     head: Arc<Mutex<Head>>,
     roster: watch::Sender<Arc<Roster>>,
 }
@@ -51,6 +53,7 @@ impl Machine {
         Ok(Self {
             rows: Arc::new(rows.into()),
             file: file.into(),
+            writer: Arc::default(),
             head: Arc::new(head.into()),
             roster: watch::Sender::new(roster.into()),
         })
@@ -96,21 +99,42 @@ impl Machine {
         if roster_changed {
             ROSTER.put(&mut rows, 0, &roster)?;
         }
-        if rows.is_full() {
-            rows.flush(&self.file)?;
-        }
         *self.head.lock() = head;
         if roster_changed {
             self.roster.send_replace(roster);
         }
+        drop(rows);
+        self.make_room()?;
         Ok(effects)
+    }
+
+    fn make_room(&self) -> Fallible<()> {
+        if self.rows.read().is_overfull() {
+            self.flush(&self.writer.lock())?;
+        } else if self.rows.read().is_full() && !self.writer.is_locked() {
+            let machine = self.clone();
+            // If it fails, the buffer is kept, and fills until applying meets the failure itself.
+            tokio::task::spawn_blocking(move || {
+                machine.writer.try_lock().map(|writer| machine.flush(&writer))
+            });
+        }
+        Ok(())
+    }
+
+    /// Writes out the buffer, and says what the file then holds.
+    fn flush(&self, _writer: &MutexGuard<'_, ()>) -> Fallible<(Head, Roster)> {
+        let rows = self.rows.read();
+        let (flush, summary) = (rows.begin_flush(), summary(&rows)?);
+        drop(rows);
+        let written = flush.write(&self.file)?;
+        self.rows.write().end_flush(&flush, written);
+        Ok(summary)
     }
 
     /// A snapshot is only a read transaction, so it costs nothing until it is sent.
     fn snapshot(&self) -> Fallible<SnapshotOf<Types, Image>> {
-        let mut rows = self.rows.write();
-        rows.flush(&self.file)?;
-        let (head, roster) = summary(&rows)?;
+        let writer = self.writer.lock();
+        let (head, roster) = self.flush(&writer)?;
         let meta = SnapshotMeta { last_log_id: head.applied, last_membership: roster.seating };
         Ok(Snapshot { meta, snapshot: Image::of(self.file.begin_read()?.open_table(STATE)?) })
     }
@@ -271,7 +295,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn install_snapshot(&mut self, _meta: &SnapshotMetaOf<Types>, image: Image) -> io::Result<()> {
         let machine = self.clone();
         blocking(move || {
-            let mut rows = machine.rows.write();
+            let (_writer, mut rows) = (machine.writer.lock(), machine.rows.write());
             let writing = machine.begin_checkpoint()?;
             writing.delete_table(STATE)?;
             image.copy_to(&mut writing.open_table(STATE)?)?;

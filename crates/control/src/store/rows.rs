@@ -1,9 +1,11 @@
 //! The state's one table, behind a buffer of recent changes.
 //!
 //! The log can replay what the buffer loses. A short job's pending row comes and goes without reaching redb,
-//! and the rest arrive in key order, many to a page.
+//! and the rest arrive in key order, many to a page. A copy of the buffer is written out while applying goes on.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use redb::{Database, Durability, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -13,8 +15,9 @@ pub type Key = [u8; 17];
 pub type Reading = ReadOnlyTable<&'static [u8], &'static [u8]>;
 pub const STATE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("state");
 
-/// Applying stops while the buffer is written out, so more would show in job latency.
+/// The buffer is written out once it has taken this much, and applying waits for that past the second limit.
 const BUFFER_BYTES: usize = 2 << 20;
+const MOST_BUFFER_BYTES: usize = 16 << 20;
 
 /// A longer value goes on in rows whose keys add a number to its own. redb reads a whole leaf to find that
 /// a key is absent, so one 100 MB row would slow every key that sorts beside it.
@@ -25,22 +28,31 @@ fn piece_key(key: &Key, piece: usize) -> Vec<u8> {
     [&key[..], if piece == 0 { &[] } else { &number }].concat()
 }
 
+/// `None` hides a row of the file.
+type Change = Option<Arc<Vec<u8>>>;
+
+/// A copy of the buffer, on its way to the file. There is at most one at a time.
+#[derive(Default)]
+pub struct Flush {
+    changes: Vec<(Key, Change)>,
+    bytes: usize,
+}
+
 pub struct Rows {
-    /// `None` hides a row of `written`.
-    buffer: BTreeMap<Key, Option<Vec<u8>>>,
-    /// All that has passed through the buffer since it was last empty.
+    buffer: BTreeMap<Key, Change>,
+    /// All that has passed through the buffer since the copy that was last written.
     buffered_bytes: usize,
     written: Reading,
 }
 
 impl Rows {
     pub fn open(file: &Database) -> Fallible<Self> {
-        Self::write(file, &BTreeMap::new())
+        Ok(Self { buffer: BTreeMap::new(), buffered_bytes: 0, written: Flush::default().write(file)? })
     }
 
     pub fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> Fallible<T>) -> Fallible<Option<T>> {
         match self.buffer.get(key) {
-            Some(value) => value.as_deref().map(read).transpose(),
+            Some(value) => value.as_ref().map(|value| read(value)).transpose(),
             None => {
                 let mut value = Vec::new();
                 self.read_pieces(key, |piece| value.extend_from_slice(piece))?
@@ -79,7 +91,7 @@ impl Rows {
     /// No value is empty, as every encoding has a byte.
     pub fn put(&mut self, key: Key, value: Vec<u8>) {
         self.buffered_bytes += key.len() + value.len();
-        self.buffer.insert(key, Some(value));
+        self.buffer.insert(key, Some(value.into()));
     }
 
     /// Returns the size of the value that was there.
@@ -97,17 +109,37 @@ impl Rows {
         self.buffered_bytes > BUFFER_BYTES
     }
 
-    /// Moves the buffer into the file, without a sync. If that fails, the buffer is kept.
-    pub fn flush(&mut self, file: &Database) -> Fallible<()> {
-        *self = Self::write(file, &self.buffer)?;
-        Ok(())
+    pub fn is_overfull(&self) -> bool {
+        self.buffered_bytes > MOST_BUFFER_BYTES
     }
 
-    fn write(file: &Database, changes: &BTreeMap<Key, Option<Vec<u8>>>) -> Fallible<Self> {
+    pub fn begin_flush(&self) -> Flush {
+        let changes = self.buffer.iter().map(|(key, change)| (*key, change.clone())).collect();
+        Flush { changes, bytes: self.buffered_bytes }
+    }
+
+    /// Keeps only what has changed since the copy was made.
+    pub fn end_flush(&mut self, flush: &Flush, written: Reading) {
+        (self.written, self.buffered_bytes) = (written, self.buffered_bytes - flush.bytes);
+        let address = |change: &Change| change.as_ref().map(Arc::as_ptr);
+        for (key, flushed) in &flush.changes {
+            match self.buffer.entry(*key) {
+                Entry::Occupied(now) if address(now.get()) == address(flushed) => drop(now.remove()),
+                Entry::Occupied(_) => {}
+                // It was removed meanwhile, when the file did not seem to have it.
+                Entry::Vacant(gone) => drop(gone.insert(None)),
+            }
+        }
+    }
+}
+
+impl Flush {
+    /// It does not sync.
+    pub fn write(&self, file: &Database) -> Fallible<Reading> {
         let mut writing = file.begin_write()?;
         writing.set_durability(Durability::None)?;
         let mut table = writing.open_table(STATE)?;
-        for (key, value) in changes {
+        for (key, value) in &self.changes {
             let mut pieces = value.iter().flat_map(|value| value.chunks(PIECE_BYTES));
             // It goes on past the new value's end for as long as the old value did.
             for number in 0.. {
@@ -124,10 +156,6 @@ impl Rows {
         }
         drop(table);
         writing.commit()?;
-        Ok(Self {
-            buffer: BTreeMap::new(),
-            buffered_bytes: 0,
-            written: file.begin_read()?.open_table(STATE)?,
-        })
+        Ok(file.begin_read()?.open_table(STATE)?)
     }
 }

@@ -53,12 +53,18 @@ fn buffered_rows_behave_as_one_sorted_map() {
     let folder = TempDir::new().unwrap();
     let file = Database::create(folder.path().join("rows")).unwrap();
     let (mut rows, mut model) = (rows::Rows::open(&file).unwrap(), BTreeMap::new());
-    let mut random = StdRng::seed_from_u64(1);
+    let (mut random, mut flushing) = (StdRng::seed_from_u64(1), None);
     for _ in 0..20_000 {
         let key = random.random_range(0..40);
         match random.random_range(0..20) {
-            0 => rows.flush(&file).unwrap(),
-            1..10 => {
+            0 | 1 => match flushing.take() {
+                None => {
+                    let flush = rows.begin_flush();
+                    flushing = Some((flush.write(&file).unwrap(), flush));
+                }
+                Some((written, flush)) => rows.end_flush(&flush, written),
+            },
+            2..10 => {
                 // With its length, a value falls just short of whole pieces, fills them, or spills over.
                 let pieces: usize = if random.random_bool(0.1) { random.random_range(1..4) } else { 0 };
                 let value = Bytes::from(vec![
