@@ -22,6 +22,9 @@ use crate::link::{Defined, Link, granted};
 /// How often a blocked call looks for Ctrl-C.
 const SIGNAL_POLL: Duration = Duration::from_millis(50);
 
+/// With more requests open than this, the client's thread takes each turn, and sends many as one batch.
+const FEW_ASKERS: usize = 4;
+
 pub struct ClientPort {
     client: Arc<Client>,
     replies: Arc<Replies>,
@@ -60,13 +63,12 @@ impl ClientPort {
 
     pub fn ask(&self, py: Python<'_>, request: RequestId, message: FromWorker) -> PyResult<Reply> {
         let inbox = Inbox::new();
-        self.replies.await_reply(request, Asker::Thread(inbox.clone()));
+        let is_crowded = self.replies.await_reply(request, Asker::Thread(inbox.clone())) > FEW_ASKERS;
         let mut unsent = Some(message);
         loop {
             let answer = py.detach(|| {
                 match unsent.take() {
-                    // Many threads submit at once, and the client's thread sends theirs as one batch.
-                    Some(message @ FromWorker::Submit { .. }) => self.client.send(message),
+                    Some(message) if is_crowded => self.client.send(message),
                     Some(message) => self.client.ask(message),
                     None => {}
                 }

@@ -38,12 +38,14 @@ pub struct Replies {
 }
 
 impl Replies {
-    pub fn await_reply(&self, request: RequestId, asker: Asker) {
+    /// Gives the number of open requests.
+    pub fn await_reply(&self, request: RequestId, asker: Asker) -> usize {
         let mut askers = self.askers.lock();
         match self.check_open() {
             Ok(()) => drop(askers.insert(request, asker)),
             Err(error) => self.tell(asker, Err(error)),
         }
+        askers.len()
     }
 
     pub fn forget(&self, request: RequestId) -> Option<Asker> {
