@@ -27,16 +27,24 @@ pub struct Told {
 }
 
 impl<H: Host> Runtime<H> {
-    fn is_stray(&self, owned: &Owned) -> bool {
-        owned.launcher.is_some_and(|launcher| !self.is_working(launcher))
+    /// A stray, or one that was a stray as the attach came by, and whose ref has been returned to this node since.
+    fn was_passed_by(&self, owned: &Owned) -> bool {
+        let reach = |marker: Option<&Marker>| marker.map(|marker| !marker.passive);
+        match owned.launcher.and_then(|launcher| self.attempts.get(&launcher)).filter(|it| !it.given_up) {
+            Some(parent) => reach(owned.debug.marker()) < reach(parent.debug.marker()),
+            None => owned.spec.depth > 0,
+        }
     }
 
     pub(super) fn sweep(&mut self, session: PeerId, id: u64, jobs: Vec<Sought>) {
         let route = self.route_to(session);
         let mut swept = Vec::new();
-        for sought in jobs {
+        for mut sought in jobs {
             let job = sought.job;
-            let strays = self.tasks_where(|owned| owned.spec.job == job && self.is_stray(owned));
+            let is_whole =
+                |(earlier, it): &(SessionRoute, Sought)| earlier.session == session && it.only.is_none();
+            sought.only.take_if(|_| self.agent.sought.get(&job).is_some_and(is_whole));
+            let strays = self.tasks_where(|owned| owned.spec.job == job && self.was_passed_by(owned));
             if !strays.is_empty() {
                 let taken = self.taken_by_another(session, &strays);
                 swept.push((job, taken.map_or_else(|| Ok(self.mark_strays(strays, route, &sought)), Err)));
@@ -77,7 +85,7 @@ impl<H: Host> Runtime<H> {
 
     /// Does for a stray what its parent would have done: passes `Hold::below` up.
     pub(super) fn hold_ancestors(&mut self, task: TaskId) {
-        let is_stray = self.is_stray(&self.owned[&task]);
+        let is_stray = self.owned[&task].launcher.is_some_and(|launcher| !self.is_working(launcher));
         let Some(state) = self.owned.get_mut(&task).and_then(|it| it.debug.state.as_mut()) else { return };
         let pace = if is_stray { state.hold.below } else { Pace::Normal };
         if pace == state.told.pace {

@@ -115,7 +115,11 @@ impl Engine {
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
         let job = sought.job;
-        let judge = move |engine: &mut Self, found| {
+        let judge = move |engine: &mut Self, found: std::result::Result<(), Refusal>| {
+            if let (Ok(()), Err(taken @ Refusal::Taken { .. })) = (&at_owner, &found) {
+                let detail = format!("part of job {job} is not debugged: {}", refused(job, taken.clone()));
+                engine.event(EventKind::BreakpointsDropped, Some(job.0), None, detail);
+            }
             let attached = at_owner.or_else(|ended| match found {
                 Ok(()) => Ok(()),
                 Err(Refusal::Finished) => Err(ended),
