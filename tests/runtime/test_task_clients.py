@@ -126,6 +126,18 @@ def test_a_flood_of_launches_all_finish(cluster):
     assert sum(hopstep.get([echo.remote(n) for n in range(50_000)])) == sum(range(50_000))
 
 
+@pytest.mark.parametrize("then_reads", [False, True])
+def test_a_busy_clients_last_launch_goes_out_though_nothing_waits(cluster, tmp_path, then_reads):
+    ready = hopstep.put(0)
+    for turn in range(10):
+        assert [hopstep.get(echo.remote(n)) for n in range(50)] == list(range(50))
+        sign = tmp_path / str(turn)
+        hopstep.remote(sign.touch).remote()
+        if then_reads:
+            hopstep.get(ready)
+        eventually(sign.exists)
+
+
 def test_an_embedded_cluster_has_no_more_slots_than_any_node():
     with pytest.raises(ValueError, match="from 1 to 1024"):
         hopstep.init(num_cpus=1025)

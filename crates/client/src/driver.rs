@@ -8,18 +8,21 @@ use std::time::Duration;
 
 use hopstep_net::{Event, Net};
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::worker::{FromWorker, ToWorker};
+use hopstep_protocol::worker::{FromWorker, RequestId, ToWorker};
 use hopstep_protocol::{CLIENT_NAME, Identity, PeerId, WorkerId, wire};
 use hopstep_runtime::{Host, Runtime, Settings};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Due, Mailbox};
 use crate::{Delivery, GIVE_UP_AFTER};
 
 /// The longest that a note waits in the mailbox.
 const LINGER: Duration = Duration::from_millis(10);
+/// While batches arrive closer together than this, launches are written in the next one's turn, or by a caller
+/// that blocks. So a busy client wakes no thread for a launch, and puts several in a packet.
+const BUSY_GAP: Duration = Duration::from_millis(1);
 
 struct ClientHost {
     net: Net,
@@ -68,6 +71,9 @@ pub(crate) struct Driver {
     messages: Vec<FromWorker>,
     /// Until then, another turn is sure to follow.
     lingers_until: Instant,
+    last_batch: Instant,
+    /// The same as `lingers_until`, for a busy client.
+    busy_until: Instant,
     /// When the client fails unless a node answers first, and why.
     failure: Option<(Instant, String)>,
     is_open: bool,
@@ -78,7 +84,7 @@ pub(crate) async fn run(shared: &Shared, driver: Driver) {
     *shared.lock() = Some(driver);
     let mut driver = poll_fn(|_| {
         let mut shared = shared.lock();
-        shared.iter_mut().for_each(Driver::turn);
+        shared.iter_mut().for_each(|driver| driver.turn(None));
         shared.take_if(|driver| !driver.is_open).map_or(Poll::Pending, Poll::Ready)
     })
     .await;
@@ -115,23 +121,49 @@ impl Driver {
             alarm: Box::pin(sleep_until(born)),
             messages: Vec::new(),
             lingers_until: born,
+            last_batch: born,
+            busy_until: born,
             failure: None,
             is_open: true,
         }
     }
 
     /// A turn on the thread of a caller that would otherwise wait for the client's.
-    pub fn turn_here(&mut self) {
+    pub fn turn_here(&mut self, asked: Option<RequestId>) {
         let tokio = self.tokio.clone();
         let _inside = tokio.enter();
-        self.turn();
+        self.turn(asked);
     }
 
-    fn turn(&mut self) {
+    fn turn(&mut self, asked: Option<RequestId>) {
         let now = Instant::now();
         self.runtime.set_time(now - self.born);
-        self.drain_net(now);
-        self.is_open = self.mailbox.take(&mut self.messages, now < self.lingers_until);
+        let has_news = self.drain_net(now);
+        self.read_mailbox(now);
+        self.mailbox.set_overloaded(self.runtime.is_overloaded());
+        let is_answer = |told: &_| matches!(told, ToWorker::Reply { request, .. } if Some(*request) == asked);
+        // The alarm is set, and this caller has more to do, which may well be to launch.
+        if now < self.busy_until && !has_news && self.runtime.host.told.iter().any(is_answer) {
+            return self.deliver();
+        }
+        self.runtime.host.net.flush();
+        self.deliver();
+        if self.failure.as_ref().is_some_and(|(at, _)| *at <= now) {
+            self.mailbox.close();
+        }
+        // The net must be polled after a flush, to finish its writes and set its timers.
+        if self.drain_net(now) || self.set_alarm(now).is_ready() {
+            self.thread.wake_by_ref();
+        }
+    }
+
+    fn read_mailbox(&mut self, now: Instant) {
+        let comes = match now {
+            _ if now < self.busy_until => Due::NextBatch,
+            _ if now < self.lingers_until => Due::Soon,
+            _ => Due::OwnTurn,
+        };
+        self.is_open = self.mailbox.take(&mut self.messages, comes);
         if !self.messages.is_empty() {
             self.lingers_until = now + LINGER;
         }
@@ -139,17 +171,11 @@ impl Driver {
             self.runtime.on_worker(WorkerId::CLIENT, message);
         }
         self.runtime.settle();
-        self.runtime.host.net.flush();
-        self.mailbox.set_overloaded(self.runtime.is_overloaded());
+    }
+
+    fn deliver(&mut self) {
         if !self.runtime.host.told.is_empty() {
             (self.deliver)(Delivery::Messages(std::mem::take(&mut self.runtime.host.told)));
-        }
-        if self.failure.as_ref().is_some_and(|(at, _)| *at <= now) {
-            self.mailbox.close();
-        }
-        // The net must be polled after a flush, to finish its writes and set its timers.
-        if self.drain_net(now) || self.set_alarm(now).is_ready() {
-            self.thread.wake_by_ref();
         }
     }
 
@@ -170,9 +196,13 @@ impl Driver {
             self.runtime.next_wake().and_then(|wake| self.born.checked_add(wake)),
             self.failure.as_ref().map(|(at, _)| *at),
             Some(self.lingers_until).filter(|until| *until > now),
+            Some(self.busy_until).filter(|until| *until > now),
         ];
         let due = wanted.into_iter().flatten().fold(now + GIVE_UP_AFTER, Instant::min);
-        if self.alarm.is_elapsed() || due < self.alarm.deadline() {
+        if due == self.busy_until && due > self.alarm.deadline() {
+            // A timer that is only put off still wakes the thread at its old time.
+            self.alarm.set(sleep_until(due));
+        } else if self.alarm.is_elapsed() || due < self.alarm.deadline() {
             self.alarm.as_mut().reset(due);
         }
         self.alarm.as_mut().poll(&mut Context::from_waker(&self.thread))
@@ -181,6 +211,10 @@ impl Driver {
     fn on_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Batch { from, bytes } => {
+                let before = std::mem::replace(&mut self.last_batch, now);
+                if before < now && now < before + BUSY_GAP {
+                    self.busy_until = now + BUSY_GAP;
+                }
                 for message in wire::decode_shared(&bytes) {
                     match message {
                         Ok(message) => self.runtime.on_message(from, message),

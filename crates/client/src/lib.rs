@@ -101,7 +101,8 @@ impl Client {
 
     /// Never blocks. A burst wakes the client's thread once. After the end, it does nothing.
     pub fn send(&self, message: FromWorker) {
-        self.mailbox.push(message, Due::Now);
+        let due = if matches!(message, FromWorker::Launch(_)) { Due::NextBatch } else { Due::Now };
+        self.mailbox.push(message, due);
     }
 
     /// `send`, for a message that can wait a few milliseconds for the next one.
@@ -112,8 +113,12 @@ impl Client {
     /// `send`, for a caller that will wait for the reply. It does the client's work itself, which saves two
     /// wake-ups, so a reply that is ready has been delivered when this returns. `deliver` must not call it.
     pub fn ask(&self, message: FromWorker) {
+        let request = match &message {
+            FromWorker::Get(waiting) | FromWorker::Wait { waiting, .. } => Some(waiting.request),
+            _ => None,
+        };
         self.mailbox.push(message, Due::OwnTurn);
-        self.driver.lock().iter_mut().for_each(Driver::turn_here);
+        self.driver.lock().iter_mut().for_each(|driver| driver.turn_here(request));
     }
 
     /// Whether a launch should wait for room. It costs one atomic load.

@@ -24,18 +24,22 @@ pub(crate) struct Mailbox {
 struct State {
     messages: Vec<FromWorker>,
     reader_is_woken: bool,
-    reader_lingers: bool,
+    /// What the reader will come for in time, without being woken.
+    reader_comes: Due,
     closed: bool,
 }
 
-/// When a message must be read.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// When a message must be read, the least pressing first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Due {
-    Now,
+    /// In the turn that the caller is about to take.
+    #[default]
+    OwnTurn,
     /// Within a few milliseconds.
     Soon,
-    /// In the turn that the caller is about to take.
-    OwnTurn,
+    /// Now, unless batches are arriving so fast that the next one's turn will do.
+    NextBatch,
+    Now,
 }
 
 impl Mailbox {
@@ -56,11 +60,7 @@ impl Mailbox {
         if state.messages.len() == MAX_BACKLOG {
             self.full.store(true, Ordering::Relaxed);
         }
-        let is_needed = match due {
-            Due::Now => true,
-            Due::Soon => !state.reader_lingers || self.is_full(),
-            Due::OwnTurn => false,
-        };
+        let is_needed = due > state.reader_comes || due != Due::OwnTurn && self.is_full();
         if is_needed && !std::mem::replace(&mut state.reader_is_woken, true) {
             drop(state);
             self.wake_reader();
@@ -68,12 +68,12 @@ impl Mailbox {
     }
 
     /// Swaps the messages for the `empty` buffer. False if they are the last.
-    /// The reader must come again soon if it `lingers`, or if it gets any.
-    pub fn take(&self, empty: &mut Vec<FromWorker>, lingers: bool) -> bool {
+    /// The reader must come again in time for all that is `due` no sooner, and `Soon` if it gets any.
+    pub fn take(&self, empty: &mut Vec<FromWorker>, due: Due) -> bool {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.messages, empty);
         state.reader_is_woken = false;
-        state.reader_lingers = lingers || !empty.is_empty();
+        state.reader_comes = if empty.is_empty() { due } else { due.max(Due::Soon) };
         !state.closed
     }
 

@@ -3,12 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use hopstep_protocol::Outcome;
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, Waiting};
-use hopstep_protocol::{ObjectId, Outcome};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Received};
@@ -19,7 +20,9 @@ use crate::{errors, options};
 /// A `wait` for more refs than this is answered, if it can be, from what earlier ones have found.
 const LONG_LIST: usize = 64;
 
-type Refs<'py> = Vec<Bound<'py, ObjectRef>>;
+/// A task that has just woken finds its allocator's memory cold, so short lists stay on the stack.
+type Few<T> = SmallVec<[T; 8]>;
+type Refs<'py> = Few<Bound<'py, ObjectRef>>;
 type Parted<'py> = (Bound<'py, PyList>, Bound<'py, PyList>);
 
 /// The refs in a list or tuple, or `None` if it is neither.
@@ -39,7 +42,8 @@ fn listed<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Option<Refs<'py
 
 /// Begins a wait for `refs`, of which there is at least one.
 fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult<(Caller, Waiting, Slot)> {
-    let objects = refs.iter().map(|one| one.get().live_id()).collect::<PyResult<Vec<ObjectId>>>()?;
+    refs.iter().try_for_each(|one| one.get().live_id().map(drop))?;
+    let objects: Vec<_> = refs.iter().map(|one| one.get().id).collect();
     let caller = Caller::on(refs[0].get().link.clone())?;
     let slot = if timeout == Some(Duration::ZERO) { Slot::Kept } else { Slot::Freed };
     #[cfg(feature = "debugger")]
@@ -81,7 +85,7 @@ pub fn get<'py>(object_refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResu
 fn values<'py>(
     refs: &[Bound<'py, ObjectRef>],
     timeout: Option<Duration>,
-) -> PyResult<Vec<Bound<'py, PyAny>>> {
+) -> PyResult<Few<Bound<'py, PyAny>>> {
     let py = refs[0].py();
     let (caller, waiting, slot) = waiting(refs, timeout)?;
     let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
@@ -103,11 +107,11 @@ fn values<'py>(
     values
 }
 
-fn open<'py>(py: Python<'py>, caller: &Caller, outcomes: Vec<Outcome>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+fn open<'py>(py: Python<'py>, caller: &Caller, outcomes: Vec<Outcome>) -> PyResult<Few<Bound<'py, PyAny>>> {
     #[cfg(feature = "debugger")]
     let _unseen = hopstep_tracer::unseen();
     // All grants are taken over first, so that an error in one value leaks none of the others'.
-    let mut received = Vec::with_capacity(outcomes.len());
+    let mut received = Few::with_capacity(outcomes.len());
     for outcome in outcomes {
         match outcome {
             Outcome::Value(payload) => received.push(Received::new(py, &caller.link, payload)?),
