@@ -32,7 +32,7 @@ pub struct Context {
     /// What each session's `marking()` puts on a launch.
     pub routes: Vec<SessionRoute>,
     /// The chance that a message or a worker is very late.
-    lateness: f64,
+    pub lateness: f64,
     agenda: BTreeSet<(Duration, Event)>,
     due: BTreeMap<Event, Duration>,
 }

@@ -47,9 +47,15 @@ impl World {
     pub fn admit(&mut self, member: Member) {
         let earlier = self.control.members.values().find(|old| old.up && old.name == member.name);
         earlier.map(|old| old.peer).into_iter().for_each(|old| self.evict(old));
+        self.enrol(member.clone());
+        self.announce(member);
+    }
+
+    /// Makes a member, and tells nobody.
+    pub fn enrol(&mut self, member: Member) {
         self.control.silences.insert(member.peer, Duration::ZERO);
         self.peer(member.peer).lease_until = self.cx.now + LEASE;
-        self.announce(member);
+        self.control.members.insert(member.peer, member);
     }
 
     fn evict(&mut self, node: PeerId) {

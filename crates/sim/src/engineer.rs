@@ -30,6 +30,8 @@ pub struct Engineer {
     next_action: Duration,
     actions_left: u32,
     farewell: Farewell,
+    /// Does as Kestrel's engineers do, and nothing at random.
+    has_routine: bool,
     /// When the last action was taken, and when any task last ran.
     tidying_since: Duration,
     busy_at: Duration,
@@ -53,9 +55,9 @@ pub struct SessionTurn {
 }
 
 impl Engineer {
-    pub fn new(route: SessionRoute, cx: &mut Context) -> Self {
+    fn idle(route: SessionRoute, cx: &mut Context) -> Self {
         let farewells = [Farewell::Tidy, Farewell::Tidy, Farewell::Tidy, Farewell::Detach, Farewell::Killed];
-        let mut engineer = Self {
+        Self {
             engine: Engine::new(route.session, identity(), route.via),
             me: route.session,
             outputs: Vec::new(),
@@ -66,7 +68,18 @@ impl Engineer {
             farewell: cx.choose(farewells).unwrap_or(Farewell::Tidy),
             tidying_since: Duration::ZERO,
             busy_at: Duration::ZERO,
-        };
+            has_routine: false,
+        }
+    }
+
+    pub fn with_routine(route: SessionRoute, cx: &mut Context) -> Self {
+        let mut engineer = Self { has_routine: true, actions_left: 0, ..Self::idle(route, cx) };
+        engineer.break_at(Location::Function(FUNCTIONS[0].into()), cx);
+        engineer
+    }
+
+    pub fn new(route: SessionRoute, cx: &mut Context) -> Self {
+        let mut engineer = Self::idle(route, cx);
         for _ in 0..cx.choose([0, 1, 1, 2, 3]).unwrap_or_default() {
             engineer.set_point(cx);
         }
@@ -152,6 +165,9 @@ impl Engineer {
     }
 
     fn act(&mut self, turn: &mut SessionTurn, cx: &mut Context) {
+        if self.has_routine {
+            return self.follow_routine(cx);
+        }
         let Some(left) = self.actions_left.checked_sub(1) else { return self.leave(turn, cx) };
         (self.actions_left, self.tidying_since) = (left, cx.now);
         let stop = cx.choose(self.engine.stops());
@@ -162,6 +178,20 @@ impl Engineer {
                 self.move_on(&stop, cx);
             }
             None => self.look_around(cx),
+        }
+    }
+
+    /// From the breakpoint into the first child, and on to the reader of its result.
+    fn follow_routine(&mut self, cx: &mut Context) {
+        self.next_action = cx.now + Duration::from_millis(50);
+        for stop in self.engine.stops() {
+            let step = |motion| Request::Step { from: stop.key, motion, timeout: Some(STEP_TIMEOUT) };
+            let request = match stop.reason {
+                Reason::Breakpoint(_) => step(Motion::Into(Target::Index(0))),
+                Reason::Into => step(Motion::Follow(None)),
+                _ => Request::Resume(stop.key),
+            };
+            self.ask(request, cx);
         }
     }
 
@@ -220,6 +250,10 @@ impl Engineer {
             None | Some(0) => Location::Function(function),
             Some(line) => Location::Line { file: function, line },
         };
+        self.break_at(location, cx);
+    }
+
+    fn break_at(&mut self, location: Location, cx: &mut Context) {
         self.ask(
             Request::SetPoint { id: None, spec: PointSpec::at(location), doubts: Default::default() },
             cx,

@@ -17,6 +17,7 @@ mod context;
 mod control;
 mod engineer;
 mod faults;
+pub mod fleet;
 mod generate;
 mod host;
 mod net;

@@ -1,4 +1,4 @@
-//! Runs many seeds, or replays one.
+//! Runs many seeds, replays one, or measures a large cluster.
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
@@ -20,11 +20,20 @@ enum Command {
     },
     /// Print the plan and every message of one seed
     Replay { seed: u64 },
+    /// Measure Kestrel on this many nodes (10,000 need about 25 GiB)
+    Fleet {
+        #[arg(value_parser = clap::value_parser!(u16).range(2..))]
+        nodes: u16,
+    },
 }
 
 fn main() -> ExitCode {
     let violations = match Command::parse() {
         Command::Replay { seed } => hopstep_sim::run(seed, true).err().into_iter().collect(),
+        Command::Fleet { nodes } => {
+            let broken = hopstep_sim::fleet::run(nodes.into());
+            broken.map(|(rule, detail)| Violation { seed: 0, rule, detail, events: 0 }).into_iter().collect()
+        }
         Command::Run { seeds, from } => {
             let report = hopstep_sim::run_all(from..from.saturating_add(seeds));
             report.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));

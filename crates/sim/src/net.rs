@@ -21,7 +21,7 @@ const REFUSED_AFTER: Duration = Duration::from_millis(400);
 pub struct End {
     /// Goes up each time that the channel is lost.
     life: u32,
-    is_open: bool,
+    pub is_open: bool,
     /// When each arrives, and its sender's life. `None` only tells of a new life.
     inbound: VecDeque<(Duration, u32, Option<Message>)>,
     /// How many faults keep anything from coming in.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::Options;
+use hopstep_protocol::{BlobId, Call, Function, Options, TaskId};
 
 pub type ScriptId = usize;
 pub type ThingId = usize;
@@ -19,6 +19,7 @@ pub const GENEROUS: Duration = Duration::from_secs(24);
 pub const BRIEF: Duration = Duration::from_millis(200);
 pub const SHORT_RACER: Duration = Duration::from_millis(20);
 pub const LONG_RACER: Duration = Duration::from_secs(8);
+pub const CODE: BlobId = BlobId([1; 16]);
 pub const FUNCTIONS: [&str; 4] = ["f0", "f1", "f2", "f3"];
 
 #[derive(Default)]
@@ -143,4 +144,10 @@ impl Plan {
             println!("    flaky {flaky}, deps {deps:?}, vars {vars:?}, lines {:?}", script.lines);
         }
     }
+}
+
+/// A call that is no part of any plan.
+pub fn call(task: TaskId) -> Call {
+    let (args, deps, options) = Default::default();
+    Call { task, code: CODE, function: Function { group: CODE, index: 0 }, args, deps, options }
 }

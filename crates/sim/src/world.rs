@@ -18,6 +18,7 @@ use crate::engineer::Engineer;
 use crate::faults::{Ailments, Faults};
 use crate::host::{SimHost, identity};
 use crate::net::End;
+use crate::plan::Plan;
 use crate::trace;
 use crate::worker::Worker;
 
@@ -97,6 +98,11 @@ pub struct World {
 }
 
 impl World {
+    pub fn empty(rng: SmallRng, plan: Plan, tracing: bool) -> Self {
+        let (peers, control, faults, events, calm_since, idle_since) = Default::default();
+        Self { cx: Context::new(rng, plan, tracing), peers, control, faults, events, calm_since, idle_since }
+    }
+
     pub fn new(seed: u64, tracing: bool) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (nodes, sessions) = (rng.random_range(2..=5), [0, 1, 1, 1, 1, 1, 2][rng.random_range(0..7)]);
@@ -104,12 +110,11 @@ impl World {
         if tracing {
             plan.print();
         }
-        let (peers, control, faults, events, calm_since, idle_since) = Default::default();
-        let cx = Context::new(rng, plan, tracing);
-        let mut world = Self { cx, peers, control, faults, events, calm_since, idle_since };
+        let mut world = Self::empty(rng, plan, tracing);
         (0..nodes).for_each(|index| world.start_node(index));
         (0..sessions).for_each(|index| world.start_session(index));
-        (0..world.cx.plan.clients.len()).for_each(|index| world.start_client(index));
+        (0..world.cx.plan.clients.len())
+            .for_each(|index| world.start_client(PeerId::guest(0xa1 + index as u64), index));
         for id in world.peers.keys().copied().collect::<Vec<_>>() {
             world.peer(id).news.clear();
             world.members().into_iter().for_each(|member| world.input(id, Input::Member(member)));
@@ -139,16 +144,19 @@ impl World {
         let (peer, name) = (PeerId::node((index as u64) << 4 | incarnation), format!("n{index}"));
         trace!(self.cx, "{peer} starts as {name}");
         let slots = self.cx.rng.random_range(1..=2);
-        let machine = Some(Machine::Runtime(self.runtime_for(peer, &name, slots, peer)));
-        self.peers.insert(peer, Peer { machine, node_index: Some(index), ..Peer::default() });
+        self.add_node(peer, &name, slots, Some(index));
         let (address, data_dir) = Default::default();
         self.admit(Member { name, peer, incarnation, address, slots, pid: 0, data_dir, up: true });
         self.peer(peer).news.clear();
         self.members().into_iter().for_each(|member| self.input(peer, Input::Member(member)));
     }
 
-    fn start_client(&mut self, index: usize) {
-        let me = PeerId::guest(0xa1 + index as u64);
+    pub fn add_node(&mut self, peer: PeerId, name: &str, slots: u32, node_index: Option<usize>) {
+        let machine = Some(Machine::Runtime(self.runtime_for(peer, name, slots, peer)));
+        self.peers.insert(peer, Peer { machine, node_index, ..Peer::default() });
+    }
+
+    pub fn start_client(&mut self, me: PeerId, index: usize) {
         let mut runtime = self.runtime_for(me, "client", 0, PeerId::node(1));
         runtime.host.workers.insert(WorkerId::CLIENT, Worker::client(me, index, &mut self.cx));
         self.peers.insert(me, Peer { machine: Some(Machine::Runtime(runtime)), ..Peer::default() });
@@ -157,9 +165,14 @@ impl World {
 
     fn start_session(&mut self, index: usize) {
         let route = SessionRoute { session: PeerId::guest(0xe1 + index as u64), via: PeerId::node(1) };
+        let engineer = Engineer::new(route, &mut self.cx);
+        self.add_session(route, engineer);
+    }
+
+    pub fn add_session(&mut self, route: SessionRoute, engineer: Engineer) {
         self.cx.routes.push(route);
         self.cx.oracle.note_session(route.session);
-        let machine = Some(Machine::Session(Box::new(Engineer::new(route, &mut self.cx))));
+        let machine = Some(Machine::Session(Box::new(engineer)));
         self.peers.insert(route.session, Peer { machine, ..Peer::default() });
         self.cx.schedule(Event::Turn(route.session), Duration::ZERO);
     }
@@ -170,12 +183,18 @@ impl World {
             self.events += 1;
             match event {
                 _ if self.events > MAX_EVENTS => self.cx.oracle.broken("nothing spins", String::new()),
-                Event::Turn(peer) => self.turn(peer),
-                Event::Work(peer, worker) => self.work(peer, worker),
-                Event::Fault => self.act_on_faults(),
                 Event::Tick if self.cx.now > self.idle_since + CLEAN_AFTER => return self.check_leftovers(),
-                Event::Tick => self.tick(),
+                event => self.handle(event),
             }
+        }
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        match event {
+            Event::Turn(peer) => self.turn(peer),
+            Event::Work(peer, worker) => self.work(peer, worker),
+            Event::Fault => self.act_on_faults(),
+            Event::Tick => self.tick(),
         }
     }
 

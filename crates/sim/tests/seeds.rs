@@ -38,3 +38,8 @@ fn a_seed_replays_exactly() {
         assert_eq!(hopstep_sim::run(seed, false).ok(), hopstep_sim::run(seed, false).ok(), "seed {seed}");
     }
 }
+
+#[test]
+fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
+    assert_eq!(hopstep_sim::fleet::run(100), None);
+}

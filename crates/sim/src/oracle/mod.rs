@@ -65,6 +65,8 @@ pub struct Oracle {
     pub now: Duration,
     pub violation: Option<(&'static str, String)>,
     pub counts: Counts,
+    /// The other checks on runs and reads take too long for a million tasks.
+    pub checks_only_answers: bool,
     /// When any session was last given an order.
     pub last_request: Duration,
     pub runs: Vec<Run>,
@@ -127,6 +129,11 @@ impl Oracle {
         self.has_had_faults() || self.last_exception_retry.is_some()
     }
 
+    /// Whether any client's thread has yet to end.
+    pub fn is_waited_for(&self) -> bool {
+        self.live_runs().any(|run| run.task.is_none())
+    }
+
     pub fn is_busy(&self) -> bool {
         !self.live.is_empty() || self.last_trouble.is_some_and(|at| self.now < at + DEADLINE * 4)
     }
@@ -141,9 +148,11 @@ impl Oracle {
             self.silent_since.entry(peer).or_insert(self.now);
             self.last_silent.insert(peer, self.now);
         }
-        self.check_timers();
-        self.check_stops();
-        self.check_steps();
+        if !self.checks_only_answers {
+            self.check_timers();
+            self.check_stops();
+            self.check_steps();
+        }
     }
 
     /// Whether a session has been able to hear, for the whole of the deadline, that something happened then.
@@ -193,6 +202,7 @@ impl Oracle {
     pub fn note_message(&mut self, message: &Message) {
         self.count("messages");
         if matches!(message, Message::Debug(_)) {
+            self.count("debug messages");
             self.note_debug_message();
         }
     }
@@ -248,8 +258,10 @@ impl Oracle {
         } else {
             "tasks run beside a session"
         });
-        self.check_neighbours(id, session.is_some());
-        self.check_copies(script);
+        if !self.checks_only_answers {
+            self.check_neighbours(id, session.is_some());
+            self.check_copies(script);
+        }
         id
     }
 
@@ -265,6 +277,9 @@ impl Oracle {
 
     pub fn note_read(&mut self, run: RunId, object: ObjectId, outcome: &Outcome, landing: Option<StepId>) {
         self.count("reads checked");
+        if self.checks_only_answers && landing.is_none() {
+            return;
+        }
         // After a loss, an adoption gives the refs in a task's arguments the values of the retry's.
         let is_repeated = |launch| self.is_repeated(launch);
         let may_be_alias =

@@ -5,18 +5,14 @@ mod owner;
 
 use std::time::Duration;
 
-use hopstep_protocol::{BlobId, Call, Function, Member, PeerId, TaskId};
+use hopstep_protocol::{Member, PeerId};
+
+use crate::plan::{CODE, call};
 
 const NODE: PeerId = PeerId::node(1);
 const CLIENT: PeerId = PeerId::guest(0xa1);
 const SESSION: PeerId = PeerId::guest(0xe1);
-const CODE: BlobId = BlobId([1; 16]);
 const SECOND: Duration = Duration::from_secs(1);
-
-fn call(task: TaskId) -> Call {
-    let (args, deps, options) = Default::default();
-    Call { task, code: CODE, function: Function { group: CODE, index: 0 }, args, deps, options }
-}
 
 fn the_node() -> Member {
     let (name, address, data_dir) = Default::default();

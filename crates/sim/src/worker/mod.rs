@@ -12,10 +12,9 @@ use hopstep_protocol::{Blob, BlobId, Mint, ObjectId, Outcome, PeerId, Ticket, Wo
 
 use self::thread::{State, Thread, Turn};
 use crate::context::{Context, Event};
-use crate::plan::{Audience, FUNCTIONS};
+use crate::plan::{Audience, CODE, FUNCTIONS};
 use crate::value::Value;
 
-const CODE: BlobId = BlobId([1; 16]);
 const GROUP: BlobId = BlobId([2; 16]);
 
 pub struct Worker {
