@@ -34,6 +34,14 @@ pub struct Peers {
     pub turn: usize,
 }
 
+fn most_neighbours(me: PeerId) -> usize {
+    if me.is_guest() { CLIENT_NEIGHBOURS } else { NODE_NEIGHBOURS + 1 }
+}
+
+fn rank(me: PeerId, peer: PeerId) -> (bool, u64) {
+    (peer != me, FxBuildHasher.hash_one(peer.0 ^ me.0))
+}
+
 impl Peers {
     pub fn is_gone(&self, peer: PeerId) -> bool {
         self.gone.contains_key(&peer)
@@ -63,9 +71,21 @@ impl Peers {
         }
         let answering =
             self.live.iter().filter(|(_, node)| !node.quiet && node.slots > 0).map(|(peer, _)| *peer);
-        self.neighbours.extend(answering);
-        self.neighbours.sort_unstable_by_key(|peer| (*peer != me, FxBuildHasher.hash_one(peer.0 ^ me.0)));
-        self.neighbours.truncate(if me.is_guest() { CLIENT_NEIGHBOURS } else { NODE_NEIGHBOURS + 1 });
+        let mut all: Vec<_> = answering.collect();
+        if all.len() > most_neighbours(me) {
+            all.select_nth_unstable_by_key(most_neighbours(me), |peer| rank(me, *peer));
+            all.truncate(most_neighbours(me));
+        }
+        all.sort_unstable_by_key(|peer| rank(me, *peer));
+        self.neighbours.extend(all);
+    }
+
+    /// Choosing looks at every node, so it is done again only for news that can change the choice.
+    fn note_change(&mut self, me: PeerId, peer: PeerId) {
+        let last = self.neighbours.get(most_neighbours(me) - 1);
+        if last.is_none_or(|last| rank(me, peer) <= rank(me, *last)) {
+            self.neighbours.clear();
+        }
     }
 }
 
@@ -76,7 +96,7 @@ impl<H: Host> Runtime<H> {
         if peers.is_gone(member.peer) {
             return;
         }
-        peers.neighbours.clear();
+        peers.note_change(self.me, member.peer);
         let life = peers.names.entry(member.name.clone()).or_default();
         if member.up {
             *life = Some(member.peer);
@@ -94,7 +114,34 @@ impl<H: Host> Runtime<H> {
     pub fn on_peer_quiet(&mut self, peer: PeerId, quiet: bool) {
         if let Some(node) = self.peers.live.get_mut(&peer) {
             node.quiet = quiet;
-            self.peers.neighbours.clear();
+            self.peers.note_change(self.me, peer);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn few_changes_cause_a_new_choice_and_none_leaves_a_stale_one() {
+        let (mut peers, mut rng, me) = (Peers::default(), SmallRng::seed_from_u64(0), PeerId::node(1));
+        let mut choices = 0;
+        for _ in 0..4000 {
+            let peer = PeerId::node(rng.random_range(1..2000));
+            if peers.live.remove(&peer).is_none() {
+                peers.live.insert(peer, Node { name: String::new(), slots: 1, quiet: false });
+            }
+            peers.note_change(me, peer);
+            choices += usize::from(peers.neighbours.is_empty());
+            peers.choose_neighbours(me);
+            let kept = std::mem::take(&mut peers.neighbours);
+            peers.choose_neighbours(me);
+            assert_eq!(kept, peers.neighbours);
+        }
+        assert!(choices < 400, "{choices}");
     }
 }
