@@ -33,6 +33,8 @@ pub enum Message {
     /// The task that needed it has ended meanwhile.
     NoBlob(BlobId),
     Fetch(ObjectId),
+    /// To the maker of a pending heirloom, when an heir between the two is lost. Answered by `Value`.
+    Inherit(ObjectId),
     Value {
         object: ObjectId,
         value: Resolved,
@@ -151,6 +153,8 @@ pub enum HeirloomState {
     /// The sender sends the value when it has it. If it is lost first, the heir runs the task again.
     Pending {
         spec: Box<Spec>,
+        /// Who sees the task through, which the sender does unless it is an heir itself.
+        maker: PeerId,
         attempt: u32,
         #[cfg(feature = "debugger")]
         debug: (Option<Box<debug::Marker>>, debug::Pace),

@@ -92,6 +92,7 @@ impl<H: Host> Runtime<H> {
                 }
                 let state = HeirloomState::Pending {
                     spec: Box::new(owned.spec.clone()),
+                    maker: owned.first_maker.filter(|_| owned.is_inherited()).unwrap_or(self.me),
                     attempt: owned.attempt,
                     #[cfg(feature = "debugger")]
                     debug: (owned.debug.marker().cloned().map(Box::new), self.object_pace(id)),
@@ -149,6 +150,7 @@ impl<H: Host> Runtime<H> {
             HeirloomState::Ready(value) => self.take_resolved(id, value),
             HeirloomState::Pending {
                 spec,
+                maker: first_maker,
                 attempt,
                 #[cfg(feature = "debugger")]
                     debug: (marker, pace),
@@ -157,7 +159,12 @@ impl<H: Host> Runtime<H> {
                 self.object_or_new(id, self.me).task = Some(task);
                 if !self.owned.contains_key(&task) {
                     let state = OwnedState::Inherited(from);
-                    self.own(Owned { attempt, state, ..Owned::new(*spec, maker) });
+                    self.own(Owned {
+                        attempt,
+                        state,
+                        first_maker: Some(first_maker),
+                        ..Owned::new(*spec, maker)
+                    });
                     #[cfg(feature = "debugger")]
                     self.mark_inherited(task, marker);
                 }
@@ -165,6 +172,37 @@ impl<H: Host> Runtime<H> {
                 self.take_pace(from, id, pace);
                 self.prune_inherited(Some(task));
             }
+        }
+    }
+
+    /// Turns to a task's first maker when the heir in between is lost. A second run would give its refs two values.
+    pub(crate) fn turns_to_maker(&mut self, task: TaskId) -> bool {
+        let Some(owned) = self.owned.get_mut(&task).filter(|owned| owned.is_inherited()) else {
+            return false;
+        };
+        let is_left = |maker: &PeerId| Some(*maker) != owned.peer() && self.peers.live.contains_key(maker);
+        let Some(maker) = owned.first_maker.filter(is_left).filter(|maker| *maker != self.me) else {
+            return false;
+        };
+        owned.state = OwnedState::Inherited(maker);
+        for id in owned.spec.call.results() {
+            let Some(object) = self.objects.get_mut(&id).filter(|it| it.task == Some(task)) else { continue };
+            (object.asked, object.lender) = (Some(maker), Some(maker));
+            self.send(maker, Message::Inherit(id));
+            #[cfg(feature = "debugger")]
+            self.take_pace(maker, id, Default::default());
+        }
+        true
+    }
+
+    /// If nothing here has kept the object, it reads as lost, and the heir runs its task.
+    pub(crate) fn serve_heir(&mut self, heir: PeerId, id: ObjectId) {
+        let is_kept = self.objects.contains_key(&id);
+        if is_kept {
+            self.lend(heir, id);
+        }
+        if !self.wait_for(id, Waiter::Heir(heir)) {
+            self.send_value(heir, id, is_kept);
         }
     }
 
@@ -183,7 +221,7 @@ impl<H: Host> Runtime<H> {
         // A result that is only borrowed does not count, as nothing would look again when that is freed.
         let is_awaited =
             |id| self.objects.get(&id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
-        if matches!(owned.state, OwnedState::Inherited(_)) && !call.results().any(is_awaited) {
+        if owned.is_inherited() && !call.results().any(is_awaited) {
             self.disown(call.task);
         }
     }

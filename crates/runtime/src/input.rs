@@ -25,6 +25,7 @@ impl<H: Host> Runtime<H> {
             Message::Blob(blob) => self.store_blob(blob),
             Message::NoBlob(blob) => self.take_no_blob(from, blob),
             Message::Fetch(object) => self.serve_value(from, object),
+            Message::Inherit(object) => self.serve_heir(from, object),
             Message::Value { object, value, estate } => self.take_value(from, object, value, estate),
             Message::Borrow(object) => self.lend_directly(from, object),
             Message::Lent(object) => self.switch_lender(from, object),

@@ -257,7 +257,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// An heir also gets the refs that the object's maker made, as heirlooms.
-    fn send_value(&mut self, to: PeerId, id: ObjectId, is_heir: bool) {
+    pub(crate) fn send_value(&mut self, to: PeerId, id: ObjectId, is_heir: bool) {
         let maker = if is_heir { self.objects[&id].maker } else { None };
         // Any other borrower serves only the arguments of its own tasks.
         let speaks_for_it = |object: &Object| object.owner == self.me || object.owner.is_guest();

@@ -13,6 +13,8 @@ pub struct Owned {
     pub spec: Spec,
     pub launcher: Option<Ticket>,
     pub state: OwnedState,
+    /// For an inherited task: the peer at the far end of its line of heirs.
+    pub first_maker: Option<PeerId>,
     /// The current attempt's number.
     pub attempt: u32,
     pub retries_used: u32,
@@ -48,12 +50,17 @@ impl Owned {
             spec,
             launcher,
             state: OwnedState::Ready,
+            first_maker: None,
             attempt: 1,
             retries_used: 0,
             solo: false,
             cancelled: false,
             debug: OwnedDebug::default(),
         }
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        matches!(self.state, OwnedState::Inherited(_))
     }
 
     pub fn peer(&self) -> Option<PeerId> {
@@ -192,7 +199,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// Runs an inherited call here if its maker has lost one of its refs, but this runtime has not.
+    /// Runs an inherited call here if its maker has lost the result or one of the call's refs, but this runtime has not.
     pub(crate) fn takes_over_lost(&mut self, task: Option<TaskId>, maker: PeerId) -> bool {
         let Some(task) = task.filter(|task| !self.was_given_lost_ref(*task)) else { return false };
         let is_wanted = |owned: &&Box<Owned>| owned.state == OwnedState::Inherited(maker) && !owned.cancelled;
@@ -201,7 +208,7 @@ impl<H: Host> Runtime<H> {
             self.objects.entry(id).and_modify(|object| object.asked = None);
             self.repay_lender(id);
         }
-        let why = format!("task {task} lost a ref that it needed on {}", self.peers.name_of(maker));
+        let why = format!("task {task}, or a ref that it needed, was lost on {}", self.peers.name_of(maker));
         self.retry_or_fail(task, Mishap::Bystander, Outcome::Failed(Failure::Crashed, why));
         true
     }
@@ -245,6 +252,7 @@ impl<H: Host> Runtime<H> {
         let lost = self.owned.iter().filter(|(_, owned)| owned.peer() == Some(peer));
         let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
         lost.sort_unstable();
+        lost.retain(|task| !self.turns_to_maker(*task));
         for task in lost {
             let why = format!("task {task} was lost with machine {}", self.peers.name_of(peer));
             self.retry_or_fail(task, Mishap::MachineLost, Outcome::Failed(Failure::Crashed, why));

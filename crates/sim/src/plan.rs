@@ -119,10 +119,15 @@ pub enum Op {
 }
 
 impl Plan {
-    /// The scripts that make what this one has refs to.
+    /// The scripts that make what this one has refs to, or refs inside those.
     pub fn makers_for(&self, id: ScriptId) -> impl Iterator<Item = ScriptId> {
         let Script { vars, deps, .. } = &self.scripts[id];
-        vars.iter().chain(deps).map(|thing| self.things[*thing].maker)
+        let mut unvisited = [&vars[..], deps].concat();
+        std::iter::from_fn(move || {
+            let thing = &self.things[unvisited.pop()?];
+            unvisited.extend(&thing.inner);
+            Some(thing.maker)
+        })
     }
 
     /// Whether any of these scripts may wait for `other`, directly or not.

@@ -349,6 +349,9 @@ impl World {
         }
         self.count_heartbeats();
 
+        if self.peers.values().flat_map(|peer| peer.ends.values()).any(|end| end.cuts > 0) {
+            self.cx.oracle.last_cut = now;
+        }
         let silent = self.peers.iter().filter(|(_, peer)| !peer.is_reachable() && !peer.has_left);
         self.cx.oracle.tick(silent.map(|(id, _)| *id).collect(), self.is_troubled());
         let is_stirred = !self.faults.are_over() || self.peers.values().any(Peer::is_session);

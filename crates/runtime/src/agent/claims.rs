@@ -27,6 +27,8 @@ enum Reader {
     Arguments(Ticket),
     /// The control group, which keeps it for clients.
     Store,
+    /// Anything here, unannounced, as the channel to the arbiter was lost.
+    Unknown,
 }
 
 pub fn needs_claim(value: &Resolved) -> bool {
@@ -110,7 +112,10 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn claims_lost_peer(&mut self, peer: PeerId) {
-        for object in self.objects.values_mut().filter(|object| object.debug.arbiter() == Some(peer)) {
+        let mut readable = Vec::new();
+        for (id, object) in self.objects.iter_mut().filter(|(_, object)| object.debug.arbiter() == Some(peer))
+        {
+            readable.extend(object.outcome.is_some().then_some((*id, peer)));
             // Only the arbiter knew whether it had been read.
             (object.debug.watch_mut().arbiter, object.debug.handed_out) = (None, true);
         }
@@ -122,6 +127,8 @@ impl<H: Host> Runtime<H> {
         for key in owed.collect::<Vec<_>>() {
             self.finish_claim(key);
         }
+        // If it lives, it must not take a later reader for the first.
+        self.claim(readable, Reader::Unknown);
     }
 
     fn finish_claim(&mut self, key: u64) {
@@ -132,12 +139,13 @@ impl<H: Host> Runtime<H> {
         let ticket = match &reader {
             Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
             Reader::Arguments(ticket) => Some(*ticket),
-            Reader::Store => None,
+            Reader::Store | Reader::Unknown => None,
         };
         let mut landing = None;
         for token in tokens {
             let refusal = match reader {
                 Reader::Store => Some(CLIENT_READ),
+                Reader::Unknown => Some("the result may have been read, on a machine that was out of touch"),
                 _ if landing.is_some() => {
                     Some("the result has been read, by a task that stopped for another step")
                 }
@@ -154,7 +162,7 @@ impl<H: Host> Runtime<H> {
             }
             (Reader::Get { request, outcomes }, None) => self.reply(request, Reply::Got(outcomes)),
             (Reader::Arguments(ticket), _) => self.start_reader(ticket, landing),
-            (Reader::Store, _) => {}
+            (Reader::Store | Reader::Unknown, _) => {}
         }
     }
 

@@ -53,7 +53,14 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// A later word on a stop must not overtake an earlier one, though its probe may.
     pub(super) fn show(&mut self, id: u64) {
+        let Some(stop) = self.agent.unshown.get(&id).map(|paused| paused.stop) else { return };
+        let due = self.agent.unshown.range(..=id).filter(|(_, paused)| paused.stop == stop);
+        due.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.tell_of_pause(id));
+    }
+
+    fn tell_of_pause(&mut self, id: u64) {
         let Some(paused) = self.agent.unshown.remove(&id) else { return };
         self.cancel_alarm(Alarm::Show(id));
         let ticket = paused.stop.ticket;

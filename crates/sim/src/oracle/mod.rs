@@ -82,6 +82,8 @@ pub struct Oracle {
 
     troubled: Duration,
     last_trouble: Option<Duration>,
+    /// When a link between two peers was last cut.
+    pub last_cut: Duration,
     last_exception_retry: Option<Duration>,
     /// Since when each peer has answered nobody, and when each last did not.
     silent_since: BTreeMap<PeerId, Duration>,
@@ -292,7 +294,8 @@ impl Oracle {
         let Some(value) = outcome.payload().map(Value::of) else { return };
         let mut differs = |reader| self.values.insert((object, reader), value).is_some_and(|it| it != value);
         let (for_itself, for_others) = (differs(Some(run)), differs(None));
-        if for_itself || for_others && !self.may_have_two_owners(object) {
+        let is_client = self.runs[run].task.is_none();
+        if for_itself && is_client || (for_itself || for_others) && !self.may_have_two_owners(object) {
             self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
         }
     }

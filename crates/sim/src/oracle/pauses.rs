@@ -16,9 +16,9 @@ const HEARD_WITHIN: Duration = Duration::from_secs(1);
 pub struct Pauses {
     /// Every script that has ever paused or matched a catch.
     pub touched: BTreeSet<ScriptId>,
-    /// The jobs that an attach has reached, asked for or not, and when a session last heard of a retry.
+    /// The jobs that an attach has reached, asked for or not, and when a session has heard of a retry.
     reached: BTreeSet<TaskId>,
-    last_retry: Duration,
+    retries: Vec<Duration>,
     attached: BTreeMap<JobId, (PeerId, Duration)>,
 }
 
@@ -100,7 +100,7 @@ impl Oracle {
                 }
                 EventKind::MachineLost => self.count("losses reported"),
                 EventKind::Adopted => self.count("paused tasks adopted"),
-                EventKind::BreakpointsKept => self.pauses.last_retry = self.now,
+                EventKind::BreakpointsKept => self.pauses.retries.push(self.now),
                 // A fault may keep an attach from a part of the job, or from the store.
                 EventKind::Attached if self.last_trouble.is_some_and(|at| self.now < at + HEARD_WITHIN) => {}
                 EventKind::Attached => self.pauses.reached.extend(event.task),
@@ -116,7 +116,7 @@ impl Oracle {
         let is_sound = |session| self.sessions[&session] && !self.severed.contains_key(&session);
         run.seen_by.is_some_and(is_sound)
             && !self.evicted.contains(&run.peer)
-            && self.severed.get(&run.peer).is_none_or(|at| *at < run.started.at)
+            && self.severed.get(&run.peer).is_none_or(|at| *at < run.started.at && run.shown.is_some())
     }
 
     pub(super) fn check_copies(&mut self, script: ScriptId) {
@@ -169,8 +169,9 @@ impl Oracle {
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
         let shown = self.runs[paused].first_shown.unwrap_or(self.now);
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
-        let is_informed = self.runs[retry].started.at > shown && self.pauses.last_retry >= shown
-            || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
+        let is_informed =
+            self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started.at).contains(at))
+                || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
         is_informed && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
     }
 

@@ -130,7 +130,7 @@ impl Oracle {
             |step: &&Step| matches!(&step.goal, Goal::Reader { objects, .. } if objects.contains(&object));
         // A result that two steps ask for goes to one, and the other keeps the task's other results.
         let is_contested = self.steps.values().filter(follows_it).count() > 1;
-        let is_one_copy = !may_be_alias && !self.may_have_two_owners(object);
+        let has_two_owners = self.may_have_two_owners(object);
         let mut late = None;
         for (id, step) in &mut self.steps {
             let Goal::Reader { objects, producer, .. } = &step.goal else { continue };
@@ -139,12 +139,14 @@ impl Oracle {
             if landing == Some(*id) && (objects.contains(&object) || task.is_some_and(is_own)) {
                 step.has_reader = true;
                 // Two reads that are under way at once may come in either order.
-                late = earlier.filter(|earlier| *earlier < asked && !is_contested).or(late);
+                late =
+                    earlier.filter(|earlier| *earlier < asked && !is_contested && !has_two_owners).or(late);
             }
             // Of a task that was launched twice, only the results for its newest owner are followed.
             if objects.contains(&object)
                 && !is_contested
-                && is_one_copy
+                && !may_be_alias
+                && !has_two_owners
                 && producer.is_none_or(|it| {
                     objects.len() as u32 == self.plan.scripts[self.runs[it].script].options.returns
                 })
@@ -232,6 +234,8 @@ impl Oracle {
             let silent = target.filter(|run| !self.evicted.contains(&self.runs[**run].peer));
             let silent = silent.and_then(|run| self.silent_since.get(&self.runs[*run].peer)).copied();
             let began = if let Goal::Reader { since, .. } = step.goal { since } else { Duration::ZERO };
+            // A real link that is cut has a detour. The model's has none, and may swallow the step until it ends.
+            let began = began.max(self.last_cut);
             if step.decided.or(silent).is_some_and(|since| self.is_overdue(session, since.max(began))) {
                 return self.broken("a step ends within 5 s of its target's read or loss", format!("{id:?}"));
             }

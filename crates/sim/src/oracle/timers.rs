@@ -40,7 +40,9 @@ impl Oracle {
     }
 
     pub fn check_timed_out_wait(&mut self, run: RunId) {
-        if !self.faults_explain(run, self.runs[run].wait.since) {
+        // After a pause of its own, a wait is timed from when it would have begun.
+        let Run { started, first_shown, wait, .. } = &self.runs[run];
+        if !self.faults_explain(run, if first_shown.is_some() { *started } else { wait.since }) {
             self.broken("a pause makes no wait time out", self.name(run));
         }
     }

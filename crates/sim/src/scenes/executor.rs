@@ -8,7 +8,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{Message, Run};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Blob, JobId, Mint, Spec, Ticket, WorkerId};
+use hopstep_protocol::{Blob, JobId, Mint, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
@@ -17,6 +17,7 @@ use crate::value::Value;
 
 struct Scene {
     node: Runtime<SimHost>,
+    owner: PeerId,
     tasks: Mint,
 }
 
@@ -27,7 +28,7 @@ impl Scene {
         let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
         node.on_member(&the_node());
         node.on_message(CLIENT, Message::Blob(code));
-        Self { node, tasks: Mint::new(CLIENT, WorkerId::CLIENT) }
+        Self { node, owner: CLIENT, tasks: Mint::new(CLIENT, WorkerId::CLIENT) }
     }
 
     fn send_a_marked_task(&mut self) {
@@ -35,7 +36,7 @@ impl Scene {
         let spec = Spec { call: call(task), job: JobId(task), depth: 0 };
         let marker = Some(Box::new(Marker::new(SessionRoute { session: SESSION, via: NODE })));
         let run = Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: Vec::new(), marker };
-        self.node.on_message(CLIENT, Message::Run(run));
+        self.node.on_message(self.owner, Message::Run(run));
     }
 
     /// Starts a marked task, which pauses at once.
@@ -84,17 +85,16 @@ impl Scene {
         self.worker_says(worker, FromWorker::Debug(Box::new(message)));
     }
 
+    fn debug_messages(&self) -> impl Iterator<Item = &Debug> {
+        let sent = self.node.host.sent.iter();
+        sent.filter_map(
+            |(_, message)| if let Message::Debug(debug) = message { Some(&**debug) } else { None },
+        )
+    }
+
     fn notices(&self) -> impl Iterator<Item = &Notice> {
-        self.node.host.sent.iter().filter_map(|(_, message)| match message {
-            Message::Debug(debug) => {
-                if let Debug::Notice(notice) = &**debug {
-                    Some(notice)
-                } else {
-                    None
-                }
-            }
-            _ => None,
-        })
+        self.debug_messages()
+            .filter_map(|it| if let Debug::Notice(notice) = it { Some(notice) } else { None })
     }
 
     /// The session tells a node with no lease that its threads may move.
@@ -207,4 +207,24 @@ fn a_task_that_fell_behind_in_a_wait_that_timed_out_gets_its_result_in_the_next(
     let is_answer =
         |order: &ToWorker| matches!(order, ToWorker::Reply { request: 2, reply: Reply::Got(_), .. });
     assert!(orders.iter().any(is_answer), "{orders:?}");
+}
+
+#[test]
+fn two_words_on_one_stop_reach_the_session_in_order() {
+    let mut scene = Scene::new();
+    scene.owner = PeerId::node(2);
+    let (worker, stop) = scene.pause_a_task();
+    let (frames, args) = Default::default();
+    let again = Paused { stop, reason: Reason::Pause, step: Some(StepId(1)), frames, args };
+    scene.tracer_says(worker, FromTracer::Paused(again));
+    let probe = scene.debug_messages().filter_map(|message| match message {
+        Debug::Agent(AgentMessage::Probe { id, .. }) => Some(*id),
+        _ => None,
+    });
+    let answer = Debug::Agent(AgentMessage::Probed(probe.last().expect("each word has a probe")));
+    scene.node.on_message(scene.owner, Message::Debug(Box::new(answer)));
+    let steps = scene
+        .notices()
+        .filter_map(|it| if let Notice::Paused(it) = it { Some(it.paused.step) } else { None });
+    assert_eq!(steps.collect::<Vec<_>>(), [None, Some(StepId(1))]);
 }

@@ -5,12 +5,15 @@ use std::time::Duration;
 use hopstep_protocol::debug::{AgentMessage, Debug, Pace};
 use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Resolved, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Failure, JobId, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
+use hopstep_protocol::{Failure, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, call, the_node};
 use crate::host::SimHost;
 use crate::value::Value;
+
+/// It launched the child, whose ref came up through `NODE`.
+const MAKER: PeerId = PeerId::node(2);
 
 struct Scene {
     client: Runtime<SimHost>,
@@ -29,7 +32,7 @@ impl Scene {
 
         let (heirloom, spec) =
             (child.result(0), Box::new(Spec { call: call(child), job: JobId(task), depth: 1 }));
-        let state = HeirloomState::Pending { spec, attempt: 1, debug: Default::default() };
+        let state = HeirloomState::Pending { spec, maker: MAKER, attempt: 1, debug: Default::default() };
         let estate = Estate { heirlooms: vec![Heirloom { object: heirloom, state }], ..Estate::default() };
         let verdict =
             Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![heirloom], false))].into());
@@ -83,7 +86,7 @@ fn a_pace_that_comes_round_from_another_node_starts_no_timer() {
     let mut scene = Scene::new();
     scene.get(true);
     scene.hear_pace(NODE, Pace::Paused);
-    scene.hear_pace(PeerId::node(2), Pace::Normal);
+    scene.hear_pace(PeerId::node(3), Pace::Normal);
     scene.client.settle();
     assert!(scene.reply_by(2 * SECOND).is_none());
 }
@@ -100,4 +103,38 @@ fn an_heir_runs_a_call_whose_maker_has_lost_one_of_its_refs() {
     let is_rerun =
         |message: &Message| matches!(message, Message::Run(run) if run.spec.call.task == scene.heirloom.0);
     assert!(scene.client.host.sent.iter().any(|(_, message)| is_rerun(message)));
+}
+
+#[test]
+fn an_heir_asks_the_maker_when_the_heir_between_them_is_lost() {
+    let mut scene = Scene::new();
+    scene.client.on_member(&Member { name: "maker".into(), peer: MAKER, ..the_node() });
+    scene.get(false);
+    scene.client.on_member(&Member { up: false, ..the_node() });
+    scene.client.settle();
+    assert!(
+        matches!(scene.client.host.sent[..], [(MAKER, Message::Inherit(_))]),
+        "{:?}",
+        scene.client.host.sent
+    );
+
+    let value =
+        Resolved { outcome: Outcome::Value(Value::plain(1).pickle(Vec::new(), false)), arbiter: None };
+    scene
+        .client
+        .on_message(MAKER, Message::Value { object: scene.heirloom, value, estate: Estate::default() });
+    assert!(matches!(scene.reply_by(Duration::ZERO), Some(Reply::Got(_))));
+}
+
+#[test]
+fn an_arbiter_that_was_out_of_touch_hears_that_its_result_may_have_been_read() {
+    let mut scene = Scene::new();
+    let outcome = Outcome::Value(Value::plain(1).pickle(Vec::new(), false));
+    let value = Resolved { outcome, arbiter: Some(MAKER) };
+    scene
+        .client
+        .on_message(NODE, Message::Value { object: scene.heirloom, value, estate: Estate::default() });
+    scene.client.on_peer_lost(MAKER);
+    let is_claim = |debug: &Debug| matches!(debug, Debug::Agent(AgentMessage::Claim { .. }));
+    assert!(matches!(&scene.client.host.sent[..], [(MAKER, Message::Debug(debug))] if is_claim(debug)));
 }
