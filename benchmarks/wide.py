@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -16,15 +17,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 CASES = Path(__file__).with_name("wide_cases.py")
-NODES = 4
 
 # For each measure, for each build, the figure of each run.
 Results = dict[str, dict[str, list[float]]]
 
 
 @contextlib.contextmanager
-def cluster(python: str) -> Iterator[Path]:
-    workers = max(1, len(os.sched_getaffinity(0)) // NODES)
+def cluster(python: str, nodes: int) -> Iterator[Path]:
+    workers = max(1, len(os.sched_getaffinity(0)) // nodes)
     with tempfile.TemporaryDirectory(prefix="hopstep-wide-") as folder:
 
         def hopstep(*words: str) -> None:
@@ -32,7 +32,7 @@ def cluster(python: str) -> Iterator[Path]:
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
         try:
-            hopstep("up", "--nodes", str(NODES), "--workers", str(workers))
+            hopstep("up", "--nodes", str(nodes), "--workers", str(workers))
             yield Path(folder, "cluster.json")
         finally:
             hopstep("down")
@@ -68,18 +68,21 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", help="default: all")
     parser.add_argument("--python", action="append", help="a build's interpreter; repeat it")
+    parser.add_argument("--nodes", type=int, default=4, help="they share this process's cores")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1, help="multiplies every count and size")
     parser.add_argument("--timeout", type=float, default=120, help="seconds for one case")
     parser.add_argument("--json", type=Path, help="write every run's figures here")
     args = parser.parse_args()
+    # So that the cluster is stopped then too.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     builds = args.python or [sys.executable]
     cases = args.cases or subprocess.check_output([builds[0], CASES], text=True).split()
 
     results: Results = {}
     for python in builds * args.runs:
-        with cluster(python) as file:
+        with cluster(python, args.nodes) as file:
             for case in cases:
                 for measure, figure in run_case(python, case, file, args).items():
                     print(f"{python}: {measure}: {figure:.4g}", file=sys.stderr)

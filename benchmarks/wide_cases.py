@@ -1,11 +1,12 @@
 """The cases of wide.py. It runs one and prints each figure as a line of JSON, or lists them."""
 
 import argparse
+import asyncio
 import contextlib
 import dataclasses
+import enum
 import fractions
 import itertools
-import json
 import multiprocessing
 import os
 import random
@@ -14,54 +15,15 @@ import sys
 import tempfile
 import time
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from typing import Any
+from typing import Any, NamedTuple
 
 import psutil
+import wide_measures
+from wide_measures import now, numbers, pss_mib, report, scaled, timed, whole_pss_mib
 
 import hopstep
-
-now = time.perf_counter
-scale = 1.0
-
-
-def scaled(count: int) -> int:
-    return max(2, round(count * scale))
-
-
-def report(measure: str, figure: float) -> None:
-    print(json.dumps([measure, figure]), file=sys.__stdout__, flush=True)
-
-
-@contextlib.contextmanager
-def timed(measure: str, each: int | None = None) -> Iterator[None]:
-    began = now()
-    yield
-    seconds = now() - began
-    if each:
-        report(f"{measure}, µs each", seconds / each * 1e6)
-    else:
-        report(f"{measure}, ms", seconds * 1e3)
-
-
-def numbers(count: int) -> list[int]:
-    return [random.getrandbits(30) for _ in range(count)]
-
-
-def pss_mib(*pids: int) -> float:
-    total = 0
-    for root in map(psutil.Process, pids):
-        for process in root, *root.children(recursive=True):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                total += process.memory_full_info().pss
-    return total / 2**20
-
-
-def whole_pss_mib() -> float:
-    """Of this client and of every node, with its workers."""
-    status = subprocess.check_output([sys.executable, "-m", "hopstep", "status", "--json"])
-    return pss_mib(os.getpid(), *(node["pid"] for node in json.loads(status)["nodes"]))
 
 
 @hopstep.remote
@@ -159,6 +121,30 @@ def chains() -> None:
         assert hopstep.get(descend.remote(depth)) == depth
 
 
+async def gather(values: list[int]) -> None:
+    assert await asyncio.gather(*map(echo.remote, values)) == values
+
+
+def idioms() -> None:
+    values = numbers(scaled(10_000))
+    with timed("asyncio.gather", len(values)):
+        asyncio.run(gather(values))
+    with timed("64 threads, each one task at a time", len(values)), ThreadPoolExecutor(64) as pool:
+        assert list(pool.map(lambda value: hopstep.get(echo.remote(value)), values)) == values
+    with timed("a lambda for each task", len(values)):
+        assert hopstep.get([call.remote(lambda v=value: v) for value in values]) == values
+    with timed("tasks that raise", len(values)):
+        for ref in [call.remote(divmod, value, 0) for value in values]:
+            with contextlib.suppress(ZeroDivisionError):
+                raise AssertionError(hopstep.get(ref))
+    with timed("refs that a task returns", len(values)):
+        refs = hopstep.get(call.remote(lambda: list(map(echo.remote, values))))
+        assert hopstep.get(refs) == values
+    with timed("a task gets another's refs one by one", len(refs := refs[:2_000])):
+        got = hopstep.get(call.remote(lambda boxed: list(map(hopstep.get, boxed)), refs))
+    assert got == values[: len(refs)]
+
+
 def large_values() -> None:
     import numpy
 
@@ -221,25 +207,36 @@ class Parcel:
         return 3 * self.grams
 
 
+class Mode(enum.Enum):
+    ROAD = 1
+
+
+class Stop(NamedTuple):
+    hub: int
+    mode: Mode
+
+
 def classes() -> None:
     parcels = [Parcel(grams) for grams in numbers(scaled(5_000))]
     with timed("instances of the script's class, echoed", len(parcels)):
         fan_out(parcels)
+    stops = [Stop(hub, Mode.ROAD) for hub in numbers(scaled(5_000))]
+    with timed("its named tuples that hold its enum, echoed", len(stops)):
+        fan_out(stops)
     shares = [fractions.Fraction(part, 7) for part in numbers(scaled(100_000))]
     with timed("a list of 100,000 instances of a module's class, echoed"):
         fan_out([shares])
 
 
 def submit_from_threads(values: list[int], threads: int = 64) -> tuple[float, float]:
-    """When the submitting began and ended."""
+    """When the first job was submitted, and when the last result was read."""
     assert hopstep.submit(echo, 0).result() == 0
     shares = [values[first::threads] for first in range(threads)]
     began = time.monotonic()
     with ThreadPoolExecutor(threads) as pool:
         jobs = list(pool.map(lambda share: [hopstep.submit(echo, v) for v in share], shares))
-        ended = time.monotonic()
         assert list(pool.map(lambda share: [job.result() for job in share], jobs)) == shares
-    return began, ended
+    return began, time.monotonic()
 
 
 def saved_jobs() -> None:
@@ -247,7 +244,7 @@ def saved_jobs() -> None:
     with timed("saved job and its result, one at a time", count):
         assert all(hopstep.submit(echo, value).result() == value for value in numbers(count))
     count = scaled(10_000)
-    for clients in 1, 4:
+    for clients in 1, max(4, len(os.sched_getaffinity(0)) // 2):
         with ProcessPoolExecutor(clients, multiprocessing.get_context("spawn")) as pool:
             began, ended = zip(
                 *pool.map(submit_from_threads, [numbers(count)] * clients), strict=True
@@ -305,10 +302,10 @@ def debugging() -> None:
 
 def long_run() -> None:
     values = numbers(1_000)
-    for total, rounds in ("0.4", 100), ("2", 400):
-        for _ in range(scaled(rounds)):
+    for part in range(1, 6):
+        for _ in range(rounds := scaled(100)):
             hopstep.get([call.remote(fan_out, values) for _ in range(4)])
-        report(f"memory after {total} million tasks, MiB", whole_pss_mib())
+        report(f"memory after {part * rounds * 0.004:g} million tasks, MiB", whole_pss_mib())
 
 
 def overload() -> None:
@@ -331,11 +328,10 @@ def overload() -> None:
 
 
 def main() -> None:
-    global scale
     cases = {
         case.__name__: case
         for case in (
-            *(start_up, small_tasks, waits, chains, sleepers, printing, classes),
+            *(start_up, small_tasks, waits, chains, sleepers, printing, classes, idioms),
             *(long_run, overload, large_values, debugging, saved_jobs),
         )
     }
@@ -347,7 +343,7 @@ def main() -> None:
     if args.case is None:
         return print(*cases)
     random.seed(args.seed)
-    scale = args.scale
+    wide_measures.scale = args.scale
     warm_up()
     cases[args.case]()
 
