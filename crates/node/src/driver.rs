@@ -87,7 +87,7 @@ impl Driver {
         // The net must be polled after a flush, to finish its writes and set its timers.
         let idle = !self.drain_net(context)
             && self.set_alarm(context, now).is_pending()
-            && self.runtime.host.workers.may_sleep();
+            && self.runtime.host.workers.may_sleep(self.runtime.is_ticking());
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {

@@ -121,9 +121,9 @@ impl Workers {
     }
 
     /// Has the workers ring from now on. False if there is already something to drain.
-    pub fn may_sleep(&self) -> bool {
+    pub fn may_sleep(&self, returns_soon: bool) -> bool {
         self.exits.is_empty()
-            && self.all.values().all(|worker| worker.fault.is_some() || worker.link.may_sleep())
+            && self.all.values().all(|worker| worker.fault.is_some() || worker.link.may_sleep(returns_soon))
     }
 
     pub fn doorbell(&self) -> &Doorbell {

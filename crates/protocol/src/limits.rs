@@ -20,7 +20,7 @@ pub const MAX_DEPTH: u32 = 10_000;
 pub const LAUNCH_RATION: usize = 1024;
 pub const LAUNCH_RATION_BYTES: usize = 16 << 20;
 /// The most tasks that one worker has been offered and has not yet started.
-pub const SEATS: usize = 64;
+pub const SEATS: usize = 256;
 
 /// A node that is silent for this long is evicted, and a session reports it lost.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);

@@ -60,7 +60,7 @@ fn through_rings(window: usize, task: Duration) {
         (sent..MESSAGES.min(answered + window)).for_each(|_| node.tell(message.clone()));
         sent = MESSAGES.min(answered + window);
         node.flush().unwrap();
-        if node.may_sleep() {
+        if node.may_sleep(false) {
             sleep();
         }
         node.fill().unwrap();

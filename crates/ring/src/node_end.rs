@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::time::Duration;
 
 use hopstep_protocol::Ticket;
@@ -14,7 +14,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
 use crate::frames::Frames;
 use crate::recent::Recent;
-use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, Segment};
+use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, NODE_DOZING, Segment};
 use crate::stream::{Reader, Writer};
 use crate::{Descriptors, RingError};
 
@@ -79,7 +79,7 @@ impl NodeEnd {
     pub fn tell(&mut self, mut message: ToWorker) {
         self.recent.shorten(&mut message);
         if let ToWorker::Run(offer) = &message {
-            self.segment.header().seats[offer.seat.index()].store(offer.seat.0, SeqCst);
+            self.segment.header().seats[offer.seat.index()].store(offer.seat.0, Release);
         }
         self.has_urgent |= message.is_urgent();
         // One reply may carry many values of the largest size, so this direction has no limit.
@@ -127,21 +127,17 @@ impl NodeEnd {
         self.incoming.pop(MAX_MESSAGE_BYTES)
     }
 
-    /// Asks the worker to use the doorbell from now on. False if it has called since `fill`.
-    pub fn may_sleep(&self) -> bool {
-        self.segment.header().node.0.compare_exchange(NODE_AWAKE, NODE_ASLEEP, SeqCst, SeqCst)
-            != Err(NODE_CALLED)
+    /// Asks the worker to use the doorbell from now on. False if there is something to read first.
+    /// A node that `returns_soon` by itself is woken only for what cannot wait.
+    pub fn may_sleep(&self, returns_soon: bool) -> bool {
+        let rest = if returns_soon { NODE_DOZING } else { NODE_ASLEEP };
+        self.segment.header().node.0.swap(rest, SeqCst) != NODE_CALLED
+            && (returns_soon || self.reader.is_empty())
     }
 
     /// Withdraws an offer. False if the worker has claimed it.
     pub fn take_back(&self, seat: Seat) -> bool {
-        let header = self.segment.header();
-        let won = header.win_seat(seat);
-        if won {
-            // The worker may have written lazily because of this offer, so read once more before sleeping.
-            header.node.0.store(NODE_CALLED, SeqCst);
-        }
-        won
+        self.segment.header().win_seat(seat)
     }
 
     /// The attempt that has the worker's slot, or had it when the worker died.

@@ -23,6 +23,8 @@ const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 pub const NODE_AWAKE: u32 = 0;
 pub const NODE_ASLEEP: u32 = 1;
 pub const NODE_CALLED: u32 = 2;
+/// Asleep, but sure to look again within a millisecond or two.
+pub const NODE_DOZING: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub enum Direction {

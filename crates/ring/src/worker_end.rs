@@ -3,7 +3,6 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use rustix::io::Errno;
 use crate::RingError;
 use crate::frames::Frames;
 use crate::recent::Recent;
-use crate::segment::{Direction, NODE_ASLEEP, NODE_CALLED, Segment};
+use crate::segment::{Direction, NODE_ASLEEP, NODE_CALLED, NODE_DOZING, Segment};
 use crate::stream::{Reader, Writer};
 
 /// The shared memory, the worker's urgent doorbell and the node's doorbell.
@@ -34,8 +33,7 @@ impl WorkerEnd {
         let segment = Arc::new(Segment::map(memory)?);
         let writer = Writer::new(segment.clone(), Direction::Up);
         let reader = Reader::new(segment.clone(), Direction::Down);
-        let signals =
-            Arc::new(Signals { segment, urgent_bell, node_bell, unannounced: AtomicBool::new(false) });
+        let signals = Arc::new(Signals { segment, urgent_bell, node_bell });
         Ok(Self {
             sender: Sender { writer, outgoing: Frames::default(), signals: signals.clone() },
             receiver: Receiver {
@@ -57,8 +55,8 @@ pub struct Sender {
 }
 
 impl Sender {
-    /// Writes a message without waking the node: follow with [`Signals::wake_node`], unless
-    /// [`Signals::has_offers`]. Once this returns, the message outlives the worker.
+    /// Writes a message without waking the node: follow with [`Signals::wake_node`] or
+    /// [`Signals::wake_node_soon`]. Once this returns, the message outlives the worker.
     ///
     /// It blocks only while the ring is full, and the node drains that whatever this process does.
     /// After `TooLarge`, nothing was written and the stream is still good.
@@ -69,7 +67,6 @@ impl Sender {
             let written = self.writer.write(self.outgoing.unread())?;
             self.outgoing.consume(written);
             if self.outgoing.unread().is_empty() {
-                self.signals.unannounced.store(true, SeqCst);
                 return Ok(());
             }
             if written == 0 {
@@ -115,24 +112,12 @@ pub struct Signals {
     segment: Arc<Segment>,
     urgent_bell: OwnedFd,
     node_bell: OwnedFd,
-    /// Something has been sent since the node was last woken.
-    unannounced: AtomicBool,
 }
 
 impl Signals {
     /// Wins an offer's seat. False if the node has taken the offer back: forget it.
     pub fn claim(&self, seat: Seat) -> bool {
-        let won = self.segment.header().win_seat(seat);
-        // With the last offer gone, the node may stop looking for lazy writes.
-        if won && self.unannounced.load(SeqCst) && !self.has_offers() {
-            self.wake_node();
-        }
-        won
-    }
-
-    /// Whether an offer waits. While one does, the node reads the ring every millisecond without being woken.
-    pub fn has_offers(&self) -> bool {
-        self.segment.header().seats.iter().any(|seat| seat.load(SeqCst) != 0)
+        self.segment.header().win_seat(seat)
     }
 
     /// Says which attempt has the slot, so that the node knows whom to blame for a crash.
@@ -142,9 +127,15 @@ impl Signals {
 
     /// Has the node read what was sent. This is a system call only if the node is asleep.
     pub fn wake_node(&self) {
-        self.unannounced.store(false, SeqCst);
-        if self.segment.header().node.0.swap(NODE_CALLED, SeqCst) == NODE_ASLEEP {
+        if matches!(self.segment.header().node.0.swap(NODE_CALLED, SeqCst), NODE_ASLEEP | NODE_DOZING) {
             let _ = rustix::io::write(&self.node_bell, &1u64.to_ne_bytes());
+        }
+    }
+
+    /// Has the node read what was sent within a millisecond or two.
+    pub fn wake_node_soon(&self) {
+        if self.segment.header().node.0.load(SeqCst) == NODE_ASLEEP {
+            self.wake_node();
         }
     }
 

@@ -31,7 +31,7 @@ fn receive(doorbell: &Doorbell, node: &mut NodeEnd) -> FromWorker {
         if let Some(message) = node.next_message().unwrap() {
             return message;
         }
-        assert!(!node.may_sleep() || rings_within(doorbell, 60), "the node was never woken");
+        assert!(!node.may_sleep(false) || rings_within(doorbell, 60), "the node was never woken");
     }
 }
 
@@ -98,9 +98,9 @@ fn a_full_ring_wakes_the_thread_on_the_urgent_doorbell() {
 fn the_doorbell_rings_only_for_a_sleeping_node() {
     let (doorbell, mut node, worker) = link();
     worker.signals.wake_node();
-    assert!(!rings_within(&doorbell, 0) && !node.may_sleep());
+    assert!(!rings_within(&doorbell, 0) && !node.may_sleep(false));
     node.fill().unwrap();
-    assert!(node.may_sleep());
+    assert!(node.may_sleep(false));
     worker.signals.wake_node();
     assert!(rings_within(&doorbell, 0));
     worker.signals.wake_node();
@@ -136,17 +136,14 @@ fn exactly_one_side_wins_each_seat() {
 }
 
 #[test]
-fn a_lazy_write_is_read_whichever_side_empties_the_last_seat() {
-    for worker_wins in [true, false] {
-        let (_doorbell, mut node, mut worker) = link();
-        node.tell(offer(Seat::new(1, 3)));
-        worker.sender.send(&FromWorker::Nodes(1)).unwrap();
-        assert!(worker.signals.has_offers() && node.may_sleep());
-        assert!(if worker_wins {
-            worker.signals.claim(Seat::new(1, 3))
-        } else {
-            node.take_back(Seat::new(1, 3))
-        });
-        assert!(!worker.signals.has_offers() && !node.may_sleep());
-    }
+fn a_lazy_write_wakes_only_a_node_that_would_not_look_by_itself() {
+    let (doorbell, mut node, mut worker) = link();
+    assert!(node.may_sleep(true));
+    worker.sender.send(&FromWorker::Nodes(1)).unwrap();
+    worker.signals.wake_node_soon();
+    assert!(!rings_within(&doorbell, 0) && !node.may_sleep(false));
+    node.fill().unwrap();
+    assert!(node.may_sleep(false));
+    worker.signals.wake_node_soon();
+    assert!(rings_within(&doorbell, 0));
 }

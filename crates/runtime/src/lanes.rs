@@ -271,6 +271,11 @@ impl<H: Host> Runtime<H> {
         self.host.tell(id, ToWorker::Run(offer));
     }
 
+    /// Whether work waits in a worker, so that the runtime is woken every tick.
+    pub fn is_ticking(&self) -> bool {
+        self.timers.is_set(Alarm::Tick)
+    }
+
     pub(crate) fn keep_ticking(&mut self) {
         self.timers.set(Alarm::Tick, self.now + TICK);
     }

@@ -40,6 +40,10 @@ impl Timers {
         vacant
     }
 
+    pub fn is_set(&self, alarm: Alarm) -> bool {
+        self.due.contains_key(&alarm)
+    }
+
     /// Gives the time at which the alarm was due.
     pub fn cancel(&mut self, alarm: Alarm) -> Option<Duration> {
         let at = self.due.remove(&alarm)?;

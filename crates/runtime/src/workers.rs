@@ -29,7 +29,8 @@ pub struct Worker {
     pub defined: FxHashSet<BlobId>,
     /// Attempts that it has been offered and is not known to have started, oldest first.
     pub offers: Vec<Ticket>,
-    taken_seats: u64,
+    /// Seats that have been used and are free again. The rest follow those that are taken.
+    free_seats: Vec<usize>,
     offers_made: u64,
     /// Its attempts; those that want the slot; and those that were interrupted and have yet to end.
     pub alive: u32,
@@ -78,8 +79,7 @@ impl Worker {
 
     pub fn seat(&mut self, ticket: Ticket, milli_cpus: u32, exclusive: bool, now: Duration) -> Seat {
         self.offers_made += 1;
-        let seat = Seat::new(self.offers_made, self.taken_seats.trailing_ones() as usize);
-        self.taken_seats |= 1 << seat.index();
+        let seat = Seat::new(self.offers_made, self.free_seats.pop().unwrap_or(self.offers.len()));
         self.offers.push(ticket);
         if self.runnable == 0 {
             (self.still_ticks, self.turn_began) = (0, now);
@@ -91,8 +91,8 @@ impl Worker {
     }
 
     fn vacate(&mut self, ticket: Ticket, seat: Seat) {
-        self.taken_seats &= !(1 << seat.index());
         if let Some(index) = self.offers.iter().position(|offer| *offer == ticket) {
+            self.free_seats.push(seat.index());
             self.offers.remove(index);
         }
     }

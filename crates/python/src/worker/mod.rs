@@ -7,7 +7,7 @@ mod task;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 
 pub use attempts::Attempt;
@@ -41,6 +41,8 @@ pub struct Worker {
     sender: Mutex<Sender>,
     /// Whether something was written since the node was last woken.
     unannounced: AtomicBool,
+    /// Whether more work waits here for the slot, so that the node need not hurry.
+    has_backlog: AtomicBool,
     /// Taken only without Python's lock, which its holder may wait for.
     incoming: Mutex<Incoming>,
     schedule: Mutex<Schedule>,
@@ -78,6 +80,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
         signals,
         sender: Mutex::new(sender),
         unannounced: AtomicBool::new(false),
+        has_backlog: AtomicBool::new(false),
         incoming: Mutex::new(Incoming { receiver, groups: FxHashMap::default() }),
         schedule: Mutex::default(),
         callbacks: Courier::default(),
@@ -109,12 +112,9 @@ impl Worker {
         self.unannounced.store(true, SeqCst);
     }
 
-    /// The node polls a worker that has offers, so only one with none must wake it.
     pub fn send(&self, message: &FromWorker) {
         self.post(message);
-        if !self.signals.has_offers() {
-            self.announce();
-        }
+        if self.has_backlog.load(Relaxed) { self.signals.wake_node_soon() } else { self.announce() }
     }
 
     pub fn announce(&self) {
@@ -196,8 +196,11 @@ impl Worker {
         // Threads are woken only once the lock is free, as each may at once take this core.
         let effects = self.schedule.lock().settle(me, &self.signals);
         effects.unused_grants.into_iter().for_each(|id| self.post(&FromWorker::Release(id)));
-        if effects.is_idle || !self.signals.has_offers() {
+        self.has_backlog.store(effects.has_backlog, Relaxed);
+        if effects.runs_low || !effects.has_backlog {
             self.announce();
+        } else if self.unannounced.load(SeqCst) {
+            self.signals.wake_node_soon();
         }
         effects.callbacks.into_iter().for_each(|callback| self.callbacks.call(callback));
         if let [next] = &effects.wake[..]

@@ -19,7 +19,7 @@ use crate::inbox::Inbox;
 use crate::link::{Slot, granted};
 
 /// A thread that finishes a task while this many others are idle ends.
-const IDLE_THREADS: usize = 64;
+const IDLE_THREADS: usize = 512;
 
 pub type Sleeper = Arc<Inbox<Wake>>;
 
@@ -63,7 +63,8 @@ pub struct Effects {
     pub spawn: SmallVec<[Option<Box<Started>>; 1]>,
     pub callbacks: Vec<Py<PyAny>>,
     pub unused_grants: Vec<ObjectId>,
-    pub is_idle: bool,
+    pub has_backlog: bool,
+    pub runs_low: bool,
     pub is_watcher: bool,
 }
 
@@ -77,6 +78,8 @@ pub struct Schedule {
     requests: FxHashMap<RequestId, Request>,
     /// Replies that wait for the slot.
     answered: VecDeque<(RequestId, Reply)>,
+    /// The node is called when the backlog falls below this, so that more comes before it has run out.
+    low_mark: usize,
     /// The most recently used is last.
     idle: Vec<Sleeper>,
     watcher: Option<Sleeper>,
@@ -90,9 +93,14 @@ impl Schedule {
         self.live.get(&ticket).map(|live| live.attempt.clone())
     }
 
+    fn backlog(&self) -> usize {
+        self.offers.len() + self.answered.len()
+    }
+
     pub fn queue(&mut self, queued: Queued) {
         let place = self.offers.partition_point(|other| other.offer.spec.depth >= queued.offer.spec.depth);
         self.offers.insert(place, queued);
+        self.low_mark = self.backlog() * 2 / 5;
     }
 
     /// Forgets an offer that has not started. True if the node now takes it to have started.
@@ -208,6 +216,7 @@ impl Schedule {
     /// Gives out the slot if it is free, and sees that a thread watches the ring if it stays free.
     /// `me` is the calling thread, if it is about to sleep.
     pub fn settle(&mut self, me: Option<&Sleeper>, signals: &Signals) -> Effects {
+        let is_me = |sleeper: &Sleeper| me.is_some_and(|me| Arc::ptr_eq(me, sleeper));
         while self.unblocked.is_empty() {
             if let Some((request, reply)) = self.answered.pop_front() {
                 self.resume(request, reply);
@@ -218,7 +227,6 @@ impl Schedule {
             }
         }
         signals.set_running(self.unblocked.last().copied());
-        let is_me = |sleeper: &Sleeper| me.is_some_and(|me| Arc::ptr_eq(me, sleeper));
         let is_idle = self.unblocked.is_empty();
         // The watcher sleeps on the ring's doorbell, so nothing else wakes it.
         if let Some(watcher) =
@@ -232,7 +240,12 @@ impl Schedule {
         }
         self.effects.wake.retain(|sleeper| !is_me(sleeper));
         let is_watcher = self.watcher.as_ref().is_some_and(is_me);
-        Effects { is_idle, is_watcher, ..std::mem::take(&mut self.effects) }
+        let backlog = self.backlog();
+        let runs_low = backlog < self.low_mark;
+        if runs_low {
+            self.low_mark = 0;
+        }
+        Effects { has_backlog: backlog > 0, runs_low, is_watcher, ..std::mem::take(&mut self.effects) }
     }
 
     fn appoint_watcher(&mut self, me: Option<&Sleeper>) {
