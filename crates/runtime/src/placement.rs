@@ -123,8 +123,9 @@ impl<H: Host> Runtime<H> {
             return Some(self.me);
         }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
-        let pair =
-            [self.peers.turn, self.random.random_range(0..neighbours.len())].map(|index| neighbours[index]);
+        // Two different ones, or a node that has fallen silent would now and then have no rival.
+        let other = self.peers.turn + self.random.random_range(1..neighbours.len().max(2));
+        let pair = [self.peers.turn, other].map(|index| neighbours[index % neighbours.len()]);
         let best = |peers: &[PeerId]| {
             let open = peers.iter().filter(|peer| self.has_room(**peer, depth));
             open.map(|peer| (self.pressure(*peer), *peer)).min_by_key(|(pressure, _)| *pressure)
