@@ -223,16 +223,13 @@ impl Worker {
             let mut started = first;
             loop {
                 let finished = started.take().map(|started| task::run(py, self, *started));
-                if !self.schedule.lock().rest(finished, &me) {
-                    py.detach(|| {
-                        self.pump();
-                        self.reschedule(None)
-                    });
+                self.schedule.lock().rest(finished, &me);
+                let Wake::Run(next) = py.detach(|| self.sleep(&me)) else {
+                    // It may have been the one that watched the ring.
+                    self.reschedule(None);
                     return;
-                }
-                if let Wake::Run(next) = py.detach(|| self.sleep(&me)) {
-                    started = Some(next);
-                }
+                };
+                started = Some(next);
             }
         };
         let builder = std::thread::Builder::new().name("hopstep-task".into()).stack_size(STACK_BYTES);

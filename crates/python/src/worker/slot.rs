@@ -18,15 +18,15 @@ use super::task::{Functions, Started};
 use crate::inbox::Inbox;
 use crate::link::{Slot, granted};
 
-/// A thread that finishes a task while this many others are idle ends.
-const IDLE_THREADS: usize = 512;
+/// This many idle threads are kept, and two more for each live attempt, as their number swings.
+const IDLE_THREADS: usize = 64;
 
 pub type Sleeper = Arc<Inbox<Wake>>;
 
 pub enum Wake {
     Run(Box<Started>),
     Reply(Reply),
-    /// The attempt that asked has been interrupted, or has ended.
+    /// The attempt that asked has been interrupted, or has ended. For an idle thread: it is to end.
     Over,
 }
 
@@ -187,8 +187,8 @@ impl Schedule {
         }
     }
 
-    /// A pool thread is free, having `finished` an attempt or just started. False if it is to end.
-    pub fn rest(&mut self, finished: Option<Ticket>, me: &Sleeper) -> bool {
+    /// A pool thread is free, having `finished` an attempt or just started.
+    pub fn rest(&mut self, finished: Option<Ticket>, me: &Sleeper) {
         match finished {
             Some(ticket) => {
                 self.give_up(ticket);
@@ -196,11 +196,11 @@ impl Schedule {
             }
             None => self.watcher_starts = false,
         }
-        let stays = self.idle.len() < IDLE_THREADS;
-        if stays {
-            self.idle.push(me.clone());
+        self.idle.push(me.clone());
+        while self.idle.len() > IDLE_THREADS + 2 * self.live.len() {
+            let oldest = self.idle.remove(0);
+            self.tell(Asker::Thread(oldest), Wake::Over);
         }
-        stays
     }
 
     fn tell(&mut self, asker: Asker, wake: Wake) {
