@@ -206,6 +206,9 @@ DOCTORINGS = {
     ],
     "a_replaced_attempt_runs_no_further": [zombie],
     "a_dead_debuggers_saved_job_resumes": [paused_for_ever],
+    "nothing_outlasts_its_users": [
+        lambda d: d.add("leftovers", d.during, held={"tasks_paused on n0": 1})
+    ],
     "production_shares_no_process_with_marked_work": [share_a_process],
     "the_benchmark_gets_no_wrong_answer": [
         lambda d: d.find(kind="bench").checks.update(wrong_answers=1)

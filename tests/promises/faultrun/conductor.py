@@ -1,5 +1,6 @@
 """Starts the cluster and its users, and plays the faults."""
 
+import contextlib
 import random
 import signal
 import time
@@ -14,6 +15,8 @@ from .users import PATIENCE, Users
 
 CALM = 2.5
 """Seconds of health between episodes."""
+LINGER = 100
+"""Seconds for the nodes to drop what gone users left. An orphan may run on for 75."""
 
 
 class Conductor:
@@ -39,6 +42,9 @@ class Conductor:
                 time.sleep(CALM)
                 self._strike(episode)
             users.finish()
+            with contextlib.suppress(AssertionError):
+                eventually(lambda: not machines.leftovers(), LINGER)
+            record.write(self.folder, "leftovers", held=machines.leftovers())
             self._strike(Episode((Fault("kill", "all"),), 0))
             users.audit(machines.names)
         finally:

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -163,16 +164,26 @@ class Machines:
         done = run_hopstep("status", "--json", cluster=self.file, check=False)
         return json.loads(done.stdout)["leader"] if done.returncode == 0 else None
 
+    def gauges(self, name: str) -> dict[str, float]:
+        """The node's metrics, or none if it does not answer."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with opener.open(f"http://{self._metrics[name]}/metrics", timeout=2) as page:
+                found = re.findall(r"^hopstep_(\w+) (\S+)$", page.read().decode(), re.MULTILINE)
+        except OSError:
+            return {}
+        return {gauge: float(value) for gauge, value in found}
+
     def whole(self) -> bool:
         """Whether every node has a lease, sees all the others, and has a full set of voters."""
         wanted = {"nodes_up": len(self.names), "control_complete": 1, "control_lease": 1}
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for address in self._metrics.values():
-            try:
-                with opener.open(f"http://{address}/metrics", timeout=2) as page:
-                    lines = page.read().decode().splitlines()
-            except OSError:
-                return False
-            if any(f"hopstep_{name} {value}" not in lines for name, value in wanted.items()):
-                return False
-        return True
+        return all(wanted.items() <= self.gauges(name).items() for name in self.names)
+
+    def leftovers(self) -> dict[str, float]:
+        """Whatever the nodes still hold for their users."""
+        return {
+            f"{gauge} on {name}": value
+            for name in self.names
+            for gauge, value in self.gauges(name).items()
+            if value and (gauge in ("objects", "sessions") or re.fullmatch(r"tasks_[a-z]+", gauge))
+        }

@@ -336,6 +336,11 @@ def a_dead_debuggers_saved_job_resumes(history):
 
 
 @rule
+def nothing_outlasts_its_users(history):
+    return (row.held for row in history.rows["leftovers"] if row.held)
+
+
+@rule
 def production_shares_no_process_with_marked_work(history):
     production = {row.process for row in history.rows["task"] if row.mode == "production"}
     for row in history.rows["task"]:
