@@ -1,167 +1,196 @@
-"""What the debugger costs production, when nobody uses it or beside sessions.
+"""What the debugger costs when nobody uses it: the builds with and without it, timed in turn.
 
-By default it builds hopstep with and without the debugger, and alternates them under
-`hopstep bench`. With --sessions it alternates the installed build with the same run --undebugged.
-A second series of the baseline is the control: it shows what noise alone does to a comparison.
+The host is cut into tracks of a few cores, which run rounds side by side. A round starts a fresh
+cluster for each series, and gives them short slices of the same seeded load in a shuffled order. So
+drift and the luck of the draw meet every series alike, and rounds are independent samples.
 """
 
 import argparse
+import contextlib
 import json
 import math
+import os
 import random
 import statistics
 import subprocess
 import sys
-from collections.abc import Callable
-from typing import Any
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import builds
-
-LOAD = 0.7
-PROMISE = 0.03
-RESAMPLES = 10_000
-
-Series = dict[str, list[object]]
-"""The command of "without", "with" and "control"."""
-Reports = dict[str, list[Any]]
+from costs import LOAD, cost, interval, table, verdict
 
 
-def series(sessions: int, control: bool) -> Series:
-    options: list[object] = ["bench", "--json", "--sessions", sessions]
-    costly: list[object] = [builds.program("debugger", "hopstep"), *options]
-    baseline: list[object] = [builds.program("plain", "hopstep"), *options]
-    if sessions:
-        costly = [sys.executable, "-m", "hopstep", *options]
-        baseline = [*costly, "--undebugged"]
-    return {"without": baseline, "with": costly} | ({"control": baseline} if control else {})
+class Size(NamedTuple):
+    median_steps: int | None
+    """Of Kestrel's simulation, at about 6,000 a millisecond. None is a tree of empty tasks."""
+    jobs_per_core: int
+    slice_s: float
 
 
-def bench(command: list[object]) -> Any:
-    """The report of one run, on a cluster of its own. A wrong answer ends the comparison."""
-    words = list(map(str, command))
-    done = subprocess.run(words, capture_output=True, text=True)
-    if done.returncode:
-        sys.exit(f"{' '.join(words)} failed:\n{done.stderr}{done.stdout[:2000]}")
-    return json.loads(done.stdout)
+SIZES = {"empty": Size(None, 16, 0.1), "short": Size(600, 4, 0.2), "typical": Size(6000, 2, 1.0)}
+SERIES = {"plain": "plain", "control": "plain", "debugger": "debugger", "after": "debugger"}
+"""Each one's build. In "after", a session has come and gone."""
+CLIENT = Path(__file__).with_name("overhead_client.py")
+NODES = 4
+CORES_PER_GENERATOR = 4
+LEAST_ROUNDS = 16
+"""With fewer, a bootstrap interval is too narrow."""
+WARM_UP_S = 0.3
+RAMP = 0.2
+"""Before each slice, the load runs for this share of its length, unmeasured."""
+CLOSED_S, OPEN_S = 0.8, 2.4
+"""How long a round measures each series."""
+
+Generators = list[subprocess.Popen[str]]
+Figures = dict[str, dict[str, float]]
+"""By measure, and then by series."""
 
 
-def alternate(commands: Series, rounds: int, options: list[object]) -> Reports:
-    """Each round runs every series on one seed. The order rotates, so drift favours none."""
-    names = list(commands)
-    reports: Reports = {name: [] for name in names}
-    for turn in range(rounds):
-        print(f"Round {turn + 1} of {rounds}: {' '.join(map(str, options))}", file=sys.stderr)
-        first = turn % len(names)
-        for name in names[first:] + names[:first]:
-            reports[name].append(bench([*commands[name], *options, "--seed", turn]))
-    return reports
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
 
 
-def cost(worse: list[float], better: list[float]) -> dict[str, float]:
-    """By how much `worse` exceeds `better` round by round, with a 95% bootstrap interval."""
-    logs = [math.log(a / b) for a, b in zip(worse, better, strict=True)]
-    rng = random.Random(0)
-    means = [statistics.fmean(rng.choices(logs, k=len(logs))) for _ in range(RESAMPLES)]
-    low, *_, high = statistics.quantiles(means, n=40)
-    ends = {"mean": statistics.fmean(logs), "low": low, "high": high}
-    return {name: math.expm1(value) for name, value in ends.items()}
+def for_each_series(folder: str, *words: object) -> None:
+    """Runs a `hopstep` command for all clusters at once."""
+
+    def run(series: str) -> None:
+        command = [builds.program(SERIES[series], "hopstep"), *words, "--dir", f"{folder}/{series}"]
+        subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(run, SERIES))
 
 
-def row(measure: str, reports: Reports, figure: Callable[[Any], float], sign: int) -> Any:
-    """`sign` is 1 if more is worse, and -1 if less is."""
-    runs = {name: list(map(figure, each)) for name, each in reports.items()}
-    badness = {name: [value**sign for value in values] for name, values in runs.items()}
-    baseline = badness.pop("without")
-    costs = {name: cost(values, baseline) for name, values in badness.items()}
-    return {"measure": measure, "runs": runs, **costs}
+def answers(generators: Generators) -> list[Any]:
+    lines = [each.stdout.readline() for each in generators if each.stdout]
+    if not all(lines):
+        raise SystemExit("A generator has failed.")
+    return list(map(json.loads, lines))
 
 
-def steps(reports: list[Any]) -> Any:
-    """The times of each command, over all of these runs."""
-    from hopstep.kestrel.bench.report import COMMANDS
-    from hopstep.kestrel.bench.tally import Tally
+@contextlib.contextmanager
+def fresh_clusters(size: Size, seed: int) -> Iterator[dict[str, Generators]]:
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="overhead-"))
+        stack.callback(for_each_series, folder, "down")
+        for_each_series(folder, "up", "--nodes", NODES, "--workers", max(1, cores() // NODES))
+        count = math.ceil(cores() / CORES_PER_GENERATOR)
 
-    total = Tally()
-    for report in reports:
-        total.merge(Tally.from_json(report["tally"]))
+        def start(series: str, index: int) -> subprocess.Popen[str]:
+            setup = {
+                "cluster": f"{folder}/{series}/cluster.json",
+                "node": f"n{index % NODES}",
+                "share": [index, count],
+                "seed": seed,
+                "median_steps": size.median_steps,
+                "session": series == "after",
+            }
+            command = [
+                str(builds.program(SERIES[series], "python")),
+                str(CLIENT),
+                json.dumps(setup),
+            ]
+            pipe = subprocess.PIPE
+            return stack.enter_context(
+                subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+            )
+
+        clusters = {series: [start(series, index) for index in range(count)] for series in SERIES}
+        for generators in clusters.values():
+            answers(generators)
+        yield clusters
+
+
+def play(generators: Generators, seconds: float, load: dict[str, Any]) -> list[float]:
+    """One slice. Gives the tasks a second, and then the time of each job."""
+    starts = time.monotonic() + 0.002
+    opens = starts + RAMP * seconds
+    piece = json.dumps(load | {"starts": starts, "opens": opens, "closes": opens + seconds})
+    for each in generators:
+        print(piece, file=each.stdin, flush=True)
+    parts = answers(generators)
+    rate = sum(part["tasks"] for part in parts) / seconds
+    return [rate, *(ms for part in parts for ms in part["times_ms"])]
+
+
+def quantile(times: list[float], share: float) -> float:
+    return sorted(times)[math.ceil(share * len(times)) - 1]
+
+
+def play_round(size: Size, track: list[int], seed: int) -> Figures:
+    # This pins only the calling thread, and all that it starts.
+    os.sched_setaffinity(0, track)
+    rng, depth = random.Random(seed), size.jobs_per_core * cores()
+    with fresh_clusters(size, seed) as clusters:
+
+        def in_turn(total_s: float, slice_s: float, rate: float | None) -> dict[str, list[Any]]:
+            slices: dict[str, list[Any]] = {series: [] for series in SERIES}
+            for _ in range(math.ceil(total_s / slice_s)):
+                load = {"seed": rng.getrandbits(32), "rate": rate, "depth": depth}
+                for series in rng.sample(list(SERIES), len(SERIES)):
+                    slices[series].append(play(clusters[series], slice_s, load))
+            return slices
+
+        in_turn(WARM_UP_S, WARM_UP_S, None)
+        closed = in_turn(CLOSED_S, size.slice_s, None)
+        rates = {name: statistics.fmean(each[0] for each in closed[name]) for name in SERIES}
+        opened = in_turn(OPEN_S, size.slice_s, LOAD * (rates["plain"] + rates["control"]) / 2)
+    pooled = {name: [ms for each in opened[name] for ms in each[1:]] for name in SERIES}
+    sliced = {name: [quantile(each[1:], 0.99) for each in opened[name]] for name in SERIES}
     return {
-        name: [len(total.times[name]), *map(total.times[name].quantile_ms, (0.5, 0.99, 1))]
-        for name in COMMANDS
+        "tasks/s at saturation": rates,
+        "p99 at 70%, ms": {name: quantile(pooled[name], 0.99) for name in SERIES},
+        "a slice's p99": {name: statistics.geometric_mean(sliced[name]) for name in SERIES},
+        "p50 at 70%, ms": {name: quantile(pooled[name], 0.5) for name in SERIES},
     }
 
 
-def compare(commands: Series, rounds: int, options: list[object]) -> Any:
-    closed = alternate(commands, rounds, [*options, "--closed"])
-    saturation = row("saturation, tasks/s", closed, lambda run: run["tasks_per_s"], -1)
-    rate = round(LOAD * statistics.median(saturation["runs"]["without"]))
-    opened = alternate(commands, rounds, [*options, "--rate", rate])
-    rows = [
-        saturation,
-        row("p99 at 70%, ms", opened, lambda run: run["job"]["p99_ms"], 1),
-        row("p50 at 70%, ms", opened, lambda run: run["job"]["p50_ms"], 1),
-        row("cores used at 70%", opened, lambda run: run["cores_used"], 1),
-    ]
-    debugged = [run for run in opened["with"] if run["plan"]["sessions"]]
-    return {"rows": rows, "steps": steps(debugged) if debugged else {}}
-
-
-def verdict(costly: dict[str, float], control: dict[str, float] | None) -> str:
-    """Nothing is shown by a comparison in which a build differs from itself."""
-    if control and not control["low"] <= 0 <= control["high"]:
-        return "too noisy"
-    if costly["high"] <= PROMISE:
-        return "yes"
-    return "no" if costly["low"] > PROMISE else "unclear"
-
-
-def table(*rows: list[object]) -> str:
-    lines: list[list[object]] = [rows[0], ["---"] * len(rows[0]), *rows[1:]]
-    return "\n".join(f"| {' | '.join(map(str, line))} |" for line in lines)
-
-
-def render(sizes: dict[str, Any]) -> str:
-    def interval(ends: dict[str, float] | None) -> str:
-        return "{mean:+.1%} ({low:+.1%} to {high:+.1%})".format(**ends) if ends else ""
-
-    costs: list[list[object]] = []
-    times: list[list[object]] = []
-    for size, result in sizes.items():
-        for each in result["rows"]:
-            medians = (f"{statistics.median(each['runs'][it]):,.1f}" for it in ("without", "with"))
-            ends = each["with"], each.get("control")
-            costs.append(
-                [size, each["measure"], *medians, *(interval(it) for it in ends), verdict(*ends)]
-            )
-        times += [[size, name, *figures] for name, figures in result["steps"].items()]
-    heads = ["tasks", "measure", "without", "with", "cost (95% interval)", "control", "within 3%"]
-    tables = [table([*heads], *costs)]
-    if times:
-        tables.append(table(["tasks", "at 70%", "count", "p50, ms", "p99, ms", "most, ms"], *times))
-    return "\n\n".join(tables)
+def row(measure: str, rounds: list[Figures]) -> list[object]:
+    sign = -1 if "/s" in measure else 1
+    badness = {name: [each[measure][name] ** sign for each in rounds] for name in SERIES}
+    both = [math.sqrt(a * b) for a, b in zip(badness["plain"], badness["control"], strict=True)]
+    control = cost(badness["control"], badness["plain"])
+    costs = [cost(badness[name], both) for name in ("debugger", "after")]
+    worse = max(costs, key=lambda ends: ends["high"])
+    without = f"{statistics.median(both) ** sign:,.1f}"
+    return [measure, without, *map(interval, [*costs, control]), verdict(worse, control)]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--sessions", type=int, default=0, help="measure what this many cost")
-    parser.add_argument("--rounds", type=int, default=12, help="at least 3 (default: 12)")
-    parser.add_argument("--sizes", nargs="+", default=["none", "short", "typical"])
-    parser.add_argument("--nodes", type=int, default=4)
-    parser.add_argument("--duration", type=float, default=8, help="seconds in each run")
-    parser.add_argument("--no-control", action="store_true", help="leave out the third series")
+    parser.add_argument("--rounds", type=int, default=160, help="of each size (default: 160)")
+    parser.add_argument("--sizes", nargs="+", choices=SIZES, default=["empty", "short"])
+    parser.add_argument("--cores", type=int, default=4, help="in each track (default: 4)")
+    parser.add_argument("--record", type=Path, help="a file of earlier rounds, to count and add to")
     parser.add_argument("--no-build", action="store_true", help="reuse the last builds")
-    parser.add_argument("--json", action="store_true", help="print every run's figure too")
     args = parser.parse_args()
-    if args.rounds < 3:
-        parser.error("an interval needs at least 3 rounds")
-    if not args.no_build and not args.sessions:
+    if args.rounds < LEAST_ROUNDS or not 1 <= args.cores <= cores():
+        parser.error(f"this needs {LEAST_ROUNDS} rounds or more, and 1 to {cores()} cores a track")
+    if not args.no_build:
         builds.install()
-    commands = series(args.sessions, control=not args.no_control)
-    # One calibration for all, so that every series does exactly the same work.
-    shared: list[object] = ["--nodes", args.nodes]
-    speed = bench([*commands["without"], *shared, "--closed", "--duration", 1])["steps_per_ms"]
-    shared += ["--duration", args.duration, "--steps-per-ms", speed]
-    sizes = {size: compare(commands, args.rounds, [*shared, "--size", size]) for size in args.sizes}
-    print(json.dumps(sizes) if args.json else render(sizes))
+    free = sorted(os.sched_getaffinity(0))
+    tracks = [free[at * args.cores :][: args.cores] for at in range(cores() // args.cores)]
+    record = json.loads(args.record.read_text()) if args.record and args.record.exists() else {}
+    for size in args.sizes:
+        rounds = record.setdefault(size, [])
+        goal = len(rounds) + args.rounds
+        # Tracks keep in step, so that none measures beside another's start-up.
+        while len(rounds) < goal:
+            print(f"{size}: {len(rounds)} of {goal} rounds", file=sys.stderr)
+            with ThreadPoolExecutor(len(tracks)) as pool:
+                seeds = range(len(rounds), goal)
+                rounds += pool.map(partial(play_round, SIZES[size]), tracks, seeds)
+            if args.record:
+                args.record.write_text(json.dumps(record))
+    heads = ["tasks", "rounds", "measure", "without", "cost (95% interval)", "after a session"]
+    rows = [[size, len(it), *row(name, it)] for size, it in record.items() for name in it[0]]
+    print(table([*heads, "control", "within 3%"], *rows))
 
 
 if __name__ == "__main__":

@@ -10,9 +10,10 @@ from pathlib import Path
 
 import hopstep
 
+from .bench.entries import Remote
 from .bench.plan import Window
 from .bench.tally import Tally
-from .bench.traffic import Traffic
+from .bench.traffic import Traffic, draw_orders
 from .errors import UsageError
 from .freight import market
 from .freight.orders import MEDIAN_TASK_MS
@@ -32,7 +33,8 @@ class Production:
 
     def __init__(self) -> None:
         median_steps = MEDIAN_TASK_MS["short"] * market.steps_per_ms()
-        self._traffic = Traffic(seed=1, index=0, count=1, median_steps=median_steps, entry="remote")
+        orders = draw_orders(seed=1, index=0, median_steps=median_steps)
+        self._traffic = Traffic(seed=1, index=0, count=1, orders=orders, entry=Remote())
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._run, daemon=True)
 

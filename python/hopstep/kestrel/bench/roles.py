@@ -4,9 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
 from .engineers import Engineer
+from .entries import ENTRIES
 from .plan import Plan, Window, sleep_until
 from .tally import Tally
-from .traffic import Traffic
+from .traffic import Traffic, draw_orders
 
 
 class Role(Protocol):
@@ -20,8 +21,8 @@ def share(total: int, index: int, count: int) -> int:
 class Generator:
     def __init__(self, plan: Plan, index: int, steps_per_ms: int) -> None:
         self._plan, self._index, self._count = plan, index, plan.shards * plan.generators
-        median_steps = plan.median_steps(steps_per_ms)
-        self._traffic = Traffic(plan.seed, index, self._count, median_steps, plan.entry)
+        orders = draw_orders(plan.seed, index, plan.median_steps(steps_per_ms))
+        self._traffic = Traffic(plan.seed, index, self._count, orders, ENTRIES[plan.entry]())
 
     def run(self, window: Window) -> Tally:
         plan, start = self._plan, window.opens - self._plan.warmup

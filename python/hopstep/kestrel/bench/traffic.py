@@ -5,9 +5,10 @@ import random
 import statistics
 import time
 
-from ..freight.answers import answer
+from ..freight.answers import Answer, answer
+from ..freight.model import Order
 from ..freight.orders import OrderBook
-from .entries import ENTRIES, PATIENCE_S, Entry, Job
+from .entries import PATIENCE_S, Entry, Job
 from .plan import Window
 from .tally import Tally
 
@@ -15,18 +16,23 @@ ORDERS = 2048
 """Drawn before the run and reused under new numbers, which change the right answer."""
 
 
+def draw_orders(seed: int, index: int, median_steps: float) -> list[tuple[Order, Answer]]:
+    book = OrderBook(f"orders {seed} {index}", median_steps)
+    return [(order := book.order(), answer(order)) for _ in range(ORDERS)]
+
+
 class Traffic:
     """Generator `index` of `count`. `tally` may be read while it runs."""
 
-    def __init__(self, seed: int, index: int, count: int, median_steps: float, entry: str) -> None:
-        book = OrderBook(f"orders {seed} {index}", median_steps)
-        orders = [book.order() for _ in range(ORDERS)]
-        self._orders = [(order, answer(order)) for order in orders]
+    def __init__(
+        self, seed: int, index: int, count: int, orders: list[tuple[Order, Answer]], entry: Entry
+    ) -> None:
+        self._orders = orders
         self._tasks_per_job = statistics.fmean(right.tasks for _, right in self._orders)
         self._picks = random.Random(f"picks {seed} {index}")
         self._arrivals = random.Random(f"arrivals {seed} {index}")
         self._numbers = itertools.count(1 + index, count)
-        self._entry: Entry = ENTRIES[entry]()
+        self._entry = entry
         self.tally = Tally()
 
     def open_loop(self, tasks_per_s: float, start: float, window: Window) -> None:

@@ -1,0 +1,134 @@
+"""What debugging sessions cost production.
+
+Alternates `hopstep bench` with the same run --undebugged. A second series of the latter is the
+control: it shows what noise alone does to a comparison.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from costs import LOAD, cost, interval, table, verdict
+
+Series = dict[str, list[object]]
+"""The command of "without", "with" and "control"."""
+Reports = dict[str, list[Any]]
+
+
+def series(sessions: int, control: bool) -> Series:
+    costly: list[object] = [
+        sys.executable,
+        "-m",
+        "hopstep",
+        "bench",
+        "--json",
+        "--sessions",
+        sessions,
+    ]
+    baseline = [*costly, "--undebugged"]
+    return {"without": baseline, "with": costly} | ({"control": baseline} if control else {})
+
+
+def bench(command: list[object]) -> Any:
+    """The report of one run, on a cluster of its own. A wrong answer ends the comparison."""
+    words = list(map(str, command))
+    done = subprocess.run(words, capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(f"{' '.join(words)} failed:\n{done.stderr}{done.stdout[:2000]}")
+    return json.loads(done.stdout)
+
+
+def alternate(commands: Series, rounds: int, options: list[object]) -> Reports:
+    """Each round runs every series on one seed. The order rotates, so drift favours none."""
+    names = list(commands)
+    reports: Reports = {name: [] for name in names}
+    for turn in range(rounds):
+        print(f"Round {turn + 1} of {rounds}: {' '.join(map(str, options))}", file=sys.stderr)
+        first = turn % len(names)
+        for name in names[first:] + names[:first]:
+            reports[name].append(bench([*commands[name], *options, "--seed", turn]))
+    return reports
+
+
+def row(measure: str, reports: Reports, figure: Callable[[Any], float], sign: int) -> Any:
+    """`sign` is 1 if more is worse, and -1 if less is."""
+    runs = {name: list(map(figure, each)) for name, each in reports.items()}
+    badness = {name: [value**sign for value in values] for name, values in runs.items()}
+    baseline = badness.pop("without")
+    costs = {name: cost(values, baseline) for name, values in badness.items()}
+    return {"measure": measure, "runs": runs, **costs}
+
+
+def steps(reports: list[Any]) -> Any:
+    """The times of each command, over all of these runs."""
+    from hopstep.kestrel.bench.report import COMMANDS
+    from hopstep.kestrel.bench.tally import Tally
+
+    total = Tally()
+    for report in reports:
+        total.merge(Tally.from_json(report["tally"]))
+    return {
+        name: [len(total.times[name]), *map(total.times[name].quantile_ms, (0.5, 0.99, 1))]
+        for name in COMMANDS
+    }
+
+
+def compare(commands: Series, rounds: int, options: list[object]) -> Any:
+    closed = alternate(commands, rounds, [*options, "--closed"])
+    saturation = row("saturation, tasks/s", closed, lambda run: run["tasks_per_s"], -1)
+    rate = round(LOAD * statistics.median(saturation["runs"]["without"]))
+    opened = alternate(commands, rounds, [*options, "--rate", rate])
+    rows = [
+        saturation,
+        row("p99 at 70%, ms", opened, lambda run: run["job"]["p99_ms"], 1),
+        row("p50 at 70%, ms", opened, lambda run: run["job"]["p50_ms"], 1),
+        row("cores used at 70%", opened, lambda run: run["cores_used"], 1),
+    ]
+    return {"rows": rows, "steps": steps(opened["with"])}
+
+
+def render(sizes: dict[str, Any]) -> str:
+    costs: list[list[object]] = []
+    times: list[list[object]] = []
+    for size, result in sizes.items():
+        for each in result["rows"]:
+            medians = (f"{statistics.median(each['runs'][it]):,.1f}" for it in ("without", "with"))
+            ends = each["with"], each.get("control")
+            costs.append(
+                [size, each["measure"], *medians, *(interval(it) for it in ends), verdict(*ends)]
+            )
+        times += [[size, name, *figures] for name, figures in result["steps"].items()]
+    heads = ["tasks", "measure", "without", "with", "cost (95% interval)", "control", "within 3%"]
+    tables = [table([*heads], *costs)]
+    if times:
+        tables.append(table(["tasks", "at 70%", "count", "p50, ms", "p99, ms", "most, ms"], *times))
+    return "\n\n".join(tables)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sessions", type=int, default=60)
+    parser.add_argument("--rounds", type=int, default=12, help="at least 3 (default: 12)")
+    parser.add_argument("--sizes", nargs="+", default=["none", "short", "typical"])
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--duration", type=float, default=8, help="seconds in each run")
+    parser.add_argument("--no-control", action="store_true", help="leave out the third series")
+    parser.add_argument("--json", action="store_true", help="print every run's figure too")
+    args = parser.parse_args()
+    if args.rounds < 3:
+        parser.error("an interval needs at least 3 rounds")
+    commands = series(args.sessions, control=not args.no_control)
+    # One calibration for all, so that every series does exactly the same work.
+    shared: list[object] = ["--nodes", args.nodes]
+    speed = bench([*commands["without"], *shared, "--closed", "--duration", 1])["steps_per_ms"]
+    shared += ["--duration", args.duration, "--steps-per-ms", speed]
+    sizes = {size: compare(commands, args.rounds, [*shared, "--size", size]) for size in args.sizes}
+    print(json.dumps(sizes) if args.json else render(sizes))
+
+
+if __name__ == "__main__":
+    main()
