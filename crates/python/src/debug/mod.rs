@@ -3,6 +3,7 @@
 pub mod script;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
 use hopstep_protocol::worker::{FromWorker, Offer};
@@ -20,17 +21,41 @@ use crate::worker::{Attempt, Loaded, Worker};
 /// A `ContextVar`, made when a session first marks anything.
 static MARKING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
 
+/// How many sessions have marked something, and have yet to detach. With none, no launch looks at `MARKING`.
+static MARKING_SESSIONS: AtomicUsize = AtomicUsize::new(0);
+
+/// Counts a session in `MARKING_SESSIONS`. An asyncio task can keep a marking after its block has ended.
+pub struct MarkingSession(());
+
+impl MarkingSession {
+    pub fn new() -> Self {
+        MARKING_SESSIONS.fetch_add(1, Ordering::Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for MarkingSession {
+    fn drop(&mut self) {
+        MARKING_SESSIONS.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
 /// Sets the session that marks what this thread (or asyncio task) launches, and returns the one before.
 pub(crate) fn set_marking(py: Python<'_>, route: Option<SessionRoute>) -> PyResult<Option<SessionRoute>> {
     let make =
         || py.import("contextvars")?.call_method1("ContextVar", ("hopstep_marking",)).map(Bound::unbind);
     let variable = MARKING.get_or_try_init(py, make)?;
-    let before = marking(py)?;
+    let before = look_up_marking(py)?;
     variable.call_method1(py, "set", (route.map(|route| (route.session.0, route.via.0)),))?;
     Ok(before)
 }
 
+#[inline]
 pub fn marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
+    if MARKING_SESSIONS.load(Ordering::Relaxed) == 0 { Ok(None) } else { look_up_marking(py) }
+}
+
+fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
     let Some(variable) = MARKING.get(py) else { return Ok(None) };
     let peers: Option<(u64, u64)> =
         variable.call_method1(py, intern!(py, "get"), (py.None(),))?.extract(py)?;
@@ -95,10 +120,14 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
 }
 
 pub fn begin(py: Python<'_>, attempt: &Attempt) {
-    let running = SmallVec::from_buf([ThreadHandle::current(py)]);
-    let begun = Threads { running, has_begun: true, early: Vec::new() };
-    let before = std::mem::replace(&mut *attempt.threads.lock(), begun);
-    before.early.into_iter().for_each(|message| tracer::handle(py, message));
+    let mut threads = attempt.threads.lock();
+    threads.running.push(ThreadHandle::current(py));
+    threads.has_begun = true;
+    if !threads.early.is_empty() {
+        let early = std::mem::take(&mut threads.early);
+        drop(threads);
+        early.into_iter().for_each(|message| tracer::handle(py, message));
+    }
 }
 
 /// What to send in place of running the task, if a catch takes it.

@@ -14,6 +14,7 @@ use pyo3::prelude::*;
 use self::calls::{OpenSession, parse, seconds};
 use self::records::{CatchRecord, EventRecord, PointRecord, SessionRecord, TaskRecord};
 use self::stop::StopHandle;
+use crate::debug::MarkingSession;
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<SessionHandle>()?;
@@ -34,7 +35,7 @@ fn detach_all(py: Python<'_>) {
 }
 
 #[pyclass(frozen, module = "hopstep._core")]
-struct SessionHandle(Arc<OpenSession>);
+struct SessionHandle(Arc<OpenSession>, Mutex<Option<MarkingSession>>);
 
 /// The marking that `mark` replaced.
 #[pyclass(frozen, module = "hopstep._core")]
@@ -78,7 +79,7 @@ impl SessionHandle {
         let mut open = OPEN.lock();
         open.retain(|handle| handle.strong_count() > 0);
         open.push(Arc::downgrade(&handle));
-        Ok(Self(handle))
+        Ok(Self(handle, Mutex::default()))
     }
 
     #[getter]
@@ -87,10 +88,12 @@ impl SessionHandle {
     }
 
     fn detach(&self, py: Python<'_>) {
+        self.1.lock().take();
         py.detach(|| self.0.session.detach());
     }
 
     fn mark(&self, py: Python<'_>) -> PyResult<OuterMarking> {
+        self.1.lock().get_or_insert_with(MarkingSession::new);
         crate::debug::set_marking(py, Some(self.0.session.route())).map(OuterMarking)
     }
 
