@@ -1,5 +1,7 @@
 //! Messages between peers. Each arrives once and in order, until the channel is reported lost.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -72,7 +74,8 @@ pub enum Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
-    pub spec: Spec,
+    #[serde(deserialize_with = "crate::wire::shared")]
+    pub spec: Arc<Spec>,
     pub attempt: u32,
     /// It must not share its process: a neighbour has crashed it before, or it may run only once.
     pub solo: bool,
@@ -152,7 +155,7 @@ pub enum HeirloomState {
     Ready(Resolved),
     /// The sender sends the value when it has it. If it is lost first, the heir runs the task again.
     Pending {
-        spec: Box<Spec>,
+        spec: Arc<Spec>,
         /// Who sees the task through, which the sender does unless it is an heir itself.
         maker: PeerId,
         attempt: u32,

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -123,6 +124,13 @@ pub fn decode_shared<T: DeserializeOwned>(batch: &Bytes) -> impl Iterator<Item =
         DECODING.set(None);
         message
     })
+}
+
+/// Serde's own way to an `Arc` goes through a `Box`, and so allocates twice.
+pub(crate) fn shared<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Arc<T>, D::Error> {
+    T::deserialize(from).map(Arc::new)
 }
 
 /// Serde's view of a field that may be large. It tells `Batch` and `decode_shared` whose memory the bytes are.

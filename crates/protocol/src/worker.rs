@@ -3,6 +3,7 @@
 //! **Grants.** A process is granted one count on each result of its launches, on each `Put` and `OpenJob`,
 //! and on each entry of `refs` in every payload that it is sent, used or not. It returns each with `Release`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -73,7 +74,8 @@ impl Seat {
 pub struct Offer {
     pub ticket: Ticket,
     pub seat: Seat,
-    pub spec: Spec,
+    #[serde(deserialize_with = "crate::wire::shared")]
+    pub spec: Arc<Spec>,
     /// From 1.
     pub attempt: u32,
     /// The values of `spec.call.deps`, in order.

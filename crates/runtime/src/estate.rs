@@ -91,7 +91,7 @@ impl<H: Host> Runtime<H> {
                     }
                 }
                 let state = HeirloomState::Pending {
-                    spec: Box::new(owned.spec.clone()),
+                    spec: owned.spec.clone(),
                     maker: owned.first_maker.filter(|_| owned.is_inherited()).unwrap_or(self.me),
                     attempt: owned.attempt,
                     #[cfg(feature = "debugger")]
@@ -163,7 +163,7 @@ impl<H: Host> Runtime<H> {
                         attempt,
                         state,
                         first_maker: Some(first_maker),
-                        ..Owned::new(*spec, maker)
+                        ..Owned::new(spec, maker)
                     });
                     #[cfg(feature = "debugger")]
                     self.mark_inherited(task, marker);

@@ -1,5 +1,6 @@
 //! The executor's side of a task: one attempt, from its arrival to its verdict.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Abort, Dep, Estate, Message, Resolved, Run, Verdict};
@@ -17,7 +18,7 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
 pub struct Attempt {
-    pub spec: Spec,
+    pub spec: Arc<Spec>,
     pub number: u32,
     pub owner: PeerId,
     /// The task and attempt that the owner knows it as. They differ from its own once it is adopted.
@@ -52,7 +53,7 @@ pub enum AttemptState {
 }
 
 impl Attempt {
-    fn new(spec: Spec, number: u32, owner: PeerId, arrived: Duration) -> Box<Self> {
+    fn new(spec: Arc<Spec>, number: u32, owner: PeerId, arrived: Duration) -> Box<Self> {
         Box::new(Self {
             known_as: (spec.call.task, number),
             spec,
@@ -81,7 +82,8 @@ impl Attempt {
             deps: Vec::new(),
             options: Options { name: Some("<module>".into()), ..Options::default() },
         };
-        let mut attempt = Self::new(Spec { call, job: JobId(task), depth: 0 }, 1, me, Duration::ZERO);
+        let mut attempt =
+            Self::new(Arc::new(Spec { call, job: JobId(task), depth: 0 }), 1, me, Duration::ZERO);
         attempt.state = AttemptState::Running(WorkerId::CLIENT);
         attempt
     }

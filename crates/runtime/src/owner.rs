@@ -1,5 +1,7 @@
 //! The owner's side of a task: its arguments, its attempts and its results.
 
+use std::sync::Arc;
+
 use hopstep_protocol::limits::MAX_DEPTH;
 use hopstep_protocol::peer::{Abort, Estate, Message, Verdict};
 use hopstep_protocol::worker::Launch;
@@ -10,7 +12,7 @@ use crate::objects::{Object, Waiter, lost};
 use crate::{Host, Runtime};
 
 pub struct Owned {
-    pub spec: Spec,
+    pub spec: Arc<Spec>,
     pub launcher: Option<Ticket>,
     pub state: OwnedState,
     /// For an inherited task: the peer at the far end of its line of heirs.
@@ -45,7 +47,7 @@ pub enum Mishap {
 }
 
 impl Owned {
-    pub fn new(spec: Spec, launcher: Option<Ticket>) -> Self {
+    pub fn new(spec: Arc<Spec>, launcher: Option<Ticket>) -> Self {
         Self {
             spec,
             launcher,
@@ -86,7 +88,7 @@ impl<H: Host> Runtime<H> {
             self.objects.insert(id, Object { maker: Some(by), task: Some(task), ..Object::new(self.me) });
             self.grant(worker, id);
         }
-        self.own(Owned::new(Spec { call: launch.call, job, depth }, Some(by)));
+        self.own(Owned::new(Arc::new(Spec { call: launch.call, job, depth }), Some(by)));
         if unwanted {
             return self.abort_task(task, Abort::Cancelled);
         }

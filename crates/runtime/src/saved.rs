@@ -266,7 +266,7 @@ impl<H: Host> Runtime<H> {
         self.unseal(saved.objects);
         self.objects.insert(task.result(0), Object { holds: 1, task: Some(task), ..Object::new(self.me) });
         self.wait_for(task.result(0), Waiter::Job(job));
-        let spec = Spec { call: saved.call, job, depth: 0 };
+        let spec = Spec { call: saved.call, job, depth: 0 }.into();
         self.own(Owned { attempt: takeovers + 1, ..Owned::new(spec, None) });
         saved.blobs.into_iter().for_each(|blob| self.store_blob(blob));
         #[cfg(feature = "debugger")]

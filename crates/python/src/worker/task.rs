@@ -120,7 +120,10 @@ impl<'py> Task<'py> {
 
     fn load(&mut self) -> PyResult<Loaded<'py>> {
         let (py, worker, offer) = (self.py, self.worker, &mut self.started.offer);
-        for payload in [std::mem::take(&mut offer.spec.call.args)].into_iter().chain(offer.deps.drain(..)) {
+        for payload in [std::mem::take(&mut Arc::make_mut(&mut offer.spec).call.args)]
+            .into_iter()
+            .chain(offer.deps.drain(..))
+        {
             self.inputs.push(Received::new(py, worker.link(), payload)?);
         }
         if let Some(why) = &worker.unfit {

@@ -33,7 +33,7 @@ impl Scene {
 
     fn send_a_marked_task(&mut self) {
         let task = self.tasks.task(1);
-        let spec = Spec { call: call(task), job: JobId(task), depth: 0 };
+        let spec = Spec { call: call(task), job: JobId(task), depth: 0 }.into();
         let marker = Some(Box::new(Marker::new(SessionRoute { session: SESSION, via: NODE })));
         let run = Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: Vec::new(), marker };
         self.node.on_message(self.owner, Message::Run(run));

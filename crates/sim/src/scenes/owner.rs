@@ -31,7 +31,7 @@ impl Scene {
         client.settle();
 
         let (heirloom, spec) =
-            (child.result(0), Box::new(Spec { call: call(child), job: JobId(task), depth: 1 }));
+            (child.result(0), Spec { call: call(child), job: JobId(task), depth: 1 }.into());
         let state = HeirloomState::Pending { spec, maker: MAKER, attempt: 1, debug: Default::default() };
         let estate = Estate { heirlooms: vec![Heirloom { object: heirloom, state }], ..Estate::default() };
         let verdict =
