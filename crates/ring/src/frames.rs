@@ -1,8 +1,10 @@
 //! Messages in a stream of bytes: each is its length, then its encoding.
 
-use bytes::Bytes;
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::wire;
+use hopstep_protocol::wire::{self, Batch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,7 +24,77 @@ pub enum RingError {
     Corrupt,
 }
 
-/// Framed messages that wait to go into a ring, or that have come out of one.
+/// Framed messages that wait to go into a ring. Large values are shared, not copied.
+#[derive(Default)]
+pub struct Outgoing {
+    /// What comes before the batch's tail.
+    pieces: VecDeque<Bytes>,
+    batch: Batch,
+    /// How much of the tail has gone.
+    sent: usize,
+}
+
+impl Outgoing {
+    /// Appends a message, unless its encoding is longer than `limit`.
+    pub fn push(&mut self, message: &impl Serialize, limit: usize) -> Result<(), RingError> {
+        let start = self.batch.tail.len();
+        self.batch.extend_from_slice(&[0; PREFIX_BYTES]);
+        wire::encode(message, &mut self.batch);
+        let Batch { pieces, tail } = &mut self.batch;
+        let length = pieces.iter().map(Bytes::len).sum::<usize>() + tail.len() - start - PREFIX_BYTES;
+        // A large value has made the old tail the first piece.
+        let mut pieces = pieces.drain(..);
+        let mut old_tail = pieces.next().map(Vec::from);
+        if length > limit {
+            *tail = old_tail.unwrap_or_else(|| std::mem::take(tail));
+            tail.truncate(start);
+            tail.shrink_to(KEPT_BYTES);
+            return Err(RingError::TooLarge(length as u64));
+        }
+        let prefix = &mut old_tail.as_mut().unwrap_or(tail)[start..][..PREFIX_BYTES];
+        prefix.copy_from_slice(&(length as u64).to_le_bytes());
+        if let Some(old_tail) = old_tail {
+            self.pieces.push_back(Bytes::from(old_tail).slice(std::mem::take(&mut self.sent)..));
+            self.pieces.extend(pieces);
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.batch.tail.is_empty()
+    }
+
+    /// Gives `write` as much as it takes, and says how much that was.
+    pub fn drain(
+        &mut self,
+        mut write: impl FnMut(&[u8]) -> Result<usize, RingError>,
+    ) -> Result<usize, RingError> {
+        let mut total = 0;
+        while let Some(piece) = self.pieces.front_mut() {
+            let written = write(piece)?;
+            total += written;
+            piece.advance(written);
+            if !piece.is_empty() {
+                return Ok(total);
+            }
+            self.pieces.pop_front();
+        }
+        let written = write(&self.batch.tail[self.sent..])?;
+        consume(&mut self.batch.tail, &mut self.sent, written);
+        Ok(total + written)
+    }
+}
+
+fn consume(bytes: &mut Vec<u8>, consumed: &mut usize, count: usize) {
+    *consumed += count;
+    // Moving the rest only once it is the smaller half keeps the cost for each byte constant.
+    if *consumed >= bytes.len() - *consumed {
+        bytes.drain(..std::mem::take(consumed));
+        bytes.shrink_to(KEPT_BYTES);
+    }
+}
+
+/// Framed messages that have come out of a ring.
 #[derive(Default)]
 pub struct Frames {
     bytes: Vec<u8>,
@@ -30,24 +102,9 @@ pub struct Frames {
 }
 
 impl Frames {
-    /// Appends a message, unless its encoding is longer than `limit`.
-    pub fn push(&mut self, message: &impl Serialize, limit: usize) -> Result<(), RingError> {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(&[0; PREFIX_BYTES]);
-        wire::encode(message, &mut self.bytes);
-        let length = self.bytes.len() - start - PREFIX_BYTES;
-        if length > limit {
-            self.bytes.truncate(start);
-            self.bytes.shrink_to(KEPT_BYTES);
-            return Err(RingError::TooLarge(length as u64));
-        }
-        self.bytes[start..][..PREFIX_BYTES].copy_from_slice(&(length as u64).to_le_bytes());
-        Ok(())
-    }
-
     /// The next message, if all of it is here.
     pub fn pop<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, RingError> {
-        let Some((prefix, rest)) = self.unread().split_first_chunk() else { return Ok(None) };
+        let Some((prefix, rest)) = self.bytes[self.consumed..].split_first_chunk() else { return Ok(None) };
         let length = u64::from_le_bytes(*prefix);
         if length > limit as u64 {
             return Err(RingError::TooLarge(length));
@@ -57,7 +114,7 @@ impl Frames {
             return self.pop_large(body.len()).map(Some);
         }
         let message = wire::decode(body).next().ok_or(RingError::Corrupt)??;
-        self.consume(PREFIX_BYTES + body.len());
+        consume(&mut self.bytes, &mut self.consumed, PREFIX_BYTES + length as usize);
         Ok(Some(message))
     }
 
@@ -69,20 +126,6 @@ impl Frames {
         Ok(wire::decode_shared(&body).next().ok_or(RingError::Corrupt)??)
     }
 
-    pub fn unread(&self) -> &[u8] {
-        &self.bytes[self.consumed..]
-    }
-
-    pub fn consume(&mut self, count: usize) {
-        self.consumed += count;
-        // Moving the rest only once it is the smaller half keeps the cost for each byte constant.
-        if self.consumed >= self.unread().len() {
-            self.bytes.drain(..self.consumed);
-            self.bytes.shrink_to(KEPT_BYTES);
-            self.consumed = 0;
-        }
-    }
-
     /// Where arriving bytes are appended.
     pub fn tail(&mut self) -> &mut Vec<u8> {
         &mut self.bytes
@@ -91,6 +134,7 @@ impl Frames {
 
 #[cfg(test)]
 mod tests {
+    use hopstep_protocol::Payload;
     use hopstep_protocol::worker::FromWorker;
     use proptest::collection::vec;
     use proptest::prelude::*;
@@ -98,20 +142,37 @@ mod tests {
 
     use super::*;
 
+    fn size() -> impl Strategy<Value = usize> {
+        prop_oneof![3 => 0..200usize, 1 => wire::SHARED_BYTES - 1..wire::SHARED_BYTES + 2]
+    }
+
+    fn value(size: usize) -> Payload {
+        Payload { bytes: vec![size as u8; size].into(), refs: Vec::new() }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
         #[test]
-        fn messages_survive_any_split(sent in vec(vec(any::<u8>(), 0..200), 0..20), step in 1..300usize) {
-            let (mut outgoing, mut incoming) = (Frames::default(), Frames::default());
-            for message in &sent {
-                outgoing.push(message, usize::MAX).unwrap();
-            }
-            let mut received = Vec::<Vec<u8>>::new();
-            for piece in outgoing.unread().chunks(step) {
-                incoming.tail().extend(piece);
+        fn messages_survive_any_split(sizes in vec(vec(size(), 0..3), 0..12), step in 1..300_000usize) {
+            let (mut outgoing, mut incoming) = (Outgoing::default(), Frames::default());
+            let sent: Vec<Vec<_>> = sizes.into_iter().map(|sizes| sizes.into_iter().map(value).collect()).collect();
+            let (mut unsent, mut received) = (sent.iter(), Vec::<Vec<Payload>>::new());
+            while received.len() < sent.len() {
+                unsent.next().inspect(|message| outgoing.push(message, usize::MAX).unwrap());
+                prop_assert!(outgoing.push(&[value(step), value(step)], step).is_err());
+                // Small at first, so that messages are pushed behind one that has partly gone.
+                let mut room = if unsent.len() > 0 { step % 50 } else { step.max(5000) };
+                let write = |bytes: &[u8]| {
+                    let count = bytes.len().min(room);
+                    room -= count;
+                    incoming.tail().extend(&bytes[..count]);
+                    Ok(count)
+                };
+                outgoing.drain(write).unwrap();
                 received.extend(std::iter::from_fn(|| incoming.pop(usize::MAX).unwrap()));
             }
+            prop_assert!(outgoing.is_empty());
             prop_assert_eq!(received, sent);
         }
 
@@ -125,9 +186,9 @@ mod tests {
 
     #[test]
     fn an_oversized_message_is_refused_by_both_sides() {
-        let mut frames = Frames::default();
-        assert!(matches!(frames.push(&[7u8; 20], 10), Err(RingError::TooLarge(20))));
-        assert!(frames.unread().is_empty());
+        let (mut outgoing, mut frames) = (Outgoing::default(), Frames::default());
+        assert!(matches!(outgoing.push(&[7u8; 20], 10), Err(RingError::TooLarge(20))));
+        assert!(outgoing.is_empty());
         frames.tail().extend(11u64.to_le_bytes());
         assert!(matches!(frames.pop::<u8>(10), Err(RingError::TooLarge(11))));
     }

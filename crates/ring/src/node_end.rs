@@ -12,7 +12,7 @@ use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
-use crate::frames::Frames;
+use crate::frames::{Frames, Outgoing};
 use crate::recent::Recent;
 use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, NODE_DOZING, Segment};
 use crate::stream::{Reader, Writer};
@@ -48,7 +48,7 @@ pub struct NodeEnd {
     segment: Arc<Segment>,
     writer: Writer,
     reader: Reader,
-    outgoing: Frames,
+    outgoing: Outgoing,
     incoming: Frames,
     recent: Recent,
     urgent_bell: UnixStream,
@@ -66,7 +66,7 @@ impl NodeEnd {
             writer: Writer::new(segment.clone(), Direction::Down),
             reader: Reader::new(segment.clone(), Direction::Up),
             segment,
-            outgoing: Frames::default(),
+            outgoing: Outgoing::default(),
             incoming: Frames::default(),
             recent: Recent::default(),
             urgent_bell,
@@ -89,27 +89,26 @@ impl NodeEnd {
     /// Writes what fits and rings the worker. If some is left, the worker calls when there is room.
     pub fn flush(&mut self) -> Result<(), RingError> {
         self.recent.expire().into_iter().for_each(|message| self.tell(message));
-        if self.outgoing.unread().is_empty() {
+        if self.outgoing.is_empty() {
             return Ok(());
         }
         let header = self.segment.header();
-        let mut written = self.writer.write(self.outgoing.unread())?;
-        if written < self.outgoing.unread().len() {
+        let mut written = self.outgoing.drain(|bytes| self.writer.write(bytes))?;
+        if !self.outgoing.is_empty() {
             header.wants_room_down.store(1, SeqCst);
             // The worker may have made room just before it could see the flag.
-            written += self.writer.write(&self.outgoing.unread()[written..])?;
+            written += self.outgoing.drain(|bytes| self.writer.write(bytes))?;
             self.has_urgent = true;
         }
         if written == 0 {
             return Ok(());
         }
-        self.outgoing.consume(written);
         header.ordinary.0.ring();
         if std::mem::take(&mut self.has_urgent) && header.urgent.swap(1, SeqCst) == 0 {
             // This fails only for a dead worker, which the fork server reports.
             let _ = self.urgent_bell.write(&[0]);
         }
-        self.has_urgent = !self.outgoing.unread().is_empty();
+        self.has_urgent = !self.outgoing.is_empty();
         Ok(())
     }
 

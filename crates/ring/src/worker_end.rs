@@ -13,7 +13,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::RingError;
-use crate::frames::Frames;
+use crate::frames::{Frames, Outgoing};
 use crate::recent::Recent;
 use crate::segment::{Direction, NODE_ASLEEP, NODE_CALLED, NODE_DOZING, Segment};
 use crate::stream::{Reader, Writer};
@@ -35,7 +35,7 @@ impl WorkerEnd {
         let reader = Reader::new(segment.clone(), Direction::Down);
         let signals = Arc::new(Signals { segment, urgent_bell, node_bell });
         Ok(Self {
-            sender: Sender { writer, outgoing: Frames::default(), signals: signals.clone() },
+            sender: Sender { writer, outgoing: Outgoing::default(), signals: signals.clone() },
             receiver: Receiver {
                 reader,
                 incoming: Frames::default(),
@@ -50,7 +50,7 @@ impl WorkerEnd {
 /// Writes to the node. Keep it under a lock.
 pub struct Sender {
     writer: Writer,
-    outgoing: Frames,
+    outgoing: Outgoing,
     signals: Arc<Signals>,
 }
 
@@ -64,9 +64,8 @@ impl Sender {
         self.outgoing.push(message, MAX_MESSAGE_BYTES)?;
         let room = &self.signals.segment.header().room_up.0;
         loop {
-            let written = self.writer.write(self.outgoing.unread())?;
-            self.outgoing.consume(written);
-            if self.outgoing.unread().is_empty() {
+            let written = self.outgoing.drain(|bytes| self.writer.write(bytes))?;
+            if self.outgoing.is_empty() {
                 return Ok(());
             }
             if written == 0 {
