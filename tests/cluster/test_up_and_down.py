@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import shutil
 import socket
 import subprocess
@@ -39,6 +40,12 @@ def test_status_describes_each_node(cluster):
         assert os.getpgid(node["pid"]) == node["pid"]
         assert (Path(node["data_dir"]) / "node.log").is_file()
     assert "leader" in run_hopstep("status", cluster=cluster).stdout
+
+
+def test_a_node_need_not_grow_its_table_of_files_while_it_serves(shared_cluster):
+    pid = shared_cluster.status()["n0"].pid
+    size = Path(f"/proc/{pid}/status").read_text().partition("FDSize:")[2].split()[0]
+    assert int(size) >= min(4096, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
 
 
 def test_the_cluster_may_be_named_on_either_side_of_the_command(shared_cluster):

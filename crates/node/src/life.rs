@@ -22,6 +22,8 @@ use crate::host::NodeHost;
 use crate::metrics;
 use crate::workers::Workers;
 
+/// Each takes 8 bytes of the kernel's memory.
+const RESERVED_FILES: u64 = 16 << 10;
 /// A process that was just killed can keep its lock for a moment.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_WAITING_NOTICE: Duration = Duration::from_secs(2);
@@ -75,6 +77,7 @@ impl Node {
         }
         raise_file_limit();
         let lock = lock(&config.data_dir)?;
+        reserve_file_table(&lock);
         let (listener, incoming) = Listener::bind(&config.listen, &config.credential)?;
         let local = listener.local_addr();
         ensure!(
@@ -211,4 +214,11 @@ pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // Failing only leaves the limit where it was.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Each time that a process with threads outgrows its table of open files, the kernel stalls it for tens of
+/// milliseconds. A table never shrinks, so this pays once, before the node serves.
+fn reserve_file_table(any_file: &File) {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let _ = rustix::io::fcntl_dupfd_cloexec(any_file, limit.min(RESERVED_FILES) as i32 - 1);
 }
