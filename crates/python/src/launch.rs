@@ -115,16 +115,21 @@ impl Invocation<'_, '_> {
         let deps = deps.iter().map(|dep| dep.get().live_id()).collect::<PyResult<_>>()?;
         let call = Call { task, code, function: shipped.define(), args, deps, options: self.options.clone() };
         #[cfg(feature = "debugger")]
+        if let marking = crate::debug::marking(py)?
+            && (marking.is_some() || hopstep_tracer::is_active())
         {
             let (function, args, kwargs) = (self.function.get().name(), self.args, self.kwargs);
-            let marking = crate::debug::marking(py)?;
             let launching = hopstep_tracer::Launching { task, function, args, kwargs, marking };
-            hopstep_tracer::launch(launching, |debug| {
+            return hopstep_tracer::launch(launching, |debug| {
                 send(Launch { by: caller.live_ticket(py)?, call, debug })
-            })?
+            })?;
         }
-        #[cfg(not(feature = "debugger"))]
-        send(Launch { by: caller.live_ticket(py)?, call })
+        send(Launch {
+            by: caller.live_ticket(py)?,
+            call,
+            #[cfg(feature = "debugger")]
+            debug: None,
+        })
     }
 
     /// Pickles `(args, kwargs, places)`. Each top-level ref gives way to `None`, and its position or keyword

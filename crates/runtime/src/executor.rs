@@ -212,8 +212,10 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Tells the owner how the attempt ended. Nothing that it does after this counts.
-    fn conclude(&mut self, ticket: Ticket, verdict: Option<Verdict>) {
-        let verdict = self.debugger_concluding(ticket, verdict);
+    fn conclude(&mut self, ticket: Ticket, mut verdict: Option<Verdict>) {
+        if !self.agent.is_dormant() {
+            verdict = self.debugger_concluding(ticket, verdict);
+        }
         let Some(attempt) = self.attempts.get(&ticket) else { return };
         let (owner, known_as) = (attempt.owner, attempt.known_as);
         if attempt.spec.call.options.timeout.is_some() {

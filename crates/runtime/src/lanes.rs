@@ -126,13 +126,14 @@ impl<H: Host> Runtime<H> {
             };
             let usage = self.usage(lane);
             let attempt = &self.attempts[&ticket];
+            let must_claim = reads_marked_result(attempt);
             let mut spot = self.find_spot(lane, attempt, &usage, attempt.debug.is_awaited());
             if spot.is_none() && self.may_be_deadlocked(lane, attempt.spec.depth) {
                 spot = self.find_spot(lane, &self.attempts[&ticket], &usage, true);
             }
             let Some(spot) = spot else { return };
             self.lanes[lane].queue.pop();
-            if self.must_claim_arguments(ticket) {
+            if must_claim && self.must_claim_arguments(ticket) {
                 continue;
             }
             let worker = match spot {
@@ -267,7 +268,11 @@ impl<H: Host> Runtime<H> {
             self.grant(id, *object);
         }
         #[cfg(feature = "debugger")]
-        let offer = Offer { debug: self.debug_offer(id, ticket), ..offer };
+        let offer = if self.agent.is_dormant() {
+            offer
+        } else {
+            Offer { debug: self.debug_offer(id, ticket), ..offer }
+        };
         self.host.tell(id, ToWorker::Run(offer));
     }
 

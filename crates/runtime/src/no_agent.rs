@@ -33,6 +33,12 @@ pub fn needs_claim(_: &Resolved) -> bool {
     false
 }
 
+impl Agent {
+    pub fn is_dormant(&self) -> bool {
+        true
+    }
+}
+
 impl ObjectDebug {
     pub fn repayment(&self, id: ObjectId) -> Message {
         Message::Repay(id)
@@ -106,7 +112,6 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn debugger_concluding(&self, _: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
-        let Agent {} = self.agent;
         verdict
     }
 }

@@ -97,7 +97,9 @@ impl<H: Host> Runtime<H> {
             return self.fail(task, Outcome::Failed(Failure::Refused, why));
         }
         #[cfg(feature = "debugger")]
-        self.mark_launch(by, task, launch.debug);
+        if launch.debug.is_some() || !self.agent.is_dormant() {
+            self.mark_launch(by, task, launch.debug);
+        }
         self.await_arguments(task);
     }
 
@@ -114,7 +116,9 @@ impl<H: Host> Runtime<H> {
         self.owned_bytes -= owned.spec.call.args.bytes.len();
         // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
         self.release_all(owned.spec.call.refs());
-        self.debugger_disowned(&owned);
+        if !self.agent.is_dormant() {
+            self.debugger_disowned(&owned);
+        }
         Some(owned)
     }
 

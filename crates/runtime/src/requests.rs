@@ -45,6 +45,7 @@ impl<H: Host> Runtime<H> {
         }
         let key = self.next_serial();
         let debug = self.debug_request(&waiting);
+        let keeps_order = debug.keeps_order();
         let objects = waiting.objects;
         if let Goal::Ready { ready, .. } = &mut goal {
             *ready = objects.iter().filter(|id| !self.is_pending(**id)).count() as u32;
@@ -68,7 +69,9 @@ impl<H: Host> Runtime<H> {
             self.wait_for(id, Waiter::Request(key));
         }
         self.requests.entry(key).and_modify(|request| request.objects = objects.unwrap_or_default());
-        self.debugger_waiting(key);
+        if keeps_order {
+            self.debugger_waiting(key);
+        }
     }
 
     /// The object is pending again, so the requests that had counted it as ready must not.
@@ -145,13 +148,17 @@ impl<H: Host> Runtime<H> {
             self.give_up(by, Some(Verdict::LostRef));
             return true;
         }
-        self.debugger_reading(by, &objects);
+        if !self.agent.is_dormant() {
+            self.debugger_reading(by, &objects);
+        }
         #[cfg(feature = "debugger")]
         let mut arbiters = Vec::new();
         let hand_out = |id| {
             let value = self.hand_out(id);
             #[cfg(feature = "debugger")]
-            arbiters.extend(value.arbiter.map(|arbiter| (id, arbiter)));
+            if let Some(arbiter) = value.arbiter {
+                arbiters.push((id, arbiter));
+            }
             value.outcome
         };
         let outcomes = objects.iter().copied().map(hand_out).collect();

@@ -17,7 +17,7 @@ thread_local! {
 
 /// Whether any attempt in this process is traced.
 #[inline]
-pub(crate) fn is_active() -> bool {
+pub fn is_active() -> bool {
     ACTIVE.load(Ordering::Relaxed)
 }
 

@@ -164,14 +164,12 @@ pub struct Launching<'a, 'py> {
 }
 
 /// Wraps the sending of a launch, whose arguments are already pickled. `send` gets `Launch::debug`.
-#[inline]
+/// Only for a launch that is under a marking, or while the tracer `is_active`.
+#[cold]
 pub fn launch<T>(
     launching: Launching<'_, '_>,
     send: impl FnOnce(Option<Box<LaunchDebug>>) -> T,
 ) -> PyResult<T> {
-    if !is_active() && launching.marking.is_none() {
-        return Ok(send(None));
-    }
     let py = launching.args.py();
     let debug = before_launch(&launching)?;
     if JobId(launching.task).client().is_none() {

@@ -32,7 +32,7 @@ mod state;
 mod stop;
 
 pub use control::{handle, interrupt};
-pub use guard::{Unseen, in_sandbox, unseen};
+pub use guard::{Unseen, in_sandbox, is_active, unseen};
 pub use hooks::{
     Launching, after_wait, before_wait, breakpoint, enlist, enter, launch, leave, searching_step,
     thread_ended, thread_started,

@@ -12,7 +12,6 @@ use hopstep_tracer::{self as tracer, ThreadHandle};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use smallvec::SmallVec;
 
 use crate::link::{Link, Port};
 use crate::refs::ObjectRef;
@@ -95,15 +94,30 @@ impl tracer::Host for Host {
 
     fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {
         let Port::Worker(worker) = &self.0.port else { return Vec::new() };
-        worker.attempt(ticket).map(|attempt| attempt.threads.lock().running.to_vec()).unwrap_or_default()
+        worker.attempt(ticket).map(|attempt| attempt.threads.lock().running()).unwrap_or_default()
     }
 }
 
 /// An attempt's threads, as the tracer sees them.
 #[derive(Default)]
 pub struct Threads {
-    running: SmallVec<[ThreadHandle; 1]>,
+    /// While the task's function runs.
+    own: Option<ThreadHandle>,
     has_begun: bool,
+    rare: Option<Box<Rare>>,
+}
+
+impl Threads {
+    fn running(&self) -> Vec<ThreadHandle> {
+        let others = self.rare.iter().flat_map(|rare| &rare.side_threads).filter(|_| self.own.is_some());
+        self.own.iter().chain(others).copied().collect()
+    }
+}
+
+/// What most attempts never have, and so need not make or drop.
+#[derive(Default)]
+struct Rare {
+    side_threads: Vec<ThreadHandle>,
     /// What came for it after its seat was won, and before its function and arguments were loaded.
     /// A stop must not land in a module that is being imported.
     early: Vec<ToTracer>,
@@ -114,23 +128,23 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
         && let Some(attempt) = worker.attempt(ticket)
         && let threads @ Threads { has_begun: false, .. } = &mut *attempt.threads.lock()
     {
-        return threads.early.push(message);
+        return threads.rare.get_or_insert_default().early.push(message);
     }
     tracer::handle(py, message);
 }
 
+#[inline]
 pub fn begin(py: Python<'_>, attempt: &Attempt) {
     let mut threads = attempt.threads.lock();
-    threads.running.push(ThreadHandle::current(py));
-    threads.has_begun = true;
-    if !threads.early.is_empty() {
-        let early = std::mem::take(&mut threads.early);
+    (threads.own, threads.has_begun) = (Some(ThreadHandle::current(py)), true);
+    if let Some(early) = threads.rare.as_mut().map(|rare| std::mem::take(&mut rare.early)) {
         drop(threads);
         early.into_iter().for_each(|message| tracer::handle(py, message));
     }
 }
 
 /// What to send in place of running the task, if a catch takes it.
+#[inline]
 pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<FromWorker> {
     let OfferDebug::Test(catches) = offer.debug.as_deref()? else { return None };
     let Loaded { function, args, kwargs } = loaded.as_ref().ok()?;
@@ -143,14 +157,19 @@ pub fn is_marked(offer: &Offer) -> bool {
     matches!(offer.debug.as_deref(), Some(OfferDebug::Marked { .. }))
 }
 
+#[inline]
 pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
     if let Some(OfferDebug::Marked { session, stop }) = offer.debug.as_deref() {
         tracer::enter(offer.ticket, *session, stop.clone(), function);
     }
 }
 
+#[inline]
 pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
-    attempt.threads.lock().running.clear();
+    attempt.threads.lock().own = None;
+    if !tracer::is_active() {
+        return value;
+    }
     let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
     tracer::leave(py, attempt.ticket, error).and(value)
 }
@@ -162,10 +181,10 @@ impl<'a, 'py> SideThread<'a, 'py> {
     pub fn start(py: Python<'py>, attempt: &'a Attempt, serves: Option<StepId>) -> Option<Self> {
         let mut threads = attempt.threads.lock();
         let thread = ThreadHandle::current(py);
-        if threads.running.is_empty() || threads.running.contains(&thread) {
+        if threads.own.is_none() || threads.running().contains(&thread) {
             return None;
         }
-        threads.running.push(thread);
+        threads.rare.get_or_insert_default().side_threads.push(thread);
         drop(threads);
         tracer::thread_started(py, attempt.ticket, serves);
         Some(Self(py, attempt))
@@ -174,7 +193,9 @@ impl<'a, 'py> SideThread<'a, 'py> {
 
 impl Drop for SideThread<'_, '_> {
     fn drop(&mut self) {
-        self.1.threads.lock().running.retain(|thread| *thread != ThreadHandle::current(self.0));
+        if let Some(rare) = &mut self.1.threads.lock().rare {
+            rare.side_threads.retain(|thread| *thread != ThreadHandle::current(self.0));
+        }
         tracer::thread_ended(self.0);
     }
 }

@@ -204,6 +204,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Answers a submission with an older attempt, and says whether there was one.
+    #[cold]
     pub(crate) fn adopt(&mut self, owner: PeerId, run: &Run) -> bool {
         let Some((marker, ticket)) = run.marker.as_ref().and_then(|marker| Some((marker, marker.adopt?)))
         else {

@@ -36,6 +36,7 @@ pub fn needs_claim(value: &Resolved) -> bool {
 }
 
 impl<H: Host> Runtime<H> {
+    #[cold]
     pub(crate) fn claim_for_request(
         &mut self,
         request: u64,
@@ -50,6 +51,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// For an attempt that is about to start. If this returns true, it is queued again later.
+    #[cold]
     pub(crate) fn must_claim_arguments(&mut self, ticket: Ticket) -> bool {
         let Some(attempt) =
             self.attempts.get_mut(&ticket).filter(|it| it.deps.iter().flatten().any(needs_claim))

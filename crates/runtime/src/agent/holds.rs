@@ -25,7 +25,15 @@ fn pace_if(condition: bool, pace: Pace) -> Pace {
 }
 
 impl<H: Host> Runtime<H> {
+    #[inline]
     pub(crate) fn spread_holds(&mut self) {
+        if !self.agent.unsettled.is_empty() || !self.agent.probes.is_empty() {
+            self.settle_paces();
+        }
+    }
+
+    #[cold]
+    fn settle_paces(&mut self) {
         while let Some(timed) = self.agent.unsettled.pop_front() {
             match timed {
                 Timed::Attempt(ticket) => self.settle_attempt(ticket),
@@ -157,6 +165,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    #[cold]
     pub(crate) fn debugger_new_waiter(&mut self, id: ObjectId, waiter: Waiter) {
         self.shift_waiter(id, waiter, Pace::Normal, self.object_pace(id));
         if let Some(peer) = waiter.peer() {
@@ -164,6 +173,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    #[cold]
     pub(crate) fn debugger_resolved(&mut self, id: ObjectId, waiters: &[Waiter]) {
         let old = self.object_pace(id);
         let Some(watch) = self.objects.get_mut(&id).map(|object| object.debug.watch_mut()) else { return };

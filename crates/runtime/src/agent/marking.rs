@@ -38,6 +38,7 @@ impl<H: Host> Runtime<H> {
         Some(marker)
     }
 
+    #[cold]
     pub(crate) fn mark_launch(&mut self, by: Ticket, task: TaskId, launch: Option<Box<LaunchDebug>>) {
         if launch.is_none() && self.attempt_state(by).is_none() {
             return;
@@ -87,6 +88,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    #[cold]
     pub(crate) fn marked_task_sent(&mut self, task: TaskId, node: PeerId) {
         self.change_task(task, |_| {});
         for id in self.owned[&task].spec.call.results() {
@@ -96,6 +98,7 @@ impl<H: Host> Runtime<H> {
         self.report_producer(task);
     }
 
+    #[cold]
     pub(crate) fn mark_arrival(&mut self, ticket: Ticket, mut marker: Marker) {
         let retried = self.attempts[&ticket].number > 1;
         self.change_attempt(ticket, |state| state.unreported = retried);
@@ -170,6 +173,7 @@ impl<H: Host> Runtime<H> {
         self.drain(worker);
     }
 
+    #[cold]
     pub(crate) fn debug_offer(&mut self, worker: WorkerId, ticket: Ticket) -> Option<Box<OfferDebug>> {
         let Some(session) = self.attempts[&ticket].debug.lane() else { return self.catches_to_test(ticket) };
         self.introduce(session, worker);

@@ -29,6 +29,7 @@ mod urge;
 mod vacancies;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
@@ -66,8 +67,18 @@ pub struct Agent {
     recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
+    /// Each record on an attempt or a task holds a clone.
+    records: Arc<()>,
     /// The jobs that were swept for lately.
     sought: FxHashMap<JobId, (SessionRoute, Sought)>,
+}
+
+impl Agent {
+    /// No attempt or task here is of interest to a session, so a hook need not even look its own up.
+    #[inline]
+    pub fn is_dormant(&self) -> bool {
+        Arc::strong_count(&self.records) == 1 && self.catches.is_empty() && self.sought.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,6 +96,7 @@ pub enum Alarm {
 }
 
 impl<H: Host> Runtime<H> {
+    #[cold]
     pub(crate) fn on_debug(&mut self, from: PeerId, message: Debug) {
         match message {
             Debug::Command(command) => self.on_command(from, command),
@@ -152,6 +164,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    #[cold]
     pub(crate) fn on_tracer(&mut self, worker: WorkerId, message: FromTracer) {
         match message {
             FromTracer::Enlist(route) => self.enlist(route),
@@ -178,6 +191,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    #[cold]
     pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),

@@ -70,6 +70,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    #[cold]
     pub(crate) fn debugger_reading(&mut self, by: Ticket, objects: &[ObjectId]) {
         if by == Ticket::CLIENT || self.route_of(by).is_none() {
             return;

@@ -34,6 +34,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// A wait can order only results whose times are noted, and some of its results may be unmarked.
+    #[cold]
     pub(crate) fn debugger_waiting(&mut self, key: u64) {
         let Some(request) = self.requests.get(&key).filter(|request| request.debug.keeps_order()) else {
             return;
@@ -125,6 +126,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// For a wait that has enough results. Replies and returns true, unless a pending one may be ahead of them.
+    #[cold]
     pub(crate) fn finish_in_order(&mut self, key: u64) -> bool {
         let request = &self.requests[&key];
         let (Goal::Ready { count, .. }, Some(state)) = (request.goal, &request.debug.0) else { return false };

@@ -81,7 +81,13 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    #[inline]
     pub(crate) fn clear_for_dispatch(&mut self, task: TaskId) -> Clearance {
+        if self.agent.is_dormant() { Clearance::Go } else { self.find_clearance(task) }
+    }
+
+    #[cold]
+    fn find_clearance(&mut self, task: TaskId) -> Clearance {
         let Some(state) = &self.owned[&task].debug.state else { return Clearance::Go };
         if state.held || state.asking {
             return Clearance::Wait;

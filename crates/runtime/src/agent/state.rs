@@ -1,5 +1,6 @@
 //! What the agent records on each object, task, attempt and request. It is empty until a session is involved.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
@@ -88,6 +89,7 @@ pub struct OwnedDebug {
 
 #[derive(Default)]
 pub struct TaskRecord {
+    _counted: Arc<()>,
     pub marker: Option<Marker>,
     /// An `into` has yet to choose among its siblings.
     pub held: bool,
@@ -128,6 +130,7 @@ pub struct AttemptDebug(pub(super) Option<Box<AttemptRecord>>);
 
 #[derive(Default)]
 pub struct AttemptRecord {
+    _counted: Arc<()>,
     pub marker: Option<Marker>,
     /// It was marked once, so its waits keep their order after a detach too.
     pub ordered: bool,
@@ -233,7 +236,7 @@ impl RequestDebug {
 
 impl<H: Host> Runtime<H> {
     pub(super) fn attempt_state(&self, ticket: Ticket) -> Option<&AttemptRecord> {
-        self.attempts.get(&ticket)?.debug.0.as_deref()
+        if self.agent.is_dormant() { None } else { self.attempts.get(&ticket)?.debug.0.as_deref() }
     }
 
     pub(super) fn route_of(&self, ticket: Ticket) -> Option<SessionRoute> {
@@ -243,14 +246,17 @@ impl<H: Host> Runtime<H> {
     /// Changes an attempt's record, if the attempt exists. Its pace is worked out again.
     pub(super) fn change_attempt(&mut self, ticket: Ticket, change: impl FnOnce(&mut AttemptRecord)) {
         if let Some(attempt) = self.attempts.get_mut(&ticket) {
-            change(attempt.debug.0.get_or_insert_default());
+            let new =
+                || Box::new(AttemptRecord { _counted: self.agent.records.clone(), ..Default::default() });
+            change(attempt.debug.0.get_or_insert_with(new));
             self.agent.unsettled.push_back(Timed::Attempt(ticket));
         }
     }
 
     pub(super) fn change_task(&mut self, task: TaskId, change: impl FnOnce(&mut TaskRecord)) {
         if let Some(owned) = self.owned.get_mut(&task) {
-            change(owned.debug.state.get_or_insert_default());
+            let new = || Box::new(TaskRecord { _counted: self.agent.records.clone(), ..Default::default() });
+            change(owned.debug.state.get_or_insert_with(new));
             self.agent.unsettled.push_back(Timed::Task(task));
         }
     }
