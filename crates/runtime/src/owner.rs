@@ -208,8 +208,8 @@ impl<H: Host> Runtime<H> {
     /// Runs an inherited call here if its maker has lost the result or one of the call's refs, but this runtime has not.
     pub(crate) fn takes_over_lost(&mut self, task: Option<TaskId>, maker: PeerId) -> bool {
         let Some(task) = task.filter(|task| !self.was_given_lost_ref(*task)) else { return false };
-        let is_wanted = |owned: &&Box<Owned>| owned.state == OwnedState::Inherited(maker) && !owned.cancelled;
-        let Some(owned) = self.owned.get(&task).filter(is_wanted) else { return false };
+        let is_wanted = |owned: &Owned| owned.state == OwnedState::Inherited(maker) && !owned.cancelled;
+        let Some(owned) = self.owned.get(&task).filter(|owned| is_wanted(owned)) else { return false };
         for id in owned.spec.call.results() {
             self.objects.entry(id).and_modify(|object| object.asked = None);
             self.repay_lender(id);
