@@ -6,6 +6,8 @@
 
 mod api;
 mod command;
+#[cfg(test)]
+mod crowd;
 mod life;
 mod links;
 mod member;

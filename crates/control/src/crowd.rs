@@ -1,0 +1,166 @@
+//! A measurement: five real voters, and a crowd of stand-ins that join and send heartbeats as nodes do.
+//!
+//! `CROWD=10000 cargo test --release -p hopstep-control --lib -- --ignored --nocapture`
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use hopstep_net::{Authority, Credential, Listener};
+use hopstep_protocol::{Identity, Member, PeerId, Role};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::wire::{Beat, Connection, Hello, Pulse, Purpose, Service, Welcome};
+use crate::{Config, Control, DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, serve};
+
+/// This many reach the leader by TCP and TLS. All other links are in memory, as a process has only so many files.
+const WITH_SOCKETS: usize = 9000;
+const JOINING_AT_ONCE: usize = 64;
+const BEAT_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct StandIn {
+    /// The version of its roster.
+    seen: AtomicU64,
+    is_frozen: AtomicBool,
+    longest_wait_ms: AtomicU64,
+}
+
+struct Crowd {
+    /// The first one leads.
+    voters: Vec<Control>,
+    credential: Credential,
+}
+
+fn member(index: usize, address: String, data_dir: String) -> Member {
+    let (name, peer) = (format!("n{index}"), PeerId::node(rand::random()));
+    Member { name, peer, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true }
+}
+
+async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<()> {
+    let (mut sent_at, mut due) = (None::<Instant>, Instant::now());
+    while !me.is_frozen.load(Relaxed) {
+        tokio::select! {
+            pulse = connection.recv() => match pulse? {
+                Pulse::News(news) => _ = me.seen.fetch_max(news.version, Relaxed),
+                Pulse::Leader(_) => {}
+                Pulse::Ack { .. } => {
+                    me.longest_wait_ms.fetch_max(sent_at.take().map_or(0, |at| at.elapsed().as_millis() as u64), Relaxed);
+                    due = Instant::now() + BEAT_EVERY;
+                }
+            },
+            () = sleep_until(due), if sent_at.is_none() => {
+                sent_at = Some(Instant::now());
+                connection.send(Beat { seen: me.seen.load(Relaxed), guests: None }).await?;
+            }
+        }
+    }
+    std::future::pending().await
+}
+
+impl Crowd {
+    async fn dial(&self, voter: &Control, by_socket: bool, purpose: Purpose) -> Connection {
+        let mut connection = if by_socket {
+            let stream = hopstep_net::dial(&voter.life.config.me.address, &self.credential).await;
+            Connection::Remote(stream.unwrap().into())
+        } else {
+            let ((near, far), _on_its_thread) = (Connection::pair(), voter.runtime.enter());
+            serve::spawn(&voter.life, far);
+            near
+        };
+        connection.send(Hello { cluster: voter.life.cluster.get().copied(), purpose }).await.unwrap();
+        connection
+    }
+
+    async fn join(&self, index: usize) -> Arc<StandIn> {
+        // It has no address, as nothing ever dials it.
+        let me = member(index, String::new(), "/var/lib/hopstep".into());
+        let welcome = self.dial(&self.voters[0], false, Purpose::Join(me.clone())).await.recv().await;
+        let Ok(Welcome::Joined { roster, .. }) = welcome else { panic!("the leader has lost its place") };
+        let stand_in = Arc::new(StandIn { seen: roster.version.into(), ..StandIn::default() });
+        for (seat, voter) in self.voters.iter().enumerate() {
+            let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
+            let link = self.dial(
+                voter,
+                seat == 0 && index < WITH_SOCKETS,
+                Purpose::Replica(voter.life.seat, service),
+            );
+            tokio::spawn(beat(stand_in.clone(), link.await));
+        }
+        stand_in
+    }
+
+    /// The CPU time of the leader's control thread, in seconds.
+    async fn cpu(&self) -> f64 {
+        let time =
+            self.voters[0].runtime.spawn(async { clock_gettime(ClockId::ThreadCPUTime) }).await.unwrap();
+        Duration::try_from(time).unwrap().as_secs_f64()
+    }
+
+    /// Waits until at most this many are members, and all of `nodes` know it. Then prints what that took.
+    async fn report(&self, what: &str, (began, cpu): (Instant, f64), nodes: &[Arc<StandIn>], live: usize) {
+        let roster = || self.voters[0].life.post.replica().unwrap().store.machine.roster();
+        while Some(roster()).is_some_and(|it| {
+            it.live().count() > live || nodes.iter().any(|node| node.seen.load(Relaxed) < it.version)
+        }) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        let (took, cpu) = (began.elapsed().as_secs_f64(), self.cpu().await - cpu);
+        sleep(BEAT_EVERY).await;
+        let wait = nodes.iter().map(|node| node.longest_wait_ms.swap(0, Relaxed)).max().unwrap();
+        let (share, wronged) = (100.0 * cpu / took, live - roster().live().count());
+        println!(
+            "{what}: {took:.2} s, leader {share:.0}% busy, a beat waited {wait} ms, {wronged} wrongly evicted"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn a_crowd_joins_rests_and_loses_a_twentieth() {
+    let size: usize = std::env::var("CROWD").map_or(1000, |size| size.parse().unwrap());
+    let identity = Identity { user: "node".into(), role: Role::Node };
+    let (credential, folder) =
+        (Authority::create().unwrap().issue(&identity).unwrap(), tempfile::tempdir().unwrap());
+    let (mut crowd, mut listeners, mut join) =
+        (Crowd { voters: Vec::new(), credential }, Vec::new(), Vec::new());
+    for index in 0..5 {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let (listener, incoming) = Listener::bind(&address, &crowd.credential).unwrap();
+        join.push(address.clone());
+        let config = Config {
+            me: member(index, address, folder.path().join(index.to_string()).display().to_string()),
+            join: join.clone(),
+            found: index == 0,
+            retention: DEFAULT_RETENTION,
+            store_limit_bytes: DEFAULT_STORE_LIMIT_BYTES,
+            credential: crowd.credential.clone(),
+        };
+        crowd.voters.push(Control::start(config, incoming).unwrap().0);
+        listeners.push(listener);
+    }
+    while crowd.voters.iter().map(Control::group).any(|group| !group.complete || group.voters.len() < 5) {
+        sleep(BEAT_EVERY).await;
+    }
+
+    let now = async || (Instant::now(), crowd.cpu().await);
+    let began = now().await;
+    let joins = stream::iter(5..size).map(|index| crowd.join(index));
+    let nodes: Vec<_> = joins.buffer_unordered(JOINING_AT_ONCE).collect().await;
+    crowd.report("all join", began, &nodes, size).await;
+
+    let began = now().await;
+    sleep(Duration::from_secs(5)).await;
+    crowd.report("at rest", began, &nodes, size).await;
+
+    let began = now().await;
+    crowd.join(size).await;
+    crowd.report("one more joins", began, &nodes, size + 1).await;
+
+    let (began, (lost, left)) = (now().await, nodes.split_at(size.div_ceil(20)));
+    lost.iter().for_each(|node| node.is_frozen.store(true, Relaxed));
+    crowd.report("5% fall silent", began, left, size + 1 - lost.len()).await;
+}
