@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::wire::{Beat, Connection, Hello, Pulse, Purpose, Service, Welcome};
 use crate::{Config, Control, DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, serve};
 
-/// This many reach the leader by TCP and TLS. All other links are in memory, as a process has only so many files.
+/// This many reach the first voter by TCP and TLS. All other links are in memory, as a process has only so many files.
 const WITH_SOCKETS: usize = 9000;
 const JOINING_AT_ONCE: usize = 64;
 const BEAT_EVERY: Duration = Duration::from_millis(500);
@@ -30,7 +30,7 @@ struct StandIn {
 }
 
 struct Crowd {
-    /// The first one leads.
+    /// The first one leads, unless it is starved.
     voters: Vec<Control>,
     credential: Credential,
 }
@@ -62,6 +62,11 @@ async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<(
 }
 
 impl Crowd {
+    fn leader(&self) -> &Control {
+        let leads = |voter: &&Control| voter.life.post.replica().is_some_and(|it| it.raft.is_leader());
+        self.voters.iter().find(leads).unwrap_or(&self.voters[0])
+    }
+
     async fn dial(&self, voter: &Control, by_socket: bool, purpose: Purpose) -> Connection {
         let mut connection = if by_socket {
             let stream = hopstep_net::dial(&voter.life.config.me.address, &self.credential).await;
@@ -78,8 +83,13 @@ impl Crowd {
     async fn join(&self, index: usize) -> Arc<StandIn> {
         // It has no address, as nothing ever dials it.
         let me = member(index, String::new(), "/var/lib/hopstep".into());
-        let welcome = self.dial(&self.voters[0], false, Purpose::Join(me.clone())).await.recv().await;
-        let Ok(Welcome::Joined { roster, .. }) = welcome else { panic!("the leader has lost its place") };
+        let roster = loop {
+            let welcome = self.dial(self.leader(), false, Purpose::Join(me.clone())).await.recv().await;
+            match welcome {
+                Ok(Welcome::Joined { roster, .. }) => break roster,
+                _ => sleep(BEAT_EVERY).await,
+            }
+        };
         let stand_in = Arc::new(StandIn { seen: roster.version.into(), ..StandIn::default() });
         for (seat, voter) in self.voters.iter().enumerate() {
             let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
@@ -93,7 +103,7 @@ impl Crowd {
         stand_in
     }
 
-    /// The CPU time of the leader's control thread, in seconds.
+    /// The CPU time of the first voter's control thread, in seconds.
     async fn cpu(&self) -> f64 {
         let time =
             self.voters[0].runtime.spawn(async { clock_gettime(ClockId::ThreadCPUTime) }).await.unwrap();
@@ -112,8 +122,9 @@ impl Crowd {
         sleep(BEAT_EVERY).await;
         let wait = nodes.iter().map(|node| node.longest_wait_ms.swap(0, Relaxed)).max().unwrap();
         let (share, wronged) = (100.0 * cpu / took, live - roster().live().count());
+        let term = self.leader().life.leader.borrow().map_or(0, |vote| vote.leader_id.term);
         println!(
-            "{what}: {took:.2} s, leader {share:.0}% busy, a beat waited {wait} ms, {wronged} wrongly evicted"
+            "{what}: {took:.2} s, term {term}, {share:.0}% busy, a beat waited {wait} ms, {wronged} wrongly evicted"
         );
     }
 }

@@ -1,6 +1,7 @@
 //! Who is in the cluster: the part of the replicated state that every node keeps a copy of.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use hopstep_protocol::{Member, PeerId};
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::Seating;
 
 pub const MOST_VOTERS: usize = 5;
+const MAX_RECENT: usize = 1024;
 
 /// How many voters a cluster of this many live nodes calls for.
 pub fn voters_for(nodes: usize) -> usize {
@@ -37,6 +39,9 @@ pub struct Roster {
     /// The voters' lives that have caught up.
     pub ready: Vec<PeerId>,
     pub revoked: BTreeSet<String>,
+    /// The latest changes, oldest first. Without it, telling every node of one would look at every record for each.
+    #[serde(skip)]
+    recent: VecDeque<(u64, Arc<str>)>,
 }
 
 impl Roster {
@@ -68,28 +73,48 @@ impl Roster {
         }
         member.incarnation = before.map_or(1, |before| before.incarnation + 1);
         member.up = true;
-        self.version = index;
+        self.note_change(&member.name, index);
         let record = Record { member, joined_at: index, changed_at: index, inherited_at: 0 };
         self.records.insert(record.member.name.clone(), record).map(|before| before.member.peer)
     }
 
     /// Changes the records of those of `peers` that are up.
     pub fn change(&mut self, peers: &[PeerId], index: u64, change: impl Fn(&mut Record)) {
-        for record in self.records.values_mut() {
+        let mut changed = Vec::new();
+        for (name, record) in &mut self.records {
             if record.member.up && peers.contains(&record.member.peer) {
                 change(record);
                 record.changed_at = index;
-                self.version = index;
+                changed.push(name.clone());
             }
         }
+        changed.iter().for_each(|name| self.note_change(name, index));
+    }
+
+    fn note_change(&mut self, name: &str, index: u64) {
+        if self.recent.is_empty() {
+            // Nothing has changed between the two, so a copy at this version is covered too.
+            self.recent.push_back((self.version, name.into()));
+        } else if self.recent.len() == MAX_RECENT {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((index, name.into()));
+        self.version = index;
     }
 
     /// What a copy at `version` lacks: all but the records that it already has.
     pub fn since(&self, version: u64) -> Self {
-        let changed = self.records.iter().filter(|(_, record)| record.changed_at > version);
+        let copy = |(name, record): (&String, &Record)| (name.clone(), record.clone());
+        let records = if self.recent.front().is_some_and(|(oldest, _)| *oldest <= version) {
+            let changes = self.recent.iter().rev().take_while(|(at, _)| *at > version);
+            changes.filter_map(|(_, name)| self.records.get_key_value(&**name)).map(copy).collect()
+        } else {
+            self.records.iter().filter(|(_, record)| record.changed_at > version).map(copy).collect()
+        };
         Self {
             version: self.version,
-            records: changed.map(|(name, record)| (name.clone(), record.clone())).collect(),
+            records,
+            recent: VecDeque::new(),
             seating: self.seating.clone(),
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
@@ -116,5 +141,33 @@ impl Roster {
             changes.push(member);
         }
         changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_news_is_the_same_whether_or_not_the_changes_are_recent() {
+        let mut roster = Roster::default();
+        for index in 1..2 * MAX_RECENT as u64 {
+            let (name, (address, data_dir)) = (format!("n{}", index % 700), Default::default());
+            let peer = PeerId(index);
+            roster.join(
+                Member { name, peer, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true },
+                2 * index,
+            );
+            roster.change(&[PeerId(index / 2), PeerId(index - 1)], 2 * index + 1, |it| {
+                it.member.up = index % 3 > 0
+            });
+        }
+        let reopened = Roster { recent: VecDeque::new(), ..roster.clone() };
+        for version in 0..=roster.version {
+            assert!(
+                roster.since(version).records.keys().eq(reopened.since(version).records.keys()),
+                "{version}"
+            );
+        }
     }
 }
