@@ -349,8 +349,9 @@ impl World {
         }
         self.count_heartbeats();
 
-        if self.peers.values().flat_map(|peer| peer.ends.values()).any(|end| end.cuts > 0) {
-            self.cx.oracle.last_cut = now;
+        for (id, peer) in &self.peers {
+            let cut = peer.ends.iter().filter(|(_, end)| end.cuts > 0);
+            self.cx.oracle.last_cuts.extend(cut.flat_map(|(other, _)| [(*id, now), (*other, now)]));
         }
         let silent = self.peers.iter().filter(|(_, peer)| !peer.is_reachable() && !peer.has_left);
         self.cx.oracle.tick(silent.map(|(id, _)| *id).collect(), self.is_troubled());

@@ -220,6 +220,8 @@ pub enum Refusal {
 pub struct TaskRow {
     pub task: TaskId,
     pub job: JobId,
+    /// The id of the launch that adopted it, if that is another.
+    pub adopted_as: Option<TaskId>,
     /// Known to the task's owner, while the parent runs.
     pub parent: Option<TaskId>,
     pub function: String,

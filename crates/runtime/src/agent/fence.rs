@@ -43,6 +43,11 @@ pub struct Fence {
 }
 
 impl Fence {
+    /// The step has failed or been cancelled, so its thread stays where it is.
+    pub fn call_off(&mut self, failed: StepId) {
+        self.waiting.retain(|it| !matches!(it, Release::Move { step, .. } if *step == failed));
+    }
+
     fn push(&mut self, release: Release) {
         if let Release::Discard(ticket) = release {
             self.waiting.retain(|it| !matches!(it, Release::Move { stop, .. } if stop.ticket == ticket));

@@ -30,6 +30,7 @@ impl<H: Host> Runtime<H> {
         TaskRow {
             task: spec.call.task,
             job: spec.job,
+            adopted_as: None,
             parent: None,
             function: spec.call.options.name.as_deref().unwrap_or(self.function_name(&spec.call)).into(),
             args: hopstep_pickled::arguments(&spec.call.args.bytes, SUMMARY_WIDTH),
@@ -83,6 +84,7 @@ impl<H: Host> Runtime<H> {
             self.requests.values().filter(|request| request.by == ticket).take(attempt.waits as usize);
         TaskRow {
             at: Some(self.me),
+            adopted_as: Some(attempt.known_as.0).filter(|task| *task != attempt.spec.call.task),
             waits_for: self.still_pending(requests.flat_map(|request| &request.objects)),
             session: attempt.debug.session(),
             ..self.row(&attempt.spec, attempt.number, state, attempt.arrived)

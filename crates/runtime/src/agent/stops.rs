@@ -92,6 +92,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn disarm(&mut self, session: PeerId, step: StepId) {
+        self.agent.sessions.entry(session).and_modify(|subscription| subscription.fence.call_off(step));
         self.unfollow(session, step);
         self.agent.arming.remove(&(session, step));
         for task in self.tasks_where(|owned| {

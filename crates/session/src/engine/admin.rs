@@ -99,7 +99,7 @@ impl Engine {
             engine.gather(others, Expect::Description, ACK_WITHIN, move |engine, mut gathered| {
                 gathered.answers.push((engine.me, Heard::Admin(engine.description())));
                 let rows = sessions.into_iter().map(|guest| engine.session_info(guest, &gathered)).collect();
-                engine.with_jobs(move |engine, jobs| {
+                engine.with_jobs(call, move |engine, jobs| {
                     engine.reply(call, Ok(Reply::Sessions(with_marked_jobs(rows, &jobs))));
                 });
             });

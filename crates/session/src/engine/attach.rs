@@ -36,6 +36,13 @@ impl Coverage {
     }
 }
 
+/// An attach that the job's owner has not refused.
+pub(super) struct Begun {
+    sought: Sought,
+    /// An error if the owner has no task of the job left.
+    at_owner: Result<()>,
+}
+
 impl Engine {
     /// Finds the peer that owns the task after which `job` is named: it minted the id, unless the job is saved.
     pub(super) fn locate(
@@ -78,12 +85,25 @@ impl Engine {
         only: Option<TaskId>,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
+        self.attach_at_owner(job, only, move |engine, begun| match begun {
+            Ok(begun) => engine.finish_attach(begun, then),
+            Err(error) => then(engine, Err(error)),
+        });
+    }
+
+    /// The first half of an attach, which settles whose the job is and marks the tasks that still have a parent.
+    pub(super) fn attach_at_owner(
+        &mut self,
+        job: JobId,
+        only: Option<TaskId>,
+        then: impl FnOnce(&mut Self, Result<Begun>) + Send + 'static,
+    ) {
         let sought = Sought { job, only, top: None };
         // Only its owner knows whose job it is.
         let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
             Err(ended @ Error::TaskFinished(_)) if needs_no_leave => {
-                engine.finish_attach(sought, Err(ended), then)
+                then(engine, Ok(Begun { sought, at_owner: Err(ended) }))
             }
             Err(error) => then(engine, Err(error)),
             Ok(owner) if job.client().is_some() && !owner.is_guest() => {
@@ -97,10 +117,9 @@ impl Engine {
                     let sought = Sought { top: top_in(&gathered), ..sought };
                     match engine.judge_attach(job, owner, gathered) {
                         Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
-                            engine.finish_attach(sought, Err(ended), then)
+                            then(engine, Ok(Begun { sought, at_owner: Err(ended) }))
                         }
-                        Err(error) => then(engine, Err(error)),
-                        Ok(()) => engine.finish_attach(sought, Ok(()), then),
+                        judged => then(engine, judged.map(|()| Begun { sought, at_owner: Ok(()) })),
                     }
                 });
             }
@@ -108,10 +127,9 @@ impl Engine {
     }
 
     /// A job lasts for as long as any of its tasks does, so the sweep can succeed where the owner had none.
-    fn finish_attach(
+    pub(super) fn finish_attach(
         &mut self,
-        sought: Sought,
-        at_owner: Result<()>,
+        Begun { sought, at_owner }: Begun,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
         let job = sought.job;

@@ -16,6 +16,8 @@ pub(super) struct Catches {
     set: BTreeMap<u32, (CatchPoint, Duration)>,
     /// The nodes that have been sent any.
     pub holders: BTreeSet<PeerId>,
+    /// Matches whose jobs are being attached, by catch, with the task for as long as it waits.
+    reserved: BTreeMap<(u32, PeerId, Ticket), Option<TaskId>>,
     /// Tasks that were taken, and have yet to stop.
     pub coming: BTreeSet<(PeerId, TaskId)>,
     /// Why a node refused the latest list.
@@ -25,6 +27,11 @@ pub(super) struct Catches {
 impl Catches {
     pub fn has(&self, id: u32) -> bool {
         self.set.contains_key(&id)
+    }
+
+    fn has_room(&self, id: u32) -> bool {
+        let reserved = self.reserved.keys().filter(|(catch, ..)| *catch == id).count() as u32;
+        self.set.get(&id).is_some_and(|(point, _)| point.taken + reserved < point.spec.count)
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
@@ -87,7 +94,8 @@ impl Engine {
     }
 
     fn catch_command(&self) -> Command {
-        let catches = self.catches.set.values().map(|(point, _)| Catch {
+        let open = self.catches.set.values().filter(|(point, _)| self.catches.has_room(point.id));
+        let catches = open.map(|(point, _)| Catch {
             id: point.id,
             function: point.spec.function.clone(),
             condition: point.spec.condition.clone(),
@@ -96,26 +104,53 @@ impl Engine {
         Command::Catch { catches: catches.collect(), lasts: last.saturating_sub(self.now) }
     }
 
+    /// A task is taken only once its job is the session's. Otherwise its pause could decide a race, or give it a twin.
     pub(super) fn on_matched(&mut self, from: PeerId, ticket: Ticket, id: u32, job: JobId, task: TaskId) {
-        self.command(from, Command::Take { ticket, take: self.catches.has(id) });
+        if !self.catches.has_room(id) {
+            return self.command(from, Command::Take { ticket, take: false });
+        }
+        let key = (id, from, ticket);
+        self.catches.reserved.insert(key, Some(task));
+        if !self.catches.has_room(id) {
+            self.push_catches();
+        }
+        self.attach_at_owner(job, Some(task), move |engine, begun| {
+            let was_full = engine.catches.has(id) && !engine.catches.has_room(id);
+            let still_waits = engine.catches.reserved.remove(&key).flatten().is_some();
+            let take = begun.is_ok() && still_waits && engine.catches.has(id);
+            engine.command(from, Command::Take { ticket, take });
+            if take {
+                engine.note_taken(from, id, job, task);
+            } else if was_full {
+                engine.push_catches();
+            }
+            if let Ok(begun) = begun {
+                engine.finish_attach(begun, |_, _| {});
+            }
+        });
+    }
+
+    fn note_taken(&mut self, node: PeerId, id: u32, job: JobId, task: TaskId) {
         let Some((point, _)) = self.catches.set.get_mut(&id) else { return };
         point.taken += 1;
-        self.catches.coming.insert((from, task));
+        self.catches.coming.insert((node, task));
         let CatchPoint { spec, taken, .. } = point;
         let detail = format!("catch {id} took {} of job {job} ({taken} of {})", spec.function, spec.count);
         if *taken == spec.count {
             self.catches.set.remove(&id);
-            self.push_catches();
         }
-        self.event(EventKind::Caught, Some(task), Some(self.peers.name(from)), detail);
-        self.attach_unasked(job, Some(task), |_| {});
+        self.event(EventKind::Caught, Some(task), Some(self.peers.name(node)), detail);
     }
 
-    /// The catch has been spent on these, so their stops must not just fail to come. `None` is all on the node.
+    /// These stops must not just fail to come. `None` is all on the node.
     pub(super) fn miss_caught(&mut self, node: PeerId, which: Option<TaskId>, why: &str) {
         let is_missed = |it: &(PeerId, TaskId)| it.0 == node && which.is_none_or(|task| task == it.1);
-        for (_, task) in self.catches.coming.extract_if(.., is_missed).collect::<Vec<_>>() {
-            let detail = format!("task {task} was caught, but will not stop: {why}");
+        let reserved = self.catches.reserved.iter_mut();
+        let mut missed: Vec<_> =
+            reserved.filter_map(|(key, it)| it.take_if(|it| is_missed(&(key.1, *it)))).collect();
+        missed.extend(self.catches.coming.extract_if(.., is_missed).map(|(_, task)| task));
+        for task in missed {
+            let detail = format!("task {task} matched a catch, but will not stop: {why}");
             self.event(EventKind::BreakpointsDropped, Some(task), Some(self.peers.name(node)), detail);
         }
     }

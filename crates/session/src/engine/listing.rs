@@ -32,6 +32,16 @@ impl Rows {
         self.0.insert(row.task, row);
     }
 
+    /// An adopted task keeps its own id, so its adopter's launch is not another task.
+    fn merge_adopted(&mut self) {
+        let adopted: Vec<_> = self.0.values().filter_map(|row| Some((row.task, row.adopted_as?))).collect();
+        for (task, launch) in adopted {
+            if let Some(launch) = self.0.remove(&launch) {
+                self.0.entry(task).and_modify(|row| row.parent = launch.parent);
+            }
+        }
+    }
+
     fn add_all(&mut self, gathered: Gathered, wanted: impl Fn(&Self, &TaskRow) -> bool) {
         for (from, heard) in gathered.answers {
             let Heard::Notice(Notice::Tasks(_, rows)) = heard else { continue };
@@ -46,19 +56,35 @@ impl Rows {
 
 impl Engine {
     pub(super) fn list_jobs(&mut self, call: CallId) {
-        self.with_jobs(move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
+        self.with_jobs(call, move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
     }
 
-    pub(super) fn with_jobs(&mut self, then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static) {
+    /// If no node answers, the call fails: an empty list would be false.
+    pub(super) fn with_jobs(
+        &mut self,
+        call: CallId,
+        then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static,
+    ) {
         self.with_guests(move |engine, guests| {
-            let clients = guests.into_iter().flatten().filter(|guest| guest.kind == GuestKind::Client);
+            let Some(guests) = guests else { return engine.reply_unlisted(call, "the cluster") };
+            let clients = guests.into_iter().filter(|guest| guest.kind == GuestKind::Client);
             let owners = clients.map(|client| client.peer).chain(engine.peers.live_nodes());
             engine.list(owners.map(|owner| (owner, None)).collect(), move |engine, gathered| {
+                if gathered.answers.is_empty() {
+                    return engine.reply_unlisted(call, "the cluster");
+                }
                 let mut rows = Rows::default();
                 rows.add_all(gathered, |_, _| true);
                 engine.refine_rows(rows, then);
             });
         });
+    }
+
+    fn reply_unlisted(&mut self, call: CallId, who: &str) {
+        self.reply(
+            call,
+            Err(Error::MachineLost(format!("{who} does not answer, so what runs there is not known"))),
+        );
     }
 
     pub(super) fn list_tasks(&mut self, call: CallId, job: JobId) {
@@ -87,8 +113,12 @@ impl Engine {
         if next.is_empty() {
             return self.reply(call, Ok(Reply::Tasks(self.tree(rows))));
         }
+        let is_first = asked.is_empty();
         asked.extend(&next);
         self.list(next.into_iter().map(|peer| (peer, Some(job))).collect(), move |engine, gathered| {
+            if is_first && gathered.answers.is_empty() {
+                return engine.reply_unlisted(call, &format!("the owner of job {job}"));
+            }
             rows.add_all(gathered, |_, _| true);
             let next =
                 rows.0.values().filter_map(|row| row.at).filter(|peer| !asked.contains(peer)).collect();
@@ -133,7 +163,9 @@ impl Engine {
     }
 
     /// Oldest first, each followed by its children. A task whose parent has ended stands at the top.
-    fn tree(&self, Rows(rows): Rows) -> Vec<TaskInfo> {
+    fn tree(&self, mut rows: Rows) -> Vec<TaskInfo> {
+        rows.merge_adopted();
+        let rows = rows.0;
         let mut children: BTreeMap<Option<TaskId>, Vec<&TaskRow>> = BTreeMap::new();
         for row in rows.values() {
             children.entry(row.parent.filter(|parent| rows.contains_key(parent))).or_default().push(row);
@@ -147,8 +179,20 @@ impl Engine {
         let mut tasks = Vec::with_capacity(rows.len());
         while let Some((row, depth)) = stack.pop() {
             stack.extend(youngest_first(Some(row.task)).into_iter().map(|child| (child, depth + 1)));
-            let TaskRow { task, job, parent, function, args, attempt, at, state, age, waits_for, session } =
-                row.clone();
+            let TaskRow {
+                task,
+                job,
+                parent,
+                function,
+                args,
+                attempt,
+                at,
+                state,
+                age,
+                waits_for,
+                session,
+                ..
+            } = row.clone();
             let node = at.map(|peer| self.peers.name(peer));
             tasks.push(TaskInfo {
                 task,

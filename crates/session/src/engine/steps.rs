@@ -277,7 +277,7 @@ impl Engine {
             .collect();
         for (id, task, detail) in failures {
             if report {
-                self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), detail.clone());
+                self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why.into());
             }
             self.fail_step(id, Error::MachineLost(detail));
         }

@@ -316,6 +316,10 @@ impl Engine {
         for stop in
             self.stops.matching(|stop| stop.at().peer == peer && self.stops.lost.contains_key(&stop.key))
         {
+            // Its resume waits for the machine's lease, and is reported when it is through.
+            if self.stops.held[&stop.key].moving.is_some() {
+                continue;
+            }
             self.stops.lost.remove(&stop.key);
             if self.stops.usable(stop.key).is_ok() {
                 let detail = format!("{} answers again, and {stop} is still paused", self.peers.title(peer));

@@ -82,8 +82,8 @@ pub struct Oracle {
 
     troubled: Duration,
     last_trouble: Option<Duration>,
-    /// When a link between two peers was last cut.
-    pub last_cut: Duration,
+    /// When a link of each peer's was last cut.
+    pub last_cuts: BTreeMap<PeerId, Duration>,
     last_exception_retry: Option<Duration>,
     /// Since when each peer has answered nobody, and when each last did not.
     silent_since: BTreeMap<PeerId, Duration>,
@@ -305,10 +305,16 @@ impl Oracle {
     fn may_have_two_owners(&self, object: ObjectId) -> bool {
         let Some(launch) = self.producer_of(object).map(|task| &self.launches[&task]) else { return false };
         let things = &self.plan.things;
-        let is_returned = things.iter().flat_map(|it| &it.inner).any(|it| things[*it].maker == launch.script);
-        let was_severed = self.severed.values().any(|at| *at >= launch.at);
+        // A returned call takes its arguments along.
+        let arguments =
+            self.plan.scripts.iter().flat_map(|it| it.deps.iter().chain(&it.vars[..it.ref_arguments]));
+        let mut passed_on = things.iter().flat_map(|it| &it.inner).chain(arguments);
+        let heirs = self.ancestry(launch.by).map(|above| above.by);
+        let mut line = heirs.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
+        let was_severed = line.any(|at| *at >= launch.at);
         let was_adopted = self.has_had_faults() && self.counts.contains_key("paused tasks adopted");
-        is_returned && (was_severed || was_adopted && self.is_repeated(launch))
+        (was_severed || was_adopted && self.is_repeated(launch))
+            && passed_on.any(|it| things[*it].maker == launch.script)
     }
 
     fn is_repeated(&self, old: &Launch) -> bool {

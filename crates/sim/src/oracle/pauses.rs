@@ -101,9 +101,11 @@ impl Oracle {
                 EventKind::MachineLost => self.count("losses reported"),
                 EventKind::Adopted => self.count("paused tasks adopted"),
                 EventKind::BreakpointsKept => self.pauses.retries.push(self.now),
-                // A fault may keep an attach from a part of the job, or from the store.
-                EventKind::Attached if self.last_trouble.is_some_and(|at| self.now < at + HEARD_WITHIN) => {}
                 EventKind::Attached => self.pauses.reached.extend(event.task),
+                // Nobody settles whose a job is once its top task has ended, so two sessions can each have a part.
+                EventKind::BreakpointsDropped if event.detail.contains("is being debugged by") => {
+                    self.pauses.attached.retain(|job, _| Some(job.0) != event.task)
+                }
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}
             },

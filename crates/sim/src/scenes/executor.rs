@@ -228,3 +228,18 @@ fn two_words_on_one_stop_reach_the_session_in_order() {
         .filter_map(|it| if let Notice::Paused(it) = it { Some(it.paused.step) } else { None });
     assert_eq!(steps.collect::<Vec<_>>(), [None, Some(StepId(1))]);
 }
+
+#[test]
+fn a_step_that_failed_while_its_node_was_frozen_leaves_its_task_paused() {
+    let mut scene = Scene::new();
+    let (_, stop) = scene.pause_a_task();
+    scene.node.host.has_lease = false;
+    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1) });
+    scene.command(Command::Disarm(StepId(1)));
+    scene.vouch();
+    let orders = scene.orders();
+    assert!(
+        matches!(&orders[..], [ToWorker::Debug(order)] if matches!(**order, ToTracer::Disarm(_))),
+        "{orders:?}"
+    );
+}
