@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
 use hopstep_protocol::{BlobId, Guest, JobId};
+use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -68,11 +69,11 @@ pub async fn order(life: &Arc<Life>, order: impl Fn() -> Order) {
 }
 
 pub async fn list_guests(life: &Arc<Life>) -> Vec<Guest> {
+    // Every voter has the list, and hundreds of nodes may ask at once when a session falls silent.
+    let voters = life.roster.borrow().seating.voter_ids().collect::<Vec<_>>();
+    let voter = voters.into_iter().filter(|seat| life.lease.hears(*seat)).choose(&mut rand::rng());
     let asking = async {
-        life.dial_replica(route(life).ok_or(io::ErrorKind::NotConnected)?, Service::Guests)
-            .await?
-            .recv()
-            .await
+        life.dial_replica(voter.ok_or(io::ErrorKind::NotConnected)?, Service::Guests).await?.recv().await
     };
     let mut guests: Vec<Guest> = within(GUESTS_WITHIN, asking).await.unwrap_or_default();
     guests.retain(|guest| guest.gateway != life.config.me.peer);
