@@ -2,17 +2,13 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Instant;
 
 use hopstep_net::{Cluster, Event, Net};
-use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::{GuestKind, wire};
 
-use crate::shared::{Shared, State};
+use crate::shared::{LONGEST_SLEEP, Shared, State};
 use crate::{Engine, Error, Options, Output, Result};
-
-/// The thread wakes this often, so a longer gap between its turns shows that the process was frozen.
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 /// Returns once a node has answered.
 pub(crate) fn start(options: Options) -> Result<(Arc<Shared>, JoinHandle<()>)> {
@@ -59,14 +55,8 @@ async fn connect(options: &Options) -> std::result::Result<(Net, Arc<Shared>), h
 
 async fn run(mut net: Net, shared: &Shared) {
     let mut woken_by = None;
-    // Unlike `Instant`, it counts the time that the machine was suspended.
-    let mut last_turn = SystemTime::now();
     loop {
-        let gap = std::mem::replace(&mut last_turn, SystemTime::now()).elapsed().unwrap_or_default();
         shared.turn(|state| {
-            if gap + LONGEST_SLEEP >= GRACE {
-                state.engine.on_thaw();
-            }
             while let Some(event) = woken_by.take().or_else(|| net.try_next()) {
                 on_event(state, &mut net, event);
             }

@@ -2,12 +2,15 @@
 
 use std::collections::HashMap;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{CallId, Engine, Error, Output, Reply, Request, Result, Update};
+
+/// The driver wakes this often, so a much longer gap between turns shows that the process was frozen.
+pub(crate) const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Shared {
     pub state: Mutex<State>,
@@ -25,12 +28,22 @@ pub(crate) struct State {
     callers: HashMap<CallId, Sender<Result<Reply>>>,
     listeners: Vec<Sender<Update>>,
     last_call: u64,
+    /// Unlike `Instant`, it counts the time that the machine was suspended.
+    last_turn: SystemTime,
 }
 
 impl Shared {
     pub fn new(engine: Engine) -> Self {
         let (outbox, callers, listeners) = Default::default();
-        let state = State { engine, outbox, closed: None, callers, listeners, last_call: 0 };
+        let state = State {
+            engine,
+            outbox,
+            closed: None,
+            callers,
+            listeners,
+            last_call: 0,
+            last_turn: SystemTime::now(),
+        };
         Self { state: Mutex::new(state), wake: Notify::new(), start: Instant::now() }
     }
 
@@ -38,6 +51,10 @@ impl Shared {
     pub fn turn<T>(&self, inputs: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         state.engine.set_time(self.start.elapsed());
+        let gap = std::mem::replace(&mut state.last_turn, SystemTime::now()).elapsed().unwrap_or_default();
+        if gap >= 2 * LONGEST_SLEEP {
+            state.engine.on_thaw(gap + LONGEST_SLEEP);
+        }
         let result = inputs(&mut state);
         state.engine.settle();
         state.hand_out();

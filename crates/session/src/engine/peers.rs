@@ -7,6 +7,7 @@ use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::{CLIENT_NAME, Member, PeerId};
 
 use super::Engine;
+use crate::limits::ACK_WITHIN;
 use crate::{EventKind, Output};
 
 pub(super) struct Peers {
@@ -95,9 +96,14 @@ impl Engine {
         }
     }
 
-    /// This process has not run for about the grace time, or longer.
-    pub fn on_thaw(&mut self) {
-        self.peers.thawed = Some(self.now);
+    /// This process has been frozen, for up to this long. That is no silence of its peers'.
+    pub fn on_thaw(&mut self, frozen: Duration) {
+        if frozen >= GRACE {
+            self.peers.thawed = Some(self.now);
+        }
+        for errand in &mut self.errands {
+            errand.deadline = errand.deadline.max(self.now + ACK_WITHIN);
+        }
     }
 
     /// The channel has ended, and with it all that the peer held for this session.

@@ -92,6 +92,12 @@ impl Bench {
         self.settle();
     }
 
+    pub fn freeze(&mut self, time: Duration) {
+        self.now += time;
+        self.engine.set_time(self.now);
+        self.engine.on_thaw(time);
+    }
+
     pub fn tell(&mut self, from: PeerId, notice: Notice) {
         self.engine.on_message(from, None, Message::Debug(Box::new(Debug::Notice(notice))));
         self.settle();

@@ -257,3 +257,15 @@ fn an_attempt_that_pauses_after_it_was_given_up_for_lost_is_ended_and_not_resume
     bench.tell(N2, paused(&[who(1, N2)], 1, Reason::Hardcoded, None));
     assert!(matches!(bench.sent()[..], [(N2, Command::Discard(_))]));
 }
+
+#[test]
+fn a_question_that_outlasts_the_debuggers_own_freeze_is_not_blamed_on_the_worker() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let what = hopstep_session::Inspection::Locals;
+    let asked = bench.ask(Request::Inspect { stop: stop.key, frame: 0, what });
+    bench.freeze(18 * SECOND);
+    assert!(bench.reply(asked).is_none());
+    bench.engine.on_peer_lost(N1);
+    assert!(bench.sent().iter().any(|(_, command)| matches!(command, Command::End)));
+}
