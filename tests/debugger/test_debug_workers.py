@@ -16,6 +16,12 @@ def process():
     return pid  # @process
 
 
+@hopstep.remote
+def launches():
+    child = process.remote()  # @launches
+    return hopstep.get(child)
+
+
 @pytest.fixture
 def sessions(make_cluster):
     make_cluster(1, 1)
@@ -60,3 +66,15 @@ def test_the_end_of_a_session_leaves_a_worker_that_it_handed_on(sessions):
     assert stop.eval("pid") == str(pid)
     stop.resume()
     assert result(ref) == pid
+
+
+def test_the_last_empty_worker_of_a_busy_node_is_kept_for_a_step(sessions):
+    first, second = sessions
+    _, parent = stop_in(second, at("launches", __file__), launches)
+    stops = [stop_in(first, at("process", __file__), process) for _ in range(5)]
+    ref, stop = stops.pop()
+    stop.resume()
+    kept = result(ref)
+    _, plain = stop_in(second, at("process", __file__), process)
+    assert int(plain.eval("pid")) != kept
+    assert int(parent.into().next().eval("pid")) == kept

@@ -138,7 +138,7 @@ impl<H: Host> Runtime<H> {
             }
             let worker = match spot {
                 Spot::Idle(worker) | Spot::Behind(worker) => worker,
-                Spot::NewWorker => self.start_worker(lane, self.attempts[&ticket].spec.call.code),
+                Spot::NewWorker => self.start_worker(lane, ticket),
             };
             let exclusive = self.attempts[&ticket].solo
                 && self.workers[&worker].alive == 0

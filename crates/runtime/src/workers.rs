@@ -114,9 +114,11 @@ impl Worker {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(crate) fn start_worker(&mut self, lane: usize, code: BlobId) -> WorkerId {
+    /// One more worker in this lane, for this attempt.
+    pub(crate) fn start_worker(&mut self, lane: usize, ticket: Ticket) -> WorkerId {
+        let code = self.attempts[&ticket].spec.call.code;
         #[cfg(feature = "debugger")]
-        if let Some(vacant) = self.take_vacant_worker(lane, code) {
+        if let Some(vacant) = self.take_vacant_worker(lane, ticket) {
             return vacant;
         }
         // Every run of an edited script leaves workers that nothing will use again.

@@ -4,17 +4,27 @@
 //! node forks as many as it has marked tasks at once, however many sessions pass through.
 
 use hopstep_protocol::debug::ToTracer;
-use hopstep_protocol::{BlobId, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{PeerId, Ticket, WorkerId};
 
 use crate::{Host, Runtime};
 
+/// One in this many of a node's debug workers is kept empty for a task that a step waits for, up to a limit.
+const RESERVE_ONE_IN: usize = 6;
+const MOST_RESERVED: usize = 3;
+
 impl<H: Host> Runtime<H> {
     /// Moves another session's empty worker to this lane, unless that is production's.
-    pub(crate) fn take_vacant_worker(&mut self, lane: usize, code: BlobId) -> Option<WorkerId> {
+    pub(crate) fn take_vacant_worker(&mut self, lane: usize, ticket: Ticket) -> Option<WorkerId> {
         let taker = self.lanes[lane].session?;
+        let attempt = &self.attempts[&ticket];
         let others = self.lanes.iter().filter_map(|it| Some((it.session.filter(|it| *it != taker)?, it)));
         let theirs = others.flat_map(|(session, lane)| lane.workers.iter().map(move |id| (session, *id)));
-        let vacant = theirs.filter(|(_, id)| self.workers[id].is_vacant_for(code));
+        let vacant = theirs.filter(|(_, id)| self.workers[id].is_vacant_for(attempt.spec.call.code));
+        // Other tasks start a process sooner, so that a step need not. It is one more vacancy afterwards.
+        let all: usize = self.lanes[1..].iter().map(|lane| lane.workers.len()).sum();
+        if !attempt.debug.is_awaited() && vacant.clone().count() <= MOST_RESERVED.min(all / RESERVE_ONE_IN) {
+            return None;
+        }
         // The latest is the warmest, and any surplus grows old enough to be reaped.
         let (session, id) = vacant.max_by_key(|(_, id)| self.workers[id].idle_since)?;
         self.lane_mut(Some(session)).workers.retain(|other| *other != id);
