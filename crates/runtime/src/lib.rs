@@ -27,6 +27,8 @@ mod requests;
 mod room;
 mod saved;
 mod seal;
+mod stealing;
+mod tempo;
 mod timers;
 mod workers;
 
@@ -83,6 +85,8 @@ pub struct Runtime<H> {
     timers: timers::Timers,
     peers: peers::Peers,
     balance: balance::Balance,
+    tempo: tempo::Tempo,
+    thief: stealing::Thief,
     blobs: blobs::Blobs,
 
     objects: FxHashMap<ObjectId, objects::Object>,
@@ -126,6 +130,8 @@ impl<H: Host> Runtime<H> {
             timers: Default::default(),
             peers: Default::default(),
             balance: Default::default(),
+            tempo: Default::default(),
+            thief: Default::default(),
             blobs: Default::default(),
             objects: Default::default(),
             unheld: Vec::new(),
@@ -161,6 +167,7 @@ impl<H: Host> Runtime<H> {
     pub fn settle(&mut self) {
         // After a stall, a hold and the timer that it should have stopped come due in the same turn.
         self.spread_holds();
+        self.measure_tempo();
         while let Some(alarm) = self.timers.pop_due(self.now) {
             self.ring(alarm);
         }
@@ -179,6 +186,9 @@ impl<H: Host> Runtime<H> {
             if self.inbox.is_empty() && self.unblocked.is_empty() && self.unheld.is_empty() {
                 break;
             }
+        }
+        if stealing::is_on() {
+            self.steal_if_hungry();
         }
         self.report_load();
         self.sweep_blobs();
