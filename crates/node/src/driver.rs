@@ -80,12 +80,6 @@ impl Driver {
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
 
-        let nap = Duration::from_micros(hopstep_protocol::knob!("NAP", 0)).saturating_sub(now.elapsed());
-        if !nap.is_zero() && self.runtime.tempo() > hopstep_protocol::knob!("BUSY", 1000) as u32 {
-            std::thread::sleep(nap);
-            context.waker().wake_by_ref();
-            return Pending;
-        }
         let dozes = self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();
@@ -97,7 +91,7 @@ impl Driver {
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {
-            self.runtime.host.workers.doorbell().wait(Duration::from_micros(hopstep_protocol::knob!("DOZE", 500)));
+            self.runtime.host.workers.doorbell().wait(DOZE);
         }
         Pending
     }

@@ -34,13 +34,3 @@ pub(crate) fn returns_within_limit<'de, D: Deserializer<'de>>(from: D) -> Result
     let returns = u32::deserialize(from)?;
     if returns <= MAX_RETURNS { Ok(returns) } else { Err(Error::custom("too many results")) }
 }
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("HS_", $name)).ok().and_then(|v| v.parse().ok()).unwrap_or($default)
-        });
-        *V
-    }};
-}

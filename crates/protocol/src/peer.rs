@@ -30,8 +30,6 @@ pub enum Message {
     Load(Load),
     /// The sender has a queue: report once a slot is free.
     HasWork,
-    WantWork,
-    GaveWork(bool),
     NeedBlob(BlobId),
     Blob(Blob),
     /// The task that needed it has ended meanwhile.

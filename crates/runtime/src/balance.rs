@@ -96,12 +96,6 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// The part of this node's pressure that is top-level tasks in its queue.
-    pub(crate) fn waiting_jobs(&self) -> u64 {
-        let queue = &self.lanes[0].queue;
-        (queue.len() - queue.nested()) as u64 * FULL / u64::from(self.slots)
-    }
-
     /// Whether every slot is busy, so that a task which arrived now could not start.
     pub fn is_saturated(&self) -> bool {
         let busy = self.lanes[0].workers.iter().filter(|worker| self.workers[worker].runnable > 0);
@@ -160,7 +154,7 @@ impl<H: Host> Runtime<H> {
         for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.balance.note_traffic(peer);
         }
-        if !self.lanes[0].queue.is_empty() && hopstep_protocol::knob!("BOUNCE", 1) == 1 && !crate::stealing::is_on() {
+        if !self.lanes[0].queue.is_empty() {
             self.shed_load();
         }
     }

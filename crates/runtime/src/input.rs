@@ -21,8 +21,6 @@ impl<H: Host> Runtime<H> {
             }
             Message::Load(load) => self.note_load(from, load),
             Message::HasWork => self.balance.note_has_work(from),
-            Message::WantWork => self.give_work(from),
-            Message::GaveWork(given) => self.note_theft(given),
             Message::NeedBlob(blob) => self.serve_blob(from, blob),
             Message::Blob(blob) => self.store_blob(blob),
             Message::NoBlob(blob) => self.take_no_blob(from, blob),

@@ -27,7 +27,6 @@ mod requests;
 mod room;
 mod saved;
 mod seal;
-mod stealing;
 mod tempo;
 mod timers;
 mod workers;
@@ -86,7 +85,6 @@ pub struct Runtime<H> {
     peers: peers::Peers,
     balance: balance::Balance,
     tempo: tempo::Tempo,
-    thief: stealing::Thief,
     blobs: blobs::Blobs,
 
     objects: FxHashMap<ObjectId, objects::Object>,
@@ -131,7 +129,6 @@ impl<H: Host> Runtime<H> {
             peers: Default::default(),
             balance: Default::default(),
             tempo: Default::default(),
-            thief: Default::default(),
             blobs: Default::default(),
             objects: Default::default(),
             unheld: Vec::new(),
@@ -186,9 +183,6 @@ impl<H: Host> Runtime<H> {
             if self.inbox.is_empty() && self.unblocked.is_empty() && self.unheld.is_empty() {
                 break;
             }
-        }
-        if stealing::is_on() {
-            self.steal_if_hungry();
         }
         self.report_load();
         self.sweep_blobs();

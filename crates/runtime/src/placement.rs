@@ -33,17 +33,19 @@ impl<H: Host> Runtime<H> {
         while let Some(task) = self.unblocked.pop_front() {
             self.place_unblocked(task);
         }
-        let longest_run = (self.tempo() / hopstep_protocol::knob!("PER", 100) as u32).clamp(1, hopstep_protocol::knob!("RUN", 1) as u32);
-        let mut run: Option<(PeerId, u32)> = None;
+        // The node that the last task went to, and how many more may follow it there.
+        let mut run = None;
         while let Some(task) = self.backlog.peek() {
             let ready = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready);
             if let Some(&(depth, spread)) =
                 ready.map(|owned| (owned.spec.depth, owned.spec.call.options.spread)).as_ref()
             {
-                let goes_on = |(node, length): &(PeerId, u32)| *length < longest_run && self.has_room(*node, depth) && (spread || *node != self.me);
-                let next = run.filter(goes_on).or_else(|| Some((self.least_loaded(depth, spread)?, 0)));
-                let Some((node, length)) = next else { break };
-                run = Some((node, length + 1));
+                let next = run
+                    .filter(|(node, left)| *left > 0 && self.has_room(*node, depth))
+                    .filter(|(node, _)| spread || *node != self.me)
+                    .or_else(|| Some((self.least_loaded(depth, spread)?, self.longest_run())));
+                let Some((node, left)) = next else { break };
+                run = Some((node, left - 1));
                 self.dispatch(task, node);
             }
             self.backlog.pop();
@@ -122,10 +124,6 @@ impl<H: Host> Runtime<H> {
         if neighbours.is_empty() {
             return None;
         }
-        if crate::stealing::is_on() && self.slots > 0 {
-            let enough = crate::balance::FULL * hopstep_protocol::knob!("STEAL", 0);
-            return (self.pressure(self.me) < enough || depth > 0 && self.pressure(self.me) < enough + self.waiting_jobs()).then_some(self.me);
-        }
         let stays = !spread && self.slots > 0 && self.has_room(self.me, depth);
         let here = self.pressure(self.me);
         if stays && here < crate::balance::FULL {
@@ -144,7 +142,7 @@ impl<H: Host> Runtime<H> {
         Some(if stays && !worth_the_trip { self.me } else { node })
     }
 
-    pub(crate) fn dispatch(&mut self, task: TaskId, node: PeerId) {
+    fn dispatch(&mut self, task: TaskId, node: PeerId) {
         let Some(owned) = self.owned.get_mut(&task) else { return };
         owned.state = OwnedState::Sent(node);
         let mut run = Run {

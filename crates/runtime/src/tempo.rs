@@ -6,11 +6,15 @@ use std::time::Duration;
 use crate::{Host, Runtime};
 
 const WINDOW: Duration = Duration::from_millis(100);
+/// A run grows by one task for this many tasks a second in each slot.
+const TEMPO_PER_TASK: u32 = 100;
+const LONGEST_RUN: u32 = 8;
 
 #[derive(Default)]
 pub struct Tempo {
     began: Duration,
     finished_before: u64,
+    /// Tasks a second.
     per_slot: u32,
 }
 
@@ -24,8 +28,8 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// Tasks a second, for each slot.
-    pub fn tempo(&self) -> u32 {
-        self.tempo.per_slot
+    /// How many tasks that are placed together may go to one node, and so share a packet each way.
+    pub(crate) fn longest_run(&self) -> u32 {
+        (self.tempo.per_slot / TEMPO_PER_TASK).clamp(1, LONGEST_RUN)
     }
 }
