@@ -190,7 +190,9 @@ impl<H: Host> Runtime<H> {
             }
             Verdict::Failed(failure, why) => self.fail(task, Outcome::Failed(failure, why)),
             // Only a retry of its parent can give it refs that work, and reading this brings one about.
-            Verdict::LostRef if self.was_given_lost_ref(task) => self.fail(task, lost(task.result(0))),
+            Verdict::LostRef if self.was_given_lost_ref(task) || self.keeps_losing_refs(task) => {
+                self.fail(task, lost(task.result(0)))
+            }
             Verdict::Bystander | Verdict::LostRef => {
                 let why = format!(
                     "task {task} lost its worker, or a ref that it needed, on {}",
@@ -217,6 +219,14 @@ impl<H: Host> Runtime<H> {
         let why = format!("task {task}, or a ref that it needed, was lost on {}", self.peers.name_of(maker));
         self.retry_or_fail(task, Mishap::Bystander, Outcome::Failed(Failure::Crashed, why));
         true
+    }
+
+    /// A node that stands in for a ref's owner can lose it without a word to its borrowers. A second loss shows that.
+    fn keeps_losing_refs(&self, task: TaskId) -> bool {
+        let is_again = |owned: &Owned| owned.solo && owned.spec.call.refs().next().is_some();
+        self.owned
+            .get(&task)
+            .is_some_and(|owned| owned.spec.depth > 0 && !self.me.is_guest() && is_again(owned))
     }
 
     fn was_given_lost_ref(&self, task: TaskId) -> bool {

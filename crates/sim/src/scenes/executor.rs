@@ -6,9 +6,9 @@ use hopstep_protocol::debug::{
     AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Pace, Paused, Progress, Reason,
     SessionRoute, StepId, StopId, ToTracer,
 };
-use hopstep_protocol::peer::{Message, Run};
+use hopstep_protocol::peer::{Message, Run, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Blob, JobId, Mint, PeerId, Spec, Ticket, WorkerId};
+use hopstep_protocol::{Blob, Call, JobId, Member, Mint, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
@@ -242,4 +242,29 @@ fn a_step_that_failed_while_its_node_was_frozen_leaves_its_task_paused() {
         matches!(&orders[..], [ToWorker::Debug(order)] if matches!(**order, ToTracer::Disarm(_))),
         "{orders:?}"
     );
+}
+
+#[test]
+fn a_child_that_loses_a_ref_twice_has_its_parent_retried() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    scene.command(Command::End);
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    let (by, other, mut mint) = (stop.ticket, PeerId::node(2), Mint::new(NODE, worker));
+    scene.node.on_member(&Member { name: "other".into(), peer: other, ..the_node() });
+    let (object, task) = (mint.object(), mint.task(1));
+    scene.worker_says(worker, FromWorker::Put { by, object, value: Default::default() });
+    let mut call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(task) };
+    call.options.node = Some("other".into());
+    scene.worker_says(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+    let objects = vec![task.result(0)];
+    let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
+    scene.worker_says(worker, FromWorker::Get(waiting));
+    for attempt in [1, 2] {
+        let done = Message::Done { task, attempt, verdict: Verdict::LostRef, estate: Default::default() };
+        scene.node.on_message(other, done);
+        scene.node.settle();
+    }
+    let last = scene.node.host.sent.iter().rfind(|(_, message)| matches!(message, Message::Done { .. }));
+    assert!(matches!(last, Some((_, Message::Done { verdict: Verdict::LostRef, .. }))), "{last:?}");
 }
