@@ -35,7 +35,7 @@ Three things went wrong with that.
 
 Between nodes, work is pushed to the better of two neighbours, and a task that has queued for 2 ms is bounced to an idle
 one. Pure stealing was not built: at 70% load on one-core machines, every node would be asking for work hundreds of
-times a second, at 50 µs a message. That is an estimate, not a measurement.
+times a second, at 50 µs a message. That is an estimate; [09](09-pushing-or-stealing.md) has the later measurement.
 
 ## The profile
 
