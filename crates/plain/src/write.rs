@@ -5,7 +5,7 @@ use hopstep_pickled::op;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use pyo3::{Borrowed, ffi};
+use pyo3::{Borrowed, PyTypeInfo, ffi};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::strings::SHORT_BYTES;
@@ -65,17 +65,17 @@ pub unsafe fn write(
 impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
     #[inline(always)]
     fn value(&mut self, value: &Bound<'_, PyAny>, depth: u32) -> Option<()> {
-        if let Ok(string) = value.cast_exact::<PyString>() {
+        if let Some(string) = exactly::<PyString>(value) {
             let text = string.to_str().ok()?.as_bytes();
             if text.len() > SHORT_BYTES || self.room.pickle.len() > REPEATING_BYTES {
                 return self.object(value, depth);
             }
             self.counted([op::SHORT_BINUNICODE, op::BINUNICODE], text)?;
-        } else if let Ok(int) = value.cast_exact::<PyInt>() {
+        } else if let Some(int) = exactly::<PyInt>(value) {
             self.int(small(int)?);
-        } else if let Ok(float) = value.cast_exact::<PyFloat>() {
+        } else if let Some(float) = exactly::<PyFloat>(value) {
             self.put(op::BINFLOAT, float.value().to_be_bytes());
-        } else if let Ok(flag) = value.cast_exact::<PyBool>() {
+        } else if let Some(flag) = exactly::<PyBool>(value) {
             self.op(if flag.is_true() { op::NEWTRUE } else { op::NEWFALSE });
         } else if value.is_none() {
             self.op(op::NONE);
@@ -95,24 +95,24 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
             return place.map(|place| self.recall(place));
         }
         let inside = Some(depth + 1).filter(|depth| *depth <= MAX_DEPTH)?;
-        if let Ok(dict) = value.cast_exact::<PyDict>() {
+        if let Some(dict) = exactly::<PyDict>(value) {
             self.op(op::EMPTY_DICT);
             self.memoize(address);
             return self.entries(dict, inside);
-        } else if let Ok(list) = value.cast_exact::<PyList>() {
+        } else if let Some(list) = exactly::<PyList>(value) {
             self.op(op::EMPTY_LIST);
             self.memoize(address);
             return self.items(list, inside);
-        } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+        } else if let Some(tuple) = exactly::<PyTuple>(value) {
             if tuple.is_empty() {
                 self.op(op::EMPTY_TUPLE);
                 return Some(());
             }
             self.room.memo.extend(address.map(|address| (address, None)));
             self.tuple(tuple, inside)?;
-        } else if let Ok(string) = value.cast_exact::<PyString>() {
+        } else if let Some(string) = exactly::<PyString>(value) {
             self.counted([op::SHORT_BINUNICODE, op::BINUNICODE], string.to_str().ok()?.as_bytes())?;
-        } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
+        } else if let Some(bytes) = exactly::<PyBytes>(value) {
             let bytes = Some(bytes.as_bytes()).filter(|bytes| bytes.len() < LONG_BYTES)?;
             self.counted([op::SHORT_BINBYTES, op::BINBYTES], bytes)?;
         } else {
@@ -217,8 +217,8 @@ impl<F: FnMut(&Bound<'_, PyAny>) -> Option<RefId>> Writer<'_, F> {
     #[inline(always)]
     fn put<const N: usize>(&mut self, code: u8, argument: [u8; N]) {
         let mut both = [code; 1 + size_of::<u64>()];
-        both[1..=N].copy_from_slice(&argument);
-        self.room.pickle.extend_from_slice(&both[..=N]);
+        both[1..][..N].copy_from_slice(&argument);
+        self.room.pickle.extend_from_slice(&both[..1 + N]);
     }
 }
 
@@ -228,4 +228,10 @@ fn small(int: &Bound<'_, PyInt>) -> Option<i64> {
     // SAFETY: the object is a live `int`.
     let number = unsafe { ffi::PyLong_AsLongLongAndOverflow(int.as_ptr(), &mut overflow) };
     (overflow == 0).then_some(number)
+}
+
+/// Unlike a bare `cast_exact`, this makes no error for another type.
+#[inline(always)]
+fn exactly<'a, 'py, T: PyTypeInfo>(value: &'a Bound<'py, PyAny>) -> Option<&'a Bound<'py, T>> {
+    value.is_exact_instance_of::<T>().then(|| value.cast_exact().ok())?
 }
