@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from hopstep import _core, _errors, _importer, _output, _preload  # noqa: F401
+from hopstep import _core, _cores, _errors, _importer, _output, _preload  # noqa: F401
 
 _start = threading.Thread.start
 _submit = ThreadPoolExecutor.submit
@@ -25,6 +25,7 @@ def _start_for_task(self: threading.Thread) -> None:
 
     if self.ident is None:
         vars(self)["run"] = run
+    _core.untie()
     _start(self)
 
 
@@ -45,6 +46,7 @@ def main() -> None:
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     _importer.install()
     _preload.install()
+    _cores.install()
     sys.breakpointhook = _core.breakpoint
     threading.Thread.start = _start_for_task  # type: ignore[method-assign]
     ThreadPoolExecutor.submit = _submit_for_task  # type: ignore[method-assign, assignment]

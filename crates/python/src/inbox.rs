@@ -5,18 +5,18 @@ use std::thread::{self, Thread};
 
 use parking_lot::Mutex;
 
-use crate::leash::Leash;
+use crate::worker::leash::Leash;
 
 pub struct Inbox<T> {
     thread: Thread,
     value: Mutex<Option<T>>,
-    pub leash: Leash,
+    pub leash: Arc<Leash>,
 }
 
 impl<T> Inbox<T> {
     /// For the calling thread.
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { thread: thread::current(), value: Mutex::new(None), leash: Leash::default() })
+        Arc::new(Self { thread: thread::current(), value: Mutex::new(None), leash: Leash::of_this_thread() })
     }
 
     /// Follow with `wake`.

@@ -10,7 +10,6 @@ mod function;
 mod group;
 mod inbox;
 mod launch;
-mod leash;
 mod link;
 mod memory;
 mod options;
@@ -90,6 +89,7 @@ mod _core {
         refs::{_ref, ObjectRef},
         waits::{cancel, cluster_resources, get, nodes, put, wait, when_ready, withdraw},
         worker::attempts::{TaskContext, current, owned, unowned},
+        worker::leash::untie,
         worker::output::print_for_task,
         worker::serve,
     };

@@ -25,6 +25,8 @@ pub struct Attempt {
     task: TaskId,
     job: JobId,
     number: u32,
+    /// It needs one core, and its function has done whatever it does on its first calls.
+    pub is_routine: bool,
     /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
     interruptible: AtomicU64,
     interrupted: AtomicBool,
@@ -46,12 +48,13 @@ thread_local! {
 }
 
 impl Attempt {
-    pub fn new(offer: &Offer) -> Self {
+    pub fn new(offer: &Offer, is_routine: bool) -> Self {
         Self {
             ticket: offer.ticket,
             task: offer.spec.call.task,
             job: offer.spec.job,
             number: offer.attempt,
+            is_routine,
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
             ended: AtomicBool::new(false),

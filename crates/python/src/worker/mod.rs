@@ -1,7 +1,10 @@
 //! A worker process: its link to the node, its control thread and its pool of task threads.
 
 pub mod attempts;
+mod habit;
+pub mod leash;
 pub mod output;
+mod pace;
 mod slot;
 mod task;
 
@@ -18,7 +21,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
-use slot::{Asker, Queued, Schedule, Sleeper, Wake};
+use slot::{Asker, Schedule, Sleeper, Wake};
 use task::Functions;
 #[cfg(feature = "debugger")]
 pub use task::Loaded;
@@ -135,7 +138,10 @@ impl Worker {
         attempt.check_alive(py)?;
         self.schedule.lock().await_reply(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
-        match py.detach(|| self.sleep(&me)) {
+        let is_routine = attempt.is_routine && !attempts::is_side_thread();
+        let wake = py.detach(|| self.sleep(&me));
+        me.leash.before_task(is_routine);
+        match wake {
             Wake::Reply(reply) => Ok(reply),
             Wake::Run(_) | Wake::Over => Err(attempt.why_over(py)),
         }
@@ -183,6 +189,9 @@ impl Worker {
             if let Some(wake) = me.take() {
                 return wake;
             }
+            if watching {
+                me.leash.before_watch();
+            }
             me.leash
                 .while_asleep(|| if watching { self.signals.wait(seen, None) } else { std::thread::park() });
             if let Some(wake) = me.take() {
@@ -202,11 +211,17 @@ impl Worker {
         } else if self.unannounced.load(SeqCst) {
             self.signals.wake_node_soon();
         }
+        if !effects.callbacks.is_empty() || !effects.spawn.is_empty() {
+            // A new thread would inherit the tie.
+            leash::untie();
+        }
         effects.callbacks.into_iter().for_each(|callback| self.callbacks.call(callback));
         if let [next] = &effects.wake[..]
             && me.is_some_and(|me| me.is_empty())
         {
             next.leash.pull();
+        } else {
+            effects.wake.iter().for_each(|sleeper| sleeper.leash.untie());
         }
         if effects.ring {
             self.signals.ring();
@@ -227,8 +242,9 @@ impl Worker {
                 let Wake::Run(next) = py.detach(|| self.sleep(&me)) else {
                     // It may have been the one that watched the ring.
                     self.reschedule(None);
-                    return;
+                    return me.leash.untie();
                 };
+                me.leash.before_task(next.attempt.is_routine);
                 started = Some(next);
             }
         };
@@ -245,7 +261,7 @@ impl Worker {
             match message {
                 ToWorker::Run(offer) => {
                     let functions = incoming.groups.get(&offer.spec.call.function.group).cloned();
-                    self.schedule.lock().queue(Queued { offer, functions });
+                    self.schedule.lock().queue(offer, functions);
                 }
                 ToWorker::Reply { request, reply, aside } => {
                     self.schedule.lock().answer(request, reply, aside)

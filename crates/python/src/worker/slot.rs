@@ -5,8 +5,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
-use hopstep_protocol::worker::{Offer, Reply, RequestId};
+use hopstep_protocol::worker::{Offer, Reply, RequestId, Seat};
 use hopstep_protocol::{ObjectId, Ticket};
 use hopstep_ring::Signals;
 use pyo3::prelude::*;
@@ -14,6 +15,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Attempt;
+use super::habit::Habit;
 use super::task::{Functions, Started};
 use crate::inbox::Inbox;
 use crate::link::{Slot, granted};
@@ -35,9 +37,17 @@ pub enum Asker {
     Callback(Py<PyAny>),
 }
 
-pub struct Queued {
-    pub offer: Offer,
-    pub functions: Option<Arc<Functions>>,
+struct Queued {
+    offer: Offer,
+    functions: Option<Arc<Functions>>,
+    blocks_soon: bool,
+}
+
+struct Answer {
+    request: RequestId,
+    reply: Reply,
+    /// The last offer that came before it.
+    after: Option<Seat>,
 }
 
 struct Request {
@@ -51,6 +61,8 @@ struct Live {
     /// Its threads that are blocked or paused. Being given up counts as one more, for good.
     blocks: u32,
     requests: SmallVec<[RequestId; 1]>,
+    /// Until it first blocks: its function's habit, and when it started.
+    first_turn: Option<(Arc<Habit>, Instant)>,
 }
 
 /// What must be done once the lock is released.
@@ -77,7 +89,8 @@ pub struct Schedule {
     unblocked: SmallVec<[Ticket; 2]>,
     requests: FxHashMap<RequestId, Request>,
     /// Replies that wait for the slot.
-    answered: VecDeque<(RequestId, Reply)>,
+    answered: VecDeque<Answer>,
+    last_offer: Option<Seat>,
     /// The node is called when the backlog falls below this, so that more comes before it has run out.
     low_mark: usize,
     /// The most recently used is last.
@@ -97,9 +110,12 @@ impl Schedule {
         self.offers.len() + self.answered.len()
     }
 
-    pub fn queue(&mut self, queued: Queued) {
-        let place = self.offers.partition_point(|other| other.offer.spec.depth >= queued.offer.spec.depth);
-        self.offers.insert(place, queued);
+    pub fn queue(&mut self, offer: Offer, functions: Option<Arc<Functions>>) {
+        let place = self.offers.partition_point(|other| other.offer.spec.depth >= offer.spec.depth);
+        let blocks_soon =
+            functions.as_ref().and_then(|it| it.habit(&offer)).is_some_and(|it| it.blocks_soon());
+        self.last_offer = Some(offer.seat);
+        self.offers.insert(place, Queued { offer, functions, blocks_soon });
         self.low_mark = self.backlog() * 2 / 5;
     }
 
@@ -137,6 +153,9 @@ impl Schedule {
     pub fn await_reply(&mut self, request: RequestId, by: Ticket, slot: Slot, asker: Asker) {
         let Some(live) = self.live.get_mut(&by) else { return self.tell(asker, Wake::Over) };
         live.requests.push(request);
+        if let Some((habit, started)) = live.first_turn.take_if(|_| slot == Slot::Freed) {
+            habit.note_block(Some(started.elapsed()));
+        }
         self.requests.insert(request, Request { by, slot, asker });
         if slot == Slot::Freed {
             self.block(by);
@@ -159,7 +178,7 @@ impl Schedule {
         if aside || keeps_slot {
             self.resume(request, reply);
         } else {
-            self.answered.push_back((request, reply));
+            self.answered.push_back(Answer { request, reply, after: self.last_offer });
         }
     }
 
@@ -171,7 +190,7 @@ impl Schedule {
     }
 
     pub fn resume_all(&mut self) {
-        while let Some((request, reply)) = self.answered.pop_front() {
+        while let Some(Answer { request, reply, .. }) = self.answered.pop_front() {
             self.resume(request, reply);
         }
     }
@@ -192,7 +211,9 @@ impl Schedule {
         match finished {
             Some(ticket) => {
                 self.give_up(ticket);
-                self.live.remove(&ticket);
+                if let Some((habit, _)) = self.live.remove(&ticket).and_then(|live| live.first_turn) {
+                    habit.note_block(None);
+                }
             }
             None => self.watcher_starts = false,
         }
@@ -218,7 +239,9 @@ impl Schedule {
     pub fn settle(&mut self, me: Option<&Sleeper>, signals: &Signals) -> Effects {
         let is_me = |sleeper: &Sleeper| me.is_some_and(|me| Arc::ptr_eq(me, sleeper));
         while self.unblocked.is_empty() {
-            if let Some((request, reply)) = self.answered.pop_front() {
+            if let Some(queued) = self.take_partner(is_me) {
+                self.start(queued, signals);
+            } else if let Some(Answer { request, reply, .. }) = self.answered.pop_front() {
                 self.resume(request, reply);
             } else if let Some(queued) = self.offers.pop_front() {
                 self.start(queued, signals);
@@ -248,6 +271,14 @@ impl Schedule {
         Effects { has_backlog: backlog > 0, runs_low, is_watcher, ..std::mem::take(&mut self.effects) }
     }
 
+    /// A free thread that is about to wake another first starts a task that will block at once. So the two
+    /// hand-overs are one. The node knows to end the reply's wait only if the offer came before it.
+    fn take_partner(&mut self, is_me: impl Fn(&Sleeper) -> bool) -> Option<Queued> {
+        let last = self.answered.front().filter(|_| self.idle.last().is_some_and(is_me))?.after?;
+        let place = self.offers.iter().position(|queued| queued.blocks_soon && queued.offer.seat <= last)?;
+        self.offers.remove(place)
+    }
+
     fn appoint_watcher(&mut self, me: Option<&Sleeper>) {
         if let Some(me) = me.filter(|me| me.is_empty()) {
             self.watcher = Some(me.clone());
@@ -259,13 +290,16 @@ impl Schedule {
         }
     }
 
-    fn start(&mut self, Queued { offer, functions }: Queued, signals: &Signals) {
+    fn start(&mut self, Queued { offer, functions, .. }: Queued, signals: &Signals) {
         if !signals.claim(offer.seat) {
             return self.return_grants(&offer);
         }
-        let attempt = Arc::new(Attempt::new(&offer));
-        self.live
-            .insert(offer.ticket, Live { attempt: attempt.clone(), blocks: 0, requests: SmallVec::new() });
+        let habit = functions.as_ref().and_then(|functions| functions.habit(&offer));
+        let is_routine = habit.is_some_and(|habit| habit.count_call(&offer.spec.call.options));
+        let first_turn = habit.map(|habit| (habit.clone(), Instant::now()));
+        let attempt = Arc::new(Attempt::new(&offer, is_routine));
+        let live = Live { attempt: attempt.clone(), blocks: 0, requests: SmallVec::new(), first_turn };
+        self.live.insert(offer.ticket, live);
         self.unblocked.push(offer.ticket);
         let started = Box::new(Started { offer, functions, attempt });
         match self.idle.pop() {

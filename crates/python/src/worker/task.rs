@@ -12,6 +12,7 @@ use pyo3::types::{PyDict, PyInt, PyTuple};
 use smallvec::SmallVec;
 
 use super::attempts::Working;
+use super::habit::Habit;
 use super::{Attempt, Worker, die, output};
 use crate::function::RemoteFunction;
 use crate::pickling::{self, Pickled, Received};
@@ -21,11 +22,17 @@ use crate::{group, imported};
 pub struct Functions {
     blob: Blob,
     members: OnceLock<Vec<Py<RemoteFunction>>>,
+    habits: Vec<Arc<Habit>>,
 }
 
 impl Functions {
     pub fn new(blob: Blob) -> Arc<Self> {
-        Arc::new(Self { blob, members: OnceLock::new() })
+        let habits = blob.functions.iter().map(|_| Arc::default()).collect();
+        Arc::new(Self { blob, members: OnceLock::new(), habits })
+    }
+
+    pub fn habit(&self, offer: &Offer) -> Option<&Arc<Habit>> {
+        self.habits.get(offer.spec.call.function.index as usize)
     }
 
     fn get<'py>(&self, py: Python<'py>, worker: &Worker, index: u32) -> PyResult<Bound<'py, PyAny>> {
