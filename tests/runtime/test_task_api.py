@@ -4,6 +4,7 @@ import asyncio
 import copy
 import dataclasses
 import functools
+import gc
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 
@@ -44,6 +45,22 @@ def test_numpy_arrays_arrive_writable():
     array = hopstep.get(add.remote(numpy.arange(6.0).reshape(2, 3), 1))
     array += 1
     assert array.tolist() == [[2, 3, 4], [5, 6, 7]]
+
+
+@pytest.mark.parametrize("collects", [True, False])
+def test_a_long_value_loads_with_the_collector_off_and_leaves_it_as_it_was(collects, request):
+    class Call(tuple):
+        def __reduce__(self):
+            return self[0], self[1:]
+
+    request.addfinalizer(gc.enable)
+    (gc.enable if collects else gc.disable)()
+    padding = bytes(100_000)
+    assert hopstep.get(hopstep.put([Call([gc.isenabled]), padding])) == [False, padding]
+    assert gc.isenabled() == collects
+    with pytest.raises(ZeroDivisionError):
+        hopstep.get(hopstep.put([Call([divmod, 1, 0]), padding]))
+    assert gc.isenabled() == collects
 
 
 def test_a_top_level_ref_arrives_as_its_value_and_a_nested_one_as_a_ref():

@@ -96,6 +96,24 @@ fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {
     explained
 }
 
+/// While this lives, Python's cycle collector waits. It would walk a growing value again and again, and free nothing.
+pub struct Uncollected<'py>(Python<'py>);
+
+impl<'py> Uncollected<'py> {
+    /// For loading this many bytes of pickles. `None` if they are few, or if the collector is off already.
+    pub fn over(py: Python<'py>, bytes: usize) -> Option<Self> {
+        // SAFETY: Python's lock is held.
+        (bytes >= LONG_BYTES && unsafe { pyo3::ffi::PyGC_Disable() } == 1).then(|| Self(py))
+    }
+}
+
+impl Drop for Uncollected<'_> {
+    fn drop(&mut self) {
+        // SAFETY: `self.0` shows that Python's lock is held.
+        unsafe { pyo3::ffi::PyGC_Enable() };
+    }
+}
+
 /// A payload whose grants this process has taken over. They last while it does, or what it loaded.
 pub struct Received {
     bytes: Bytes,
@@ -111,6 +129,7 @@ impl Received {
     /// Unpickles it. This works once.
     pub fn load<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let bytes = std::mem::take(&mut self.bytes);
+        let _uncollected = Uncollected::over(py, bytes.len());
         let granted = |id| Some(self.refs.get(&ObjectId(TaskId::from_bytes(id)))?.bind(py).as_any().clone());
         if let Some(value) = hopstep_plain::read(py, &bytes, granted) {
             return Ok(value);

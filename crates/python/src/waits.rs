@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use crate::link::{Caller, Port, Slot};
-use crate::pickling::{self, Received};
+use crate::pickling::{self, Received, Uncollected};
 use crate::refs::ObjectRef;
 use crate::worker::attempts;
 use crate::{errors, options};
@@ -110,6 +110,7 @@ fn values<'py>(
 fn open<'py>(py: Python<'py>, caller: &Caller, outcomes: Vec<Outcome>) -> PyResult<Few<Bound<'py, PyAny>>> {
     #[cfg(feature = "debugger")]
     let _unseen = hopstep_tracer::unseen();
+    let _uncollected = Uncollected::over(py, outcomes.iter().map(Outcome::size).sum());
     // All grants are taken over first, so that an error in one value leaks none of the others'.
     let mut received = Few::with_capacity(outcomes.len());
     for outcome in outcomes {
