@@ -255,11 +255,18 @@ impl<H: Host> Runtime<H> {
         let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
         let old_owner = std::mem::replace(&mut attempt.owner, owner);
         let old_name = std::mem::replace(&mut attempt.known_as, known_as);
-        self.tickets.insert((owner, known_as.0), ticket);
         self.cancel_alarm(Alarm::Orphan(ticket));
+        // A cancellation that waits for the resume was the old owner's wish, and not the new one's.
+        if self.attempt_state(ticket).is_some_and(|state| state.cancelled) {
+            self.cancel_alarm(Alarm::Cancel(ticket));
+            self.unlist(ticket, old_owner, old_name.0);
+            let verdict = Verdict::Failed(Failure::Cancelled, cancelled(old_name.0));
+            self.send_verdict(old_owner, old_name, ticket, verdict);
+        }
+        self.tickets.insert((owner, known_as.0), ticket);
         self.change_attempt(ticket, |state| {
-            state.earlier_owners.extend((!state.orphan).then_some((old_owner, old_name)));
-            (state.orphan, state.unreported) = (false, true);
+            state.earlier_owners.extend((!state.orphan && !state.cancelled).then_some((old_owner, old_name)));
+            (state.orphan, state.cancelled, state.unreported) = (false, false, true);
         });
     }
 

@@ -41,6 +41,8 @@ pub(super) struct Begun {
     sought: Sought,
     /// An error if the owner has no task of the job left.
     at_owner: Result<()>,
+    /// Part of the job is on a machine that does not answer, and what lies below that was not reached.
+    pub has_gaps: bool,
 }
 
 impl Engine {
@@ -103,7 +105,7 @@ impl Engine {
         let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
             Err(ended @ Error::TaskFinished(_)) if needs_no_leave => {
-                then(engine, Ok(Begun { sought, at_owner: Err(ended) }))
+                then(engine, Ok(Begun { sought, at_owner: Err(ended), has_gaps: false }))
             }
             Err(error) => then(engine, Err(error)),
             Ok(owner) if job.client().is_some() && !owner.is_guest() => {
@@ -115,11 +117,12 @@ impl Engine {
                 let expect = Expect::Attached(job, Coverage::new([owner]));
                 engine.gather([owner], expect, ACK_WITHIN, move |engine, gathered| {
                     let sought = Sought { top: top_in(&gathered), ..sought };
+                    let has_gaps = hops_in(&gathered).any(|peer| engine.peers.is_lost(peer));
                     match engine.judge_attach(job, owner, gathered) {
                         Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
-                            then(engine, Ok(Begun { sought, at_owner: Err(ended) }))
+                            then(engine, Ok(Begun { sought, at_owner: Err(ended), has_gaps }))
                         }
-                        judged => then(engine, judged.map(|()| Begun { sought, at_owner: Ok(()) })),
+                        judged => then(engine, judged.map(|()| Begun { sought, at_owner: Ok(()), has_gaps })),
                     }
                 });
             }
@@ -129,7 +132,7 @@ impl Engine {
     /// A job lasts for as long as any of its tasks does, so the sweep can succeed where the owner had none.
     pub(super) fn finish_attach(
         &mut self,
-        Begun { sought, at_owner }: Begun,
+        Begun { sought, at_owner, .. }: Begun,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
         let job = sought.job;
@@ -190,6 +193,14 @@ fn refused(job: JobId, refusal: Refusal) -> Error {
             "job {job} is {user}'s, and attaching to others' jobs needs the oncall role"
         )),
     }
+}
+
+fn hops_in(gathered: &Gathered) -> impl Iterator<Item = PeerId> {
+    let next = gathered.answers.iter().flat_map(|(_, heard)| match heard {
+        Heard::Notice(Notice::Attached { next, .. }) => &next[..],
+        _ => &[],
+    });
+    next.map(|(peer, _)| *peer)
 }
 
 fn top_in(gathered: &Gathered) -> Option<Who> {

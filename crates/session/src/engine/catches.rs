@@ -117,7 +117,7 @@ impl Engine {
         self.attach_at_owner(job, Some(task), move |engine, begun| {
             let was_full = engine.catches.has(id) && !engine.catches.has_room(id);
             let still_waits = engine.catches.reserved.remove(&key).flatten().is_some();
-            let take = begun.is_ok() && still_waits && engine.catches.has(id);
+            let take = begun.as_ref().is_ok_and(|it| !it.has_gaps) && still_waits && engine.catches.has(id);
             engine.command(from, Command::Take { ticket, take });
             if take {
                 engine.note_taken(from, id, job, task);

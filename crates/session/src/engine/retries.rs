@@ -9,6 +9,7 @@ use hopstep_protocol::debug::{AttemptAt, Command, Fate, Place, Survivor, Who};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Engine;
+use super::steps::Step;
 use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED};
 use crate::{EventKind, Stop};
 
@@ -144,7 +145,9 @@ impl Engine {
 
         let now = self.now;
         let lately = self.retries.lately.iter().filter(|(resumed, _)| now <= *resumed + LATELY_PAUSED);
-        let stops = lately.map(|(_, stop)| (stop, false)).chain(self.stops.held().map(|stop| (stop, true)));
+        // A task in a long step is about to pause again.
+        let moving = lately.map(|(_, stop)| stop).chain(self.steps.values().filter_map(Step::origin));
+        let stops = moving.map(|stop| (stop, false)).chain(self.stops.held().map(|stop| (stop, true)));
         let mut spared = Vec::new();
         for (stop, paused) in stops.filter(|(stop, _)| !self.peers.is_evicted(stop.at().peer)) {
             // An heir may not know the place yet, and an adopter knows another id.

@@ -72,6 +72,11 @@ impl Step {
         }
     }
 
+    /// The stop that it began at, unless it has gone on to follow a result.
+    pub fn origin(&self) -> Option<&Arc<Stop>> {
+        self.from.as_ref().filter(|_| self.followed.is_none()).map(|(stop, _)| stop)
+    }
+
     fn stop(&self) -> Option<&Stop> {
         self.from.as_ref().map(|(stop, _)| &**stop)
     }

@@ -269,3 +269,24 @@ fn a_question_that_outlasts_the_debuggers_own_freeze_is_not_blamed_on_the_worker
     bench.engine.on_peer_lost(N1);
     assert!(bench.sent().iter().any(|(_, command)| matches!(command, Command::End)));
 }
+
+#[test]
+fn a_match_is_not_taken_while_part_of_its_job_is_on_a_silent_machine() {
+    let mut bench = matched_on(&[N1]);
+    bench.quiet(N2, true);
+    bench.tell(JOB.client().unwrap(), Notice::Attached { job: JOB, task: None, next: vec![(N2, JOB.0)] });
+    assert_eq!(takes(&mut bench), [(N1, false)]);
+}
+
+#[test]
+fn a_task_in_a_long_step_is_offered_for_adoption() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1), who(2, N2)]);
+    bench.step(&stop, Motion::Next);
+    bench.tell(N2, Notice::Resumed(StopId { ticket: who(2, N2).at.ticket, serial: 1 }));
+    bench.pass(600 * SECOND);
+    let (Who { task, place, .. }, why) = (who(1, N1), String::new());
+    bench.tell(N3, Notice::Retrying { task, place, failed: 1, on: Some(N1), fate: Fate::Lost, why });
+    let names_it = |command: &Command| matches!(command, Command::Configure(it) if it.survivors.len() == 1);
+    assert!(bench.sent().iter().any(|(_, command)| names_it(command)));
+}

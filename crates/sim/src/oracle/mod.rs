@@ -313,7 +313,8 @@ impl Oracle {
         let mut line = heirs.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
         let was_severed = line.any(|at| *at >= launch.at);
         let was_adopted = self.has_had_faults() && self.counts.contains_key("paused tasks adopted");
-        (was_severed || was_adopted && self.is_repeated(launch))
+        (was_severed
+            || was_adopted && self.launches.values().filter(|it| it.script == launch.script).count() > 1)
             && passed_on.any(|it| things[*it].maker == launch.script)
     }
 

@@ -6,7 +6,7 @@ use hopstep_protocol::debug::{
     AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Pace, Paused, Progress, Reason,
     SessionRoute, StepId, StopId, ToTracer,
 };
-use hopstep_protocol::peer::{Message, Run, Verdict};
+use hopstep_protocol::peer::{Abort, Message, Run, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Blob, Call, JobId, Member, Mint, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -31,17 +31,18 @@ impl Scene {
         Self { node, owner: CLIENT, tasks: Mint::new(CLIENT, WorkerId::CLIENT) }
     }
 
-    fn send_a_marked_task(&mut self) {
+    fn send_a_marked_task(&mut self, adopt: Option<Ticket>) {
         let task = self.tasks.task(1);
         let spec = Spec { call: call(task), job: JobId(task), depth: 0 }.into();
-        let marker = Some(Box::new(Marker::new(SessionRoute { session: SESSION, via: NODE })));
+        let marker =
+            Some(Box::new(Marker { adopt, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) }));
         let run = Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: Vec::new(), marker };
         self.node.on_message(self.owner, Message::Run(run));
     }
 
     /// Starts a marked task, which pauses at once.
     fn pause_a_task(&mut self) -> (WorkerId, StopId) {
-        self.send_a_marked_task();
+        self.send_a_marked_task(None);
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
         let (worker, ticket) = self.offered();
         self.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
@@ -169,7 +170,7 @@ fn marked_work_is_not_unmarked_on_the_judgement_of_a_node_with_no_lease() {
     for is_told_by_the_owner in [false, true] {
         let mut scene = Scene::new();
         scene.node.host.has_lease = false;
-        scene.send_a_marked_task();
+        scene.send_a_marked_task(None);
         scene.node.on_peer_lost(SESSION);
         assert!(!scene.offers_a_task_by(60));
         if is_told_by_the_owner {
@@ -267,4 +268,21 @@ fn a_child_that_loses_a_ref_twice_has_its_parent_retried() {
     }
     let last = scene.node.host.sent.iter().rfind(|(_, message)| matches!(message, Message::Done { .. }));
     assert!(matches!(last, Some((_, Message::Done { verdict: Verdict::LostRef, .. }))), "{last:?}");
+}
+
+#[test]
+fn an_adopter_gets_the_result_of_a_task_that_its_old_owner_had_cancelled() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    let task = Mint::new(CLIENT, WorkerId::CLIENT).task(1);
+    scene.node.on_message(CLIENT, Message::Abort { task, why: Abort::Cancelled });
+    scene.owner = PeerId::node(2);
+    scene.send_a_marked_task(Some(stop.ticket));
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    scene.returns(worker, stop.ticket);
+    let verdicts = scene.node.host.sent.iter().filter_map(|(to, message)| match message {
+        Message::Done { verdict, .. } => Some((*to, matches!(verdict, Verdict::Returned(_)))),
+        _ => None,
+    });
+    assert_eq!(verdicts.collect::<Vec<_>>(), [(CLIENT, false), (scene.owner, true)]);
 }
