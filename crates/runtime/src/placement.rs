@@ -110,6 +110,11 @@ impl<H: Host> Runtime<H> {
         if fits(1) {
             return Choice::NoRoom;
         }
+        // An idle neighbour is as good as any node, and saves looking at them all.
+        let is_idle = |peer: &&PeerId| fits(self.peers.live[peer].slots) && self.pressure(**peer) == 0;
+        if let Some(&node) = self.peers.neighbours.iter().find(is_idle) {
+            return Choice::Node(node);
+        }
         let large = self.peers.live.iter().filter(|(_, node)| fits(node.slots));
         let best = large.min_by_key(|(peer, node)| (node.quiet, self.pressure(**peer)));
         best.map_or_else(

@@ -138,3 +138,29 @@ fn an_arbiter_that_was_out_of_touch_hears_that_its_result_may_have_been_read() {
     let is_claim = |debug: &Debug| matches!(debug, Debug::Agent(AgentMessage::Claim { .. }));
     assert!(matches!(&scene.client.host.sent[..], [(MAKER, Message::Debug(debug))] if is_claim(debug)));
 }
+
+#[test]
+fn a_task_for_two_cpus_goes_to_a_neighbour_while_one_is_idle() {
+    let Scene { mut client, .. } = Scene::new();
+    for index in 10..5000 {
+        client.on_member(&Member {
+            name: index.to_string(),
+            peer: PeerId::node(index),
+            slots: 2,
+            ..the_node()
+        });
+    }
+    let mut mint = Mint::new(CLIENT, WorkerId(1));
+    for milli_cpus in [2000].into_iter().chain([1000; 1000]) {
+        let mut call = call(mint.task(1));
+        call.options.milli_cpus = milli_cpus;
+        client.on_worker(
+            WorkerId::CLIENT,
+            FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug: None }),
+        );
+        client.settle();
+    }
+    let mut runs = client.host.sent.iter().filter(|(_, message)| matches!(message, Message::Run(_)));
+    let (first, _) = runs.next().expect("the large task is placed");
+    assert!(runs.any(|(node, _)| node == first));
+}
