@@ -22,7 +22,7 @@ The end-to-end test for this promise has no `finally` in its task.
 |---|---|
 | Kill the worker | Not built. It takes paused neighbours with it. |
 | Never wake a discarded thread | Not built. It needs a new state in the tracer, and the thread keeps its locks for ever. |
-| Send `Discard` through the fence like a move | Not enough: the session's word opens the fence, and that word is worth nothing for an attempt that it has just replaced. |
+| Send `Discard` through the fence like a move | Not built. The session's word opens the fence, and that word is worth nothing for an attempt that it has just replaced. |
 | **`Discard` needs a lease** (18fbb08) | Chosen. An evicted node never gets one. Other threads still move on the session's word, but the session's end waits too, as it would wake the thread. |
 
 A node that was never evicted still runs those blocks, as it does for any abandoned attempt.

@@ -95,7 +95,9 @@ def test_a_paused_task_outlives_its_parent_grandparent_and_gateway(s, cluster, l
     assert_no_stop(s, 7)
 
     assert stop.eval("x") == "4"
-    listed = [(task.task_id, task.depth) for task in s.tasks(stop.job_id) if task.function == "noted"]
+    listed = [
+        (task.task_id, task.depth) for task in s.tasks(stop.job_id) if task.function == "noted"
+    ]
     assert listed == [(stop.task_id, 2)]
     reader = stop.follow()
     assert reader.function == "relay"
