@@ -14,13 +14,16 @@ import sys
 import threading
 from collections.abc import Callable, Mapping
 from types import CodeType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import cloudpickle
 
 from hopstep._watch import Unwatchable, Watch, is_machinery
 
 _MAX_KNOWN_CLASSES = 256
+_PROTOCOL = 5
+
+_File = TypeVar("_File")
 
 
 def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[object, ...]]:
@@ -48,35 +51,43 @@ _by_identity: dict[str, _Known] = {}
 _last_loader: int | None = None
 
 
-class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: object, protocol: int) -> None:
+class _Entangled(Exception):
+    """A function follows a class that is in a pickle of its own."""
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, file: object, packs_classes: bool) -> None:
         # It is asked about every object, and cloudpickle's own ChainMap answers in Python.
         self.dispatch_table = copyreg.dispatch_table | _REDUCERS
-        self._has_function = False
-        super().__init__(file, protocol)
+        self._packs_classes, self._has_packed = packs_classes, False
+        super().__init__(file, _PROTOCOL)
 
     def reducer_override(self, value: Any) -> Any:
         if not issubclass(type(value), (type, FunctionType)) or value is _restore_class:
             return NotImplemented
         if isinstance(value, FunctionType):
             reduced = super().reducer_override(value)
-            self._has_function |= reduced is not NotImplemented
+            if reduced is not NotImplemented:
+                # It shares its globals and its identity only with what is in the same pickle.
+                if self._has_packed:
+                    raise _Entangled
+                self._packs_classes = False
             return reduced
-        # A function shares its globals only with the methods that are in the same pickle.
-        if self._has_function:
+        if not self._packs_classes:
             return super().reducer_override(value)
         known = _unchanged(value)
         if known is None:
             reduced = super().reducer_override(value)
             if not _is_by_value(reduced) or (known := _learn(value, ())) is None:
                 return reduced
+        self._has_packed = True
         return _restore_class, known.packed
 
 
-class _ClassPickler(Pickler):
+class _ClassPickler(_Pickler):
     def __init__(self, file: object, others: Mapping[type, _Known]) -> None:
-        super().__init__(file, 5)
-        self._others, self._has_function = others, True
+        super().__init__(file, packs_classes=False)
+        self._others = others
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, type) and value in self._others:
@@ -160,7 +171,15 @@ def _restore_class(identity: str, name: str, pickled: bytes) -> type:
     return cls
 
 
+def dump(value: object, new_file: Callable[[], _File]) -> _File:
+    try:
+        _Pickler(file := new_file(), packs_classes=True).dump(value)
+        return file
+    except _Entangled:
+        pass
+    _Pickler(file := new_file(), packs_classes=False).dump(value)
+    return file
+
+
 def dumps(value: object) -> bytes:
-    file = io.BytesIO()
-    Pickler(file, protocol=5).dump(value)
-    return file.getvalue()
+    return dump(value, io.BytesIO).getvalue()

@@ -9,6 +9,7 @@ import dis
 import enum
 import functools
 import gc
+import itertools
 import operator
 import sys
 import types
@@ -18,10 +19,12 @@ from typing import Any
 
 _CONSTANTS = (
     *(type(None), type(...), bool, int, float, complex, str, bytes, range),
-    *(types.BuiltinFunctionType, types.WrapperDescriptorType, types.MethodDescriptorType),
+    *(types.WrapperDescriptorType, types.MethodDescriptorType),
     *(types.GetSetDescriptorType, types.MemberDescriptorType),
 )
-_MODULES_OF_CONSTANTS = {"_abc", "datetime", "decimal", "logging", "pathlib", "re"}
+_MODULES_OF_CONSTANTS = {"_abc", "datetime", "pathlib"}
+# Named, so that their modules need not be imported. A logger goes by its name.
+_OTHER_CONSTANTS = {"decimal.Decimal", "logging.Logger", "logging.RootLogger", "re.Pattern"}
 _HOLDERS = (property, classmethod, staticmethod, types.MappingProxyType, types.CellType)
 _TUPLE_FIELD = type(vars(typing.NamedTuple("Pair", [("left", int)]))["left"])
 
@@ -56,6 +59,8 @@ class Watch:
         self._goes_by_name, self._watch_of = goes_by_name, watch_of
         self._seen = {id(cls): cls}
         self._holders: list[object] = [cls, *gc.get_referents(vars(cls))]
+        # The collector does not list a dict's keys if all are strings.
+        self._keyed: list[Iterable[object]] = [vars(cls)]
         self._namespaces: list[dict[str, object]] = []
         self._names: list[str] = []
         self._visit_all((type(cls), *cls.__bases__))
@@ -72,6 +77,7 @@ class Watch:
 
     def _look(self) -> list[object]:
         held = gc.get_referents(*self._holders)
+        held += itertools.chain.from_iterable(self._keyed)
         # A global that is missing stands for itself.
         held += map(dict.get, self._namespaces, self._names, self._names)
         return held
@@ -97,20 +103,28 @@ class Watch:
         if issubclass(kind, (type, types.FunctionType, types.ModuleType)):
             if not self._goes_by_name(part):
                 self._visit_definition(part)
+        elif kind is types.BuiltinFunctionType:
+            # A method such as `table.get` takes its object along.
+            if not isinstance(part.__self__, types.ModuleType):
+                self._visit(part.__self__, in_machinery=False)
         elif kind in (dict, list, set, *_HOLDERS) or module == "dataclasses":
             self._holders.append(part)
+            self._keyed += [part] if kind is dict and part else []
             self._visit_all(gc.get_referents(part), in_machinery=True)
         elif issubclass(kind, enum.Enum):
             self._visit_all((kind, part.value))
         elif kind in (types.GenericAlias, types.UnionType) or module in ("typing", "annotationlib"):
             self._visit_all((typing.get_origin(part), *typing.get_args(part)), in_machinery=True)
-        elif module not in _MODULES_OF_CONSTANTS:
+        elif not (
+            module in _MODULES_OF_CONSTANTS or f"{module}.{kind.__name__}" in _OTHER_CONSTANTS
+        ):
             raise Unwatchable
 
     def _visit_definition(self, part: object) -> None:
         if isinstance(part, type):
             other = self._watch_of(part)
             self._holders += other._holders
+            self._keyed += other._keyed
             self._namespaces += other._namespaces
             self._names += other._names
         elif isinstance(part, types.FunctionType):

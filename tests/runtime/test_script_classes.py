@@ -74,7 +74,7 @@ def test_usual_classes_go_there_and_back(cluster):
 
 
 CHANGES = """
-    import functools, hopstep
+    import hopstep
 
     RATE = 1
 
@@ -128,6 +128,70 @@ CHANGES = """
 
 def test_every_change_to_a_class_reaches_the_next_task(shared_cluster, write_script):
     run_script(write_script(CHANGES), cluster=shared_cluster)
+
+
+@pytest.mark.parametrize(
+    ("held", "read", "change"),
+    [
+        ("{'km': 1}.get", "self.HELD('km')", "Leg.HELD.__self__['km'] = 2"),
+        ("decimal.Context(3)", "self.HELD.divide(1, 3)", "Leg.HELD.prec = 6"),
+        ("True", "hasattr(self, 'KEPT')", "del Leg.HELD; Leg.KEPT = True"),
+    ],
+)
+def test_a_change_that_is_hard_to_see_is_seen(held, read, change, shared_cluster, write_script):
+    script = f"""
+        import decimal, hopstep
+
+        class Leg:
+            def price(self):
+                return {read}
+
+        price = hopstep.remote(lambda leg: leg.price())
+        # Pickling adds an attribute, and ours must be the last.
+        hopstep.put(Leg())
+        Leg.HELD = {held}
+        before = [hopstep.get(price.remote(Leg())) for _ in range(3)]
+        {change}
+        assert hopstep.get(price.remote(Leg())) == Leg().price() not in before
+    """
+    run_script(write_script(script), cluster=shared_cluster)
+
+
+SHARING = """
+    import dataclasses, hopstep
+
+    COUNT = 0
+
+    def bump():
+        global COUNT
+        COUNT += 1
+
+    def flat():
+        return 1
+
+    @dataclasses.dataclass
+    class Fare:
+        rule: object = flat
+
+        def is_flat(self):
+            return self.rule is flat
+
+    class Reader:
+        def read(self):
+            return COUNT
+
+    @hopstep.remote
+    def check(fare, reader, refs, bump):
+        bump()
+        return fare.is_flat(), reader.read(), hopstep.get(refs)
+
+    for _ in range(3):
+        assert hopstep.get(check.remote(Fare(), Reader(), [hopstep.put(7)], bump)) == (True, 1, [7])
+"""
+
+
+def test_a_function_that_follows_a_class_shares_with_its_methods(shared_cluster, write_script):
+    run_script(write_script(SHARING), cluster=shared_cluster)
 
 
 def test_a_task_that_changes_a_class_does_not_change_the_next_tasks(make_cluster):
