@@ -86,8 +86,8 @@ def start_elsewhere(d, how, **when):
     d.task_row(d.during, task="a copy", mark="start", node="n3")
 
 
-def time_out_behind(d, node):
-    d.fault("freeze", node, after=-0.5)
+def time_out_behind(d, node, how="freeze"):
+    d.fault(how, node, after=-0.5)
     d.add("timeout", d.during, role="client")
 
 
@@ -128,6 +128,12 @@ def lose_a_race(d, *fault, **when):
         d.fault(*fault, **when)
 
 
+def lose_a_race_that_began_after_the_fault(d):
+    lose_a_race(d, "freeze", "n2", lasts=2)
+    d.task_row(d.during + 0.2, label="a race", role="fast", mark="start", task="fast", node="n2")
+    d.task_row(d.during + 2.2, label="a race", role="slow", mark="line", task="slow", node="n1")
+
+
 DOCTORINGS = {
     "every_answer_is_right": [
         lambda d: replace(d.back("get"), 0, -1),
@@ -140,6 +146,7 @@ DOCTORINGS = {
         lambda d: lose_a_race(d, "kill", "n0"),
         lambda d: lose_a_race(d, "freeze", "n0", after=2.5),
         lambda d: lose_a_race(d, "kill", "n2", after=7),
+        lose_a_race_that_began_after_the_fault,
         lambda d: lose_a_race(d, "stall", "n2"),
         lambda d: lose_a_race(d, "link", "n2", "n1"),
     ],
@@ -180,6 +187,7 @@ DOCTORINGS = {
         lambda d: d.task_row(d.during, mark="line"),
         lambda d: copy_after(d, "kill", "n0"),
         lambda d: copy_after(d, "freeze", d.pause.actor, whom="engineer"),
+        lambda d: copy_after(d, "kill", d.pause.node, after=-9.5),
         copy_in_a_job_that_was_retried_before,
         lambda d: start_elsewhere(d, "freeze"),
         lambda d: start_elsewhere(d, "kill", after=-1),
@@ -188,6 +196,7 @@ DOCTORINGS = {
         lambda d: d.add("timeout", d.during, role="client"),
         lambda d: d.task_row(d.during, role="route", mark="timeout"),
         lambda d: time_out_behind(d, "n3"),
+        lambda d: time_out_behind(d, "n5", "kill"),
         lambda d: restart_after_killing(d, "n3"),
     ],
     "cancelling_waits_for_the_resume": [

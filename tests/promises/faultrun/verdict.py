@@ -61,7 +61,7 @@ def _expired(history: History, label: str, at: float) -> bool:
 
 def _safe_until(history: History, pause: Pause) -> float:
     """When the pause ended, or its own machine was harmed, or its session may have expired."""
-    harms = history.harms(pause.begun - RESEND, pause.ended, [pause.node])
+    harms = history.harms(pause.begun, pause.ended, [pause.node])
     absences = history.absences(history.visit(pause.label).at, pause.ended, pause.actor)
     return min(
         [
@@ -74,17 +74,22 @@ def _safe_until(history: History, pause: Pause) -> float:
 
 def _is_decided_by_a_fault(history: History, label: str, decided: float) -> bool:
     """Whether a fault delayed the fast task or its news, as it would have done undebugged."""
-    judge, fast = history.machines(label, "race"), history.machines(label, "fast")
-    starts = [row.at for row in history.of("task", label) if row.role == "race"]
+    last = {(row.role, row.mark): row for row in history.of("task", label) if row.at < decided}
+    race, start, slow_end = map(last.get, [("race", "start"), ("fast", "start"), ("slow", "line")])
+    # If it started in good time, only what came after that counts.
+    prompt = start and slow_end and start.at + IN_FLIGHT < slow_end.at
+    judge = history.machines(label, "race")
+    fast = {start.node} if prompt else history.machines(label, "fast")
     for fault in history.harms(history.visit(label).at, decided, judge | fast):
+        if prompt and fault.undone + (0 if fault.how == "freeze" else RESEND) < start.at:
+            continue
         hits_judge, hits_fast = judge.intersection(fault.names), fast.intersection(fault.names)
         # Killing the judge only starts the race again, and a later fault finds it over.
-        in_time = fault.how not in KILLS and fault.begun < max(starts, default=math.inf) + RACE
-        if (
-            (hits_judge and hits_fast and in_time)
-            if fault.how == "link"
-            else (hits_fast or in_time)
-        ):
+        in_time = fault.how not in KILLS and (not race or fault.begun < race.at + RACE)
+        if fault.how == "link":
+            if hits_judge and hits_fast and in_time:
+                return True
+        elif hits_fast or in_time:
             return True
     return False
 
@@ -250,12 +255,12 @@ def a_paused_task_stands_still_and_is_not_copied(history):
 
 def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
     """Whether a fault kept news of the pause from a caller. It would keep the result away too."""
-    way = history.machines(pause.label, "route", "leg") | {pause.node}
-    faults = []
+    span = pause.begun - RESEND, pause.begun
+    faults = history.harms(*span, history.machines(pause.label, "route", "leg"))
     if timeout.role == "client":
-        way |= history.gateways(pause.label, timeout.at)
-        faults = history.absences(pause.begun - RESEND, pause.begun, pause.actor)
-    faults += history.harms(pause.begun - RESEND, pause.begun, way)
+        # A client leaves a gateway that was killed at once.
+        gateways = history.harms(*span, history.gateways(pause.label, timeout.at))
+        faults += [f for f in gateways if f.how not in KILLS] + history.absences(*span, pause.actor)
     return any(timeout.at < fault.at + RESEND for fault in faults)
 
 
@@ -279,7 +284,8 @@ def cancelling_waits_for_the_resume(history):
         for cancel in (call for call in calls if call.op == "cancel"):
             yield from (c for c in calls if c.op == "get" and cancel.at < c.ended < until)
             told = any(row.event == "cancel_waits" for row in history.of("event", pause.label))
-            if cancel.at + BOUND < until and not told:
+            away = history.absences(cancel.at, cancel.at + BOUND, pause.actor)
+            if cancel.at + BOUND < until and not told and not away:
                 yield cancel
 
 
