@@ -2,7 +2,6 @@
 
 import contextvars  # noqa: F401
 import gc
-import os
 import sys
 import threading
 from collections.abc import Callable
@@ -42,8 +41,6 @@ def _prepare_worker() -> None:
 
 
 def main() -> None:
-    # A task has one slot, and numeric libraries would start a thread for each core in each worker.
-    os.environ.setdefault("OMP_NUM_THREADS", "1")
     _importer.install()
     _preload.install()
     _cores.install()

@@ -132,3 +132,9 @@ def test_a_tasks_own_choice_of_core_stands():
         return kept
 
     assert all(when_tied(chooses))
+
+
+def test_numeric_libraries_get_one_thread_unless_the_node_says_otherwise():
+    names = ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"]
+    seen = hopstep.get(hopstep.remote(lambda: [os.environ[name] for name in names]).remote())
+    assert seen == [os.environ.get(name, "1") for name in names]
