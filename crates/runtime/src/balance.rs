@@ -19,6 +19,8 @@ pub const FULL: u64 = 256;
 const QUEUE_PER_SLOT: u32 = 64;
 /// A report counts half as much after each of these, or a node once busy would never be tried again.
 const HALF_LIFE: Duration = Duration::from_millis(20);
+/// An unreported task counts once for each `HALF_LIFE` of the node's silence, up to this. The node may be frozen.
+const MOST_WEIGHT: u64 = 8;
 /// A task that has queued for this long is worth two more messages.
 const PATIENCE: Duration = Duration::from_millis(2);
 /// How many more neighbours hear of our queue at each look.
@@ -30,6 +32,8 @@ struct Link {
     heard: Load,
     heard_at: Duration,
     sent: u32,
+    /// When it was sent the first task that it has yet to report.
+    owes_since: Duration,
     /// Our last report, and how many tasks it has sent us.
     told: Load,
     received: u32,
@@ -66,8 +70,11 @@ impl Balance {
         }
     }
 
-    pub fn note_sent(&mut self, to: PeerId) {
+    pub fn note_sent(&mut self, to: PeerId, now: Duration) {
         let link = self.links.entry(to).or_default();
+        if link.unreported() == 0 {
+            link.owes_since = now;
+        }
         link.sent = link.sent.wrapping_add(1);
     }
 
@@ -124,7 +131,9 @@ impl<H: Host> Runtime<H> {
         let Some(link) = self.balance.links.get(&peer) else { return 0 };
         let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
         let reported = (u64::from(link.heard.runnable) * FULL) >> halvings.min(63);
-        (reported + u64::from(link.unreported()) * FULL) / u64::from(self.slots_of(peer).max(1))
+        let silent = (self.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
+        let weight = (silent as u64).clamp(1, MOST_WEIGHT);
+        (reported + u64::from(link.unreported()) * weight * FULL) / u64::from(self.slots_of(peer).max(1))
     }
 
     /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.

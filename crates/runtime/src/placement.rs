@@ -175,7 +175,7 @@ impl<H: Host> Runtime<H> {
             }
         }
         run.loans = lent.into_iter().map(|id| self.lend(node, id)).collect();
-        self.balance.note_sent(node);
+        self.balance.note_sent(node, self.now);
         #[cfg(feature = "debugger")]
         if run.marker.is_some() {
             self.marked_task_sent(task, node);
