@@ -29,7 +29,18 @@ impl<H: Host> Runtime<H> {
         // The top-level task may have ended while the refs in its result are still awaited.
         let top = self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).unwrap_or(&marker);
         self.save_marker(job.0, Some((top.route, top.passive)));
-        self.notify(session, Notice::Attached { job, task: None, next });
+        let report = Notice::Attached { job, task: None, next };
+        // Until the marker is saved, the job's next owner would run it unmarked.
+        match self.saved.running_mut(job) {
+            Some(_) => self.agent.unsaved_attaches.push((job, session, report)),
+            None => self.notify(session, report),
+        }
+    }
+
+    pub(super) fn report_saved_attaches(&mut self, job: JobId) {
+        let saved: Vec<_> =
+            self.agent.unsaved_attaches.extract_if(.., |(its_job, ..)| *its_job == job).collect();
+        saved.into_iter().for_each(|(_, session, report)| self.notify(session, report));
     }
 
     fn refuse_attach(&mut self, session: PeerId, job: JobId, tops: &[TaskId]) -> Option<Refusal> {

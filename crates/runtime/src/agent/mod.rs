@@ -67,6 +67,8 @@ pub struct Agent {
     recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
+    /// What each session is to be told once the control group has its marker for a job.
+    unsaved_attaches: Vec<(JobId, PeerId, Notice)>,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
     /// The jobs that were swept for lately.

@@ -117,6 +117,7 @@ impl Engine {
                 let expect = Expect::Attached(job, Coverage::new([owner]));
                 engine.gather([owner], expect, ACK_WITHIN, move |engine, gathered| {
                     let sought = Sought { top: top_in(&gathered), ..sought };
+                    sought.top.iter().for_each(|top| engine.retries.note_earlier_attempts(top));
                     let has_gaps = hops_in(&gathered).any(|peer| engine.peers.is_lost(peer));
                     match engine.judge_attach(job, owner, gathered) {
                         Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
@@ -171,11 +172,13 @@ impl Engine {
     }
 
     fn judge_attach(&self, job: JobId, owner: PeerId, mut gathered: Gathered) -> Result<()> {
+        let is_owners = |heard: &Heard| matches!(heard, Heard::Notice(Notice::Attached { task: None, .. }));
+        let has_reported = gathered.answers.iter().any(|(_, heard)| is_owners(heard));
         match gathered.answers.pop() {
             Some((_, Heard::Notice(Notice::AttachRefused(_, refusal)))) => Err(refused(job, refusal)),
             // A hop that never reported is on a lost machine, and its retry carries the marker.
-            Some(_) => Ok(()),
-            None => Err(Error::MachineLost(format!(
+            _ if has_reported => Ok(()),
+            _ => Err(Error::MachineLost(format!(
                 "{}, which owns job {job}, does not answer",
                 self.peers.title(owner)
             ))),

@@ -59,6 +59,13 @@ impl Retries {
         all.into_iter().map(|surviving| surviving.survivor.clone()).collect()
     }
 
+    /// A saved job's next owner counts only its takeovers, and not the retries from before an attach.
+    pub fn note_earlier_attempts(&mut self, top: &Who) {
+        if top.attempt > 1 {
+            self.superseded.entry(top.task).or_insert((top.attempt - 1, Fate::Ended));
+        }
+    }
+
     pub fn note_change(&mut self) {
         self.changed = true;
     }
@@ -249,9 +256,17 @@ impl Engine {
     }
 
     pub(super) fn on_not_adopted(&mut self, place: Place) {
-        let orphans = self
-            .retries
-            .drop_survivors(|it| !it.is_adopted && it.survivor.path.iter().any(|hop| hop.0 == place));
+        let is_missed = |it: &Surviving| !it.is_adopted && it.survivor.path.iter().any(|hop| hop.0 == place);
+        // If two ancestors are being retried, the nearer has spoken, and the other may yet launch the task.
+        let missed = self.retries.survivors.values().filter(|it| is_missed(it));
+        let nearest = missed.min_by_key(|it| it.survivor.path.iter().position(|hop| hop.0 == place));
+        let nearest = nearest.map(|it| it.survivor.path[0].0);
+        let mut orphans =
+            self.retries.drop_survivors(|it| is_missed(it) && Some(it.survivor.path[0].0) == nearest);
+        for orphan in &mut orphans {
+            orphan.noticed &=
+                !self.retries.survivors.values().any(|it| is_missed(it) && it.stop.at() == orphan.stop.at());
+        }
         // The user may go on stepping an orphan, so its next pauses must still be shown.
         self.retries.adopted.extend(
             orphans

@@ -105,3 +105,30 @@ fn a_survivor_that_is_not_launched_again_is_an_orphan_that_can_still_be_stepped(
     bench.tell(N3, paused(&chain, 2, Reason::Step, Some(step)));
     assert!(matches!(bench.reply(call), Some(Ok(_))));
 }
+
+#[test]
+fn a_task_that_one_retried_ancestor_does_not_launch_is_kept_for_the_other() {
+    let mut bench = Bench::new();
+    bench.stop_at(&[who(1, N1), who(2, N1), who(3, N2)]);
+    for Who { task, place, .. } in [who(2, N1), who(1, N1)] {
+        let why = String::new();
+        bench.tell(N3, Notice::Retrying { task, place, failed: 1, on: Some(N1), fate: Fate::Ended, why });
+    }
+    bench.tell(N1, Notice::NotAdopted(who(3, N2).place));
+    assert!(!bench.events().contains(&EventKind::Orphaned));
+    bench.tell(N1, Notice::NotAdopted(who(3, N2).place));
+    assert!(bench.events().contains(&EventKind::Orphaned));
+}
+
+#[test]
+fn a_new_owner_replaces_the_attempt_that_an_attach_found() {
+    let mut bench = Bench::new();
+    let (client, top) = (JOB.client().unwrap(), Who { task: JOB.0, attempt: 3, ..who(1, N1) });
+    bench.tell(client, Notice::Subscribe);
+    bench.ask(hopstep_session::Request::Attach(JOB));
+    bench.tell(N1, Notice::Top(top.clone()));
+    bench.tell(client, Notice::Attached { job: JOB, task: None, next: Vec::new() });
+    let (Who { task, place, .. }, why) = (top, String::new());
+    bench.tell(N3, Notice::Retrying { task, place, failed: 1, on: None, fate: Fate::Ownerless, why });
+    assert!(bench.sent().iter().any(|(_, command)| matches!(command, Command::Retry(_, 3))));
+}

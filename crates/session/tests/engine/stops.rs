@@ -290,3 +290,13 @@ fn a_task_in_a_long_step_is_offered_for_adoption() {
     let names_it = |command: &Command| matches!(command, Command::Configure(it) if it.survivors.len() == 1);
     assert!(bench.sent().iter().any(|(_, command)| names_it(command)));
 }
+
+#[test]
+fn an_attach_fails_unless_the_jobs_owner_reports() {
+    let mut bench = Bench::new();
+    bench.tell(JOB.client().unwrap(), Notice::Subscribe);
+    let call = bench.ask(Request::Attach(JOB));
+    bench.tell(N1, Notice::Attached { job: JOB, task: Some(JOB.0), next: Vec::new() });
+    bench.pass(4 * SECOND);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}

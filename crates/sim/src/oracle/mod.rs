@@ -312,7 +312,7 @@ impl Oracle {
         let heirs = self.ancestry(launch.by).map(|above| above.by);
         let mut line = heirs.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
         let was_severed = line.any(|at| *at >= launch.at);
-        let was_adopted = self.has_had_faults() && self.counts.contains_key("paused tasks adopted");
+        let was_adopted = self.has_had_faults() && !self.pauses.touched.is_empty();
         (was_severed
             || was_adopted && self.launches.values().filter(|it| it.script == launch.script).count() > 1)
             && passed_on.any(|it| things[*it].maker == launch.script)

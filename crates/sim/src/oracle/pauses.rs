@@ -16,6 +16,7 @@ const HEARD_WITHIN: Duration = Duration::from_secs(1);
 pub struct Pauses {
     /// Every script that has ever paused or matched a catch.
     pub touched: BTreeSet<ScriptId>,
+    paused: BTreeSet<RunId>,
     /// The jobs that an attach has reached, asked for or not, and when a session has heard of a retry.
     reached: BTreeSet<TaskId>,
     retries: Vec<Duration>,
@@ -59,10 +60,12 @@ impl Oracle {
         let run = &mut self.runs[id];
         run.refs = refs.to_vec();
         self.pauses.touched.insert(run.script);
+        self.pauses.paused.insert(id);
     }
 
     pub fn note_resumed(&mut self, run: RunId) {
         self.runs[run].seen_by = None;
+        self.pauses.paused.remove(&run);
     }
 
     pub fn note_request(&mut self, session: PeerId, request: &Request) {
@@ -81,10 +84,12 @@ impl Oracle {
         match update {
             Update::Stopped(stop) => {
                 self.count("stops shown");
+                // A stop that comes back with its machine may have a `Move` behind it.
+                let is_paused = self.pauses.paused.contains(&run_of(stop));
                 let run = &mut self.runs[run_of(stop)];
                 run.first_shown.get_or_insert(self.now);
                 (run.shown, run.seen_by) =
-                    (Some((session, stop.key)), run.ended.is_none().then_some(session));
+                    (Some((session, stop.key)), (run.ended.is_none() && is_paused).then_some(session));
                 self.check_copies(self.runs[run_of(stop)].script);
             }
             Update::Resumed(stop) => {
