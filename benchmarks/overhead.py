@@ -146,7 +146,7 @@ def play_round(size: Size, track: list[int], seed: int) -> Figures:
     return {
         "tasks/s at saturation": rates,
         "p99 at 70%, ms": {name: quantile(pooled[name], 0.99) for name in SERIES},
-        "a slice's p99": {name: statistics.geometric_mean(sliced[name]) for name in SERIES},
+        "p99 of a slice, ms": {name: statistics.geometric_mean(sliced[name]) for name in SERIES},
         "p50 at 70%, ms": {name: quantile(pooled[name], 0.5) for name in SERIES},
     }
 

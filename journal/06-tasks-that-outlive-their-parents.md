@@ -22,6 +22,9 @@ from a node that the sweep has yet to reach to one that it has passed. Sweeping 
 node keeps the question for 5 s, and marks the children of any attempt of that job that ends meanwhile. Unmarked work tests
 one empty map as it ends. `test_attach_catches_up_with_a_job_that_hops_between_nodes` is that job.
 
+Nine attaches to an idle job on one host, by one session: 1.8 to 6.5 ms on 4 nodes. On 200 nodes the first took 179 ms, as it opens a
+channel to each, and the rest 6 to 8 ms. More nodes were not tried.
+
 It follows that a job lasts until its last task ends, and not only until its result is ready.
 
 ## Holds past an ended parent
@@ -45,3 +48,14 @@ With its excuse removed, 200,000 seeds broke a promise four times. Two were faul
 
 In a third the first attach had failed, which is a stated limit. In the fourth the check took a freeze and a kill 13 ms
 apart for one silence.
+
+A million further seeds found two holes in the sweep itself, twice in all. A stray's ref could be returned between the two halves
+of an attach, so that neither found it; the sweep now takes any task that is less marked than its parent. And a catch's sweep could replace
+that of a whole attach.
+
+## Three more faults of attach and catch, from the fault run
+
+- **`attach` returned too early.** A node reported its hop before its workers had the breakpoints, and 2 tasks in 100 ran past one just
+  afterwards. It now ends with an edit, which tracers acknowledge.
+- It sat out 4 s for a hop on a machine that was known to be dead. Each report now names the next peer.
+- A catch was spent in silence if its task was lost before it stopped, or the session was out of reach.
