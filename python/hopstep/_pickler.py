@@ -131,7 +131,8 @@ def _learn(
         return known.watch
 
     known = None
-    with contextlib.suppress(Unwatchable, RecursionError):
+    # Whatever stops the walk, the class goes as cloudpickle sends it, which reports a real fault.
+    with contextlib.suppress(Exception):
         watch = Watch(cls, _goes_by_name, watch_of)
         known = _Known(cls, watch, packed or _pack(cls, others))
     if len(_by_class) >= _MAX_KNOWN_CLASSES:

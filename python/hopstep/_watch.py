@@ -22,9 +22,11 @@ _CONSTANTS = (
     *(types.WrapperDescriptorType, types.MethodDescriptorType),
     *(types.GetSetDescriptorType, types.MemberDescriptorType),
 )
-_MODULES_OF_CONSTANTS = {"_abc", "datetime", "pathlib"}
+_MODULES_OF_CONSTANTS = {"_abc", "pathlib", "zoneinfo"}
 # Named, so that their modules need not be imported. A logger goes by its name.
 _OTHER_CONSTANTS = {"decimal.Decimal", "logging.Logger", "logging.RootLogger", "re.Pattern"}
+# Stands after a holder, so that an item which moves to the next one is seen to.
+_END = (object(),)
 _HOLDERS = (property, classmethod, staticmethod, types.MappingProxyType, types.CellType)
 _TUPLE_FIELD = type(vars(typing.NamedTuple("Pair", [("left", int)]))["left"])
 
@@ -108,13 +110,17 @@ class Watch:
             if not isinstance(part.__self__, types.ModuleType):
                 self._visit(part.__self__, in_machinery=False)
         elif kind in (dict, list, set, *_HOLDERS) or module == "dataclasses":
-            self._holders.append(part)
+            self._holders += (part, _END)
             self._keyed += [part] if kind is dict and part else []
             self._visit_all(gc.get_referents(part), in_machinery=True)
         elif issubclass(kind, enum.Enum):
             self._visit_all((kind, part.value))
         elif kind in (types.GenericAlias, types.UnionType) or module in ("typing", "annotationlib"):
             self._visit_all((typing.get_origin(part), *typing.get_args(part)), in_machinery=True)
+            if kind is typing.TypeVar:
+                self._visit_all((part.__bound__, part.__constraints__))
+        elif module == "datetime":
+            self._visit(getattr(part, "tzinfo", None), in_machinery=False)
         elif not (
             module in _MODULES_OF_CONSTANTS or f"{module}.{kind.__name__}" in _OTHER_CONSTANTS
         ):

@@ -136,13 +136,23 @@ def test_every_change_to_a_class_reaches_the_next_task(shared_cluster, write_scr
         ("{'km': 1}.get", "self.HELD('km')", "Leg.HELD.__self__['km'] = 2"),
         ("decimal.Context(3)", "self.HELD.divide(1, 3)", "Leg.HELD.prec = 6"),
         ("True", "hasattr(self, 'KEPT')", "del Leg.HELD; Leg.KEPT = True"),
+        ("TypeVar('T', bound=Zone)", "self.HELD.__bound__.hours", "Zone.hours = 2"),
+        ("time(tzinfo=Zone())", "self.HELD.tzinfo.hours", "Leg.HELD.tzinfo.hours = 2"),
+        ("0", "len(self._done_)", "Leg._done_.append(Leg._due_.pop())"),
     ],
 )
 def test_a_change_that_is_hard_to_see_is_seen(held, read, change, shared_cluster, write_script):
     script = f"""
         import decimal, hopstep
+        from datetime import time, tzinfo
+        from typing import TypeVar
+
+        class Zone(tzinfo):
+            hours = 1
 
         class Leg:
+            _due_, _done_ = [1], []
+
             def price(self):
                 return {read}
 
@@ -242,3 +252,10 @@ def test_classes_that_name_each_other_are_sent_whole():
             return Hen()
 
     assert isinstance(cloudpickle.loads(_pickler.dumps(Egg())).hatch().lay(), Egg)
+
+
+def test_a_class_that_cannot_be_walked_is_sent_whole():
+    class Leg:
+        stamp = type("Stamp", (), {"__module__": None})()
+
+    assert isinstance(pickle.loads(_pickler.dumps(Leg())), Leg)
