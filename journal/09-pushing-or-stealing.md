@@ -51,7 +51,9 @@ strategy also does, and which `SPREAD` asks us not to do.
 
 Runs take a quarter off the rest where packets dominate, for 1 to 2 ms of latency. With typical tasks on one host they look
 slightly worse. They are kept for those too, because a packet between machines costs several times what it does here; that
-part is a judgement, and was not measured. Naps save CPU, but delay every hop of a step, and leave cores idle.
+part is a judgement, and was not measured. The first rule also made runs for one job at a time, which comes just as fast:
+its p50 was 1.8 and 1.5 ms against 1.3 and 1.3, though two later pairs showed no difference. Runs now need jobs that overlap.
+Naps save CPU, but delay every hop of a step, and leave cores idle.
 
 ## Idle cores, and a wrong guess
 

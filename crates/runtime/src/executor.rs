@@ -103,6 +103,7 @@ impl Attempt {
 impl<H: Host> Runtime<H> {
     pub(crate) fn accept_run(&mut self, owner: PeerId, run: Run) {
         self.balance.note_received(owner);
+        self.tempo.note_arrival(run.spec.job, !self.attempts.is_empty());
         let mut borrowed = Vec::with_capacity(run.loans.len());
         for &loan in &run.loans {
             self.borrow(owner, loan);

@@ -164,7 +164,6 @@ impl<H: Host> Runtime<H> {
     pub fn settle(&mut self) {
         // After a stall, a hold and the timer that it should have stopped come due in the same turn.
         self.spread_holds();
-        self.measure_tempo();
         while let Some(alarm) = self.timers.pop_due(self.now) {
             self.ring(alarm);
         }

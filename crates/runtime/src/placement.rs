@@ -43,7 +43,12 @@ impl<H: Host> Runtime<H> {
                 let next = run
                     .filter(|(node, left)| *left > 0 && self.has_room(*node, depth))
                     .filter(|(node, _)| spread || *node != self.me)
-                    .or_else(|| Some((self.least_loaded(depth, spread)?, self.longest_run())));
+                    .or_else(|| {
+                        Some((
+                            self.least_loaded(depth, spread)?,
+                            self.tempo.longest_run(self.now, self.slots),
+                        ))
+                    });
                 let Some((node, left)) = next else { break };
                 run = Some((node, left - 1));
                 self.dispatch(task, node);

@@ -1,35 +1,65 @@
-//! How quickly this node has lately got through tasks. A high tempo means that tasks are short and the node
-//! is busy, which is when messages cost more than the work that they carry.
+//! Whether this node has lately been busy with short tasks, which is when packets cost more than the work in them.
 
 use std::time::Duration;
 
-use crate::{Host, Runtime};
+use hopstep_protocol::JobId;
 
 const WINDOW: Duration = Duration::from_millis(100);
 /// A run grows by one task for this many tasks a second in each slot.
-const TEMPO_PER_TASK: u32 = 100;
+const TEMPO_PER_TASK: f64 = 100.0;
 const LONGEST_RUN: u32 = 8;
+/// Jobs that come one at a time are a light load, however fast they come. More overlap than this is not.
+const ARRIVALS_PER_OVERLAP: u64 = 16;
 
 #[derive(Default)]
 pub struct Tempo {
     began: Duration,
-    finished_before: u64,
-    /// Tasks a second.
-    per_slot: u32,
+    arrivals: u64,
+    /// Arrivals that found another job's work here.
+    overlaps: u64,
+    last_job: Option<JobId>,
+    run: u32,
 }
 
-impl<H: Host> Runtime<H> {
-    pub(crate) fn measure_tempo(&mut self) {
-        let elapsed = self.now - self.tempo.began;
-        if elapsed >= WINDOW {
-            let finished = (self.counters.tasks_finished - self.tempo.finished_before) as f64;
-            let per_slot = (finished / elapsed.as_secs_f64()) as u32 / self.slots.max(1);
-            self.tempo = Tempo { began: self.now, finished_before: self.counters.tasks_finished, per_slot };
-        }
+impl Tempo {
+    pub fn note_arrival(&mut self, job: JobId, finds_work: bool) {
+        let is_another = self.last_job.replace(job) != Some(job);
+        self.arrivals += 1;
+        self.overlaps += u64::from(is_another && finds_work);
     }
 
     /// How many tasks that are placed together may go to one node, and so share a packet each way.
-    pub(crate) fn longest_run(&self) -> u32 {
-        (self.tempo.per_slot / TEMPO_PER_TASK).clamp(1, LONGEST_RUN)
+    pub fn longest_run(&mut self, now: Duration, slots: u32) -> u32 {
+        if now >= self.began + WINDOW {
+            let per_slot = self.arrivals as f64 / (now - self.began).as_secs_f64() / f64::from(slots.max(1));
+            let is_light = self.overlaps <= self.arrivals / ARRIVALS_PER_OVERLAP;
+            let run = if is_light { 1 } else { (per_slot / TEMPO_PER_TASK) as u32 };
+            *self = Self { began: now, last_job: self.last_job, run, ..Self::default() };
+        }
+        self.run.clamp(1, LONGEST_RUN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopstep_protocol::TaskId;
+
+    use super::*;
+
+    fn run_after(arrivals: u64, overlapping: bool, elapsed: Duration) -> u32 {
+        let mut tempo = Tempo::default();
+        for task in 0..arrivals {
+            tempo.note_arrival(JobId(TaskId { origin: 1, serial: task / 4 }), overlapping || task % 4 > 0);
+        }
+        tempo.longest_run(elapsed, 1)
+    }
+
+    #[test]
+    fn only_overlapping_short_work_goes_in_runs() {
+        assert_eq!(run_after(45, true, WINDOW), 4);
+        assert_eq!(run_after(1000, true, WINDOW), LONGEST_RUN);
+        assert_eq!(run_after(1000, false, WINDOW), 1, "one job at a time");
+        assert_eq!(run_after(10, true, WINDOW), 1, "long tasks");
+        assert_eq!(run_after(1000, true, 100 * WINDOW), 1, "a burst that is long over");
     }
 }
