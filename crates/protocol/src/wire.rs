@@ -18,8 +18,9 @@ thread_local! {
     static ENCODING: RefCell<Option<Bytes>> = const { RefCell::new(None) };
 }
 
-/// Peers refuse each other unless this is equal. The marker's field changes the encoding.
-pub const VERSION: &str = if cfg!(feature = "debugger") { "hopstep/1+debugger" } else { "hopstep/1" };
+/// Peers refuse each other unless this is equal. Raise it in any release that changes a message. The marker's
+/// field changes the encoding too.
+pub const VERSION: &str = if cfg!(feature = "debugger") { "hopstep/2+debugger" } else { "hopstep/2" };
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
