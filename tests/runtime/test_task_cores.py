@@ -10,7 +10,7 @@ import threading
 import time
 
 import pytest
-from runtime_tasks import echo
+from runtime_tasks import block_until, echo
 
 import hopstep
 from support import eventually
@@ -138,3 +138,20 @@ def test_numeric_libraries_get_one_thread_unless_the_node_says_otherwise():
     names = ["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"]
     seen = hopstep.get(hopstep.remote(lambda: [os.environ[name] for name in names]).remote())
     assert seen == [os.environ.get(name, "1") for name in names]
+
+
+@hopstep.remote
+def parent(gate):
+    if gate:
+        block_until(gate)
+    return hopstep.get(echo.remote(0))
+
+
+def test_no_reply_waits_behind_a_long_call_of_a_function_that_used_to_block_at_once(tmp_path):
+    for turn in range(10):
+        gate = tmp_path / str(turn)
+        refs = [parent.remote(gate if n == 100 + 7 * turn else None) for n in range(300)]
+        long = refs.pop(100 + 7 * turn)
+        assert hopstep.get(refs, timeout=60) == [0] * 299
+        gate.touch()
+        assert hopstep.get(long) == 0
