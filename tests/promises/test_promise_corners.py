@@ -116,6 +116,20 @@ def test_into_a_silent_machine_says_so_though_the_parent_has_a_short_timeout(mak
             stop.into()
 
 
+def test_a_machine_that_failed_a_resume_is_reported_when_it_is_back(make_cluster, log):
+    cluster = make_cluster(6, node="n5")
+    with debug.Session() as session:
+        ref, stop = pause_at(session, "leaf", lambda: tasks.leaf.options(node="n3").remote(log))
+        cluster.freeze(*cluster.names)
+        with pytest.raises(debug.MachineLost):
+            stop.resume()
+        time.sleep(2)
+        cluster.thaw(*cluster.names)
+        eventually(lambda: "machine_back" in [event.kind for event in session.events()])
+    assert hopstep.get(ref, timeout=20) == 42
+    assert runs(log) == 1
+
+
 def test_a_neighbour_that_is_busy_in_c_does_not_block_a_paused_task(make_cluster, log):
     make_cluster(1)
     with debug.Session() as session:
