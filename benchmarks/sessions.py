@@ -65,7 +65,7 @@ def row(measure: str, reports: Reports, figure: Callable[[Any], float], sign: in
 
 def steps(reports: list[Any]) -> Any:
     """The times of each command, over all of these runs."""
-    from hopstep.kestrel.bench.report import COMMANDS
+    from hopstep.kestrel.bench.report import COMMANDS, VISITS
     from hopstep.kestrel.bench.tally import Tally
 
     total = Tally()
@@ -73,8 +73,13 @@ def steps(reports: list[Any]) -> Any:
         total.merge(Tally.from_json(report["tally"]))
     return {
         name: [len(total.times[name]), *map(total.times[name].quantile_ms, (0.5, 0.99, 1))]
-        for name in COMMANDS
+        for name in (*COMMANDS, *VISITS)
     }
+
+
+def cores_in_task_code(report: Any) -> float:
+    """Throughput in a unit that does not drift with the speed of a shared machine's cores."""
+    return float(report["cores_used"] * report["task_code_cpu_share"])
 
 
 def compare(commands: Series, rounds: int, options: list[object]) -> Any:
@@ -84,6 +89,7 @@ def compare(commands: Series, rounds: int, options: list[object]) -> Any:
     opened = alternate(commands, rounds, [*options, "--rate", rate])
     rows = [
         saturation,
+        row("saturation, cores in task code", closed, cores_in_task_code, -1),
         row("p99 at 70%, ms", opened, lambda run: run["job"]["p99_ms"], 1),
         row("p50 at 70%, ms", opened, lambda run: run["job"]["p50_ms"], 1),
         row("cores used at 70%", opened, lambda run: run["cores_used"], 1),
