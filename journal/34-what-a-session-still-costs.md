@@ -34,6 +34,9 @@ CPU beside the same run undebugged, in ms a second, at saturation on 12 cores. I
 | sessions' threads | 61 | Waking for commands, answers and pings. |
 | the engineers' programs and their clients | 33 | |
 
+Each command to a worker wakes two of its threads. Waking only the control thread was tried, and not committed: a round cost the nodes
+15.6 to 16.5 ms against 12.7 to 15.8, in four alternated pairs.
+
 A doorbell of their own would spare the node the idle rings. It would save about 0.2% of the cores, for a second way to wake a node, and
 was not built.
 
