@@ -32,7 +32,7 @@ The cache is a proof by enumeration, and two rounds of trying each found somethi
 | suspicion | trial |
 |---|---|
 | The Rust pickler loses sharing, as it trusts reference counts | 13,622 random values with cycles, shared parts and refs went through a task with their shape unchanged. Finalisers that pickle during a load work |
-| A debug worker that changes hands keeps the last session's breakpoints | Six threads opened 6,904 sessions in 25 s beside production, with breakpoints, logpoints, `stop_on_raise`, steps and abandoned stops. 1,633 workers served more than one user. No stop or log went astray, and no worker served production too |
+| A debug worker that changes hands keeps the last session's breakpoints | Six threads opened 6,904 sessions in 25 s beside production, with breakpoints, logpoints, `stop_on_raise`, steps and abandoned stops. 1,632 workers served more than one user. No stop or log went astray, and no worker served production too |
 | Sessions leak | Over 4,400 sessions the node grew from 5 to 7 MiB and the client from 10 to 13. Neither kept a file open |
 | A tie to one core escapes into a child | From tied tasks, `subprocess`, `posix_spawn`, both kinds of `multiprocessing` and a thread pool all had every core |
 | The worker's lazier wake-ups lose one | 44,000 trees of tasks from six threads, with cancels, timeouts, pools and asyncio. The slowest batch took 0.35 s, and a second later no thread was tied |
@@ -44,6 +44,7 @@ can reach the session a moment after the task's result has reached the client.
 
 - `OMP_NUM_THREADS` was set in Rust and again in Python. The page on tasks named only that variable, though `OPENBLAS_NUM_THREADS`
   is set too. It is set once, and tested.
+- The changelog lacked the upgrade step, though peers of 0.1.0 are now refused.
 - The manual now says that a module's globals in a debug worker can outlive a session.
 - The architecture page understated what the Python package does. One test file had passed 400 lines, and is two.
 
@@ -52,7 +53,7 @@ equal lines.
 
 ## What was left, and why
 
-- **`_pickler.py` and `_watch.py` are 330 lines of logic in Python.** They follow cloudpickle's rules through its own hooks, which in Rust
+- **`_pickler.py` and `_watch.py` are 340 lines of logic in Python.** They follow cloudpickle's rules through its own hooks, which in Rust
   would be the same calls with more words.
 - **A tied worker is visible to native code**, which may size a pool for one core. The [manual](../docs/tasks.md#inside-a-task) says when.
   Hiding it takes wrappers around six calls of the standard library, and each new way to start a process will need another.
