@@ -197,11 +197,14 @@ impl<H: Host> Runtime<H> {
 
     /// If nothing here has kept the object, it reads as lost, and the heir runs its task.
     pub(crate) fn serve_heir(&mut self, heir: PeerId, id: ObjectId) {
-        let is_kept = self.objects.contains_key(&id);
+        // It may have been freed and then borrowed again, perhaps from this very heir.
+        let is_ours = |task| self.owned.get(&task).is_some_and(|owned| !owned.is_inherited());
+        let is_kept =
+            self.objects.get(&id).is_some_and(|it| it.outcome.is_some() || it.task.is_some_and(is_ours));
         if is_kept {
             self.lend(heir, id);
         }
-        if !self.wait_for(id, Waiter::Heir(heir)) {
+        if !is_kept || !self.wait_for(id, Waiter::Heir(heir)) {
             self.send_value(heir, id, is_kept);
         }
     }

@@ -48,14 +48,14 @@ struct Surviving {
     survivor: Survivor,
     /// Whether the user saw it paused while it had no parent, and so cares what becomes of it.
     noticed: bool,
-    /// Part of its path has been adopted.
-    is_adopted: bool,
+    /// Part of its path has been adopted, or its retried caller has ended without it.
+    is_settled: bool,
 }
 
 impl Retries {
     pub fn survivors(&self) -> Vec<Survivor> {
         let mut all: Vec<_> = self.survivors.values().collect();
-        all.sort_by_key(|surviving| Reverse(surviving.stop.key));
+        all.sort_by_key(|surviving| (!surviving.survivor.paused, Reverse(surviving.stop.key)));
         all.into_iter().map(|surviving| surviving.survivor.clone()).collect()
     }
 
@@ -116,7 +116,7 @@ impl Retries {
         }
         let survivor = Survivor { path: line.iter().map(|who| (who.place, who.at)).collect(), paused: false };
         let (retried, place) = (line[0].task, line[0].place);
-        let surviving = Surviving { stop: stop.clone(), retried, survivor, noticed: true, is_adopted: true };
+        let surviving = Surviving { stop: stop.clone(), retried, survivor, noticed: true, is_settled: true };
         self.survivors.insert((stop.at(), place), surviving);
         true
     }
@@ -167,7 +167,7 @@ impl Engine {
                     retried: task,
                     survivor,
                     noticed: paused,
-                    is_adopted: false,
+                    is_settled: false,
                 });
             }
         }
@@ -202,7 +202,7 @@ impl Engine {
             let path: Vec<_> =
                 above.survivor.path.iter().copied().chain(below.map(|who| (who.place, who.at))).collect();
             let key = (stop.at(), path[0].0);
-            let survivor = Survivor { path, paused: !above.is_adopted };
+            let survivor = Survivor { path, paused: !above.is_settled };
             news |= self
                 .retries
                 .survivors
@@ -232,7 +232,7 @@ impl Engine {
         let detail = format!("the task has failed for good: {why}");
         self.event(EventKind::BreakpointsDropped, Some(task), None, detail);
         let orphans =
-            self.retries.drop_survivors(|surviving| surviving.retried == task && !surviving.is_adopted);
+            self.retries.drop_survivors(|surviving| surviving.retried == task && !surviving.is_settled);
         self.report_fates(
             orphans,
             EventKind::Orphaned,
@@ -247,8 +247,8 @@ impl Engine {
         for surviving in self.retries.survivors.values_mut() {
             let Some(&(place, _)) = surviving.survivor.path.iter().find(|hop| hop.1 == at) else { continue };
             self.retries.adopted.insert(at, (place, false));
-            safe.extend((!surviving.is_adopted).then(|| (surviving.stop.at(), surviving.clone())));
-            (surviving.is_adopted, surviving.survivor.paused) = (true, false);
+            safe.extend((!surviving.is_settled).then(|| (surviving.stop.at(), surviving.clone())));
+            (surviving.is_settled, surviving.survivor.paused) = (true, false);
         }
         self.retries.note_change();
         let safe = safe.into_values().collect();
@@ -256,13 +256,22 @@ impl Engine {
     }
 
     pub(super) fn on_not_adopted(&mut self, place: Place) {
-        let is_missed = |it: &Surviving| !it.is_adopted && it.survivor.path.iter().any(|hop| hop.0 == place);
+        let is_missed = |it: &Surviving| !it.is_settled && it.survivor.path.iter().any(|hop| hop.0 == place);
         // If two ancestors are being retried, the nearer has spoken, and the other may yet launch the task.
         let missed = self.retries.survivors.values().filter(|it| is_missed(it));
         let nearest = missed.min_by_key(|it| it.survivor.path.iter().position(|hop| hop.0 == place));
         let nearest = nearest.map(|it| it.survivor.path[0].0);
-        let mut orphans =
-            self.retries.drop_survivors(|it| is_missed(it) && Some(it.survivor.path[0].0) == nearest);
+        let mut orphans = Vec::new();
+        // They stay published, as the caller that has spoken may itself be below an attempt that has been replaced.
+        for it in self
+            .retries
+            .survivors
+            .values_mut()
+            .filter(|it| is_missed(it) && Some(it.survivor.path[0].0) == nearest)
+        {
+            orphans.push(it.clone());
+            (it.is_settled, it.survivor.paused) = (true, false);
+        }
         for orphan in &mut orphans {
             orphan.noticed &=
                 !self.retries.survivors.values().any(|it| is_missed(it) && it.stop.at() == orphan.stop.at());
@@ -299,11 +308,11 @@ impl Engine {
             self.stops.held().flat_map(|stop| stop.chain()).map(|who| who.at).collect();
         let lately: BTreeSet<_> = self.retries.lately.iter().map(|(_, stop)| stop.at()).collect();
         let is_past = |it: &Surviving| {
-            it.is_adopted && !holding.contains(&it.stop.at()) && !lately.contains(&it.stop.at())
+            it.is_settled && !holding.contains(&it.stop.at()) && !lately.contains(&it.stop.at())
         };
         let mut edited = !self.retries.drop_survivors(is_past).is_empty();
         for ((at, _), surviving) in &mut self.retries.survivors {
-            let paused = holding.contains(at) && !surviving.is_adopted;
+            let paused = holding.contains(at) && !surviving.is_settled;
             edited |= std::mem::replace(&mut surviving.survivor.paused, paused) != paused;
             surviving.noticed |= paused;
         }

@@ -54,5 +54,6 @@ fn found(job: JobId, gathered: &Gathered) -> Result<(), Refusal> {
         _ => &[],
     });
     let findings = all.filter(|(other, _)| *other == job).map(|(_, finding)| finding.clone().map(drop));
-    findings.reduce(Result::or).unwrap_or(Err(Refusal::Finished))
+    // A refusal comes first, or a job that another session has a part of would look whole.
+    findings.max_by_key(Result::is_err).unwrap_or(Err(Refusal::Finished))
 }

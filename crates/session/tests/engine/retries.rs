@@ -118,6 +118,8 @@ fn a_task_that_one_retried_ancestor_does_not_launch_is_kept_for_the_other() {
     assert!(!bench.events().contains(&EventKind::Orphaned));
     bench.tell(N1, Notice::NotAdopted(who(3, N2).place));
     assert!(bench.events().contains(&EventKind::Orphaned));
+    let Some((_, Command::Configure(config))) = bench.sent().pop() else { panic!("the nodes are told") };
+    assert!(!config.survivors.is_empty(), "a third retry may still launch it");
 }
 
 #[test]

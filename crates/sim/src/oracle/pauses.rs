@@ -17,6 +17,8 @@ pub struct Pauses {
     /// Every script that has ever paused or matched a catch.
     pub touched: BTreeSet<ScriptId>,
     paused: BTreeSet<RunId>,
+    /// The jobs of which a session was told that another has a part.
+    split: BTreeSet<TaskId>,
     /// The jobs that an attach has reached, asked for or not, and when a session has heard of a retry.
     reached: BTreeSet<TaskId>,
     retries: Vec<Duration>,
@@ -109,7 +111,7 @@ impl Oracle {
                 EventKind::Attached => self.pauses.reached.extend(event.task),
                 // Nobody settles whose a job is once its top task has ended, so two sessions can each have a part.
                 EventKind::BreakpointsDropped if event.detail.contains("is being debugged by") => {
-                    self.pauses.attached.retain(|job, _| Some(job.0) != event.task)
+                    self.pauses.split.extend(event.task)
                 }
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}
@@ -218,7 +220,7 @@ impl Oracle {
         let Some((job, _)) = run.task else { return false };
         let (session, since) = match (self.audience(run), self.pauses.attached.get(&job)) {
             (Audience::Marked(index), _) => (self.sessions.keys().nth(index).copied(), Duration::ZERO),
-            (_, Some((session, at))) => (Some(*session), *at),
+            (_, Some((session, at))) if !self.pauses.split.contains(&job.0) => (Some(*session), *at),
             _ => return false,
         };
         // An attach does not reach what a fault has cut off from the job.
