@@ -16,7 +16,7 @@ The figures are for the 3,751 races in 33 runs. The slow task won 13 of them.
 
 The second rule looked finished, as it passed every record. Reading the timelines of the lost races showed one in which both
 tasks had started after a freeze, and the slow one won while the fast one was paused. The third rule catches that, and it is a
-real fault. On six nodes, with faults of all of them at once, about a quarter of the races do meet a fault that matters.
+real fault. On six nodes, with faults of all of them at once, that many races do meet a fault that matters.
 
 ## Other rules
 
@@ -36,9 +36,10 @@ A saved job still depends on every node, as the record does not say which are vo
 - The first narrower rule for pauses covered *less* paused time than the old one (74%), as it let a fault that had ended up to
   2 s earlier void a pause. No doctored case showed that. Summing the time that each rule covers did.
 - The race put both tasks on one node. With one slot, the slow one wins there undebugged too. They now take no slot.
-- The stricter rules blamed the product three times for what no promise forbids, and each got a narrow excuse. A machine
+- The stricter rules blamed the product four times for what no promise forbids, and each got a narrow excuse. A machine
   that wakes may start an attempt that it had queued. A crashed parent's reader may start in the same half second as the
-  paused one. A debugger that is cut off does not hear `cancel_waits` in time.
+  paused one. A debugger that is cut off does not hear `cancel_waits` in time. A task that had resumed 3 ms before its
+  machine froze is a running attempt, and may finish its line.
 - `gateway` faults struck the node that an engineer had first connected to, which it had usually left.
 
 ## Records without a shared disk

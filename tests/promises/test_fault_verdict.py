@@ -55,10 +55,10 @@ def replace(row, index, value):
     row.got[index] = value
 
 
-def zombie(d):
-    d.lose_machine(told_after=3)
-    d.task_row(d.during + 1, attempt=d.pause.attempt + 1, mark="start")
-    d.task_row(d.during + 2, attempt=d.pause.attempt, mark="line")
+def zombie(d, after=0.1, lasts=8):
+    d.fault("freeze", d.pause.node, after=after, lasts=lasts)
+    d.task_row(d.pause.begun + after + 3, attempt=d.pause.attempt + 1, mark="start")
+    d.task_row(d.pause.begun + after + lasts, attempt=d.pause.attempt, mark="line")
 
 
 def death_by_stall(d):
@@ -213,7 +213,7 @@ DOCTORINGS = {
         lambda d: (d.fault("crash", "n1"), d.add("lost", d.during, node="n1")),
         lambda d: (d.fault("link", "n1", "n2"), d.add("lost", d.during, node="n1")),
     ],
-    "a_replaced_attempt_runs_no_further": [zombie],
+    "a_replaced_attempt_runs_no_further": [zombie, lambda d: zombie(d, lasts=4)],
     "a_dead_debuggers_saved_job_resumes": [paused_for_ever],
     "nothing_outlasts_its_users": [
         lambda d: d.add("leftovers", d.during, held={"tasks_paused on n0": 1})
@@ -237,6 +237,7 @@ ALLOWED = [
     lambda d: expire(d, frozen_for=18),
     lambda d: start_elsewhere(d, "freeze", after=-1),
     lambda d: time_out_behind(d, "n5"),
+    lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after_killing(d, "n0"),
     lambda d: cancel(d, told=True, ends_get=False),
 ]

@@ -324,6 +324,9 @@ def only_harmed_nodes_are_lost(history):
 @rule
 def a_replaced_attempt_runs_no_further(history):
     for pause in history.pauses:
+        harms = history.harms(pause.begun, pause.ended, [pause.node])
+        if not any(fault.struck < pause.ended for fault in harms):
+            continue  # It had resumed, and a running attempt goes on until its node knows better.
         rows = [row for row in history.of("task", pause.label) if row.task == pause.task]
         replaced = min((row.at for row in rows if row.attempt > pause.attempt), default=math.inf)
         for row in rows:
