@@ -56,7 +56,7 @@ def cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def for_each_series(folder: str, *words: object) -> None:
+def for_each(order: list[str], folder: str, *words: object) -> None:
     """Runs a `hopstep` command for all clusters at once."""
 
     def run(series: str) -> None:
@@ -64,7 +64,7 @@ def for_each_series(folder: str, *words: object) -> None:
         subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
 
     with ThreadPoolExecutor() as pool:
-        list(pool.map(run, SERIES))
+        list(pool.map(run, order))
 
 
 def answers(generators: Generators) -> list[Any]:
@@ -76,10 +76,11 @@ def answers(generators: Generators) -> list[Any]:
 
 @contextlib.contextmanager
 def fresh_clusters(size: Size, seed: int) -> Iterator[dict[str, Generators]]:
+    order = random.Random(f"starts {seed}").sample(list(SERIES), len(SERIES))
     with contextlib.ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="overhead-"))
-        stack.callback(for_each_series, folder, "down")
-        for_each_series(folder, "up", "--nodes", NODES, "--workers", max(1, cores() // NODES))
+        stack.callback(for_each, order, folder, "down")
+        for_each(order, folder, "up", "--nodes", NODES, "--workers", max(1, cores() // NODES))
         count = math.ceil(cores() / CORES_PER_GENERATOR)
 
         def start(series: str, index: int) -> subprocess.Popen[str]:
@@ -101,7 +102,7 @@ def fresh_clusters(size: Size, seed: int) -> Iterator[dict[str, Generators]]:
                 subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
             )
 
-        clusters = {series: [start(series, index) for index in range(count)] for series in SERIES}
+        clusters = {series: [start(series, index) for index in range(count)] for series in order}
         for generators in clusters.values():
             answers(generators)
         yield clusters
@@ -145,9 +146,9 @@ def play_round(size: Size, track: list[int], seed: int) -> Figures:
     sliced = {name: [quantile(each[1:], 0.99) for each in opened[name]] for name in SERIES}
     return {
         "tasks/s at saturation": rates,
-        "p99 at 70%, ms": {name: quantile(pooled[name], 0.99) for name in SERIES},
+        "p99 of a round, ms": {name: quantile(pooled[name], 0.99) for name in SERIES},
         "p99 of a slice, ms": {name: statistics.geometric_mean(sliced[name]) for name in SERIES},
-        "p50 at 70%, ms": {name: quantile(pooled[name], 0.5) for name in SERIES},
+        "p50, ms": {name: quantile(pooled[name], 0.5) for name in SERIES},
     }
 
 

@@ -44,3 +44,27 @@ instructions from the workers of both builds. It is not adopted, as we did not t
   build that ran beside it, and is good to about half a point.
 - **That `pidfd_open` was the only obstacle.** Valgrind 3.19 does lack it. Under 3.27 the node crashed instead: rustix
   asked the kernel for the vDSO's address, and Valgrind had unmapped it. Its `use-libc-auxv` feature cured that (2d98404).
+
+## Trying for 1%
+
+While this went on, other work took an empty task from 57,000 instructions to 39,000, so the same overhead became a larger share.
+Each row is the cost on that day's code, so they are not strictly comparable.
+
+| change | without | cost in each run |
+|---|---|---|
+| the start | 47,223 | +3.4% |
+| the spec behind an `Arc` (bf8f8c3), and no context variable after a session (f0f3be3) | 41,441 | +2.9% / +3.9% |
+| one codegen unit for each hot crate (4f7d651), and each case on one core | 38,143 | +2.0% / +5.6% |
+| one test for "nothing here is debugged" in place of a lookup in each hook, and cold paths out of line (d9ce44a) | 38,827 | +2.0% / +1.9% / +1.7% |
+| forcing `send_verdict` inline, and a short cut to production's lane; not kept | 39,504 | +2.3% / +1.7% / +2.5% / +0.8% |
+| 068ef0c | 39,511 | median +1.3% of nine, from +0.5% to +3.0% |
+
+After a session the cost is now the same as before one. **The aim of 1% is missed.** What is left, by a subtraction of the two
+profiles line by line, is about 60 instructions in the client, 330 in the workers and 200 to 500 in the node. No line has more than about 70: dropping
+empty `Option`s, moving messages that have one more field, the tests in the hooks, and the record of an attempt's own thread.
+
+- **Smaller messages were the wrong guess.** Sharing the spec cut the node's extra `memcpy` from 340 to 113, and the total hardly moved.
+  The lookups were the larger part.
+- **Subtracting by function misleads.** The two builds inline differently, so hundreds of instructions move between names. By source line they do not.
+- **The node's noise is its timers.** Two runs of one build differed by 1,050 instructions a task, nearly all in the loop, its timer wheel and its
+  clock. Valgrind slows the work but not the clock. Pinning each case to a core did not cure it, and was not kept.
