@@ -48,7 +48,7 @@ instructions from the workers of both builds. It is not adopted, as we did not t
 ## Trying for 1%
 
 While this went on, other work took an empty task from 57,000 instructions to 39,000, so the same overhead became a larger share.
-Each row is the cost on that day's code, so they are not strictly comparable.
+Each row also has the other changes made up to then, so they are not strictly comparable.
 
 | change | without | cost in each run |
 |---|---|---|
