@@ -30,6 +30,8 @@ pub(super) struct Retries {
     /// Attempts that a retry has taken over, and so knows by another name: their places, and whether it has
     /// replaced them since.
     adopted: BTreeMap<AttemptAt, (Place, bool)>,
+    /// Those other names.
+    adopted_as: BTreeSet<(AttemptAt, TaskId)>,
     /// By the attempt that is or was paused, and the retried place: two of its ancestors can fail together.
     survivors: BTreeMap<(AttemptAt, Place), Surviving>,
     /// Until when each peer may move paused threads on the session's word.
@@ -139,8 +141,15 @@ impl Engine {
         if fate == Fate::Ownerless {
             self.retries.adopted.retain(|_, adopted| *adopted != (place, false));
         }
+        // A leftover of an older attempt can have the same place and node. Its end is not that of a paused twin.
+        let stops = self.stops.held().filter(|_| fate == Fate::Ended);
+        let is_other = |who: &&Who| who.task != task && !self.retries.adopted_as.contains(&(who.at, task));
+        let twins: BTreeSet<_> =
+            stops.flat_map(|stop| stop.chain()).filter(is_other).map(|who| who.at).collect();
+        let is_failed =
+            |at: AttemptAt, its_place| (its_place, Some(at.peer)) == (place, on) && !twins.contains(&at);
         for (at, (its_place, is_replaced)) in &mut self.retries.adopted {
-            *is_replaced |= (*its_place, Some(at.peer)) == (place, on);
+            *is_replaced |= is_failed(*at, *its_place);
         }
         if fate == Fate::Lost {
             self.end_failed_attempt(failure);
@@ -172,9 +181,8 @@ impl Engine {
             }
         }
         // What is left of the failed attempt itself must not be taken for a survivor any more.
-        let is_over = |it: &Surviving| {
-            fate != Fate::Ownerless && it.stop.raw.who.place == place && on == Some(it.stop.at().peer)
-        };
+        let is_over =
+            |it: &Surviving| fate != Fate::Ownerless && is_failed(it.stop.at(), it.stop.raw.who.place);
         let assured =
             on.filter(|_| fate == Fate::Lost).and_then(|on| self.retries.assured_until.get(&on)).copied();
         let allow = move |engine: &mut Self| {
@@ -240,8 +248,9 @@ impl Engine {
         );
     }
 
-    pub(super) fn on_adopted(&mut self, from: PeerId, ticket: Ticket) {
+    pub(super) fn on_adopted(&mut self, from: PeerId, ticket: Ticket, launch: TaskId) {
         let at = AttemptAt { peer: from, ticket };
+        self.retries.adopted_as.insert((at, launch));
         let mut safe = BTreeMap::new();
         // They stay published, as the adopter may itself be below an attempt that has been replaced.
         for surviving in self.retries.survivors.values_mut() {

@@ -45,7 +45,7 @@ fn a_retry_waits_until_the_subscribers_know_the_survivors() {
 
     bench.tell(N3, Notice::Configured(1));
     assert!(has_retry(&bench.sent()));
-    bench.tell(N3, Notice::Adopted(chain[2].at.ticket));
+    bench.tell(N3, Notice::Adopted(chain[2].at.ticket, chain[2].task));
     assert_eq!(survivors(bench.sent()), Some(vec![Survivor { path, paused: false }]));
 }
 
@@ -133,4 +133,21 @@ fn a_new_owner_replaces_the_attempt_that_an_attach_found() {
     let (Who { task, place, .. }, why) = (top, String::new());
     bench.tell(N3, Notice::Retrying { task, place, failed: 1, on: None, fate: Fate::Ownerless, why });
     assert!(bench.sent().iter().any(|(_, command)| matches!(command, Command::Retry(_, 3))));
+}
+
+#[test]
+fn the_end_of_a_leftover_does_not_withdraw_its_adopted_twin() {
+    let mut bench = Bench::new();
+    let (parent, child) = (who(1, N1), who(2, N2));
+    let retry = |task, who: &Who, failed| {
+        let (place, on) = (who.place, Some(who.at.peer));
+        Notice::Retrying { task, place, failed, on, fate: Fate::Ended, why: String::new() }
+    };
+    bench.stop_at(&[parent.clone(), child.clone()]);
+    bench.tell(N3, retry(parent.task, &parent, 1));
+    bench.tell(N2, Notice::Adopted(child.at.ticket, who(3, N2).task));
+    bench.tell(N3, retry(who(4, N2).task, &child, 1));
+    bench.tell(N3, retry(parent.task, &parent, 2));
+    let Some((_, Command::Configure(config))) = bench.sent().pop() else { panic!("the nodes are told") };
+    assert!(config.survivors.iter().any(|survivor| survivor.paused && survivor.path.len() == 2));
 }
