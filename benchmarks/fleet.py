@@ -32,8 +32,8 @@ Result = dict[str, Any]
 
 
 @hopstep.remote
-def ahead(seconds: float) -> float:
-    return time.time() + seconds
+def same(value: float) -> float:
+    return value
 
 
 @hopstep.remote
@@ -43,8 +43,8 @@ def draw() -> str:
 
 
 def agree(args: argparse.Namespace) -> Result:
-    """A start time, the same for all who ask with this key."""
-    return {"at": hopstep.submit(ahead, args.seconds, key=args.key).result(PATIENCE_S)}
+    """The VALUE of the first who asks with this KEY."""
+    return {"value": hopstep.submit(same, args.value, key=args.key).result(PATIENCE_S)}
 
 
 def pause(args: argparse.Namespace) -> Result:
@@ -150,9 +150,9 @@ def main() -> int:
     parser.add_argument("--through", metavar="NODE", help="the node to connect through")
     parser.add_argument("--outside-faults", action="store_true", help="allow callers' retries")
     commands = parser.add_subparsers(required=True)
-    kinds = {"key": str, "node": str, "seconds": float, "at": float, "file": Path}
+    kinds = {"key": str, "node": str, "seconds": float, "at": float, "value": float, "file": Path}
     for command, names in (
-        (agree, "key seconds"),
+        (agree, "key value"),
         (pause, "node seconds"),
         (lose_paused, "node at"),
         (lose_target, "node at"),
