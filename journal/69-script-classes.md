@@ -1,4 +1,4 @@
-# A script's classes: pickled once, and watched
+# A cache of a script's classes: ten times faster, and taken out
 
 **Problem.** People define dataclasses in the script that uses them. Such a class travels inside every value that holds an
 instance, and each echo pickled it twice and rebuilt it twice. That cost over 30 times an echo of an integer, and the manual could
@@ -10,7 +10,7 @@ as a cache might go stale or split an object in two.
 | Ship the class once, and name it in values | A stored result must load in a client that has never seen the script. |
 | Import the script in the worker | It would run the script. |
 | Freeze the class at its first use, as with remote functions | A program that changes a class attribute between launches would silently get old answers. |
-| Keep the class's pickle in each value, and skip making and loading it while the class is unchanged | Chosen (0a6ca39). The others were not built. |
+| Keep the class's pickle in each value, and skip making and loading it while the class is unchanged | Built (0a6ca39, whole at 1cce360), and [taken out](#why-it-was-taken-out). The others were not built. |
 
 **The proof that nothing has changed.** One walk lists all that can change in the class: its dict, each method, their cells and
 defaults, the fields of a dataclass, and the globals that the methods read. Afterwards one call of `gc.get_referents` on that
@@ -36,6 +36,16 @@ pickle, as the two share their globals. All those go the old way. One case is kn
 - Such a value can be a saved job's result, which 0.1.0 cannot load. So the stored format became 2, although no row changed.
 - On Python 3.14 a named tuple keeps a cell that holds its whole namespace, and was not cached at first. The test that a usual
   class is never pickled twice showed it.
+
+## Why it was taken out
+
+It passed its own tests. A [review](81-second-review.md) then probed it twice, and each time found ways for a task to get stale data
+with no error; the first, a method that calls a bound `RATES.get`, is ordinary code. Those were fixed, but the proof depends on
+knowing all that cloudpickle reads, in four versions of Python, and nothing suggested that a third probe would find none. It was also
+340 lines of logic in the Python package, and a stored format that could never be withdrawn once released.
+
+What it bought can be had by moving a class into a module. So the format stays 1, the cost stays, and the tests that a changed class
+reaches the next task stay too, for whoever tries again.
 
 ## The collector, in a long unpickling
 

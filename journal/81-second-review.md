@@ -54,7 +54,7 @@ equal lines.
 ## What was left, and why
 
 - **`_pickler.py` and `_watch.py` are 340 lines of logic in Python.** They follow cloudpickle's rules through its own hooks, which in Rust
-  would be the same calls with more words.
+  would be the same calls with more words. After this review the cache was [taken out](69-script-classes.md#why-it-was-taken-out).
 - **A tied worker is visible to native code**, which may size a pool for one core. The [manual](../docs/tasks.md#inside-a-task) says when.
   Hiding it takes wrappers around six calls of the standard library, and each new way to start a process will need another.
 - **The cycle collector's pause is the process's.** A `__setstate__` that turns the collector off during a long load finds it on again.

@@ -1,19 +1,16 @@
-"""Classes that go by value are pickled once, and still every change to one is seen."""
+"""Classes that go by value: every change to one reaches the next task, and no task's own does."""
 
 import abc
 import collections
 import dataclasses
 import datetime
 import enum
-import pickle
 import typing
 
-import cloudpickle
 import pytest
 from runtime_tasks import echo
 
 import hopstep
-from hopstep import _pickler
 from support import run_script
 
 
@@ -54,17 +51,6 @@ def usual_values():
             return cls([Leg(km)])
 
     return [Mode.RAIL, Hub("Leeds"), Leg(3), Route.direct(4), collections.namedtuple("P", "x")(1)]
-
-
-@pytest.mark.parametrize("index", range(5))
-def test_a_usual_class_is_neither_pickled_nor_loaded_again(index, monkeypatch):
-    value = usual_values()[index]
-    for _ in range(2):
-        _pickler.dumps(value)
-    attributes = dict(vars(type(value)))
-    monkeypatch.delattr(_pickler, "_learn")
-    assert pickle.loads(_pickler.dumps(value)) == value
-    assert dict(vars(type(value))) == attributes
 
 
 def test_usual_classes_go_there_and_back(cluster):
@@ -240,22 +226,3 @@ def test_what_a_class_and_its_instance_both_hold_stays_one_object(cluster):
 
     check = hopstep.remote(lambda s, d: (s.load is s.EMPTY, d.mine is d.stock[0]))
     assert hopstep.get([check.remote(Slot(), Depot()) for _ in range(3)]) == [(True, True)] * 3
-
-
-def test_classes_that_name_each_other_are_sent_whole():
-    class Hen:
-        def lay(self):
-            return Egg()
-
-    class Egg:
-        def hatch(self):
-            return Hen()
-
-    assert isinstance(cloudpickle.loads(_pickler.dumps(Egg())).hatch().lay(), Egg)
-
-
-def test_a_class_that_cannot_be_walked_is_sent_whole():
-    class Leg:
-        stamp = type("Stamp", (), {"__module__": None})()
-
-    assert isinstance(pickle.loads(_pickler.dumps(Leg())), Leg)

@@ -87,12 +87,6 @@ impl Walk<'_> {
     }
 
     fn object(&mut self, object: &Object) -> Option<Hash> {
-        // A script's class counts by its identity, as a module's does by its name. Its pickle varies by process.
-        if self.graph.global(object.maker) == Some((b"hopstep._pickler", b"_restore_class"))
-            && let Some(&[identity, ..]) = self.graph.items(object.args, Kind::Tuple)
-        {
-            return Some(tagged(b'c', &self.hash(identity)?));
-        }
         // Any other class may care about the order of its keys, as `OrderedDict` does.
         let is_unordered = self.graph.global(object.maker) == Some((b"collections", b"defaultdict"));
         let parts = [

@@ -15,11 +15,6 @@ class Leg:
 class Set:
     def __init__(self, state): self.state = state
     def __reduce__(self): return Set, (None,), self.state, None, None, print
-def _restore_class(*args): pass
-_restore_class.__module__ = "hopstep._pickler"
-sys.modules["hopstep"] = sys.modules["hopstep._pickler"] = sys.modules["__main__"]
-class Class(tuple):
-    def __reduce__(self): return _restore_class, (*self,)
 def ring(*items):
     made = list(items); made.append(made); return made
 def knot(**fields):
@@ -58,7 +53,6 @@ fn equal_values_have_equal_digests_though_their_pickles_differ() {
         ["{'a': 1, 'b': [2]}", "{'b': [2], 'a': 1}"],
         ["dict.fromkeys(range(40000))", "dict.fromkeys(reversed(range(40000)))"],
         ["c.defaultdict(list, a=1, b=2)", "c.defaultdict(list, b=2, a=1)"],
-        ["Class(['id', 'Leg', b'one'])", "Class(['id', 'Leg', b'another'])"],
         ["Leg(word, word)", "Leg(word, same)"],
         ["ring(word, word)", "ring(word, same)"],
         ["knot(a=1, b=2)", "knot(b=2, a=1)"],
@@ -77,7 +71,7 @@ fn unequal_values_have_unequal_digests() {
     let sources = "None; 0; 1; -1; 255; 2**64; 2**200; -2**200; 1.5; ''; '1'; b'1'; (); []; {}; set(); [[]]; [1, 2]; [2, 1]; \
         [[1], 2]; [1, [2]]; (1, 2); {1, 2}; {1: 2}; {2: 1}; {1: 2, 3: 4}; {1: 4, 3: 2}; ['ab', 'c']; ['a', 'bc']; \
         Leg(1); Leg(2); Leg(None, 1); Leg; Set(1); Set(2); ring(1); ring(2); ring(1, [1]); decimal.Decimal('0.1'); \
-        c.OrderedDict(a=1, b=2); c.OrderedDict(b=2, a=1); Class('aLx'); Class('bLx'); c.deque([1]); c.deque([2])";
+        c.OrderedDict(a=1, b=2); c.OrderedDict(b=2, a=1); c.deque([1]); c.deque([2])";
     let sources: Vec<_> = sources.split("; ").collect();
     for protocol in 2..=5 {
         let digests: std::collections::HashSet<_> =

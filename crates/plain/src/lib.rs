@@ -12,7 +12,7 @@ use hopstep_pickled::op;
 pub use read::read;
 pub use write::write;
 
-const PROTOCOL: u8 = 5;
+pub const PROTOCOL: u8 = 5;
 /// A `bytes` of this size is not plain: the caller has better ways to copy it.
 pub const LONG_BYTES: usize = 64 << 10;
 

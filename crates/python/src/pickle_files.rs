@@ -9,15 +9,11 @@ use pyo3::types::PyBytes;
 use crate::memory;
 
 #[pyclass(module = "hopstep._core")]
+#[derive(Default)]
 pub struct Sink(pub Vec<u8>);
 
 #[pymethods]
 impl Sink {
-    #[new]
-    fn new() -> Self {
-        Self(Vec::new())
-    }
-
     fn write(&mut self, data: &Bound<'_, PyAny>) -> PyResult<()> {
         if let Ok(bytes) = data.cast::<PyBytes>() {
             self.0.extend_from_slice(bytes.as_bytes());

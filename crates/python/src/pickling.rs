@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopstep_plain::LONG_BYTES;
+use hopstep_plain::{LONG_BYTES, PROTOCOL};
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::{ObjectId, Payload, TaskId};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTypeError, PyValueError};
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use rustc_hash::FxHashMap;
@@ -80,8 +81,10 @@ fn dump_any(value: &Bound<'_, PyAny>) -> PyResult<Pickled> {
 
 fn pickle(value: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     let py = value.py();
-    let sink = imported!(py, "hopstep._pickler", "dump")?.call1((value, py.get_type::<Sink>()))?;
-    Ok(std::mem::take(&mut sink.cast::<Sink>()?.borrow_mut().0).into_boxed_slice().into())
+    let sink = Bound::new(py, Sink::default())?;
+    let pickler = imported!(py, "hopstep._pickler", "Pickler")?.call1((&sink, PROTOCOL))?;
+    pickler.call_method1(intern!(py, "dump"), (value,))?;
+    Ok(std::mem::take(&mut sink.borrow_mut().0).into_boxed_slice().into())
 }
 
 fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {

@@ -83,15 +83,10 @@ impl Log {
 
     pub(super) fn open(file: Database) -> Fallible<(Self, ClusterId)> {
         let format: u32 = fact(&file, "format")?.ok_or("it is not a hopstep store")?;
-        if format > FORMAT {
+        if format != FORMAT {
             return Err(
                 format!("it has format {format}, and this release knows {FORMAT}: upgrade hopstep").into()
             );
-        }
-        if format < FORMAT {
-            let writing = file.begin_write()?;
-            writing.open_table(FACTS)?.insert("format", &encode(&FORMAT)?[..])?;
-            writing.commit()?;
         }
         let cluster = fact(&file, "cluster")?.ok_or("it names no cluster")?;
         let memory = Memory { vote: fact(&file, "vote")?, sealed: fact(&file, "seal")?, ..Memory::default() };
@@ -210,7 +205,7 @@ impl Log {
     }
 }
 
-pub(super) fn fact<T: DeserializeOwned>(file: &Database, name: &str) -> Fallible<Option<T>> {
+fn fact<T: DeserializeOwned>(file: &Database, name: &str) -> Fallible<Option<T>> {
     file.begin_read()?.open_table(FACTS)?.get(name)?.map(|bytes| decode(bytes.value())).transpose()
 }
 

@@ -24,9 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of the stored format. A release opens every earlier one.
-///
-/// 2 differs from 1 only in that its values may hold classes in a form that 0.1.0 cannot unpickle.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 1;
 
 const LOG_FILE: &str = "log.redb";
 const STATE_FILE: &str = "state.redb";

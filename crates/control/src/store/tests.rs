@@ -35,19 +35,7 @@ fn a_later_format_is_refused_by_number() {
     writing.commit().unwrap();
     drop(file);
     let why = Store::open(&path).err().unwrap().to_string();
-    assert_eq!(why, "it has format 99, and this release knows 2: upgrade hopstep");
-}
-
-#[test]
-fn an_earlier_format_is_raised_so_that_its_release_keeps_out() {
-    let folder = TempDir::new().unwrap();
-    for name in [LOG_FILE, STATE_FILE] {
-        let recorded = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1");
-        fs::copy(recorded.join(name), folder.path().join(name)).unwrap();
-    }
-    drop(Store::open(folder.path()).unwrap());
-    let file = Database::open(folder.path().join(LOG_FILE)).unwrap();
-    assert_eq!(log::fact(&file, "format").unwrap(), Some(FORMAT));
+    assert_eq!(why, "it has format 99, and this release knows 1: upgrade hopstep");
 }
 
 #[test]
