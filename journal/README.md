@@ -11,24 +11,35 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 03 [Stopping the right timers](03-holds.md)
 - 04 [Never running a paused task twice](04-adoption.md)
 - 05 [Where a small task's time goes](05-scheduling-and-wake-ups.md)
+- 06 [Tasks that outlive their parents](06-tasks-that-outlive-their-parents.md)
+- 07 [A step goes first](07-a-step-goes-first.md)
+- 08 [A `wait` before an attach is not a read](08-a-wait-is-not-a-read.md)
+- 09 [Pushing or stealing, and how many packets a task costs](09-pushing-or-stealing.md)
 - 10 [Channels: once and in order, over routes that change](10-channels.md)
 - 11 [Links: no task of their own, and a receipt in every frame](11-links.md)
 - 12 [Telling a dead node from a dead gateway](12-gateways-and-suspicion.md)
 - 13 [Comparing pickles](13-comparing-pickles.md)
+- 14 [Who may give up on a session](14-giving-up-on-a-session.md)
 - 15 [Old and empty disks: one Raft id for each name, and a floor](15-old-disks.md)
 - 16 [Eviction: heartbeats to every voter, and two rounds](16-eviction.md)
 - 17 [The join storm](17-join-storm.md)
 - 18 [The store: what reaches redb, and when](18-the-store.md)
+- 19 [Back-pressure in a task, and a record of what a release stored](19-back-pressure-in-tasks.md)
 - 20 [Rings or sockets between a node and its workers](20-rings-or-sockets.md)
 - 21 [How `hopstep up` finds ports, processes and readiness](21-local-clusters.md)
 - 22 [The node's loop and its processes](22-the-nodes-loop.md)
+- 23 [A lock that was held at the fork](23-locks-at-the-fork.md)
+- 24 [Sessions take turns on debug workers](24-sessions-share-workers.md)
 - 25 [One slot, many threads](25-one-slot-many-threads.md)
 - 26 [Interrupting one task in a shared process](26-interrupting-a-task.md)
 - 27 [Pickling values, functions and exceptions](27-pickling.md)
 - 28 [Shipping code](28-shipping-code.md)
+- 29 [Pickling plain data ourselves](29-plain-data.md)
 - 30 [Getting events from CPython without slowing the code](30-tracing-events.md)
 - 31 [A stop is a record, and the thread only parks](31-a-stop-is-a-record.md)
 - 32 [Looking at values without changing the job](32-looking-without-touching.md)
+- 33 [The first second of sixty sessions](33-the-first-second.md)
+- 34 [What a session still costs](34-what-a-session-still-costs.md)
 - 35 [The session has one way to wait](35-one-way-to-wait.md)
 - 36 [`StillWaiting` asks before it vouches](36-still-waiting.md)
 - 37 [What the first end-to-end debugger tests found](37-first-integration.md)
@@ -39,13 +50,27 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 45 [The Kestrel workload: its shape, and a check that the generator can afford](45-kestrel-workload.md)
 - 46 [Counting all the CPU, and timing steps honestly](46-kestrel-measuring.md)
 - 50 [The simulation, and what it found](50-simulation.md)
+- 51 [The failure that was the model's, and the fault behind it](51-the-fence-and-finally.md)
+- 52 [When a returned ref gets two values](52-two-copies-of-a-ref.md)
+- 53 [What gives way first at 10,000 nodes](53-ten-thousand-nodes.md)
 - 55 [A check from outside](55-independent-check.md)
+- 56 [What a fault may excuse](56-what-a-fault-excuses.md)
+- 60 [A warm backbone](60-a-warm-backbone.md)
+- 61 [Subscribers that rest](61-resting-subscribers.md)
+- 62 [Fifty machines, not eight hundred](62-fifty-machines.md)
 - 65 [Waiting in a client](65-waiting-in-a-client.md)
 - 66 [Large values](66-large-values.md)
 - 67 [Threads or greenlets for blocked tasks](67-threads-or-greenlets.md)
 - 68 [Cold workers, and gaps that were left](68-cold-workers-and-what-was-left.md)
+- 69 [A cache of a script's classes: ten times faster, and taken out](69-script-classes.md)
 - 70 [A new user's trial](70-new-user-trial.md)
+- 71 [Saved jobs at 20,000 a second](71-saved-jobs-at-rate.md)
+- 72 [Going wide again](72-going-wide-again.md)
 - 75 [What the code assumes, held against the sources](75-assumptions.md)
 - 76 [Fuzzing the parsers and the state machines](76-fuzzing.md)
+- 77 [A worker keeps to one core](77-a-worker-keeps-to-one-core.md)
+- 78 [Small costs in a Python process](78-small-costs-in-a-process.md)
 - 80 [A design review](80-design-review.md)
+- 81 [A second review](81-second-review.md)
 - 85 [The debugger's cost in instructions](85-instruction-counts.md)
+- 86 [Timing a cost of 3%](86-timing-three-percent.md)
