@@ -128,7 +128,8 @@ Each was a temporary patch to the agent or the runtime, run on the 1,500 seeds o
 | no order in `wait` | 1,333 | 1 | a pause decides no race |
 | a late result's loans are not repaid | 175 | 10 | nothing leaks |
 
-The race check is the weakest: it excuses any run with a fault or a recent step.
+The race check was then the weakest: it excused any run with a fault or a recent step. It now excuses only a step whose way
+may lead through the racing task, or seconds lost to faults. That alone broke 19 of 60,000 seeds, and showed two real faults.
 
 ## 300,000 seeds
 
@@ -148,13 +149,62 @@ wrong: the stop's machine had been evicted. The other five were bugs, and `cargo
 
 The last fix covers only a parent that waits on its own child while that is held. The attach's limit stays in the manual.
 
-Those are the seeds that the fixes were made on, so that is no estimate of what is left. **Seeds 200,000 to 299,999,
-which no fix has been made on, have four failures.** All four are open, and fail without the last four fixes too.
+Those are the seeds that the fixes were made on, so that is no estimate of what is left. Seeds 200,000 to 299,999 had four more failures.
+[Three of them](51-the-fence-and-finally.md) were a stranded step and a flaw in the model that hid a real fault. In 288018 a task that was paused in a `get`
+was given up when the ref's maker was lost. The read now waits for the resume (26fce15).
 
-| seeds | rule | what is known |
+## A million at a time
+
+Each row is a million seeds that no fix had been made on, which take 3 to 8 minutes on 8 shared cores. The checks changed between the rows too, both ways.
+
+| from seed | at | failures |
 |---|---|---|
-| 209859, 218921 | every step ends | A step is cancelled too late to keep its thread paused, and another is sent from the same stop at once. The task ends and its worker exits before the tracer has refused that one, so it stays armed. |
-| 288018 | a paused task is never ended | A task whose parent has ended is paused in a `get`. The worker of the ref's maker crashes, the ref reads as lost, and the task is given up. |
-| 280232 | an evicted machine's paused attempt never moves | Not understood. The attempt had been retried, and its machine had not heard from the session for 3 s. The rule breaks in the instant in which it is evicted. The attempt is interrupted just before it is let go. Closing the fence whenever a thread is traced, and not only paused, changed nothing. |
+| 300,000 | 18fbb08 | 34 |
+| 2,000,000 | 899d679 | 26 |
+| 3,000,000 | 4fe2099 | 5 |
+| 4,000,000 | 2ce0076 | 5 |
+| 5,000,000 | 25e1b70 | 5 |
+| 6,000,000 | 7dbe840 | 5 |
+| 8,000,000 | afc5cd8 | 2 |
 
-A seed names a run only at one commit, as any change in the messages draws other numbers. These are at `a6bb0bf`.
+**No fresh million has passed.** The aim was one that did. Each of the later rounds mended most of its five, and the next found five others, mostly where several
+ancestors of one paused task are retried at once. The session matches those attempts by place and by node, with a case for each order that has been seen. That design, more than any one
+case, is what is left to mend.
+
+The last million hold 19.7 million tasks, 245 million messages, 685,122 faults, 3.4 million stops and 74,271 adoptions. These are open:
+
+| seed, at afc5cd8 unless said | rule | what is known |
+|---|---|---|
+| 8073139 | a paused task is never duplicated | Two sessions had attached to one job. One caught a task, whose ancestor then raised and was retried. |
+| 8113235 | a pause decides no race | The session left while the racing task's node was frozen, with a `follow` of the slow result on its way there. It seems to have gone first, 15 s later. |
+| 6743490, 6957626 at 65dfb47 | a paused task is never duplicated | Several ancestors were retried close together. The cause was not found. |
+| 6263094 at 65dfb47 | a pause makes no task time out | It followed 26 s with no leader. The check may be wrong. |
+| 6705213 at 7dbe840 | a step ends within 5 s | A link on the `follow`'s way was cut, with no detour. |
+| 2522990 at 899d679 | nothing leaks | A node kept a loan after an adoption. It was not understood, and no later million had one. |
+
+These were mended:
+
+| bug | fix |
+|---|---|
+| With no debugger: a returned task failed as lost, or [ran twice](52-two-copies-of-a-ref.md), when a node in between died. | Its heir asks the maker, and runs it only if that has lost it. |
+| With no debugger: a child used up its retries on a ref that a node had lost without a word. | A second such loss retries the parent. |
+| With no fault: a returned ref's pace came round through a second heir, and restarted timers under a pause. | Only the maker speaks for it. |
+| After a stall, a timer rang before the hold that had come with it. | Holds go first. |
+| A task that was paused in a sleep finished at once when resumed, with the whole pause to its credit, and won a race. | A fifth pace: timers stop, but it does not fall behind until the sleep ends. |
+| An adopted task won a race by what it had done before. | The adopter is told its head start. |
+| A task that fell behind in a wait that timed out was not shown a result in the next. | The timeout catches it up. |
+| A catch whose attach failed still paused its task, which could then decide a race or get a twin. | A task is taken only once its job is attached. |
+| An attach returned before a saved job's marker was saved, or left its next owner to reuse an attempt's number. | It waits for the store, and notes the number. |
+| An adopted task kept its old owner's cancellation. | Only the old owner gets that. |
+| A twin was launched of a task in a long step, of one that a doomed retry had orphaned, or of one whose leftover had raised. | Each stays on offer. |
+| A stop from a machine already reported silent was not reported lost. A step missed a lost channel that it later needed. | Both are remembered. |
+| Two words on one stop changed places. A `follow` landed on a second reader after a lost channel. | They keep their order. The arbiter hears of the possible read. |
+
+One fix made a new bug, which took two million seeds to show: a maker that had freed a ref and borrowed it back waited for the heir that was asking it.
+
+One change to the checks was wrong. Duplicates of caught tasks were excused if a fault came near the attach. A model-made review objected that the promise has no such
+exception, and the product was fixed instead. These excuses stay: two values of a ref in [two cases](52-two-copies-of-a-ref.md); a job whose top task has ended being split between two sessions, which is reported;
+a step whose own machine has a cut link, as the model has no detours; and a timeout in a task that was paused, if faults would have fired it with no pause.
+
+A seed names a run only at one commit, as any change in the messages draws other numbers. So these faults are pinned by scenes and by tests of the
+session's engine, and a few only by the seeds of their day.
