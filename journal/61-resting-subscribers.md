@@ -24,4 +24,4 @@ believes to rest, and a task misses its breakpoint. So the session answers `Rest
 ## What is left
 
 The channel stays, with a ping every 3 s, because nothing else tells a node that a guest has died. Sixty old sessions on 800
-nodes would make 16,000 pings a second. The gateway could answer for its guests instead. That was not built.
+nodes would make 16,000 pings a second. The gateway could answer for its guests instead. That was not built, but see [64](64-packets-that-carry-no-work.md).
