@@ -84,10 +84,72 @@ It also reviewed the fifth change of rule, `_disturbed_races` (7080660). Its mod
   249 would have been excused. `test_fault_verdict.py` has no case for a race.
 - **It hid nothing here.** No read of any of the 300 got the wrong winner, and the old rule passes all five records too.
 
-The rule now excuses only faults of nodes, never of the debugger, and has a doctored case each way. It should go on to excuse
-only the nodes and links that a race depends on.
+The rule now excuses only faults of nodes, never of the debugger, and has a doctored case each way. [Entry 56](56-what-a-fault-excuses.md)
+narrows it to the nodes and links that a race depends on.
+
+## A third check
+
+A third model listed the promises afresh. It read none of the product's source, other than the simulation's oracle, whose changes it
+reviewed. It [narrowed the rules](56-what-a-fault-excuses.md), gave the engineers catches and cancels, and added worker crashes,
+saturation, and faults of the leader beside every other. The product was being changed for speed meanwhile.
+
+The runs had 20 to 40 engineers (one had 12), 5 to 12 nodes and 17 to 34 episodes, on Python 3.11 to 3.14. All but two used release
+builds. They shared a 32-core host, and a sleeping thread woke at most 0.15 s late.
+
+| seeds | build | outcome |
+|---|---|---|
+| 101 to 104 | 3a90f0b | findings 17 to 20 |
+| 105 to 108 | b777149 | 18 and 20. Seed 106 was void, as the run failed to undo a cut |
+| 106, 109 to 111 | b255565 | 19 to 21 |
+| 112 to 115 | 402d332 | 20, and a caught task's twin and a missed catch, as in 18 and 19 |
+| 116 to 118 | 3123e3b | 20, 24 |
+| 119 to 121 | 3442ade | 20 |
+| 122 to 124 | a72af72 | 20, 22 |
+| 17, 20, 125, 126 | 632a911 | 20, 23 |
+| 127 to 135 | 4fe2099, 0c3caeb, 134d681 | clean |
+| 136, 137 | 406e053 | clean, once a rule that blamed a resumed task was corrected |
+| 138 to 140 | 3f69c8f | clean |
+
+| | what happened | outcome |
+|---|---|---|
+| 18 | A caught task ran twice when its parent was retried on a node that had restarted | fixed, with a test |
+| 19 | A catch said `caught`, and then never stopped or said why, if the debugger was cut off or the task was lost first | fixed, with a test |
+| 20 | A resume that raised `MachineLost` arrived after all, and the session was told nothing more | fixed at the second try, with a test |
+| 21 | `attach` returned before running tasks had the breakpoints. With no fault, 16 of 900 stops were missed, and 24 on Python 3.14 | fixed, with a test; then 0 of 1,200 |
+| 22 | A debugger that was frozen past its grace in the middle of an expression blamed the worker | fixed |
+| 23 | A caught task got a twin if an ancestor was lost as the catch attached | fixed |
+| 24 | After a freeze during set-up, a pause decided a race. It repeats in 1 of 8 tries | **open**, stated as a limit |
+| 25 | A step that raised `MachineLost` released its task when the machine woke, in 11 of 24 tries. Once, `machine_back` said that it was still paused | **open**, stated as a limit |
+| 26 | With no node answering, `jobs` said that none was running. An adopted task was listed twice. An attach just after a kill took 4 s | fixed |
+
+These probes found nothing: a full store and full disks, under load, while leaders died and disks were emptied; values of up to 30 MB
+through kills and freezes; 36,000 random values through the new pickler; the terminal and an editor through ten kinds of loss, apart from
+finding 26; and losses after up to 100 s of silence.
+
+## The whole check on 6a48c12
+
+It ran once, on a release build. `pytest tests/promises` passed its 52 tests. Five runs of 34 episodes
+with 20 engineers ran side by side, at load averages of up to 53, and a sleeping thread woke at most 0.03 s late. They made 4,119 sessions,
+6,280 pauses of which 797 lost their machine, 62,925 reads of refs and 6,626 saved jobs. **No answer was wrong, changed or lost, and nothing
+hung, but three runs broke a rule.** No rule was changed afterwards, and no run was repeated.
+
+| seed | broken rules | what the record shows |
+|---|---|---|
+| 17, 20 | none | |
+| 201 | `no_stop_is_missed` | Finding 27 |
+| 202 `--leader` | `no_stop_is_missed`, twice | Finding 27. And a catch let a match run on while a machine of its job was silent, which the manual allows, but no event says so |
+| | `callers_of_a_paused_task_wait` | A retried parent's `get` timed out before it had adopted the paused task. It was waiting for a sibling on a muted machine, so it would have undebugged too |
+| 203 `--crashes --saturate` | that rule, and `a_paused_task_stands_still_and_is_not_copied` | A saved job lost its owner, and the tasks of its replaced attempt timed out waiting for a node that was cut off. They were not the paused task's callers or copies |
+
+**Finding 27 breaks a promise, and is open.** A saved job's owner and its paused task's machine are lost together. The session
+gets `breakpoints_kept`, but the retry runs past the breakpoint, and the job ends with the right answer. Freezing the task's node and killing the
+owner 0 to 2 s later repeats it in 4 of 8 tries, for marked and attached jobs alike. The likely cause is that the job's new attempt adopts
+the old parents, while the retry below them still counts as replaced work, which never stops.
+
+The other three cases are, in this model's reading, rules that blame too much. The record does not say which attempt launched a task, and
+the rules need that to tell replaced work from a copy.
 
 ## Not checked
 
-Speed and the two 3% figures; pauses of more than 25 s; a real power cut, as a killed process keeps its unsynced writes; full
-disks and retention; the terminal and the editors; credentials.
+Speed and the two 3% figures; pauses of more than about two minutes; a real power cut, as a killed process keeps its unsynced writes; links
+that are slow or lossy; credentials.
