@@ -144,8 +144,8 @@ pub enum Notice {
         task: TaskId,
         why: String,
     },
-    /// A retried parent has taken over this attempt of the sender's, for the launch with this id.
-    Adopted(Ticket, TaskId),
+    /// A retried parent has taken over this attempt of the sender's, for the launch with this id and place.
+    Adopted(Ticket, TaskId, Place),
     /// A retried task has ended without launching the survivor at this place again.
     NotAdopted(Place),
     /// The attempt was cancelled, which waits until it resumes.

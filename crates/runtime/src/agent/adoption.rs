@@ -221,7 +221,7 @@ impl<H: Host> Runtime<H> {
             self.take_kept(ticket)
                 .into_iter()
                 .for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));
-            self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0));
+            self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, marker.place));
             return true;
         }
         let same_place = self
@@ -238,7 +238,7 @@ impl<H: Host> Runtime<H> {
         [run.spec.call.code, run.spec.call.function.group]
             .into_iter()
             .for_each(|blob| self.ask_elsewhere(blob));
-        self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0));
+        self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, marker.place));
         if let Some(step) = marker.step {
             let token = hopstep_protocol::debug::Token { route: marker.route, step };
             let reason = hopstep_protocol::debug::Reason::Into;

@@ -183,7 +183,7 @@ impl Engine {
                 self.on_retrying(from, &retries::Failure { task, place, attempt: failed, on, fate, why });
             }
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
-            Notice::Adopted(ticket, launch) => self.on_adopted(from, ticket, launch),
+            Notice::Adopted(ticket, launch, place) => self.on_adopted(from, ticket, launch, place),
             Notice::NotAdopted(place) => self.on_not_adopted(place),
             Notice::CancelWaits(who) => {
                 let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);

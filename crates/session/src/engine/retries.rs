@@ -248,14 +248,15 @@ impl Engine {
         );
     }
 
-    pub(super) fn on_adopted(&mut self, from: PeerId, ticket: Ticket, launch: TaskId) {
+    pub(super) fn on_adopted(&mut self, from: PeerId, ticket: Ticket, launch: TaskId, place: Place) {
         let at = AttemptAt { peer: from, ticket };
         self.retries.adopted_as.insert((at, launch));
+        // The survivor that it was adopted for may have been lost meanwhile. New stops below it count all the same.
+        self.retries.adopted.insert(at, (place, false));
         let mut safe = BTreeMap::new();
         // They stay published, as the adopter may itself be below an attempt that has been replaced.
-        for surviving in self.retries.survivors.values_mut() {
-            let Some(&(place, _)) = surviving.survivor.path.iter().find(|hop| hop.1 == at) else { continue };
-            self.retries.adopted.insert(at, (place, false));
+        let is_below = |it: &&mut Surviving| it.survivor.path.iter().any(|hop| hop.1 == at);
+        for surviving in self.retries.survivors.values_mut().filter(is_below) {
             safe.extend((!surviving.is_settled).then(|| (surviving.stop.at(), surviving.clone())));
             (surviving.is_settled, surviving.survivor.paused) = (true, false);
         }
