@@ -38,6 +38,11 @@ dead machine. So an attempt that was paused lately keeps its verdict for a minut
 a parent is retried for its own *exception*, since the retry may be hoping for another value. The marker says which kind
 of retry it is.
 
+An adoption can outlive its reason. When a saved job's owner and its paused task's machine were evicted together, the session had
+dropped the survivor before it heard that the top task was adopted, and it learnt an adopted attempt's place only from a survivor. So it took
+all below for replaced work, and the retry ran past its breakpoint in 4 of 24 tries. The notice now carries the place (bad3ea9): 0 of 48.
+The [outside check](55-independent-check.md) found this, and several million simulated seeds had not. A stop that overtakes the notice is still let go.
+
 ## Limits
 
 A ref inside an adopted child's arguments is matched by the call that made it, and gets the new parent's value if it had

@@ -58,6 +58,8 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 60 [A warm backbone](60-a-warm-backbone.md)
 - 61 [Subscribers that rest](61-resting-subscribers.md)
 - 62 [Fifty machines, not eight hundred](62-fifty-machines.md)
+- 63 [Work for a silent node](63-work-for-a-silent-node.md)
+- 64 [Packets that carry no work, and no machines to try it on](64-packets-that-carry-no-work.md)
 - 65 [Waiting in a client](65-waiting-in-a-client.md)
 - 66 [Large values](66-large-values.md)
 - 67 [Threads or greenlets for blocked tasks](67-threads-or-greenlets.md)
@@ -74,3 +76,4 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 81 [A second review](81-second-review.md)
 - 85 [The debugger's cost in instructions](85-instruction-counts.md)
 - 86 [Timing a cost of 3%](86-timing-three-percent.md)
+- 87 [Where a task's time goes in 0.2.0](87-where-the-time-goes.md)
