@@ -3,6 +3,21 @@
 Empty tasks doubled their rate since 0.1.0, mostly through [plain data in Rust](29-plain-data.md) and [workers that keep their core](77-a-worker-keeps-to-one-core.md).
 Two aims are still missed: 75% of CPU in task code with short tasks, and a tenth of Ray's latency for one job.
 
+## Against the baseline
+
+Three alternated runs on 16 cores, of 2f2ddee and 6a48c12. Kestrel has short tasks, 96 jobs in flight and 60 sessions, for 7 s.
+
+| | baseline | 0.2.0 |
+|---|---|---|
+| empty nested tasks a second | 196,036; 214,098; 198,233 | 462,013; 469,816; 471,733 |
+| Kestrel, tasks a second per core | 2,731; 2,814; 2,572 | 4,217; 4,006; 3,837 |
+| job p99, ms | 83, 82, 84 | 48, 46, 48 |
+| `follow` p50; p99, ms | 6.3, 6.6, 8.0; 31, 29, 35 | 13.4, 14.6, 15.2; 30, 29, 28 |
+| `next` p50, ms | 3.1, 4.1, 4.4 | 8.4, 10.2, 8.7 |
+
+**At saturation the median step is twice as slow as at the baseline**, and was in 0.1.0 too. The batching of
+[05](05-scheduling-and-wake-ups.md) came in between, and a step's messages wait in it with the rest; that it is the cause was not shown.
+
 ## CPU
 
 One profile of each, with no sessions, on 12 cores as 4 nodes of 3 slots, shortly before 068ef0c. The host was in a fast phase, so the
