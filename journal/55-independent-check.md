@@ -141,13 +141,27 @@ hung, but three runs broke a rule.** No rule was changed afterwards, and no run 
 | | `callers_of_a_paused_task_wait` | A retried parent's `get` timed out before it had adopted the paused task. It was waiting for a sibling on a muted machine, so it would have undebugged too |
 | 203 `--crashes --saturate` | that rule, and `a_paused_task_stands_still_and_is_not_copied` | A saved job lost its owner, and the tasks of its replaced attempt timed out waiting for a node that was cut off. They were not the paused task's callers or copies |
 
-**Finding 27 breaks a promise, and is open.** A saved job's owner and its paused task's machine are lost together. The session
+**Finding 27 broke a promise, until bad3ea9.** A saved job's owner and its paused task's machine are lost together. The session
 gets `breakpoints_kept`, but the retry runs past the breakpoint, and the job ends with the right answer. Freezing the task's node and killing the
 owner 0 to 2 s later repeats it in 4 of 8 tries, for marked and attached jobs alike. The likely cause is that the job's new attempt adopts
 the old parents, while the retry below them still counts as replaced work, which never stops.
 
 The other three cases are, in this model's reading, rules that blame too much. The record does not say which attempt launched a task, and
 the rules need that to tell replaced work from a copy.
+
+## The whole check again, on bad3ea9
+
+This commit fixes finding 27. Another model, which read none of the product's source, repeated the check once on a release build, with the same
+rules and options, and seed 301 in place of 20. `pytest tests/promises` passed its 52 tests. The five runs made 4,159 sessions, 6,475 pauses of which
+782 lost their machine, and 6,665 saved jobs. The load average reached 35, and a sleeping thread woke at most 0.01 s late. **Seeds 17, 202, 203 and
+301 broke no rule, and seed 201 broke `no_stop_is_missed` once.** No answer was wrong, changed or lost, and nothing hung. The model-made reading:
+
+- **Seed 201 is the skipped catch again.** The match ran on, on a healthy node, while a sibling was bound for a node that had been deaf for 3 s.
+  The manual allows that and the rule does not, so the rule blames too much. But the product misleads: the session got `attached`, `retrying` and
+  `breakpoints_kept`, and no word that the match had run on. Neither was changed.
+- **Finding 27 did not come back.** In 56 saved jobs a paused leaf lost its machine, the top task ran again, and the session got its stop again. The rule
+  excused 15 other missed stops. Each is finding 25: the leaf ran once, released by a resume that had raised `MachineLost`.
+- A seed does not fix timing, and the direct tries of finding 27 were not repeated. The rules that blamed too much in seeds 202 and 203 are as they were.
 
 ## Not checked
 
