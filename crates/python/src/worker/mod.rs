@@ -117,7 +117,13 @@ impl Worker {
 
     pub fn send(&self, message: &FromWorker) {
         self.post(message);
-        if self.has_backlog.load(Relaxed) { self.signals.wake_node_soon() } else { self.announce() }
+        if self.has_backlog.load(Relaxed) { self.announce_soon() } else { self.announce() }
+    }
+
+    fn announce_soon(&self) {
+        if self.unannounced.load(SeqCst) {
+            self.signals.wake_node_soon();
+        }
     }
 
     pub fn announce(&self) {
@@ -208,8 +214,8 @@ impl Worker {
         self.has_backlog.store(effects.has_backlog, Relaxed);
         if effects.runs_low || !effects.has_backlog {
             self.announce();
-        } else if self.unannounced.load(SeqCst) {
-            self.signals.wake_node_soon();
+        } else {
+            self.announce_soon();
         }
         if !effects.callbacks.is_empty() || !effects.spawn.is_empty() {
             // A new thread would inherit the tie.

@@ -1,7 +1,7 @@
 //! Who has the worker's one slot. This decides; `Worker` does the waking.
 //!
 //! An attempt counts against the slot unless one of its threads is blocked. A new task starts only when none
-//! counts, and only after every task whose reply has come has resumed.
+//! counts. Tasks whose replies have come resume first, unless the new one is known to block at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
