@@ -4,12 +4,13 @@ import threading
 import time
 
 import pytest
-from debuggees import await_file, double, gated, nap, noted, notes, relay, triple
+from debuggees import await_file, double, gated, nap, note, noted, notes, relay, triple
 from debugging import at, event, result, running_task
 
 import hopstep
+from hopstep.debug import Session
 from hopstep.exceptions import GetTimeoutError, TaskCancelledError, TaskTimeoutError
-from support import PATIENCE, launch, stop_in
+from support import PATIENCE, eventually, launch, stop_in
 
 LIMIT = 2.0
 PAUSE = 3.0
@@ -61,6 +62,61 @@ def test_timeouts_stop_in_an_unmarked_task_that_waits_through_others(s, how):
     resume_later(stop)
     waiter = impatient.options(timeout=LIMIT, max_retries=0).remote([triple.remote(ref)], how)
     assert hopstep.get(waiter, timeout=LIMIT) == 6
+
+
+@hopstep.remote
+def floods(boxed, count, log):
+    """Its children's arguments overload a node after 64 launches."""
+    for _ in range(count):
+        ignores.remote(boxed[0], bytes(8 << 20))
+        note(log, "launched")
+    return count
+
+
+@hopstep.remote
+def ignores(*_):
+    pass
+
+
+def test_timeouts_stop_for_a_task_that_is_blocked_by_its_held_children(make_cluster, log):
+    make_cluster(2, 1)
+    with Session() as s:
+        ref, stop = stop_in(s, "double", double.options(node="n1"), 1)
+        flooding = floods.options(node="n0").remote([ref], 80, log)
+        eventually(lambda: len(notes(log)) >= 64, 60)
+        waiter = impatient.options(node="n1", max_retries=0).remote([flooding], "wait")
+        time.sleep(PAUSE)
+        assert len(notes(log)) <= 68
+        assert hopstep.wait([waiter], timeout=0)[0] == []
+        stop.resume()
+
+
+def test_held_tasks_take_no_room_from_others(make_cluster, gate, tmp_path):
+    make_cluster(2, 2)
+    held, moving = tmp_path / "held", tmp_path / "moving"
+    with Session() as s:
+        ref, _ = stop_in(s, "double", double.options(node="n1"), 1)
+        floods.options(node="n0").remote([ref], 80, held)
+        eventually(lambda: len(notes(held)) >= 64, 60)
+        slow = gated.options(node="n1").remote(gate, 1)
+        floods.options(node="n0").remote([slow], 8, moving)
+        eventually(lambda: len(notes(moving)) == 8)
+
+
+def test_tasks_that_wait_on_a_pause_keep_no_job_from_starting(make_cluster, log):
+    make_cluster(1, 2)
+    with Session() as s:
+        ref, _ = stop_in(s, "double", double, 1)
+        readers = [notes_and_reads.remote(log, [ref]) for _ in range(4096)]
+        eventually(lambda: len(notes(log)) == len(readers), 60)
+        assert result(triple.remote(1)) == 3
+    assert set(result(readers)) == {2}
+
+
+@hopstep.remote
+def notes_and_reads(log, boxed):
+    note(log, "began")
+    return hopstep.get(boxed[0])
 
 
 def test_other_timeouts_fire_as_usual(s, gate):

@@ -21,8 +21,6 @@ const TICK: Duration = Duration::from_millis(1);
 /// the tasks that have woken.
 const LONG_TICKS: u32 = 3;
 const DEADLOCK_PATIENCE: Duration = Duration::from_secs(1);
-/// No new job starts on a node with this many tasks under way, as each blocked one keeps a thread.
-const MAX_STARTED: u32 = 4096;
 
 #[derive(Default)]
 pub struct Lane {
@@ -200,7 +198,7 @@ impl<H: Host> Runtime<H> {
     /// With `awaited`, the attempt starts even if there is no free slot.
     fn find_spot(&self, lane: usize, attempt: &Attempt, usage: &Usage, awaited: bool) -> Option<Spot> {
         let call = &attempt.spec.call;
-        if attempt.spec.depth == 0 && usage.started >= MAX_STARTED && !awaited {
+        if attempt.spec.depth == 0 && !self.has_room_for_job(usage.started) && !awaited {
             return None;
         }
         let workers = self.lanes[lane].workers.iter().map(|id| (*id, &self.workers[id]));

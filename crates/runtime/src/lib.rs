@@ -35,7 +35,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::worker::AskRoom;
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 pub use host::Host;
 use rand::SeedableRng;
@@ -96,7 +95,7 @@ pub struct Runtime<H> {
 
     owned: FxHashMap<TaskId, Box<owner::Owned>>,
     owned_bytes: usize,
-    blocked_launchers: Vec<(WorkerId, AskRoom)>,
+    room: room::Room,
     /// Owned tasks that have just become free to go.
     unblocked: VecDeque<TaskId>,
     /// Owned tasks for which no node has room.
@@ -137,7 +136,7 @@ impl<H: Host> Runtime<H> {
             saved: Default::default(),
             owned: Default::default(),
             owned_bytes: 0,
-            blocked_launchers: Vec::new(),
+            room: Default::default(),
             unblocked: VecDeque::new(),
             backlog: Default::default(),
             attempts: Default::default(),

@@ -52,6 +52,7 @@ impl ObjectDebug {
 
 impl OwnedDebug {
     absent! {
+        is_held() -> bool;
         note_launch(std::time::Duration);
     }
 }
@@ -80,6 +81,7 @@ impl<H: Host> Runtime<H> {
         debugger_timed_out(u64);
         debugger_disowned(&Owned);
         debugger_freed(&Object);
+        debugger_launcher_waits(Ticket, Option<crate::room::Crowd>);
         debugger_lost_peer(PeerId);
         debugger_lost_worker(WorkerId);
         debugger_mishap(TaskId, Mishap, &Outcome, bool);

@@ -3,7 +3,13 @@
 //! A client blocks while its own runtime is overloaded. A task cannot simply do that, as the work that fills its
 //! node may be waiting for this very task. It blocks only while it has many unfinished children of its own, and
 //! those need nothing from it but its slot, which it frees.
+//!
+//! Work that waits on a paused task has an allowance of its own. So it takes no room from other work, and a task
+//! that it blocks is itself waiting on the pause.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES};
@@ -16,46 +22,128 @@ use crate::{Host, Runtime};
 /// A runtime is overloaded past this many unfinished tasks, or this many bytes of their arguments.
 const MAX_OWNED_TASKS: usize = 200_000;
 const MAX_OWNED_BYTES: usize = 512 << 20;
+/// No new job starts on a node with this many tasks under way, as each blocked one keeps a thread.
+const MAX_STARTED: u32 = 4096;
 /// Blocked launchers are polled, so that a task's end costs nothing for their sake.
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
-impl<H: Host> Runtime<H> {
-    pub fn is_overloaded(&self) -> bool {
-        self.owned.len() > MAX_OWNED_TASKS || self.owned_bytes > MAX_OWNED_BYTES
+#[derive(Default)]
+pub struct Room {
+    blocked: Vec<(WorkerId, AskRoom)>,
+    /// The owned tasks whose results a pause holds up.
+    held: Arc<Burden>,
+    /// How many waits of tasks here a pause holds up.
+    pub held_waits: u32,
+}
+
+#[derive(Default)]
+struct Burden {
+    tasks: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+/// Counts one task as held, for as long as it lives.
+#[cfg(feature = "debugger")]
+pub struct HeldShare {
+    of: Arc<Burden>,
+    bytes: usize,
+}
+
+#[cfg(feature = "debugger")]
+impl Drop for HeldShare {
+    fn drop(&mut self) {
+        self.of.tasks.fetch_sub(1, Relaxed);
+        self.of.bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// Which of its children a blocked launcher waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Crowd {
+    Held,
+    Moving,
+}
+
+impl Room {
+    /// For a task with this many bytes of arguments.
+    #[cfg(feature = "debugger")]
+    pub fn hold(&self, bytes: usize) -> HeldShare {
+        self.held.tasks.fetch_add(1, Relaxed);
+        self.held.bytes.fetch_add(bytes, Relaxed);
+        HeldShare { of: self.held.clone(), bytes }
     }
 
-    fn has_room_to_launch(&self, by: Ticket) -> bool {
-        let Some(attempt) = self.attempts.get(&by).filter(|_| self.is_overloaded()) else { return true };
-        let mut bytes = 0;
-        let unfinished = attempt.children.iter().rev().filter_map(|child| self.owned.get(child));
-        (1..).zip(unfinished).all(|(count, child)| {
-            bytes += child.spec.call.args.bytes.len();
-            count < LAUNCH_RATION && bytes < LAUNCH_RATION_BYTES
+    pub fn is_empty(&self) -> bool {
+        self.blocked.is_empty() && self.held_waits == 0
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    fn is_too_large(&self, crowd: Crowd) -> bool {
+        let held = (self.room.held.tasks.load(Relaxed), self.room.held.bytes.load(Relaxed));
+        let (tasks, bytes) = match crowd {
+            Crowd::Held => held,
+            Crowd::Moving => {
+                (self.owned.len().saturating_sub(held.0), self.owned_bytes.saturating_sub(held.1))
+            }
+        };
+        tasks > MAX_OWNED_TASKS || bytes > MAX_OWNED_BYTES
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.is_too_large(Crowd::Moving) || self.is_too_large(Crowd::Held)
+    }
+
+    pub(crate) fn has_room_for_job(&self, started: u32) -> bool {
+        started < MAX_STARTED + self.room.held_waits.min(MAX_STARTED)
+    }
+
+    /// What keeps the attempt from launching, if anything does.
+    fn crowd_before(&self, by: Ticket) -> Option<Crowd> {
+        let children = &self.attempts.get(&by)?.children;
+        [Crowd::Held, Crowd::Moving].into_iter().find(|&crowd| {
+            let unfinished = children.iter().rev().filter_map(|child| self.owned.get(child));
+            let among = unfinished.filter(|child| child.debug.is_held() == (crowd == Crowd::Held));
+            let mut bytes = 0;
+            self.is_too_large(crowd)
+                && (1..).zip(among).any(|(count, child)| {
+                    bytes += child.spec.call.args.bytes.len();
+                    count >= LAUNCH_RATION || bytes >= LAUNCH_RATION_BYTES
+                })
         })
     }
 
     pub(crate) fn ask_room(&mut self, worker: WorkerId, ask: AskRoom) {
+        // The launches that came with the question may be held.
+        self.spread_holds();
+        let crowd = self.crowd_before(ask.by);
         if ask.blocks {
             self.begin_wait(ask.by);
-            self.blocked_launchers.push((worker, ask));
-            self.timers.set(Alarm::Room, self.now + LOOK_AGAIN);
+            self.debugger_launcher_waits(ask.by, crowd);
+            self.block_launcher(worker, ask);
         } else {
-            self.answer(worker, ask.request, Reply::Room(self.has_room_to_launch(ask.by)));
+            self.answer(worker, ask.request, Reply::Room(crowd.is_none()));
         }
     }
 
+    fn block_launcher(&mut self, worker: WorkerId, ask: AskRoom) {
+        self.room.blocked.push((worker, ask));
+        self.timers.set(Alarm::Room, self.now + LOOK_AGAIN);
+    }
+
     pub(crate) fn wake_launchers(&mut self) {
-        for (worker, ask) in std::mem::take(&mut self.blocked_launchers) {
+        for (worker, ask) in std::mem::take(&mut self.room.blocked) {
             if !self.is_working(ask.by) || !self.workers.contains_key(&worker) {
                 continue;
             }
-            if self.has_room_to_launch(ask.by) {
+            let crowd = self.crowd_before(ask.by);
+            self.debugger_launcher_waits(ask.by, crowd);
+            if crowd.is_some() {
+                self.block_launcher(worker, ask);
+            } else {
                 let AskRoom { request, aside, .. } = ask;
                 self.host.tell(worker, ToWorker::Reply { request, reply: Reply::Room(true), aside });
                 self.end_wait(ask.by);
-            } else {
-                self.blocked_launchers.push((worker, ask));
-                self.timers.set(Alarm::Room, self.now + LOOK_AGAIN);
             }
         }
     }

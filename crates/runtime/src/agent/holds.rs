@@ -10,6 +10,7 @@ use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use crate::objects::Waiter;
 use crate::owner::OwnedState;
 use crate::requests::Request;
+use crate::room::Crowd;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -22,6 +23,10 @@ pub enum Timed {
 
 fn pace_if(condition: bool, pace: Pace) -> Pace {
     if condition { pace } else { Pace::Normal }
+}
+
+fn stands_still(pace: Pace) -> bool {
+    pace > Pace::Slow
 }
 
 impl<H: Host> Runtime<H> {
@@ -53,7 +58,8 @@ impl<H: Host> Runtime<H> {
         let own = paused.max(pace_if(state.setting_up || state.cancelled, Pace::Stopped)).max(state.tracing);
         // A sleep goes on through a pause, so the result falls behind only once that is over.
         let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1 && !state.replaying;
-        let result = if is_sleeping { Pace::Sleeping } else { own }.max(state.waits.slowest());
+        let awaited = state.waits.slowest().max(state.launching);
+        let result = if is_sleeping { Pace::Sleeping } else { own }.max(awaited);
         let hold = Hold { below: own.max(state.children.slowest()), result };
         let old = std::mem::replace(&mut state.hold, hold);
         if old.below.max(hold.below) == Pace::Paused {
@@ -103,11 +109,27 @@ impl<H: Host> Runtime<H> {
             result: gate.max(state.reported.result).max(state.arguments.slowest()),
         };
         let old = std::mem::replace(&mut state.hold, hold);
+        state.share = stands_still(hold.result).then(|| self.room.hold(owned.spec.call.args.bytes.len()));
         let (launcher, results) = (owned.launcher, owned.spec.call.results());
         self.shift_child(launcher, old.below, hold.below);
         self.hold_ancestors(task);
         if old.result != hold.result {
             results.for_each(|id| self.set_object_pace(id, hold.result));
+        }
+    }
+
+    /// A task that back-pressure blocks waits for its children, as in a `wait`.
+    pub(crate) fn debugger_launcher_waits(&mut self, ticket: Ticket, crowd: Option<Crowd>) {
+        let state = self.attempt_state(ticket);
+        let pace = match crowd {
+            Some(Crowd::Held) => Pace::Stopped,
+            Some(Crowd::Moving) => {
+                pace_if(state.is_some_and(|it| it.children.slowest() == Pace::Slow), Pace::Slow)
+            }
+            None => Pace::Normal,
+        };
+        if pace != state.map_or(Pace::Normal, |state| state.launching) {
+            self.change_attempt(ticket, |state| state.launching = pace);
         }
     }
 
@@ -249,9 +271,7 @@ impl<H: Host> Runtime<H> {
         let Some(state) = &mut request.debug.0 else { return };
         let (by, old, pace) = (request.by, state.timer.pace, state.objects.slowest());
         state.timer.set_pace(pace, Alarm::Request(key), &mut self.timers, self.now);
-        if old != pace && by != Ticket::CLIENT {
-            self.change_attempt(by, |state| state.waits.shift(old, pace));
-        }
+        self.shift_wait(by, old, pace);
         if self.requests[&key].debug.keeps_order() {
             self.try_finish(key);
         }
@@ -260,8 +280,14 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_closed_request(&mut self, request: &Request) {
         self.catch_up(request);
         let pace = request.debug.0.as_ref().map_or(Pace::Normal, |state| state.timer.pace);
-        if pace != Pace::Normal && request.by != Ticket::CLIENT {
-            self.change_attempt(request.by, |state| state.waits.shift(pace, Pace::Normal));
+        self.shift_wait(request.by, pace, Pace::Normal);
+    }
+
+    fn shift_wait(&mut self, by: Ticket, from: Pace, to: Pace) {
+        if from != to && by != Ticket::CLIENT {
+            self.room.held_waits += u32::from(stands_still(to));
+            self.room.held_waits -= u32::from(stands_still(from));
+            self.change_attempt(by, |state| state.waits.shift(from, to));
         }
     }
 }

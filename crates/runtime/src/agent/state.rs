@@ -12,6 +12,7 @@ use super::holds::Timed;
 use super::pace::{Lag, PacedTimer, Tally};
 use super::places::Places;
 use super::strays::Told;
+use crate::room::HeldShare;
 use crate::{Host, Runtime};
 
 #[derive(Default)]
@@ -100,6 +101,7 @@ pub struct TaskRecord {
     pub arguments: Tally,
     /// What its launcher and its results have been told.
     pub hold: Hold,
+    pub share: Option<HeldShare>,
     pub told: Told,
 }
 
@@ -110,6 +112,10 @@ impl OwnedDebug {
 
     pub fn marker(&self) -> Option<&Marker> {
         self.state.as_ref()?.marker.as_ref()
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.share.is_some())
     }
 
     pub(super) fn marker_mut(&mut self) -> Option<&mut Marker> {
@@ -158,6 +164,8 @@ pub struct AttemptRecord {
     /// Descendants whose parents have ended and that are not at the normal pace, by owner. They count as children.
     pub strays: FxHashMap<(PeerId, TaskId), Pace>,
     pub waits: Tally,
+    /// The pace of the children that have it blocked in a launch.
+    pub launching: Pace,
     pub hold: Hold,
     /// The owner may believe another `Hold`.
     pub unreported: bool,
