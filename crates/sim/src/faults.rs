@@ -5,6 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::{PeerId, WorkerId};
 
 use crate::context::Event;
+use crate::oracle::Run;
 use crate::world::World;
 
 /// A stall that is no death, one that may be, and one that outlasts every channel.
@@ -44,10 +45,15 @@ enum Action {
 pub struct Faults {
     /// How many more there may be.
     pub budget: u32,
+    is_storm: bool,
     due: Vec<(Duration, Action)>,
 }
 
 impl Faults {
+    pub fn brew_storm(&mut self) {
+        (self.is_storm, self.budget) = (true, 2 + 2 * self.budget);
+    }
+
     pub fn are_over(&self) -> bool {
         self.due.is_empty()
     }
@@ -84,15 +90,16 @@ impl World {
     fn strike(&mut self) {
         let alive = self.peers.iter().filter(|(_, peer)| !peer.is_dead()).map(|(id, _)| *id);
         let (guests, nodes): (Vec<_>, Vec<_>) = alive.partition(|id| id.is_guest());
-        let busy = self.cx.oracle.live_runs().filter(|run| !run.peer.is_guest());
-        let busy: Vec<_> = busy.map(|run| (run.peer, run.worker)).collect();
-        let aimed = self.cx.choose(busy).filter(|_| self.cx.chance(0.8));
+        let targets = self.targets();
+        let aimed = self.cx.choose(targets).filter(|_| self.cx.chance(0.8));
         let idle = self.cx.choose(&nodes).map(|node| (*node, WorkerId(1)));
         let Some((node, worker)) = aimed.or(idle) else { return };
         let victim = self.cx.choose(&guests).filter(|_| self.cx.chance(0.15)).map_or(node, |guest| *guest);
         let other = self.cx.choose(guests.iter().chain(&nodes).filter(|other| **other != victim)).copied();
         self.cx.oracle.note_fault();
-        match (self.cx.choose(0..14).unwrap_or_default(), other) {
+        // A crashed worker is retried at once, and a reset channel leaves the old attempts running.
+        let kinds = if self.faults.is_storm && self.cx.chance(0.5) { 0..3 } else { 0..14 };
+        match (self.cx.choose(kinds).unwrap_or_default(), other) {
             (0..=1, _) => self.crash_worker(node, worker),
             (2, Some(other)) if self.peers[&victim].is_awake() && self.is_in_touch(victim, other) => {
                 trace!(self.cx, "FAULT: {victim} ends its channel to {other}");
@@ -112,9 +119,19 @@ impl World {
                 self.kill(victim);
             }
         }
-        if self.cx.chance(0.4) {
+        if self.faults.is_storm && self.cx.chance(0.7) {
+            self.plan_fault(&[0, 2, 10, 50, 3_500]);
+        } else if self.cx.chance(0.4) {
             self.plan_fault(&[0, 50, 3_500]);
         }
+    }
+
+    /// The workers that run a task. A storm prefers any attempt of a task that has led to a stop.
+    fn targets(&self) -> Vec<(PeerId, WorkerId)> {
+        let on_nodes = |run: &Run| (!run.peer.is_guest()).then_some((run.peer, run.worker));
+        let above = self.faults.is_storm.then(|| self.cx.oracle.runs_above_stops().filter_map(on_nodes));
+        let above: Vec<_> = above.into_iter().flatten().collect();
+        if above.is_empty() { self.cx.oracle.live_runs().filter_map(on_nodes).collect() } else { above }
     }
 
     fn is_in_touch(&self, peer: PeerId, other: PeerId) -> bool {

@@ -42,6 +42,7 @@ struct Generator<'a> {
     features: u32,
     nodes: usize,
     sessions: usize,
+    is_storm: bool,
     /// How many more scripts the current client thread may lead to.
     budget: u32,
 }
@@ -54,9 +55,10 @@ struct Draft {
     live: Vec<Var>,
 }
 
-pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize) -> Plan {
+pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize, is_storm: bool) -> Plan {
     let features = rng.random::<u32>() & if rng.random() { rng.random() } else { u32::MAX };
-    let mut generator = Generator { rng, plan: Plan::default(), features, nodes, sessions, budget: 0 };
+    let plan = Plan::default();
+    let mut generator = Generator { rng, plan, features, nodes, sessions, is_storm, budget: 0 };
     let size = *[3, 5, 8, 14, 24].choose(generator.rng).unwrap_or(&1);
     let mut clients = vec![vec![generator.client_thread(size, sessions > 0)]];
     if generator.rng.random_bool(0.4) {
@@ -211,7 +213,7 @@ impl Generator<'_> {
         let Script { mut job, mut audience, completions, flaky, .. } = self.plan.scripts[parent.id];
         if parent.depth == 0 {
             job = id;
-            if audience == Audience::Open && self.rng.random_bool(0.7) {
+            if audience == Audience::Open && self.rng.random_bool(if self.is_storm { 0.5 } else { 0.7 }) {
                 audience = Audience::Marked(self.rng.random_range(0..self.sessions));
             }
         }
@@ -251,7 +253,10 @@ impl Generator<'_> {
     }
 
     fn body(&mut self, mut draft: Draft, returns: u32) -> Vec<ThingId> {
-        self.script(draft.id).flaky = self.maybe(Feature::Flaky, 0.15);
+        self.script(draft.id).flaky = self.maybe(Feature::Flaky, if self.is_storm { 0.5 } else { 0.15 });
+        if self.is_storm && self.budget > 0 && draft.depth < MAX_DEPTH {
+            self.launches(&mut draft);
+        }
         for _ in 0..self.rng.random_range(1..6) {
             self.statement(&mut draft);
         }

@@ -35,6 +35,9 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
+/// Seeds from here on are storms: deep jobs, in which the tasks above a stop fail again and again.
+pub const FIRST_STORM: u64 = 1_000_000_000;
+
 /// How often each thing of note happened, which shows that the checks had something to check.
 pub type Counts = BTreeMap<&'static str, u64>;
 

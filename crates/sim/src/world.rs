@@ -106,7 +106,9 @@ impl World {
     pub fn new(seed: u64, tracing: bool) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (nodes, sessions) = (rng.random_range(2..=5), [0, 1, 1, 1, 1, 1, 2][rng.random_range(0..7)]);
-        let plan = crate::generate::generate(&mut rng, nodes, sessions);
+        let is_storm = seed >= crate::FIRST_STORM;
+        let sessions = if is_storm { rng.random_range(1..=2) } else { sessions };
+        let plan = crate::generate::generate(&mut rng, nodes, sessions, is_storm);
         if tracing {
             plan.print();
         }
@@ -120,6 +122,9 @@ impl World {
             world.members().into_iter().for_each(|member| world.input(id, Input::Member(member)));
         }
         world.faults.budget = world.cx.choose([0, 0, 1, 1, 2, 3]).unwrap_or_default();
+        if is_storm {
+            world.faults.brew_storm();
+        }
         if sessions == 0 || world.cx.chance(0.2) {
             world.plan_fault(&[10, 50, 200]);
         }

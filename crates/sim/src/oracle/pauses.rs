@@ -149,6 +149,14 @@ impl Oracle {
         std::iter::successors(launch_of(run), move |launch| launch_of(launch.by))
     }
 
+    /// Every live run of a script that is above a shown stop.
+    pub fn runs_above_stops(&self) -> impl Iterator<Item = &Run> {
+        let shown = self.live.iter().filter(|run| self.runs[**run].shown.is_some());
+        let above: BTreeSet<_> =
+            shown.flat_map(|run| self.ancestry(*run)).map(|launch| self.runs[launch.by].script).collect();
+        self.live_runs().filter(move |run| above.contains(&run.script))
+    }
+
     /// An attach knows nothing of ancestors that have ended, or of how tasks came by their refs.
     fn has_a_known_place(&self, run: RunId) -> bool {
         let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
