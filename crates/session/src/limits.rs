@@ -19,6 +19,10 @@ pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 pub(crate) const ACK_WITHIN: Duration = Duration::from_secs(4);
 /// The longest that an attach then waits for all nodes. A silent one does its part when it wakes.
 pub(crate) const SWEEP_WITHIN: Duration = Duration::from_secs(1);
+/// The longest that a catch's match waits for an attach to come down to it. An eviction takes far less.
+pub(crate) const MATCH_WAITS: Duration = Duration::from_secs(10);
+/// How often its node is told to keep it meanwhile, and how soon an attach that fell short is repeated.
+pub(crate) const MATCH_ROUND: Duration = Duration::from_millis(250);
 /// A step that has not landed is urged on after the first of these, and then ever less often, up to the second.
 pub(crate) const URGE_AFTER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 /// The longest wait for a tracer that still answers probes. It is above the evaluator's own time limit.

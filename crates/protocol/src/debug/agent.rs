@@ -156,7 +156,11 @@ pub enum AgentMessage {
         job: JobId,
         task: TaskId,
         marker: Marker,
-        only: Option<TaskId>,
+    },
+    /// Owner to executor: `Command::Leave`, on its way down.
+    Unmark {
+        session: PeerId,
+        task: TaskId,
     },
     /// To an adopter: the attempt had run for this long, its pauses left out. That must not win it a race.
     HeadStart {

@@ -18,6 +18,8 @@ pub struct Config {
     pub breakpoints: Breakpoints,
     /// The latest pause first.
     pub survivors: Vec<Survivor>,
+    /// The places of caught tasks that may run again. A passive marker at one of them is passive no more.
+    pub caught: Vec<Place>,
 }
 
 /// A task that is or was lately paused, with an ancestor that is being retried.
@@ -37,7 +39,7 @@ pub type Due = (PeerId, TaskId);
 pub struct Sought {
     pub job: JobId,
     /// As in `Command::Attach`.
-    pub only: Option<TaskId>,
+    pub passive: bool,
     /// Its top-level task, if that runs.
     pub top: Option<Who>,
 }
@@ -69,11 +71,13 @@ pub enum Command {
         task: TaskId,
         step: StepId,
     },
-    /// To the owner of the job's top-level task. With `only`, the rest of the job is marked as passive.
+    /// To the owner of the job's top-level task. A catch marks the job as `passive`.
     Attach {
         job: JobId,
-        only: Option<TaskId>,
+        passive: bool,
     },
+    /// To every node and the job's client: undo a passive `Attach`.
+    Leave(JobId),
     /// To every node, after `Attach`: mark these jobs' tasks whose parents have ended. Answered by `Swept`.
     Sweep {
         id: u64,
@@ -92,7 +96,8 @@ pub enum Command {
     Sure(u64),
     /// Replaces the session's catches on this node. They lapse by themselves after `lasts`.
     Catch {
-        catches: Vec<Catch>,
+        /// One that is full tests only these jobs, in which its matches have yet to stop.
+        catches: Vec<(Catch, Option<Vec<JobId>>)>,
         lasts: Duration,
     },
     /// Answers `Matched`. If `take`, the task is marked and stops with `Reason::Caught`.
@@ -100,6 +105,8 @@ pub enum Command {
         ticket: Ticket,
         take: bool,
     },
+    /// The session is still attaching to this match's job.
+    Keep(Ticket),
     /// Answered by `Tasks`: those of this job that the peer owns or runs, or else the top-level tasks it owns.
     /// It needs no subscription.
     List {

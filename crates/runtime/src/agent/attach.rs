@@ -17,15 +17,14 @@ fn encode(marker: &SavedMarker) -> Bytes {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(super) fn attach(&mut self, session: PeerId, job: JobId, only: Option<TaskId>) {
+    pub(super) fn attach(&mut self, session: PeerId, job: JobId, passive: bool) {
         let is_top = |owned: &Owned| owned.launcher.is_none_or(|launcher| launcher == Ticket::CLIENT);
         let tops = self.tasks_where(|owned| owned.spec.job == job && is_top(owned));
         if let Some(refusal) = self.refuse_attach(session, job, &tops) {
             return self.notify(session, Notice::AttachRefused(job, refusal));
         }
-        let marker = Marker { passive: only.is_some(), ..Marker::new(self.welcome(session)) };
-        let next =
-            tops.into_iter().filter_map(|task| self.mark_running_task(task, marker.clone(), only)).collect();
+        let marker = Marker { passive, ..Marker::new(self.welcome(session)) };
+        let next = tops.into_iter().filter_map(|task| self.mark_running_task(task, marker.clone())).collect();
         // The top-level task may have ended while the refs in its result are still awaited.
         let top = self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).unwrap_or(&marker);
         self.save_marker(job.0, Some((top.route, top.passive)));
@@ -64,19 +63,14 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Marks an owned task with its parent's marker, and gives the report that is to follow, if it has been sent.
-    pub(super) fn mark_running_task(
-        &mut self,
-        task: TaskId,
-        mut marker: Marker,
-        only: Option<TaskId>,
-    ) -> Option<Due> {
+    pub(super) fn mark_running_task(&mut self, task: TaskId, mut marker: Marker) -> Option<Due> {
         let owned = self.owned.get(&task)?;
         let (job, state) = (owned.spec.job, owned.state);
         let old = owned.debug.marker().cloned();
         if old.as_ref().is_some_and(|old| old.route.session != marker.route.session) {
             return None;
         }
-        marker.passive &= only != Some(task) && old.as_ref().is_none_or(|old| old.passive);
+        marker.passive &= old.as_ref().is_none_or(|old| old.passive);
         marker.step = old.as_ref().and_then(|old| old.step);
         let parents = marker.clone();
         match old.filter(|old| !old.unattached) {
@@ -93,26 +87,19 @@ impl<H: Host> Runtime<H> {
                 (executor, self.owned[&task].debug.marker()?.clone())
             }
         };
-        self.tell_agent(peer, AgentMessage::Mark { job, task, marker, only });
+        self.tell_agent(peer, AgentMessage::Mark { job, task, marker });
         Some((peer, task))
     }
 
-    pub(super) fn take_mark(
-        &mut self,
-        from: PeerId,
-        job: JobId,
-        task: TaskId,
-        marker: Marker,
-        only: Option<TaskId>,
-    ) {
+    pub(super) fn take_mark(&mut self, from: PeerId, job: JobId, task: TaskId, marker: Marker) {
         let session = marker.route.session;
         if !self.subscribe(marker.route) {
             return;
         }
         let next = match self.tickets.get(&(from, task)).copied() {
-            Some(ticket) => self.mark_running_attempt(ticket, marker, only),
+            Some(ticket) => self.mark_running_attempt(ticket, marker),
             // From an heir: the task is ours to see through.
-            None if from != self.me => match self.mark_running_task(task, marker, only) {
+            None if from != self.me => match self.mark_running_task(task, marker) {
                 Some((executor, _)) if executor == self.me => return,
                 onward => onward.into_iter().collect(),
             },
@@ -121,7 +108,7 @@ impl<H: Host> Runtime<H> {
         self.notify(session, Notice::Attached { job, task: Some(task), next });
     }
 
-    fn mark_running_attempt(&mut self, ticket: Ticket, marker: Marker, only: Option<TaskId>) -> Vec<Due> {
+    fn mark_running_attempt(&mut self, ticket: Ticket, marker: Marker) -> Vec<Due> {
         let debug = &self.attempts[&ticket].debug;
         if debug.session().is_some_and(|other| other != marker.route.session) {
             return Vec::new();
@@ -144,7 +131,7 @@ impl<H: Host> Runtime<H> {
         }
         let Some(marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
         let children = self.attempts[&ticket].children.clone();
-        children.into_iter().filter_map(|child| self.mark_running_task(child, marker.clone(), only)).collect()
+        children.into_iter().filter_map(|child| self.mark_running_task(child, marker.clone())).collect()
     }
 
     /// Records a saved job's session with the job, for whichever node owns it next.

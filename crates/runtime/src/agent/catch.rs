@@ -3,22 +3,28 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Catch, Notice, OfferDebug, Reason};
-use hopstep_protocol::{PeerId, Role, Ticket};
+use hopstep_protocol::{JobId, PeerId, Role, Ticket};
 
 use super::Alarm;
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
-/// A matching task runs on if the session has not taken it by then.
+/// A matching task runs on if the session says nothing of it for this long.
 const TAKE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Catching {
     pub session: PeerId,
     catch: Catch,
+    only: Option<Vec<JobId>>,
 }
 
 impl<H: Host> Runtime<H> {
-    pub(super) fn set_catches(&mut self, session: PeerId, catches: Vec<Catch>, lasts: Duration) {
+    pub(super) fn set_catches(
+        &mut self,
+        session: PeerId,
+        catches: Vec<(Catch, Option<Vec<JobId>>)>,
+        lasts: Duration,
+    ) {
         if self.host.identity(session).is_none_or(|asker| asker.role < Role::Oncall) {
             return self.notify(
                 session,
@@ -27,7 +33,7 @@ impl<H: Host> Runtime<H> {
         }
         self.welcome(session);
         self.agent.catches.retain(|catching| catching.session != session);
-        self.agent.catches.extend(catches.into_iter().map(|catch| Catching { session, catch }));
+        self.agent.catches.extend(catches.into_iter().map(|(catch, only)| Catching { session, catch, only }));
         self.cancel_alarm(Alarm::Catches(session));
         self.set_alarm(Alarm::Catches(session), lasts);
     }
@@ -47,9 +53,11 @@ impl<H: Host> Runtime<H> {
         let attempt = &self.attempts[&ticket];
         let function = self.function_name(&attempt.spec.call);
         let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
+        let covers = |it: &&Catching| it.only.as_ref().is_none_or(|jobs| jobs.contains(&attempt.spec.job));
         let relevant =
             self.agent.catches.iter().filter(|it| it.catch.function == function && free_for(it.session));
-        let tests: Vec<_> = relevant.map(|catching| (catching.session, catching.catch.clone())).collect();
+        let tests: Vec<_> =
+            relevant.filter(covers).map(|catching| (catching.session, catching.catch.clone())).collect();
         (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
     }
 
@@ -76,11 +84,29 @@ impl<H: Host> Runtime<H> {
         self.set_alarm(Alarm::Untaken(ticket), TAKE_PATIENCE);
     }
 
+    pub(super) fn keep_match(&mut self, session: PeerId, ticket: Ticket) {
+        if self.attempt_state(ticket).is_some_and(|state| state.caught_by == Some(session)) {
+            self.cancel_alarm(Alarm::Untaken(ticket));
+            self.set_alarm(Alarm::Untaken(ticket), TAKE_PATIENCE);
+        }
+    }
+
+    /// For an attempt that has yet to be queued.
+    pub(super) fn debug_if_caught_before(&mut self, ticket: Ticket) {
+        let Some(marker) = self.attempts.get_mut(&ticket).and_then(|it| it.debug.0.as_mut()?.marker.as_mut())
+        else {
+            return;
+        };
+        let config = self.agent.sessions.get(&marker.route.session).and_then(|it| it.config.as_ref());
+        marker.passive &= config.is_none_or(|config| !config.caught.contains(&marker.place));
+    }
+
     pub(super) fn take_caught(&mut self, session: PeerId, ticket: Ticket, take: bool) {
         if self.attempt_state(ticket).is_none_or(|state| state.caught_by != Some(session)) {
             return;
         }
-        if take && self.take_attempt(ticket, self.route_to(session)) {
+        let is_attached = self.attempts[&ticket].debug.session() == Some(session);
+        if take && is_attached && self.take_attempt(ticket, self.route_to(session)) {
             self.change_attempt(ticket, |state| _ = state.entry.get_or_insert((None, Reason::Caught)));
         } else if take {
             self.report_untaken(ticket, "another session has it");

@@ -109,6 +109,7 @@ impl<H: Host> Runtime<H> {
                 state.entry = step.map(|step| (Some(step), Reason::Into));
             });
             self.review_replay(ticket);
+            self.debug_if_caught_before(ticket);
             self.apply_marker(ticket);
         }
     }

@@ -13,6 +13,7 @@ mod follow;
 mod halt;
 mod holds;
 mod job_steps;
+mod leave;
 mod listing;
 mod marking;
 mod pace;
@@ -125,13 +126,15 @@ impl<H: Host> Runtime<H> {
             Command::Disarm(step) => self.disarm(session, step),
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),
-            Command::Attach { job, only } => self.attach(session, job, only),
+            Command::Attach { job, passive } => self.attach(session, job, passive),
+            Command::Leave(job) => self.leave_job(session, job),
             Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
             Command::Urge { step, follows, round } => self.urge_step(session, step, follows, round),
             Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
             Command::Take { ticket, take } => self.take_caught(session, ticket, take),
+            Command::Keep(ticket) => self.keep_match(session, ticket),
             Command::List { id, job } => self.list_tasks(session, id, job),
             Command::Describe { id, object } => self.describe(self.route_to(session), id, object),
         }
@@ -159,7 +162,8 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
             AgentMessage::Recall { id, objects, arbiter } => self.take_recall(from, id, objects, arbiter),
             AgentMessage::Recalled { id, read } => self.take_recalled(from, id, read),
-            AgentMessage::Mark { job, task, marker, only } => self.take_mark(from, job, task, marker, only),
+            AgentMessage::Mark { job, task, marker } => self.take_mark(from, job, task, marker),
+            AgentMessage::Unmark { session, task } => self.take_unmark(from, session, task),
             AgentMessage::HeadStart { task, by } => self.take_head_start(task, by),
             AgentMessage::Relend { task, loans } => self.take_relent(from, task, loans),
             AgentMessage::Describe { id, object, route } => self.describe(route, id, object),

@@ -41,9 +41,8 @@ impl<H: Host> Runtime<H> {
         let mut swept = Vec::new();
         for mut sought in jobs {
             let job = sought.job;
-            let is_whole =
-                |(earlier, it): &(SessionRoute, Sought)| earlier.session == session && it.only.is_none();
-            sought.only.take_if(|_| self.agent.sought.get(&job).is_some_and(is_whole));
+            let is_whole = |(earlier, it): &(SessionRoute, Sought)| earlier.session == session && !it.passive;
+            sought.passive &= !self.agent.sought.get(&job).is_some_and(is_whole);
             let strays = self.tasks_where(|owned| owned.spec.job == job && self.was_passed_by(owned));
             if !strays.is_empty() {
                 let taken = self.taken_by_another(session, &strays);
@@ -63,10 +62,10 @@ impl<H: Host> Runtime<H> {
         // Unmarked work keeps no record of who launched it, so the top-level task is the only known ancestor.
         let lineage: Vec<_> =
             sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
-        let marker = Marker { lineage, passive: sought.only.is_some(), ..Marker::new(route) };
+        let marker = Marker { lineage, passive: sought.passive, ..Marker::new(route) };
         let mark = |task: TaskId| {
             let marker = Marker { place: Place(task.to_bytes()), ..marker.clone() };
-            self.mark_running_task(task, marker, sought.only)
+            self.mark_running_task(task, marker)
         };
         strays.into_iter().filter_map(mark).collect()
     }

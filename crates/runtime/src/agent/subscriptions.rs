@@ -133,6 +133,7 @@ impl<H: Host> Runtime<H> {
 
     fn stop_awaiting_config(&mut self, ticket: Ticket) {
         self.change_attempt(ticket, |state| state.setting_up = false);
+        self.debug_if_caught_before(ticket);
         self.prerequisite_ready(ticket);
     }
 
@@ -233,7 +234,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn unmark_attempt(&mut self, ticket: Ticket) {
+    pub(super) fn unmark_attempt(&mut self, ticket: Ticket) {
         self.free_launches(ticket, None);
         self.change_attempt(ticket, |state| {
             (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);

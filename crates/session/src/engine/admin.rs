@@ -23,6 +23,7 @@ impl Engine {
         }
         self.ending = Some(why.clone());
         self.catches.clear();
+        self.matches = Default::default();
         let mut peers = &self.peers.subscribers | &self.catches.holders;
         peers.extend(self.stops.peers());
         // Unfinished errands, such as an attach, may be about to make a peer a subscriber.

@@ -81,13 +81,8 @@ impl Engine {
         }
     }
 
-    pub(super) fn attach(
-        &mut self,
-        job: JobId,
-        only: Option<TaskId>,
-        then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
-    ) {
-        self.attach_at_owner(job, only, move |engine, begun| match begun {
+    pub(super) fn attach(&mut self, job: JobId, then: impl FnOnce(&mut Self, Result<()>) + Send + 'static) {
+        self.attach_at_owner(job, false, move |engine, begun| match begun {
             Ok(begun) => engine.finish_attach(begun, then),
             Err(error) => then(engine, Err(error)),
         });
@@ -97,10 +92,10 @@ impl Engine {
     pub(super) fn attach_at_owner(
         &mut self,
         job: JobId,
-        only: Option<TaskId>,
+        passive: bool,
         then: impl FnOnce(&mut Self, Result<Begun>) + Send + 'static,
     ) {
-        let sought = Sought { job, only, top: None };
+        let sought = Sought { job, passive, top: None };
         // Only its owner knows whose job it is.
         let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
@@ -113,12 +108,11 @@ impl Engine {
                 then(engine, Err(Error::Invalid(why)));
             }
             Ok(owner) => {
-                engine.command(owner, Command::Attach { job, only });
+                engine.command(owner, Command::Attach { job, passive });
                 let expect = Expect::Attached(job, Coverage::new([owner]));
                 engine.gather([owner], expect, ACK_WITHIN, move |engine, gathered| {
                     let sought = Sought { top: top_in(&gathered), ..sought };
-                    sought.top.iter().for_each(|top| engine.retries.note_earlier_attempts(top));
-                    let has_gaps = hops_in(&gathered).any(|peer| engine.peers.is_lost(peer));
+                    let has_gaps = has_gaps(&gathered);
                     match engine.judge_attach(job, owner, gathered) {
                         Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
                             then(engine, Ok(Begun { sought, at_owner: Err(ended), has_gaps }))
@@ -136,7 +130,7 @@ impl Engine {
         Begun { sought, at_owner, .. }: Begun,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
-        let job = sought.job;
+        let Sought { job, passive, .. } = sought;
         let judge = move |engine: &mut Self, found: std::result::Result<(), Refusal>| {
             if let (Ok(()), Err(taken @ Refusal::Taken { .. })) = (&at_owner, &found) {
                 let detail = format!("part of job {job} is not debugged: {}", refused(job, taken.clone()));
@@ -147,22 +141,23 @@ impl Engine {
                 Err(Refusal::Finished) => Err(ended),
                 Err(refusal) => Err(refused(job, refusal)),
             });
-            if attached.is_ok() && engine.attached.insert(job) {
-                engine.event(EventKind::Attached, Some(job.0), None, format!("attached to job {job}"));
+            if attached.is_ok() && !passive {
+                engine.note_attached(job);
             }
             then(engine, attached);
         };
         self.sweep(sought, Box::new(judge));
     }
 
-    /// For a job that a `follow` or a catch has led into.
-    pub(super) fn attach_unasked(
-        &mut self,
-        job: JobId,
-        only: Option<TaskId>,
-        then: impl FnOnce(&mut Self) + Send + 'static,
-    ) {
-        self.attach(job, only, move |engine, attached| {
+    pub(super) fn note_attached(&mut self, job: JobId) {
+        if self.attached.insert(job) {
+            self.event(EventKind::Attached, Some(job.0), None, format!("attached to job {job}"));
+        }
+    }
+
+    /// For a job that a `follow` has led into.
+    pub(super) fn attach_unasked(&mut self, job: JobId, then: impl FnOnce(&mut Self) + Send + 'static) {
+        self.attach(job, move |engine, attached| {
             if let Some(error) = attached.err().filter(|error| !matches!(error, Error::TaskFinished(_))) {
                 let detail = format!("the rest of job {job} is not debugged: {error}");
                 engine.event(EventKind::BreakpointsDropped, Some(job.0), None, detail);
@@ -198,12 +193,14 @@ fn refused(job: JobId, refusal: Refusal) -> Error {
     }
 }
 
-fn hops_in(gathered: &Gathered) -> impl Iterator<Item = PeerId> {
-    let next = gathered.answers.iter().flat_map(|(_, heard)| match heard {
-        Heard::Notice(Notice::Attached { next, .. }) => &next[..],
-        _ => &[],
-    });
-    next.map(|(peer, _)| *peer)
+fn has_gaps(gathered: &Gathered) -> bool {
+    let mut coverage = Coverage::new([]);
+    for (from, heard) in &gathered.answers {
+        if let Heard::Notice(Notice::Attached { task, next, .. }) = heard {
+            coverage.add(*from, *task, next);
+        }
+    }
+    !coverage.due.is_empty()
 }
 
 fn top_in(gathered: &Gathered) -> Option<Who> {

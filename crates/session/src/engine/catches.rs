@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Catch, Command};
-use hopstep_protocol::{JobId, PeerId, Role, TaskId, Ticket};
+use hopstep_protocol::{PeerId, Role};
 
 use super::{Engine, check_length};
 use crate::limits::{MAX_CATCH_LASTS, MAX_CATCHES, MAX_PAUSED};
-use crate::{CallId, CatchPoint, CatchSpec, Error, EventKind, Reply, Result};
+use crate::{CallId, CatchPoint, CatchSpec, Error, EventKind, Reply, Result, Stop};
 
 #[derive(Default)]
 pub(super) struct Catches {
@@ -16,10 +16,8 @@ pub(super) struct Catches {
     set: BTreeMap<u32, (CatchPoint, Duration)>,
     /// The nodes that have been sent any.
     pub holders: BTreeSet<PeerId>,
-    /// Matches whose jobs are being attached, by catch, with the task for as long as it waits.
-    reserved: BTreeMap<(u32, PeerId, Ticket), Option<TaskId>>,
-    /// Tasks that were taken, and have yet to stop.
-    pub coming: BTreeSet<(PeerId, TaskId)>,
+    /// The catches that they have, and whether each had room.
+    sent: Vec<(u32, bool)>,
     /// Why a node refused the latest list.
     refusal: Option<String>,
 }
@@ -27,11 +25,6 @@ pub(super) struct Catches {
 impl Catches {
     pub fn has(&self, id: u32) -> bool {
         self.set.contains_key(&id)
-    }
-
-    fn has_room(&self, id: u32) -> bool {
-        let reserved = self.reserved.keys().filter(|(catch, ..)| *catch == id).count() as u32;
-        self.set.get(&id).is_some_and(|(point, _)| point.taken + reserved < point.spec.count)
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
@@ -63,7 +56,7 @@ impl Engine {
         let point = CatchPoint { id: self.points.next_id(), spec, taken: 0 };
         self.catches.set.insert(point.id, (point.clone(), expires));
         self.catches.refusal = None;
-        self.push_catches();
+        self.push_catches_if_changed();
         self.probe(self.catches.holders.clone(), move |engine, _| {
             let refusal = engine.catches.refusal.clone();
             engine.reply(call, refusal.map_or(Ok(Reply::Catch(point)), |why| Err(Error::Forbidden(why))));
@@ -74,7 +67,7 @@ impl Engine {
     /// No wait is needed: a match that is already on its way is refused.
     pub(super) fn remove_catch(&mut self, call: CallId, id: u32) {
         self.catches.set.remove(&id);
-        self.push_catches();
+        self.review_matches();
         self.reply(call, Ok(Reply::Done));
     }
 
@@ -85,7 +78,17 @@ impl Engine {
         }
     }
 
-    fn push_catches(&mut self) {
+    pub(super) fn catch_has_room(&self, id: u32) -> bool {
+        let reserved = self.matches.reserved(id).count() as u32;
+        self.catches.set.get(&id).is_some_and(|(point, _)| point.taken + reserved < point.spec.count)
+    }
+
+    pub(super) fn push_catches_if_changed(&mut self) {
+        let current: Vec<_> = self.catches.set.keys().map(|id| (*id, self.catch_has_room(*id))).collect();
+        if current == self.catches.sent || self.ending.is_some() {
+            return;
+        }
+        self.catches.sent = current;
         self.catches.holders = self.peers.live_nodes().collect();
         let command = self.catch_command();
         for node in self.catches.holders.clone() {
@@ -94,65 +97,25 @@ impl Engine {
     }
 
     fn catch_command(&self) -> Command {
-        let open = self.catches.set.values().filter(|(point, _)| self.catches.has_room(point.id));
-        let catches = open.map(|(point, _)| Catch {
-            id: point.id,
-            function: point.spec.function.clone(),
-            condition: point.spec.condition.clone(),
+        let catches = self.catches.set.values().map(|(CatchPoint { id, spec, .. }, _)| {
+            let only = (!self.catch_has_room(*id)).then(|| self.matches.reserved(*id).collect());
+            (Catch { id: *id, function: spec.function.clone(), condition: spec.condition.clone() }, only)
         });
         let last = self.catches.set.values().map(|(_, expires)| *expires).max().unwrap_or_default();
         Command::Catch { catches: catches.collect(), lasts: last.saturating_sub(self.now) }
     }
 
-    /// A task is taken only once its job is the session's. Otherwise its pause could decide a race, or give it a twin.
-    pub(super) fn on_matched(&mut self, from: PeerId, ticket: Ticket, id: u32, job: JobId, task: TaskId) {
-        if !self.catches.has_room(id) {
-            return self.command(from, Command::Take { ticket, take: false });
-        }
-        let key = (id, from, ticket);
-        self.catches.reserved.insert(key, Some(task));
-        if !self.catches.has_room(id) {
-            self.push_catches();
-        }
-        self.attach_at_owner(job, Some(task), move |engine, begun| {
-            let was_full = engine.catches.has(id) && !engine.catches.has_room(id);
-            let still_waits = engine.catches.reserved.remove(&key).flatten().is_some();
-            let take = begun.as_ref().is_ok_and(|it| !it.has_gaps) && still_waits && engine.catches.has(id);
-            engine.command(from, Command::Take { ticket, take });
-            if take {
-                engine.note_taken(from, id, job, task);
-            } else if was_full {
-                engine.push_catches();
+    /// The catch may have ended since it took the task.
+    pub(super) fn spend_catch(&mut self, id: u32, stop: &Stop) {
+        let mut detail = format!("catch {id} took {} of job {}", stop.task_function, stop.job);
+        if let Some((CatchPoint { spec, taken, .. }, _)) = self.catches.set.get_mut(&id) {
+            *taken += 1;
+            detail += &format!(" ({taken} of {})", spec.count);
+            if *taken == spec.count {
+                self.catches.set.remove(&id);
             }
-            if let Ok(begun) = begun {
-                engine.finish_attach(begun, |_, _| {});
-            }
-        });
-    }
-
-    fn note_taken(&mut self, node: PeerId, id: u32, job: JobId, task: TaskId) {
-        let Some((point, _)) = self.catches.set.get_mut(&id) else { return };
-        point.taken += 1;
-        self.catches.coming.insert((node, task));
-        let CatchPoint { spec, taken, .. } = point;
-        let detail = format!("catch {id} took {} of job {job} ({taken} of {})", spec.function, spec.count);
-        if *taken == spec.count {
-            self.catches.set.remove(&id);
         }
-        self.event(EventKind::Caught, Some(task), Some(self.peers.name(node)), detail);
-    }
-
-    /// These stops must not just fail to come. `None` is all on the node.
-    pub(super) fn miss_caught(&mut self, node: PeerId, which: Option<TaskId>, why: &str) {
-        let is_missed = |it: &(PeerId, TaskId)| it.0 == node && which.is_none_or(|task| task == it.1);
-        let reserved = self.catches.reserved.iter_mut();
-        let mut missed: Vec<_> =
-            reserved.filter_map(|(key, it)| it.take_if(|it| is_missed(&(key.1, *it)))).collect();
-        missed.extend(self.catches.coming.extract_if(.., is_missed).map(|(_, task)| task));
-        for task in missed {
-            let detail = format!("task {task} matched a catch, but will not stop: {why}");
-            self.event(EventKind::BreakpointsDropped, Some(task), Some(self.peers.name(node)), detail);
-        }
+        self.event(EventKind::Caught, Some(stop.task), Some(stop.node.clone()), detail);
     }
 
     pub(super) fn on_catch_refused(&mut self, why: &str) {
@@ -168,7 +131,7 @@ impl Engine {
     fn end_catches(&mut self, is_over: impl Fn(Duration) -> bool, how: &str) {
         let ended: Vec<_> = self.catches.set.extract_if(.., |_, (_, expires)| is_over(*expires)).collect();
         if !ended.is_empty() {
-            self.push_catches();
+            self.review_matches();
         }
         for (id, (point, _)) in ended {
             self.event(

@@ -9,6 +9,7 @@ mod catches;
 mod errands;
 mod inspect;
 mod listing;
+mod matches;
 mod peers;
 mod points;
 mod retries;
@@ -20,7 +21,7 @@ mod waiters;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Debug, Notice, SessionRoute, StepId};
+use hopstep_protocol::debug::{AttemptAt, Command, Debug, Notice, SessionRoute, StepId};
 use hopstep_protocol::limits::ASSURANCE;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, Identity, JobId, PeerId, TaskId};
@@ -43,6 +44,7 @@ pub struct Engine {
     peers: peers::Peers,
     points: points::Points,
     catches: catches::Catches,
+    matches: matches::Matches,
     stops: stops::Stops,
     steps: BTreeMap<StepId, steps::Step>,
     waiters: waiters::Waiters,
@@ -65,6 +67,7 @@ impl Engine {
             peers: peers::Peers::new(gateway),
             points: points::Points::default(),
             catches: catches::Catches::default(),
+            matches: matches::Matches::default(),
             stops: stops::Stops::default(),
             steps: BTreeMap::new(),
             waiters: waiters::Waiters::default(),
@@ -106,6 +109,7 @@ impl Engine {
     /// Fires due timers, and sends what the inputs since the last call have made necessary.
     pub fn settle(&mut self) {
         self.expire_catches();
+        self.tend_matches();
         self.expire_waiters();
         self.urge_steps();
         self.finish_errands();
@@ -120,7 +124,9 @@ impl Engine {
     pub fn next_wake(&self) -> Option<Duration> {
         let errands = self.errands.iter().map(|errand| errand.deadline);
         let urges = self.steps.values().map(|step| step.urge_at);
-        errands.chain(urges).chain(self.waiters.next_deadline()).chain(self.catches.next_deadline()).min()
+        let others =
+            [self.waiters.next_deadline(), self.catches.next_deadline(), self.matches.next_deadline()];
+        errands.chain(urges).chain(others.into_iter().flatten()).min()
     }
 
     /// What marks work as this session's.
@@ -143,7 +149,7 @@ impl Engine {
             Request::StopOnRaise(on) => self.stop_on_raise(call, on),
             Request::Catch(spec) => self.add_catch(call, spec)?,
             Request::Attach(job) => {
-                self.attach(job, None, move |engine, done| engine.reply(call, done.map(|()| Reply::Done)));
+                self.attach(job, move |engine, done| engine.reply(call, done.map(|()| Reply::Done)));
             }
             Request::Wait { timeout } => self.wait(call, timeout),
             Request::Step { from, motion, timeout } => self.step(call, from, motion, timeout)?,
@@ -180,6 +186,8 @@ impl Engine {
             Notice::Progress(step, progress) => self.on_progress(from, step, progress),
             Notice::Remark(who, remark) => self.on_remark(&who, remark),
             Notice::Retrying { task, place, failed, on, fate, why } => {
+                on.into_iter().for_each(|node| self.miss_caught(node, Some(task), &why));
+                self.keep_caught(task, place);
                 self.on_retrying(from, &retries::Failure { task, place, attempt: failed, on, fate, why });
             }
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
@@ -195,17 +203,25 @@ impl Engine {
                 self.command(from, Command::Sure(serial));
             }
             Notice::Unsure(_) => {}
-            Notice::Matched { ticket, catch, job, task } => self.on_matched(from, ticket, catch, job, task),
+            Notice::Matched { ticket, catch, job, task } => {
+                self.on_matched(AttemptAt { peer: from, ticket }, catch, job, task)
+            }
             Notice::CatchFailed(catch, error) => {
                 self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
             }
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
+            Notice::Attached { job, task, .. } => {
+                self.matches.note_hop(from, job, task);
+                self.hear(from, Heard::Notice(notice));
+            }
+            Notice::Top(ref top) => {
+                self.retries.note_earlier_attempts(top);
+                self.hear(from, Heard::Notice(notice));
+            }
             Notice::Configured(_)
             | Notice::Ended
             | Notice::Answer(..)
-            | Notice::Attached { .. }
-            | Notice::Top(_)
             | Notice::AttachRefused(..)
             | Notice::Swept(..)
             | Notice::Tasks(..)

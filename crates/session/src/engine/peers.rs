@@ -119,7 +119,9 @@ impl Engine {
             );
             self.end(why, None);
         }
-        self.report_loss(peer, &format!("{} is lost", self.peers.title(peer)));
+        let why = format!("{} is lost", self.peers.title(peer));
+        self.miss_caught(peer, None, &why);
+        self.report_loss(peer, &why);
         self.forget_stops(peer);
         self.peers.quiet.remove(&peer);
         // A watch ends with its channel.
@@ -151,7 +153,6 @@ impl Engine {
     }
 
     fn report_loss(&mut self, peer: PeerId, why: &str) {
-        self.miss_caught(peer, None, why);
         let had_stops = self.silence_stops(peer, why);
         self.fail_steps_needing(peer, why, !had_stops);
         self.stop_waiting_for(peer);

@@ -152,6 +152,7 @@ impl Engine {
             version: self.points.version,
             breakpoints: Breakpoints { points: points.collect(), on_raise: self.points.on_raise },
             survivors: self.retries.survivors(),
+            caught: self.matches.retried(),
         }
     }
 

@@ -133,7 +133,7 @@ impl Engine {
             Ok(owner) => engine.ask_about(owner, task.result(0), None, move |engine, row| {
                 match row.ok().flatten().and_then(|row| row.pending) {
                     Some(row) if row.session != Some(engine.me) => {
-                        engine.attach(row.job, None, move |engine, attached| match attached {
+                        engine.attach(row.job, move |engine, attached| match attached {
                             Ok(()) => engine.send_pause(id, owner),
                             Err(error) => engine.fail_step(id, error),
                         });

@@ -117,8 +117,9 @@ impl Engine {
         let is_stale = self.retries.is_stale(&stop);
         if is_stale {
             self.miss_caught(from, Some(stop.task), "a task that launched it was lost, and runs again");
+        } else {
+            self.note_caught(&stop);
         }
-        self.catches.coming.remove(&(from, stop.task));
         if is_stale {
             if self.retries.is_lost(&stop.raw.who) {
                 self.command(from, Command::Discard(id.ticket));
@@ -169,7 +170,6 @@ impl Engine {
 
     fn hold(&mut self, mut stop: Stop) {
         let (key, job) = (stop.key, stop.job);
-        let only = (stop.reason == Reason::Caught).then_some(stop.task);
         let unattached = stop.raw.unattached;
         // The step ends now, so that no other pause can be taken for its landing.
         let landing = self.claim_landing(&mut stop);
@@ -185,7 +185,7 @@ impl Engine {
             return self.show(key, landing);
         }
         let late = landing.clone();
-        self.attach_unasked(job, only, move |engine| engine.show(key, landing));
+        self.attach_unasked(job, move |engine| engine.show(key, landing));
         self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show(key, late));
     }
 

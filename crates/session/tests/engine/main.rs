@@ -1,6 +1,7 @@
 //! The engine alone, on orders of messages that real processes seldom produce.
 
 mod bench;
+mod catches;
 mod parsing;
 mod retries;
 mod steps;

@@ -1,8 +1,8 @@
 use hopstep_protocol::debug::*;
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{Identity, PeerId, Role, Ticket};
+use hopstep_protocol::{Identity, PeerId, Role};
 use hopstep_session::limits::MAX_PAUSED;
-use hopstep_session::{CatchSpec, Error, EventKind, Reply, Request};
+use hopstep_session::{Error, EventKind, Reply, Request};
 
 use crate::bench::*;
 
@@ -112,63 +112,6 @@ fn an_attach_does_not_wait_for_a_hop_on_a_lost_machine() {
     assert!(bench.sent().iter().any(is_sweep));
 }
 
-/// A catch of one task, and a match from each of these nodes. The job's owner has yet to answer.
-fn matched_on(nodes: &[PeerId]) -> Bench {
-    let mut bench = Bench::new();
-    bench.tell(JOB.client().unwrap(), Notice::Subscribe);
-    bench.ask(Request::Catch(CatchSpec::next("price")));
-    bench.sent();
-    for &peer in nodes {
-        bench.tell(peer, Notice::Matched { ticket: Ticket(9), catch: 1, job: JOB, task: who(1, peer).task });
-    }
-    bench
-}
-
-fn takes(bench: &mut Bench) -> Vec<(PeerId, bool)> {
-    let takes = bench.sent().into_iter().filter_map(|(peer, command)| match command {
-        Command::Take { take, .. } => Some((peer, take)),
-        _ => None,
-    });
-    takes.collect()
-}
-
-fn owner_agrees(bench: &mut Bench) {
-    bench.tell(JOB.client().unwrap(), Notice::Attached { job: JOB, task: None, next: Vec::new() });
-}
-
-#[test]
-fn a_caught_task_that_is_lost_before_it_stops_is_reported() {
-    let mut bench = matched_on(&[N1]);
-    owner_agrees(&mut bench);
-    bench.engine.on_member(&member(N1, false));
-    assert!(bench.engine.events().iter().any(|event| event.detail.contains("will not stop")));
-}
-
-#[test]
-fn a_catch_reaches_new_nodes() {
-    let mut bench = matched_on(&[]);
-    bench.engine.on_member(&member(PeerId(4), true));
-    assert!(matches!(&bench.sent()[..], [(PeerId(4), Command::Catch { catches, .. })] if catches.len() == 1));
-}
-
-#[test]
-fn a_catch_takes_one_of_the_matches_that_come_at_once_when_its_job_is_attached() {
-    let mut bench = matched_on(&[N1, N2, N3]);
-    assert_eq!(takes(&mut bench), [(N2, false), (N3, false)]);
-    owner_agrees(&mut bench);
-    assert_eq!(takes(&mut bench), [(N1, true)]);
-    assert!(bench.engine.catches().is_empty());
-}
-
-#[test]
-fn a_match_in_a_job_that_cannot_be_attached_runs_on_and_does_not_spend_the_catch() {
-    let mut bench = matched_on(&[N1]);
-    let refusal = Refusal::Taken { session: PeerId::guest(8), user: "eve".into() };
-    bench.tell(JOB.client().unwrap(), Notice::AttachRefused(JOB, refusal));
-    assert_eq!(takes(&mut bench), [(N1, false)]);
-    assert_eq!((bench.engine.catches()[0].taken, bench.events()), (0, Vec::new()));
-}
-
 #[test]
 fn a_cluster_that_does_not_answer_is_not_listed_as_idle() {
     let mut bench = Bench::new();
@@ -268,14 +211,6 @@ fn a_question_that_outlasts_the_debuggers_own_freeze_is_not_blamed_on_the_worker
     assert!(bench.reply(asked).is_none());
     bench.engine.on_peer_lost(N1);
     assert!(bench.sent().iter().any(|(_, command)| matches!(command, Command::End)));
-}
-
-#[test]
-fn a_match_is_not_taken_while_part_of_its_job_is_on_a_silent_machine() {
-    let mut bench = matched_on(&[N1]);
-    bench.quiet(N2, true);
-    bench.tell(JOB.client().unwrap(), Notice::Attached { job: JOB, task: None, next: vec![(N2, JOB.0)] });
-    assert_eq!(takes(&mut bench), [(N1, false)]);
 }
 
 #[test]

@@ -1,0 +1,122 @@
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::*;
+use hopstep_session::{CatchSpec, EventKind, Request};
+
+use crate::bench::*;
+
+fn client() -> PeerId {
+    JOB.client().unwrap()
+}
+
+/// A catch of one task, and a match from each of these nodes. The job's owner has yet to answer.
+fn matched_on(nodes: &[PeerId]) -> Bench {
+    let mut bench = Bench::new();
+    bench.tell(client(), Notice::Subscribe);
+    bench.ask(Request::Catch(CatchSpec::next("price")));
+    bench.sent();
+    nodes.iter().for_each(|node| matches(&mut bench, *node));
+    bench
+}
+
+fn matches(bench: &mut Bench, node: PeerId) {
+    let Who { at, task, .. } = who(1, node);
+    bench.tell(node, Notice::Matched { ticket: at.ticket, catch: 1, job: JOB, task });
+}
+
+fn takes(bench: &mut Bench) -> Vec<(PeerId, bool)> {
+    let takes = bench.sent().into_iter().filter_map(|(peer, command)| match command {
+        Command::Take { take, .. } => Some((peer, take)),
+        _ => None,
+    });
+    takes.collect()
+}
+
+fn owner_passes_it_to(bench: &mut Bench, next: &[Who]) {
+    let next = next.iter().map(|who| (who.at.peer, who.task)).collect();
+    bench.tell(client(), Notice::Attached { job: JOB, task: None, next });
+}
+
+fn is_reached(bench: &mut Bench, who: Who) {
+    bench.tell(who.at.peer, Notice::Attached { job: JOB, task: Some(who.task), next: Vec::new() });
+}
+
+fn attach_reaches(bench: &mut Bench, node: PeerId) {
+    owner_passes_it_to(bench, &[who(1, node)]);
+    is_reached(bench, who(1, node));
+}
+
+fn stops(bench: &mut Bench, node: PeerId) {
+    bench.tell(node, paused(&[who(1, node)], 1, Reason::Caught, None));
+}
+
+#[test]
+fn a_catch_reaches_new_nodes() {
+    let mut bench = matched_on(&[]);
+    bench.engine.on_member(&member(PeerId(4), true));
+    assert!(matches!(&bench.sent()[..], [(PeerId(4), Command::Catch { catches, .. })] if catches.len() == 1));
+}
+
+#[test]
+fn a_catch_takes_one_of_the_matches_that_come_at_once_when_its_job_is_attached() {
+    let mut bench = matched_on(&[N1, N2, N3]);
+    assert_eq!(takes(&mut bench), []);
+    attach_reaches(&mut bench, N1);
+    assert_eq!(takes(&mut bench), [(N1, true)]);
+    stops(&mut bench, N1);
+    assert_eq!(takes(&mut bench), [(N2, false), (N3, false)]);
+    assert!(bench.engine.catches().is_empty());
+    assert_eq!(bench.events(), [EventKind::Attached, EventKind::Caught]);
+}
+
+#[test]
+fn a_full_catch_tests_only_the_job_of_its_match() {
+    let mut bench = matched_on(&[N1]);
+    let is_narrowed = |command: &Command| matches!(command, Command::Catch { catches, .. } if catches[0].1 == Some(vec![JOB]));
+    assert_eq!(bench.sent().iter().filter(|(_, command)| is_narrowed(command)).count(), 3);
+}
+
+#[test]
+fn a_retry_that_matches_before_the_loss_is_reported_takes_its_place() {
+    let mut bench = matched_on(&[N1]);
+    attach_reaches(&mut bench, N1);
+    matches(&mut bench, N2);
+    bench.engine.on_member(&member(N1, false));
+    assert!(bench.engine.events().iter().any(|event| event.detail.contains("will not stop")));
+    attach_reaches(&mut bench, N2);
+    assert_eq!(takes(&mut bench), [(N1, true), (N2, true)]);
+}
+
+#[test]
+fn a_match_does_not_wait_for_a_silent_machine_in_another_branch() {
+    let mut bench = matched_on(&[N1]);
+    owner_passes_it_to(&mut bench, &[who(1, N1), who(2, N2)]);
+    is_reached(&mut bench, who(1, N1));
+    bench.pass(SECOND / 4);
+    assert_eq!(takes(&mut bench), [(N1, true)]);
+}
+
+#[test]
+fn a_match_that_no_attach_reaches_is_kept_then_reported_and_its_job_is_left() {
+    let mut bench = matched_on(&[N1]);
+    owner_passes_it_to(&mut bench, &[who(2, N2)]);
+    for _ in 1..10 {
+        bench.pass(SECOND);
+        assert!(bench.sent().iter().any(|sent| matches!(sent, (N1, Command::Keep(_)))));
+    }
+    bench.pass(SECOND);
+    let sent = bench.sent();
+    assert!(sent.iter().any(|sent| matches!(sent, (N1, Command::Take { take: false, .. }))));
+    assert!(sent.iter().any(|(peer, command)| *peer == client() && matches!(command, Command::Leave(JOB))));
+    assert!(sent.iter().any(|it| matches!(&it.1, Command::Catch { catches, .. } if catches[0].1.is_none())));
+    assert_eq!(bench.events(), [EventKind::BreakpointsDropped]);
+}
+
+#[test]
+fn a_match_in_a_job_that_cannot_be_attached_runs_on_and_does_not_spend_the_catch() {
+    let mut bench = matched_on(&[N1]);
+    let refusal = Refusal::Taken { session: PeerId::guest(8), user: "eve".into() };
+    bench.tell(client(), Notice::AttachRefused(JOB, refusal));
+    assert_eq!(takes(&mut bench), [(N1, false)]);
+    assert_eq!((bench.engine.catches()[0].taken, bench.events()), (0, vec![EventKind::BreakpointsDropped]));
+    assert!(bench.engine.events()[0].detail.contains("debugged by eve"));
+}
