@@ -48,11 +48,18 @@ pub struct Halt {
     pub origin: Option<PeerId>,
 }
 
+/// One search for the ordered waits that a step is stuck behind.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Round {
+    pub token: Token,
+    pub number: u64,
+}
+
 /// A tour of the peers that have a followed result. It ends at the first where something could still read that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReaderSearch {
     pub object: ObjectId,
-    pub round: u64,
+    pub round: Round,
     /// Each peer on the way adds its borrowers.
     pub peers: Vec<PeerId>,
     /// The receiver's index.
@@ -66,6 +73,8 @@ pub enum AgentMessage {
         task: TaskId,
         attempt: u32,
         hold: Hold,
+        /// The time that the debugger has cost the attempt so far.
+        lag: Duration,
     },
     /// From the owner of a task whose parent has ended, to a node that runs ancestors of it: its `Hold::below`.
     Below {
@@ -76,18 +85,18 @@ pub enum AgentMessage {
     /// Towards the task behind a ref: a step waits for it, so its ordered waits must not wait out a pause.
     Urge {
         object: ObjectId,
-        round: u64,
+        round: Round,
     },
     /// The same, from owner to executor.
     UrgeAttempt {
         task: TaskId,
-        round: u64,
+        round: Round,
     },
     FindReader(ReaderSearch),
     /// Ends a `FindReader` that found everyone held up.
     UrgeHolders {
         object: ObjectId,
-        round: u64,
+        round: Round,
     },
     /// Executor to owner, behind a pause's `Hold`, and so on up. The last node answers `origin` with `Probed`.
     Probe {
@@ -100,6 +109,8 @@ pub enum AgentMessage {
     Pace {
         object: ObjectId,
         pace: Pace,
+        /// The time that the debugger has cost the result so far, if the sender keeps count.
+        lag: Option<Duration>,
     },
     /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
     AskPace(JobId),

@@ -90,6 +90,11 @@ pub enum Command {
         follows: bool,
         round: u64,
     },
+    /// Answers `Stuck`, if the step is still under way.
+    GoFirst {
+        request: u64,
+        asked_at: Duration,
+    },
     /// Answers `Retrying`, once the subscribers have the survivors. It names the last attempt so far.
     Retry(TaskId, u32),
     /// Answers `Unsure`, unless the session has learned that the sender's attempts were retried.
@@ -159,6 +164,12 @@ pub enum Notice {
     CancelWaits(Who),
     /// The sender has no lease, and moves no thread until it gets one or `Sure`.
     Unsure(u64),
+    /// An `Urge` has come to an ordered wait, which gives way on `GoFirst`. The time is by the sender's clock.
+    Stuck {
+        step: StepId,
+        request: u64,
+        asked_at: Duration,
+    },
     /// An attach has reached an attempt that is already paused, and this is where it stands in its job.
     Traced {
         who: Who,

@@ -92,7 +92,6 @@ impl<H: Host> Runtime<H> {
         }
         self.agent.followed.insert((token.route.session, token.step), objects);
         producer.into_iter().for_each(|task| self.report_producer(task));
-        self.review_ordered_waits();
     }
 
     pub(super) fn borrowers(&self, id: ObjectId) -> Vec<PeerId> {

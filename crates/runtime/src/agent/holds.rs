@@ -4,6 +4,8 @@
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
 //! have fired with no debugger too.
 
+use std::time::Duration;
+
 use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
@@ -65,13 +67,20 @@ impl<H: Host> Runtime<H> {
         if old.below.max(hold.below) == Pace::Paused {
             state.paused_at = Some(self.now);
         }
-        state.lag.set_pace(hold.result, self.now);
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
-        if (std::mem::take(&mut state.unreported) || old != hold) && ticket != Ticket::CLIENT {
-            let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
-            for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {
-                self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold });
-            }
+        let is_news = std::mem::take(&mut state.unreported) || old != hold;
+        self.measure_lag(ticket);
+        if is_news {
+            self.report_hold(ticket);
+        }
+    }
+
+    pub(super) fn report_hold(&mut self, ticket: Ticket) {
+        let Some(state) = self.attempt_state(ticket).filter(|_| ticket != Ticket::CLIENT) else { return };
+        let (attempt, hold, lag) = (&self.attempts[&ticket], state.hold, state.lag.at(self.now));
+        let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
+        for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {
+            self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold, lag });
         }
     }
 
@@ -87,17 +96,19 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold) {
+    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold, lag: Duration) {
         if self
             .owned
             .get(&task)
             .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
         {
+            self.hear_executors_lag(from, task, attempt, lag);
             self.change_task(task, |state| state.reported = hold);
         }
     }
 
     fn settle_task(&mut self, task: TaskId) {
+        self.track_executor(task);
         let Some(owned) = self.owned.get_mut(&task) else { return };
         let Some(state) = &mut owned.debug.state else { return };
         // A step is on its way to the task, and its machine's silence must end that step before any timer does.
@@ -150,7 +161,8 @@ impl<H: Host> Runtime<H> {
         self.agent.unsettled.push_back(Timed::Task(task));
     }
 
-    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace) {
+    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<Duration>) {
+        lag.into_iter().for_each(|lag| self.hear_lenders_lag(from, id, lag));
         self.take_pace(from, id, pace);
         if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
             watch.paced_by = Some(from);
@@ -204,7 +216,9 @@ impl<H: Host> Runtime<H> {
         if let Some(token) = watch.token {
             self.report_waiting(token, None, "a reader of the result, which is ready".into());
         }
-        // A peer is about to get the value, which says as much.
+        if old != Pace::Normal {
+            self.tell_borrowers_lag(id, waiters);
+        }
         for &waiter in waiters.iter().filter(|waiter| waiter.peer().is_none()) {
             self.shift_waiter(id, waiter, old, Pace::Normal);
         }
@@ -222,9 +236,7 @@ impl<H: Host> Runtime<H> {
                 }
             }
             Waiter::Task(task) => self.change_task(task, |state| state.arguments.shift(from, to)),
-            Waiter::Borrower(peer) | Waiter::Heir(peer) => {
-                self.tell_agent(peer, AgentMessage::Pace { object: id, pace: to })
-            }
+            Waiter::Borrower(peer) | Waiter::Heir(peer) => self.tell_pace(peer, id, to),
             Waiter::Alias(old) => self.set_object_pace(old, to),
             Waiter::Job(job) => self.tell_job_watchers(job, to),
             Waiter::Seal(seal) => {
@@ -240,7 +252,7 @@ impl<H: Host> Runtime<H> {
         let Some(running) = self.saved.running_mut(job) else { return };
         running.pace = pace;
         for watcher in running.watchers.clone() {
-            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace });
+            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace, lag: None });
         }
     }
 
@@ -252,7 +264,7 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn tell_job_pace(&mut self, job: JobId, watcher: PeerId) {
         if let Some(pace) = self.saved.running_mut(job).map(|running| running.pace) {
-            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace });
+            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace, lag: None });
         }
     }
 

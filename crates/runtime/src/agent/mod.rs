@@ -8,6 +8,7 @@ mod aliases;
 mod attach;
 mod catch;
 mod claims;
+mod credit;
 mod fence;
 mod follow;
 mod halt;
@@ -88,6 +89,7 @@ impl Agent {
 pub enum Alarm {
     Fence(PeerId),
     Order(u64),
+    Awake(Ticket),
     Show(u64),
     Cancel(Ticket),
     Orphan(Ticket),
@@ -130,6 +132,7 @@ impl<H: Host> Runtime<H> {
             Command::Leave(job) => self.leave_job(session, job),
             Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
             Command::Urge { step, follows, round } => self.urge_step(session, step, follows, round),
+            Command::GoFirst { request, asked_at } => self.let_step_go_first(request, asked_at),
             Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
@@ -142,7 +145,7 @@ impl<H: Host> Runtime<H> {
 
     fn on_agent_message(&mut self, from: PeerId, message: AgentMessage) {
         match message {
-            AgentMessage::Hold { task, attempt, hold } => self.take_hold(from, task, attempt, hold),
+            AgentMessage::Hold { task, attempt, hold, lag } => self.take_hold(from, task, attempt, hold, lag),
             AgentMessage::Below { ancestors, stray, pace } => self.take_below(from, ancestors, stray, pace),
             AgentMessage::Urge { object, round } => self.urge_object(object, round),
             AgentMessage::UrgeAttempt { task, round } => self.urge_producer(from, task, round),
@@ -150,7 +153,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::UrgeHolders { object, round } => self.urge_holders(object, round),
             AgentMessage::Probe { task, origin, id } => self.take_probe(task, origin, id),
             AgentMessage::Probed(id) => self.show(id),
-            AgentMessage::Pace { object, pace } => self.hear_pace(from, object, pace),
+            AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::Ended(session) => self.take_word_of_end(session),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
@@ -203,6 +206,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Fence(session) => self.open_fence(session),
             Alarm::Show(id) => self.show(id),
             Alarm::Order(request) => _ = self.try_finish(request),
+            Alarm::Awake(ticket) => self.note_awake(ticket),
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
             Alarm::Kept(ticket) => _ = self.take_kept(ticket),

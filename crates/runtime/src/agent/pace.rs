@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::Pace;
 
 use crate::timers::{Alarm, Timers};
@@ -57,32 +58,97 @@ impl PacedTimer {
     }
 }
 
+/// The peer that reports on a result, and the attempt that it reports on. That is 0 if it only passes the result on.
+pub type Source = (PeerId, u32);
+
+/// A result's exact lag at its source's last word, and the source's own figure.
+#[derive(Clone, Copy)]
+struct Anchor {
+    source: Source,
+    ours: Duration,
+    /// An adopted attempt's is not known before its first word.
+    theirs: Option<Duration>,
+}
+
 /// How far something has fallen behind where it would be with no debugger.
 #[derive(Clone, Copy, Default)]
 pub struct Lag {
     pub pace: Pace,
     since: Duration,
     before: Duration,
+    /// It grows no further after this.
+    lapses: Option<Duration>,
+    /// The part that has turned out not to be the debugger's doing.
+    excess: Duration,
+    anchor: Option<Anchor>,
+    /// What it began with, from its launcher.
+    pub inherited: Duration,
     /// How long an adopted attempt had run before its new launch.
     pub head_start: Duration,
 }
 
 impl Lag {
-    pub fn starting_from(before: Duration) -> Self {
-        Self { before, ..Self::default() }
+    pub fn starting_from(inherited: Duration) -> Self {
+        Self { before: inherited, inherited, ..Self::default() }
     }
 
+    /// All the time for which its timers were held. Timeouts go by this, as one must never fire because of a pause.
     pub fn at(&self, now: Duration) -> Duration {
-        let real = now.saturating_sub(self.since);
-        self.before
-            + if self.pace == Pace::Sleeping { Duration::ZERO } else { real - counted(self.pace, real) }
+        let real = self.lapses.map_or(now, |end| end.min(now)).saturating_sub(self.since);
+        let gained =
+            if self.pace == Pace::Sleeping { Duration::ZERO } else { real - counted(self.pace, real) };
+        self.before.saturating_add(gained)
+    }
+
+    /// What the debugger really cost it. Races go by this.
+    pub fn exact(&self, now: Duration) -> Duration {
+        self.at(now).saturating_sub(self.excess)
     }
 
     pub fn limit(&mut self, most: Duration, now: Duration) {
         (self.before, self.since) = (self.at(now).min(most), now);
     }
 
+    pub fn limit_exact(&mut self, most: Duration, now: Duration) {
+        self.excess = self.excess.max(self.at(now).saturating_sub(most));
+    }
+
     pub fn set_pace(&mut self, pace: Pace, now: Duration) {
-        *self = Self { pace, since: now, before: self.at(now), ..*self };
+        *self = Self { pace, since: now, before: self.at(now), lapses: None, ..*self };
+    }
+
+    pub fn lapse_at(&mut self, end: Duration) {
+        self.lapses = Some(end);
+    }
+
+    pub fn has_lapsed(&self, now: Duration) -> bool {
+        self.lapses.is_some_and(|end| end < now)
+    }
+
+    pub fn source(&self) -> Option<Source> {
+        self.anchor.map(|anchor| anchor.source)
+    }
+
+    /// It has gained what its source has since that last spoke, however long either word took to come.
+    pub fn hear(&mut self, source: Source, theirs: Duration, now: Duration) {
+        let last = self.anchor.filter(|last| last.source == source);
+        let ours = last.map_or(self.exact(now), |last| {
+            last.ours.saturating_add(theirs).saturating_sub(last.theirs.unwrap_or(theirs))
+        });
+        (self.before, self.since) = (self.at(now).max(ours), now);
+        self.excess = self.before - ours;
+        self.anchor = Some(Anchor { source, ours, theirs: Some(theirs) });
+    }
+
+    pub fn adopt(&mut self, head_start: Duration) {
+        self.head_start = head_start;
+        self.anchor.iter_mut().for_each(|anchor| anchor.theirs = None);
+    }
+
+    /// The source will not confirm what has been added since its last word. Only a pause is sure to have lasted.
+    pub fn lose_source(&mut self, now: Duration) {
+        if let Some(last) = self.anchor.take().filter(|_| self.pace != Pace::Paused) {
+            self.limit_exact(last.ours, now);
+        }
     }
 }

@@ -11,8 +11,9 @@ use hopstep_protocol::worker::{Reply, Waiting};
 use hopstep_protocol::{ObjectId, Outcome, TaskId, Ticket};
 
 use super::Alarm;
+use super::credit::NEGLIGIBLE;
 use super::pace::Lag;
-use super::state::{RequestDebug, RequestRecord};
+use super::state::{RequestDebug, RequestRecord, Watch};
 use crate::requests::{Goal, Request};
 use crate::{Host, Runtime};
 
@@ -29,7 +30,12 @@ impl<H: Host> Runtime<H> {
             let lag = state.map_or(Duration::ZERO, |state| state.lag.at(self.now));
             let began = self.now.saturating_sub(lag);
             let ordered_until = waiting.timeout.map(|timeout| began.saturating_add(timeout));
-            Box::new(RequestRecord { ordered_from: Some(began), ordered_until, ..Default::default() })
+            Box::new(RequestRecord {
+                ordered_from: Some(began),
+                ordered_until,
+                behind: lag,
+                ..Default::default()
+            })
         }))
     }
 
@@ -76,43 +82,47 @@ impl<H: Host> Runtime<H> {
         (self.now - self.attempts[&ticket].arrived).saturating_sub(lag.at(self.now))
     }
 
-    pub(super) fn take_head_start(&mut self, task: TaskId, by: Duration) {
-        for id in self.owned.get(&task).into_iter().flat_map(|owned| owned.spec.call.results()) {
-            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().lag.head_start = by);
-        }
+    /// A failure has no time of its own, as it may be a cancellation that the pause delayed.
+    fn timed_result(&self, id: ObjectId) -> Option<(Duration, &Watch)> {
+        let object = self.objects.get(&id).filter(|it| !matches!(it.outcome, Some(Outcome::Failed(..))))?;
+        let watch = object.debug.watch.as_deref()?;
+        Some((watch.resolved_at?, watch))
     }
 
-    /// When a result would have come with no debugger. That is known only by the clock of the attempt that launched
-    /// it, and not for a failure, which may be a cancellation that the pause delayed.
-    fn undebugged_arrival(&self, by: Ticket, id: ObjectId) -> Option<Duration> {
-        let object = self.objects.get(&id).filter(|it| !matches!(it.outcome, Some(Outcome::Failed(..))))?;
-        let watch = object.debug.watch.as_ref().filter(|watch| watch.launcher == Some(by))?;
-        Some(watch.resolved_at?.saturating_sub(watch.lag.at(self.now)))
+    /// When a result would have come with no debugger, by the clock of one who was `behind` on beginning to wait.
+    /// Only what that one launched is on the same clock. Any other result may have been behind by as much.
+    pub(super) fn arrival(&self, by: Option<Ticket>, behind: Duration, id: ObjectId) -> Option<Duration> {
+        let (resolved_at, watch) = self.timed_result(id)?;
+        let unknown = if watch.launcher == by { Duration::ZERO } else { behind };
+        Some(resolved_at.saturating_sub(watch.lag.exact(self.now)).saturating_sub(unknown))
     }
 
     /// Whether a result is here only because the request's task was paused for longer than its timeout.
+    /// That is known only by the clock of the attempt that launched it.
     pub(crate) fn is_too_early(&self, request: &Request, id: ObjectId) -> bool {
         let until = request.debug.0.as_ref().and_then(|state| state.ordered_until);
         until.is_some_and(|until| {
-            self.undebugged_arrival(request.by, id).is_some_and(|arrival| arrival > until + TOLERANCE)
+            self.timed_result(id).is_some_and(|(resolved_at, watch)| {
+                watch.launcher == Some(request.by)
+                    && resolved_at.saturating_sub(watch.lag.at(self.now)) > until.saturating_add(TOLERANCE)
+            })
         })
     }
 
     /// With no debugger the task would have waited for these results, so it is now that much less late.
     pub(super) fn catch_up(&mut self, request: &Request) {
-        if !request.debug.keeps_order() {
-            return;
-        }
-        let awaited = request.objects.iter().filter(|id| !self.is_too_early(request, **id));
-        let mut arrivals: Vec<_> =
-            awaited.filter_map(|id| self.undebugged_arrival(request.by, *id)).collect();
+        let Some(state) = request.debug.0.as_ref().filter(|_| request.debug.keeps_order()) else { return };
+        let (objects, needed) = match request.goal {
+            // It ends at the first error.
+            Goal::Values { next } => (&request.objects[..request.objects.len().min(next + 1)], usize::MAX),
+            Goal::Ready { count, .. } => (&request.objects[..], count as usize),
+        };
+        let came = objects.iter().filter(|id| !self.is_pending(**id) && !self.is_too_early(request, **id));
+        let mut arrivals: Vec<_> = came.map(|id| self.arrival(Some(request.by), state.behind, *id)).collect();
         arrivals.sort_unstable();
-        if let Goal::Ready { count, .. } = request.goal {
-            arrivals.truncate(count as usize);
-        }
-        let now = self.now;
-        if let Some(&last) = arrivals.last() {
-            self.change_attempt(request.by, |state| state.lag.limit(now.saturating_sub(last), now));
+        arrivals.truncate(needed);
+        if let Some(&Some(last)) = arrivals.last() {
+            self.advance_to(request.by, last);
         }
     }
 
@@ -120,8 +130,18 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_timed_out(&mut self, key: u64) {
         let request = self.requests.get(&key);
         if let Some((by, until)) = request.and_then(|it| Some((it.by, it.debug.0.as_ref()?.ordered_until?))) {
-            let now = self.now;
-            self.change_attempt(by, |state| state.lag.limit(now.saturating_sub(until), now));
+            self.advance_to(by, until);
+        }
+    }
+
+    /// With no debugger it would be at least this late by the attempt's clock.
+    fn advance_to(&mut self, ticket: Ticket, time: Duration) {
+        let (now, most) = (self.now, self.now.saturating_sub(time));
+        if self.attempt_state(ticket).is_some_and(|state| state.lag.at(now) > most) {
+            self.change_attempt(ticket, |state| {
+                state.unreported |= state.lag.at(now) - most > NEGLIGIBLE;
+                state.lag.limit(most, now);
+            });
         }
     }
 
@@ -131,8 +151,6 @@ impl<H: Host> Runtime<H> {
         let request = &self.requests[&key];
         let (Goal::Ready { count, .. }, Some(state)) = (request.goal, &request.debug.0) else { return false };
         let began = state.ordered_from.unwrap_or_default();
-        // A step that leads through this wait would be stuck behind the pause, so it goes first.
-        let mut hurried = state.urged || self.attempt_state(request.by).is_some_and(|it| it.step.is_some());
         let mut order = Vec::with_capacity(request.objects.len());
         for (index, id) in (0u32..).zip(&request.objects).filter(|(_, id)| !self.is_too_early(request, **id))
         {
@@ -141,12 +159,11 @@ impl<H: Host> Runtime<H> {
             let lag = watch.map(|watch| watch.lag).unwrap_or_default();
             let real = if pending { Some(self.now) } else { watch.and_then(|watch| watch.resolved_at) };
             let time =
-                real.unwrap_or_default().saturating_add(lag.head_start).saturating_sub(lag.at(self.now));
-            hurried |= !pending && watch.is_some_and(|watch| watch.token.is_some());
+                real.unwrap_or_default().saturating_add(lag.head_start).saturating_sub(lag.exact(self.now));
             // What was ready when the wait began goes in list order, as it does with no debugger.
             order.push((time.max(began), pending && time >= began, index, pending.then_some(lag.pace)));
         }
-        order.retain(|(.., pending)| !hurried || pending.is_none());
+        order.retain(|(.., pending)| !state.urged || pending.is_none());
         if order.len() < request.objects.len().min(count as usize) {
             return false;
         }
@@ -162,13 +179,5 @@ impl<H: Host> Runtime<H> {
             self.set_alarm(Alarm::Order(key), LOOK_AGAIN);
         }
         false
-    }
-
-    /// A step has begun, which may let a wait through.
-    pub(super) fn review_ordered_waits(&mut self) {
-        let ordered = self.requests.iter().filter(|(_, request)| request.debug.keeps_order());
-        let waits = ordered
-            .filter(|(_, request)| matches!(request.goal, Goal::Ready { count, ready } if ready >= count));
-        self.agent.unsettled.extend(waits.map(|(key, _)| super::holds::Timed::Request(*key)));
     }
 }

@@ -225,6 +225,8 @@ pub struct RequestRecord {
     pub ordered_from: Option<Duration>,
     /// And when it would have run out.
     pub ordered_until: Option<Duration>,
+    /// Its task's lag when it began.
+    pub behind: Duration,
     /// A step is stuck behind it, so it takes what is ready.
     pub urged: bool,
     pub claiming: bool,

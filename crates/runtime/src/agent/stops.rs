@@ -149,6 +149,7 @@ impl<H: Host> Runtime<H> {
             return verdict;
         }
         self.show_stops_of(ticket);
+        self.report_last_lag(ticket);
         self.report_untaken(ticket, "it was cancelled, or lost its worker or its parent");
         self.free_launches(ticket, None);
         self.end_step_of(ticket, verdict.as_ref());

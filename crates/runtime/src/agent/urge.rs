@@ -2,8 +2,14 @@
 //!
 //! While a step is under way, its session sends round after round of a search down the step's held waits, as in
 //! deadlock detection. A round leaves nothing behind, so nothing is to be undone when the step ends.
+//!
+//! A round may have lain in a frozen node's socket. So a wait that it finds gives way only once the session has said,
+//! just now, that the step is still under way. Nothing else lets a step decide a race.
 
-use hopstep_protocol::debug::{AgentMessage, Pace, ReaderSearch, StepId};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Notice, Pace, ReaderSearch, Round, StepId, Token};
+use hopstep_protocol::limits::ASSURANCE;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use crate::executor::Attempt;
@@ -16,7 +22,8 @@ fn is_held(request: &Request) -> bool {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(super) fn urge_step(&mut self, session: PeerId, step: StepId, follows: bool, round: u64) {
+    pub(super) fn urge_step(&mut self, session: PeerId, step: StepId, follows: bool, number: u64) {
+        let round = Round { token: Token { route: self.route_to(session), step }, number };
         if follows {
             for object in self.agent.followed.get(&(session, step)).cloned().unwrap_or_default() {
                 if self.is_pending(object) {
@@ -35,7 +42,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn urge_object(&mut self, id: ObjectId, round: u64) {
+    pub(super) fn urge_object(&mut self, id: ObjectId, round: Round) {
         if let Some(job) = JobId::with_result(id).filter(|job| self.saved.running_mut(*job).is_some()) {
             let tops = self.tasks_where(|owned| owned.spec.job == job && owned.launcher.is_none());
             let results: Vec<_> = tops.iter().flat_map(|task| self.owned[task].spec.call.results()).collect();
@@ -47,7 +54,7 @@ impl<H: Host> Runtime<H> {
         let Some(watch) = object.debug.watch.as_mut().filter(|it| it.lag.pace >= Pace::Stopped) else {
             return;
         };
-        if watch.urged.replace(round) == Some(round) {
+        if watch.urged.replace(round.number) == Some(round.number) {
             return;
         }
         let (producer, source) = (object.task, watch.paced_by);
@@ -63,13 +70,13 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Through the inbox, as a chain of arguments can be very long.
-    fn urge_arguments(&mut self, task: TaskId, round: u64) {
+    fn urge_arguments(&mut self, task: TaskId, round: Round) {
         for object in self.owned[&task].spec.call.deps.clone() {
             self.tell_agent(self.me, AgentMessage::Urge { object, round });
         }
     }
 
-    pub(super) fn urge_producer(&mut self, owner: PeerId, task: TaskId, round: u64) {
+    pub(super) fn urge_producer(&mut self, owner: PeerId, task: TaskId, round: Round) {
         if let Some(&ticket) = self.tickets.get(&(owner, task)) {
             self.urge_attempt(ticket, round);
         }
@@ -79,15 +86,30 @@ impl<H: Host> Runtime<H> {
         self.requests.iter().filter(move |(_, it)| it.by == by && is_held(it)).map(|(key, _)| *key)
     }
 
-    fn urge_attempt(&mut self, ticket: Ticket, round: u64) {
+    fn urge_attempt(&mut self, ticket: Ticket, round: Round) {
         for key in self.held_requests(ticket).collect::<Vec<_>>() {
-            let Some(request) = self.requests.get_mut(&key) else { continue };
+            let Some(request) = self.requests.get(&key) else { continue };
             if matches!(request.goal, Goal::Ready { count, ready } if ready >= count) {
-                request.debug.0.get_or_insert_default().urged = true;
-                self.try_finish(key);
+                let Token { route, step } = round.token;
+                self.learn_route(route);
+                self.notify(route.session, Notice::Stuck { step, request: key, asked_at: self.now });
             } else {
                 request.objects.clone().into_iter().for_each(|object| self.urge_object(object, round));
             }
+        }
+    }
+
+    pub(super) fn let_step_go_first(&mut self, key: u64, asked_at: Duration) {
+        if self.now < asked_at.saturating_add(ASSURANCE) {
+            self.set_urged(key, true);
+            self.try_finish(key);
+            self.set_urged(key, false);
+        }
+    }
+
+    fn set_urged(&mut self, key: u64, urged: bool) {
+        if let Some(state) = self.requests.get_mut(&key).and_then(|request| request.debug.0.as_mut()) {
+            state.urged = urged;
         }
     }
 
@@ -133,7 +155,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn urge_holders(&mut self, object: ObjectId, round: u64) {
+    pub(super) fn urge_holders(&mut self, object: ObjectId, round: Round) {
         let (attempts, tasks) = self.holders(object);
         tasks.into_iter().for_each(|task| self.urge_arguments(task, round));
         attempts.into_iter().for_each(|ticket| self.urge_attempt(ticket, round));

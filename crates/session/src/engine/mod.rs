@@ -202,7 +202,10 @@ impl Engine {
                 self.retries.assured_until.insert(from, self.now + ASSURANCE);
                 self.command(from, Command::Sure(serial));
             }
-            Notice::Unsure(_) => {}
+            Notice::Stuck { step, request, asked_at } if self.steps.contains_key(&step) => {
+                self.command(from, Command::GoFirst { request, asked_at });
+            }
+            Notice::Unsure(_) | Notice::Stuck { .. } => {}
             Notice::Matched { ticket, catch, job, task } => {
                 self.on_matched(AttemptAt { peer: from, ticket }, catch, job, task)
             }

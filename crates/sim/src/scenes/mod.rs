@@ -2,6 +2,7 @@
 
 mod executor;
 mod owner;
+mod races;
 
 use std::time::Duration;
 

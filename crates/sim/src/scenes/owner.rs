@@ -51,7 +51,7 @@ impl Scene {
     }
 
     fn hear_pace(&mut self, from: PeerId, pace: Pace) {
-        let message = AgentMessage::Pace { object: self.heirloom, pace };
+        let message = AgentMessage::Pace { object: self.heirloom, pace, lag: None };
         self.client.on_message(from, Message::Debug(Box::new(Debug::Agent(message))));
     }
 

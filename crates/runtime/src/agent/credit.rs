@@ -1,0 +1,144 @@
+//! In a race, a result is credited only with time that the debugger really cost it.
+//!
+//! Summing the pace that one has been told would also count silence: a frozen machine, a late message, a wait that
+//! was needed anyway. So an attempt's lag is measured where it runs, while that machine is awake, and every word on
+//! its pace carries the figure. The sum stands in only until the next word, and the last comes before the value.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Pace};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+
+use super::Alarm;
+use super::holds::Timed;
+use super::pace::Lag;
+use crate::objects::Waiter;
+use crate::owner::OwnedState;
+use crate::{Host, Runtime};
+
+/// While the debugger is at work on an attempt, its node shows this often that it is awake.
+const HEARTBEAT: Duration = Duration::from_millis(50);
+/// A longer gap is a freeze, and the rest of it earns nothing.
+const LONGEST_GAP: Duration = Duration::from_millis(100);
+/// A smaller correction is not worth a message of its own.
+pub(super) const NEGLIGIBLE: Duration = Duration::from_millis(10);
+
+impl<H: Host> Runtime<H> {
+    /// A pause needs no heartbeat, as it lasts through a freeze. Set-up and tracing would have been over sooner.
+    pub(super) fn measure_lag(&mut self, ticket: Ticket) {
+        let Some(state) = self.attempts.get_mut(&ticket).and_then(|it| it.debug.0.as_mut()) else { return };
+        let (had_lapsed, was_beating) = (state.lag.has_lapsed(self.now), is_at_work(state.lag.pace));
+        state.lag.set_pace(state.hold.result, self.now);
+        if is_at_work(state.hold.result) {
+            state.lag.lapse_at(self.now.saturating_add(LONGEST_GAP));
+            self.set_alarm(Alarm::Awake(ticket), HEARTBEAT);
+        } else if was_beating {
+            self.cancel_alarm(Alarm::Awake(ticket));
+        }
+        if had_lapsed {
+            self.change_attempt(ticket, |state| state.unreported = true);
+        }
+    }
+
+    pub(super) fn note_awake(&mut self, ticket: Ticket) {
+        self.agent.unsettled.push_back(Timed::Attempt(ticket));
+    }
+
+    /// An attempt can end in the turn that would have told of its last change.
+    pub(super) fn report_last_lag(&mut self, ticket: Ticket) {
+        if self.attempt_state(ticket).is_some_and(|it| it.unreported || it.hold.result != Pace::Normal) {
+            self.report_hold(ticket);
+        }
+    }
+
+    /// Notes that a task has been sent to an executor, or is no longer there.
+    pub(super) fn track_executor(&mut self, task: TaskId) {
+        let Some(owned) = self.owned.get(&task) else { return };
+        let source = match owned.state {
+            OwnedState::Sent(executor) => Some((executor, owned.attempt)),
+            OwnedState::Needs(_) | OwnedState::Ready => None,
+            OwnedState::Inherited(_) => return,
+        };
+        let now = self.now;
+        for id in owned.spec.call.results() {
+            let watch = self.objects.get(&id).map(|object| object.debug.watch.as_deref());
+            let Some((lag, launcher)) =
+                watch.map(|it| it.map(|it| (it.lag, it.launcher)).unwrap_or_default())
+            else {
+                continue;
+            };
+            if lag.source() == source {
+                continue;
+            }
+            // With no debugger it would have waited for its last argument too.
+            let arguments = self.owned[&task].spec.call.deps.iter();
+            let last = arguments.filter_map(|id| self.arrival(launcher, lag.inherited, *id)).max();
+            self.correct_lag(id, |lag| {
+                lag.lose_source(now);
+                if let Some(source) = source {
+                    lag.limit_exact(now.saturating_sub(last.unwrap_or_default()), now);
+                    lag.hear(source, Duration::ZERO, now);
+                }
+            });
+        }
+    }
+
+    pub(super) fn hear_executors_lag(&mut self, from: PeerId, task: TaskId, attempt: u32, theirs: Duration) {
+        self.track_executor(task);
+        let now = self.now;
+        for id in self.owned[&task].spec.call.results() {
+            self.correct_lag(id, |lag| lag.hear((from, attempt), theirs, now));
+        }
+    }
+
+    pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, theirs: Duration) {
+        let task = self.objects.get(&id).and_then(|object| self.owned.get(&object.task?));
+        if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {
+            let now = self.now;
+            self.correct_lag(id, |lag| lag.hear((from, 0), theirs, now));
+        }
+    }
+
+    /// An adopted attempt is credited neither with what it had done, nor with the lag that it had.
+    pub(super) fn take_head_start(&mut self, task: TaskId, by: Duration) {
+        self.track_executor(task);
+        for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
+            self.correct_lag(id, |lag| lag.adopt(by));
+        }
+    }
+
+    fn correct_lag(&mut self, id: ObjectId, change: impl FnOnce(&mut Lag)) {
+        let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else {
+            return;
+        };
+        let lag = &mut object.debug.watch_mut().lag;
+        let old = lag.exact(self.now);
+        change(lag);
+        // Too much credit keeps a wait from ending, so its waiters hear of that at once.
+        if old.saturating_sub(lag.exact(self.now)) > NEGLIGIBLE {
+            let waiters = object.waiters.clone();
+            self.tell_borrowers_lag(id, &waiters);
+            let requests = waiters.into_iter().filter_map(|waiter| match waiter {
+                Waiter::Request(key) => Some(Timed::Request(key)),
+                _ => None,
+            });
+            self.agent.unsettled.extend(requests);
+        }
+    }
+
+    pub(super) fn tell_borrowers_lag(&mut self, id: ObjectId, waiters: &[Waiter]) {
+        for peer in waiters.iter().filter_map(|waiter| waiter.peer()) {
+            self.tell_pace(peer, id, self.object_pace(id));
+        }
+    }
+
+    pub(super) fn tell_pace(&mut self, peer: PeerId, id: ObjectId, pace: Pace) {
+        let watch = self.objects.get(&id).and_then(|object| object.debug.watch.as_ref());
+        let lag = watch.map(|watch| watch.lag.exact(self.now));
+        self.tell_agent(peer, AgentMessage::Pace { object: id, pace, lag });
+    }
+}
+
+fn is_at_work(pace: Pace) -> bool {
+    matches!(pace, Pace::Slow | Pace::Stopped)
+}

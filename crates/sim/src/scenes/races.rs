@@ -1,0 +1,143 @@
+//! A client that waits, in marked work, for the first of two tasks on a node.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{
+    AgentMessage, Command, Debug, FromTracer, Hold, LaunchDebug, Notice, Pace, Round, SessionRoute, StepId,
+    Token,
+};
+use hopstep_protocol::peer::{Message, Verdict};
+use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
+use hopstep_protocol::{Member, Mint, Outcome, TaskId, Ticket, WorkerId};
+use hopstep_runtime::{Runtime, Settings};
+
+use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
+use crate::host::SimHost;
+use crate::value::Value;
+
+const ROUTE: SessionRoute = SessionRoute { session: SESSION, via: NODE };
+const STEP: Token = Token { route: ROUTE, step: StepId(1) };
+const SLOW: usize = 0;
+const QUICK: usize = 1;
+
+struct Scene {
+    client: Runtime<SimHost>,
+    tasks: [TaskId; 2],
+}
+
+impl Scene {
+    fn new() -> Self {
+        let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+        let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+        client.on_member(&Member { slots: 2, ..the_node() });
+        client.on_worker(WorkerId::CLIENT, FromWorker::Debug(Box::new(FromTracer::Enlist(ROUTE))));
+        let (by, mut mint) = (Ticket::CLIENT, Mint::new(CLIENT, WorkerId::CLIENT));
+        let tasks = [mint.task(1), mint.task(1)];
+        for task in tasks {
+            let debug = Some(Box::new(LaunchDebug { marking: Some(ROUTE), frames: Vec::new(), held: false }));
+            client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
+        }
+        let objects = tasks.iter().map(|task| task.result(0)).collect();
+        let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: true };
+        client.on_worker(WorkerId::CLIENT, FromWorker::Wait { waiting, count: 1 });
+        client.settle();
+        Self { client, tasks }
+    }
+
+    fn at(&mut self, seconds: u32) -> &mut Self {
+        self.client.set_time(SECOND * seconds);
+        self.client.settle();
+        self
+    }
+
+    fn hear(&mut self, message: Message) {
+        self.client.on_message(NODE, message);
+        self.client.settle();
+    }
+
+    fn hear_agent(&mut self, message: AgentMessage) {
+        self.hear(Message::Debug(Box::new(Debug::Agent(message))));
+    }
+
+    fn goes(&mut self, racer: usize, pace: Pace, lag: Duration) {
+        let (task, hold) = (self.tasks[racer], Hold { below: pace, result: pace });
+        self.hear_agent(AgentMessage::Hold { task, attempt: 1, hold, lag });
+    }
+
+    fn returns(&mut self, racer: usize) {
+        let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(Vec::new(), false))].into());
+        self.hear(Message::Done { task: self.tasks[racer], attempt: 1, verdict, estate: Default::default() });
+    }
+
+    /// The quick task is paused from the start, and the slow one is done after two seconds.
+    fn stuck() -> Self {
+        let mut scene = Self::new();
+        scene.goes(QUICK, Pace::Paused, Duration::ZERO);
+        scene.at(2).returns(SLOW);
+        scene
+    }
+
+    /// A round of urging comes to the wait. Gives the answer of a session whose step is under way.
+    fn urge(&mut self) -> Message {
+        let (object, round) = (self.tasks[SLOW].result(0), Round { token: STEP, number: 1 });
+        self.hear_agent(AgentMessage::UrgeHolders { object, round });
+        let asked = self.client.host.sent.iter().find_map(|(_, message)| match message {
+            Message::Debug(debug) => match **debug {
+                Debug::Notice(Notice::Stuck { request, asked_at, .. }) => Some((request, asked_at)),
+                _ => None,
+            },
+            _ => None,
+        });
+        let (request, asked_at) = asked.expect("the session is asked");
+        Message::Debug(Box::new(Debug::Command(Command::GoFirst { request, asked_at })))
+    }
+
+    fn winner(&self) -> Option<usize> {
+        self.client.host.told.iter().find_map(|(_, message)| match message {
+            ToWorker::Reply { reply: Reply::Ready(ready), .. } => Some(ready[0] as usize),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn late_word_of_the_end_of_set_up_is_no_head_start() {
+    let mut scene = Scene::new();
+    scene.goes(SLOW, Pace::Stopped, Duration::ZERO);
+    scene.at(1).goes(QUICK, Pace::Paused, Duration::ZERO);
+    scene.at(2).goes(SLOW, Pace::Normal, SECOND / 50);
+    scene.returns(SLOW);
+    assert_eq!(scene.winner(), None);
+    scene.at(9).goes(QUICK, Pace::Normal, SECOND * 8);
+    scene.returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
+    let mut scene = Scene::new();
+    scene.at(2).goes(QUICK, Pace::Paused, Duration::ZERO);
+    scene.at(3).returns(SLOW);
+    scene.at(9).goes(QUICK, Pace::Normal, SECOND * 9);
+    scene.at(11).returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn a_follow_whose_session_says_no_more_decides_no_race() {
+    let mut scene = Scene::stuck();
+    let objects = vec![scene.tasks[SLOW].result(0)];
+    scene.hear_agent(AgentMessage::Arm { objects, token: STEP, origin: NODE });
+    scene.urge();
+    assert_eq!(scene.at(14).winner(), None);
+}
+
+#[test]
+fn a_step_goes_first_only_on_its_sessions_fresh_word() {
+    for (answered_at, winner) in [(2, Some(SLOW)), (4, None)] {
+        let mut scene = Scene::stuck();
+        let answer = scene.urge();
+        scene.at(answered_at).client.on_message(SESSION, answer);
+        assert_eq!(scene.winner(), winner);
+    }
+}

@@ -1,0 +1,121 @@
+"""In a race, a task is credited with the time that the debugger cost it, and with no more."""
+
+import time
+
+import pytest
+from debuggees import await_file, nap
+from debugging import at, result
+
+import hopstep
+from support import PATIENCE, eventually, launch
+
+FREEZE = 2.0
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=5, node="n0")
+
+
+def on(node):
+    return nap.options(node=node, num_cpus=0)
+
+
+def winner(*refs):
+    (first,), _ = hopstep.wait(list(refs), num_returns=1)
+    return hopstep.get(first)
+
+
+def load_slowly(loading, gate):
+    loading.touch()
+    await_file(gate)
+    return "slow"
+
+
+class SlowToLoad:
+    def __init__(self, *files):
+        self.files = files
+
+    def __reduce__(self):
+        return load_slowly, self.files
+
+
+@hopstep.remote
+def races_through_a_freeze(loading, gate):
+    name = SlowToLoad(loading, gate)
+
+    @hopstep.remote(node="n2", num_cpus=0)
+    def slow():
+        time.sleep(1.0)
+        return name
+
+    first = slow.remote()
+    await_file(gate)
+    return winner(first, on("n2").remote(0.05, "quick"))
+
+
+def test_a_freeze_during_set_up_is_no_head_start(s, cluster, gate, tmp_path):
+    s.break_at(at("nap"))
+    loading = tmp_path / "loading"
+    ref = launch(s, races_through_a_freeze.options(node="n1"), loading, gate)
+    eventually(loading.exists)
+    cluster.freeze("n2")
+    gate.touch()
+    time.sleep(FREEZE)
+    cluster.thaw("n2")
+    stop = s.wait(PATIENCE)
+    time.sleep(2.0)
+    stop.resume()
+    assert result(ref) == "quick"
+
+
+@hopstep.remote
+def races_at_a_distance():
+    return winner(on("n2").remote(2.5, "slow"), on("n3").remote(1.5, "quick"))
+
+
+def test_late_word_of_a_resume_is_no_head_start(s, cluster):
+    s.break_at(at("nap"))
+    ref = launch(s, races_at_a_distance.options(node="n1"))
+    stops = {stop.eval("x"): stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
+    cluster.freeze("n1")
+    stops["'slow'"].resume()
+    time.sleep(FREEZE)
+    cluster.thaw("n1")
+    time.sleep(1.0)
+    stops["'quick'"].resume()
+    assert result(ref) == "quick"
+
+
+@hopstep.remote(num_cpus=0)
+def gets_both(refs=None):
+    return hopstep.get(refs or [on("n3").remote(0.05, "paused"), on("n3").remote(2.5, "long")])
+
+
+@hopstep.remote(num_cpus=0)
+def takes_both(*values):
+    return values
+
+
+@hopstep.remote
+def races_a_pair(how):
+    if how == "children":
+        slow = gets_both.options(node="n2").remote()
+    else:
+        pair = [on("n3").remote(0.05, "paused"), on("n3").remote(2.5, "long")]
+        slow = (
+            takes_both.remote(*pair)
+            if how == "arguments"
+            else gets_both.options(node="n2").remote(pair)
+        )
+    return winner(slow, on("n4").remote(1.0, "quick"))
+
+
+@pytest.mark.parametrize("how", ["children", "borrowed", "arguments"])
+def test_a_pause_earns_nothing_for_time_that_was_needed_anyway(s, how):
+    s.break_at(at("nap"), "x == 'paused'")
+    ref = launch(s, races_a_pair.options(node="n1"), how)
+    stop = s.wait(PATIENCE)
+    time.sleep(3.0)
+    stop.resume()
+    assert result(ref) == "quick"
