@@ -73,7 +73,7 @@ class Routed:
     def __init__(self, names: list[str], log: Path) -> None:
         links = {name for _, name in socket.if_nameindex()}
         assert not any(name.startswith(("eth", "en")) for name in links), "not a fresh namespace"
-        self._hosts = {name: f"10.77.{index}.2" for index, name in enumerate(names)}
+        self._hosts = {name: f"198.18.{index}.2" for index, name in enumerate(names)}
         self._holders = {}
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         self._ip([], "link set lo up")
@@ -84,7 +84,7 @@ class Routed:
             self._ip(
                 [],
                 f"link add name to-{name} type veth peer name uplink netns {holder.pid}",
-                f"address add 10.77.{index}.1/24 dev to-{name}",
+                f"address add 198.18.{index}.1/24 dev to-{name}",
                 f"link set to-{name} up",
             )
             self._ip(
@@ -92,7 +92,7 @@ class Routed:
                 "link set lo up",
                 f"address add {self._hosts[name]}/24 dev uplink",
                 "link set uplink up",
-                f"route add default via 10.77.{index}.1",
+                f"route add default via 198.18.{index}.1",
             )
 
     def _ip(self, prefix: list[str], *commands: str) -> None:
