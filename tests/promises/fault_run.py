@@ -23,7 +23,8 @@ from faultrun import outside, record, verdict
 from faultrun.conductor import Conductor
 from faultrun.history import History
 from faultrun.machines import Machines, can_make_namespaces
-from faultrun.schedule import draw_episodes, with_crashes, with_the_leader
+from faultrun.relay import Links
+from faultrun.schedule import draw_episodes, with_crashes, with_flaky_machines, with_the_leader
 from faultrun.users import LIGHT, SATURATING
 
 SHOWN_OF_A_RULE = 5
@@ -37,6 +38,12 @@ def report(folder: Path, faults: Path | None = None) -> bool:
     print(f"{folder}: {rows[-1].at - rows[0].at:.0f} s, {len(history.rows['task'])} task rows")
     print(f"  load average up to {max(row.load for row in loads):.0f} on {os.cpu_count()} cores;")
     print(f"  a sleeping thread woke at most {max(row.late for row in loads):.2f} s late")
+    for device, last in {row.device: row for row in history.rows["relay"] if row.packets}.items():
+        late = max(row.late for row in history.rows["relay"] if row.device == device)
+        print(
+            f"  relay {device}: {last.packets} packets, {last.lost or 0} lost,"
+            f" {last.reordered or 0} reordered, at most {late:.2f} s late"
+        )
     print("  faults:", dict(Counter(fault.how for fault in history.faults)))
     print("  calls:", dict(Counter(call.op for call in history.calls)))
     print("  errors:", dict(Counter(call.error for call in history.calls if call.error)))
@@ -67,6 +74,12 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--dir", type=Path, help="where each seed's record and logs are kept")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge an earlier run")
     parser.add_argument("--play", type=Path, help=argparse.SUPPRESS)
+    links = parser.add_argument_group("slow and lossy links between all machines, as root")
+    links.add_argument("--delay", type=float, default=0, metavar="MS", help="each way")
+    links.add_argument("--jitter", type=float, default=0, metavar="MS", help="up to this much more")
+    links.add_argument("--loss", type=float, default=0, metavar="PERCENT", help="each way")
+    links.add_argument("--reorder", type=float, default=0, metavar="PERCENT", help="held 10 ms")
+    links.add_argument("--flaky", action="store_true", help="half the faults are heavy loss")
     other = parser.add_argument_group("a cluster that someone else runs and harms")
     other.add_argument("--cluster", type=Path, help="only record its use, in --dir")
     other.add_argument("--seconds", type=float, default=120)
@@ -89,10 +102,18 @@ def main() -> bool:
         )
         return True
     routed = not options.loopback and can_make_namespaces()
+    links = Links(options.delay, options.jitter, options.loss, options.reorder)
+    degraded = links != Links() or options.flaky
+    if degraded and not routed:
+        sys.exit("slow and lossy links need network namespaces, and so root and iproute2")
     if options.play:
         (seed,) = options.seeds
         machines = Machines(options.play, options.nodes, routed)
         episodes = draw_episodes(seed, options.episodes, machines.names, routed)
+        if degraded:
+            machines.network.degrade(links, options.flaky, seed)
+        if options.flaky:
+            episodes = with_flaky_machines(seed, episodes, machines.names)
         if options.leader:
             episodes = with_the_leader(seed, episodes, routed)
         if options.crashes:

@@ -108,6 +108,9 @@ class Conductor:
             machines.signal(names, signal.SIGKILL)
             return lambda: [self._restart(name, fault.disk) for name in names]
         name = DESK if fault.whom == "engineer" else name
+        if fault.how == "flaky":
+            machines.network.flake("add", name)
+            return lambda: machines.network.flake("del", name)
         other = self.draw.choice([node for node in machines.names if node != name])
         if fault.how == "link":
             names.append(other)

@@ -83,7 +83,7 @@ class History:
         return [
             fault
             for fault in self._overlapping(begun, ended)
-            if fault.whom == "engineer" and (fault.how == "cut" or actor in fault.names)
+            if fault.whom == "engineer" and (fault.how in ("cut", "flaky") or actor in fault.names)
         ]
 
     def _overlapping(self, begun: float, ended: float) -> list[Row]:

@@ -9,16 +9,22 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import urllib.request
+from dataclasses import astuple, replace
 from pathlib import Path
 
 import psutil
 
 from support import HOPSTEP, environment, eventually, run_hopstep
 
+from .relay import Links
+
 DESK = "desk"
 """The engineers' machine. The other clients are on `OFFICE`."""
 OFFICE = "office"
+FLAKY_LOSS = 30
+"""Percent of its packets that a flaky machine loses, each way."""
 
 
 def spawn(command: list, log: Path, **options) -> subprocess.Popen:
@@ -74,7 +80,7 @@ class Routed:
         links = {name for _, name in socket.if_nameindex()}
         assert not any(name.startswith(("eth", "en")) for name in links), "not a fresh namespace"
         self._hosts = {name: f"198.18.{index}.2" for index, name in enumerate(names)}
-        self._holders = {}
+        self._holders, self._log = {}, log
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         self._ip([], "link set lo up")
         for index, name in enumerate(names):
@@ -112,6 +118,35 @@ class Routed:
         # A deletion takes "all" as a wildcard, and without the priority could take a link's rule.
         priority = 1 + ends.count("all")
         self._ip([], "rule {} priority {} from {} to {} blackhole".format(verb, priority, *ends))
+
+    def degrade(self, links: Links, flaky: bool, seed: int) -> None:
+        """Sends what passes between machines through a relay. The router's own goes directly."""
+        self._ip([], "rule add priority 10 iif lo lookup main")
+        if flaky:
+            self._relay("flaky", 20, replace(links, loss=FLAKY_LOSS), seed)
+        if links != Links():
+            self._relay("links", 30, links, seed)
+            self._ip([], "rule add priority 30 lookup 30")
+
+    def flake(self, verb: str, name: str) -> None:
+        """Adds or deletes the rules that make one machine flaky."""
+        ways = (f"{way} {self._hosts[name]}" for way in ("from", "to"))
+        self._ip([], *(f"rule {verb} priority 20 {way} lookup 20" for way in ways))
+
+    def _relay(self, device: str, table: int, links: Links, seed: int) -> None:
+        self._ip(
+            [],
+            f"tuntap add name {device} mode tun",
+            f"link set {device} txqueuelen 10000 up",
+            f"route add default dev {device} table {table}",
+            f"rule add priority 10 iif {device} lookup main",
+        )
+        # A packet comes back from the relay with a source that is not behind it.
+        for setting in Path("/proc/sys/net/ipv4/conf").glob("*/rp_filter"):
+            setting.write_text("0")
+        words = [self._log.parent, device, seed, *astuple(links)]
+        env = environment(PYTHONPATH=str(Path(__file__).parents[1]))
+        spawn([sys.executable, "-m", "faultrun.relay", *words], self._log, env=env)
 
 
 class Machines:

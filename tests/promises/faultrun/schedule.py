@@ -72,6 +72,17 @@ def with_crashes(seed: int, episodes: list[Episode], nodes: list[str]) -> list[E
     return [episode for pair in zip(crashes, episodes, strict=True) for episode in pair]
 
 
+def with_flaky_machines(seed: int, episodes: list[Episode], nodes: list[str]) -> list[Episode]:
+    """In every other episode, one machine loses many of its packets in place of the fault."""
+    draw = random.Random(seed)
+
+    def flaky():
+        whom = draw.choice([*nodes, "leader", "leader", "gateway", "gateway", "engineer"])
+        return Episode((Fault("flaky", whom),), draw.choice((5.5, 8, 12)))
+
+    return [flaky() if index % 2 else episode for index, episode in enumerate(episodes)]
+
+
 def with_the_leader(seed: int, episodes: list[Episode], routed: bool) -> list[Episode]:
     """Adds a fault of the control group's leader to each episode that harms one machine."""
     draw = random.Random(seed)

@@ -294,7 +294,7 @@ def losses(history: History) -> Iterator[tuple[Pause, Row]]:
     for pause in history.pauses:
         for fault in history.harms(pause.begun, pause.ended, [pause.node]):
             lost = fault.how in KILLS or fault.undone - fault.struck > BOUND
-            if lost and fault.how != "link" and pause.begun < fault.begun:
+            if lost and fault.how not in ("link", "flaky") and pause.begun < fault.begun:
                 yield pause, fault
                 break
 
