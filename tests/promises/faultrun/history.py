@@ -114,6 +114,13 @@ class History:
         harms = self.harms(visit.at, until, None if visit.saved else used)
         return harms + self.absences(visit.at, until, visit.actor)
 
+    def lineage(self, label: str, task: str, attempt: int) -> dict[str, int]:
+        """This attempt and those that led to it, by task, as far as they lived to record it."""
+        for row in self.of("launch", label):
+            if task in row.children:
+                return {task: attempt} | self.lineage(label, row.task, row.attempt)
+        return {task: attempt}
+
     def restarts(self, label: str) -> list[Row]:
         """Every start of a role in a debugged job but its first."""
         seen, again = set(), []

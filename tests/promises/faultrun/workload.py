@@ -32,12 +32,12 @@ class Job:
     """When the job stops waiting for its engineer, at the latest."""
 
 
-def note(job: Job, role: str, mark: str) -> None:
+def note(job: Job, role: str, mark: str, kind: str = "task", **more: object) -> None:
     me = hopstep.current()
     os.makedirs(job.folder, exist_ok=True)
     record.write(
         job.folder,
-        "task",
+        kind,
         me.node,
         label=job.label,
         mode=job.mode,
@@ -47,7 +47,18 @@ def note(job: Job, role: str, mark: str) -> None:
         attempt=me.attempt,
         node=me.node,
         process=f"{os.getpid()}-{IMPORTED}",
+        **more,
     )
+
+
+def name_of(ref: hopstep.ObjectRef) -> str:
+    """The id that a ref shows, which is its task's."""
+    return repr(ref).removeprefix("ObjectRef(").removesuffix(")")
+
+
+def note_launches(job: Job, role: str, *refs: hopstep.ObjectRef) -> None:
+    """The parent has to say this. As an argument, its attempt would prevent an adoption."""
+    note(job, role, "launched", "launch", children=list(map(name_of, refs)))
 
 
 @task
@@ -187,6 +198,7 @@ def wait_at_gate(job):
 def route(job):
     note(job, "route", "start")
     priced = placed(leg, job, 1).remote(job)  # @route
+    note_launches(job, "route", priced)
     note(job, "route", "line")
     return stamped(1 + read(job, "route", priced))
 
@@ -197,9 +209,11 @@ def leg(job):
     items, numbers, noisy = [1, 2, 3], iter(range(9)), Noisy()
     wait_at_gate(job)
     rates = [placed(rate, job, 2 + index).remote(job, index) for index in range(3)]  # @launch
+    note_launches(job, "leg", *rates)
     note(job, "leg", "line")
     if job.reader == "argument":
         rates = [placed(add, job, 5).remote(job, *rates)]
+        note_launches(job, "leg", *rates)
     total = sum(read(job, "leg", rates))
     return total + sum(items) + next(numbers) + noisy.looks
 
@@ -232,4 +246,5 @@ def race(job):
     # They take no slot, so the slow one cannot win by being first in a queue.
     slow = runner.options(node=job.nodes[1], num_cpus=0).remote(job, "slow", 2)
     fast = runner.options(node=job.nodes[2], num_cpus=0).remote(job, "fast", 0.05)
+    note_launches(job, "race", slow, fast)
     return stamped(hopstep.get(hopstep.wait([slow, fast])[0][0]))
