@@ -86,6 +86,35 @@ def start_elsewhere(d, how, **when):
     d.task_row(d.during, task="a copy", mark="start", node="n3")
 
 
+def launch(d, parent, attempt, child, role, at, **changes):
+    """An attempt of `parent` launches `child`, which starts."""
+    d.add("launch", at, task=parent, attempt=attempt, children=[child])
+    d.task_row(at, task=child, role=role, mark="start", **changes)
+
+
+def make_the_job_a_retry(d):
+    """What the sample holds becomes the second attempt of its top task, which is returned."""
+    top = d.find(role="route").task
+    for row in d.rows:
+        if row.task == top:
+            row.attempt = 2
+    d.task_row(d.pause.begun - 0.18, task=top, role="route", mark="start", attempt=1, node="n3")
+    return top
+
+
+def leg_of_attempt(d, attempt, how="mute", **changes):
+    """The top task's first attempt was on n3. One of its attempts launches a leg in the pause."""
+    top = make_the_job_a_retry(d)
+    if how:
+        d.fault(how, "n3", after=-4)
+    launch(d, top, attempt, "another leg", "leg", d.during, **changes)
+
+
+def retry_of_the_paused_task(d):
+    leg_of_attempt(d, 1)
+    d.task_row(d.during, attempt=2, mark="start")
+
+
 def time_out_behind(d, node, how="freeze"):
     d.fault(how, node, after=-0.5)
     d.add("timeout", d.during, role="client")
@@ -191,6 +220,12 @@ DOCTORINGS = {
         copy_in_a_job_that_was_retried_before,
         lambda d: start_elsewhere(d, "freeze"),
         lambda d: start_elsewhere(d, "kill", after=-1),
+        lambda d: start_elsewhere(d, "freeze", after=-1),
+        lambda d: leg_of_attempt(d, 1, how=None),
+        lambda d: leg_of_attempt(d, 2),
+        lambda d: leg_of_attempt(d, 3),
+        lambda d: leg_of_attempt(d, 3, node="n3"),
+        retry_of_the_paused_task,
     ],
     "callers_of_a_paused_task_wait": [
         lambda d: d.add("timeout", d.during, role="client"),
@@ -235,7 +270,8 @@ ALLOWED = [
     lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n0 is lost")),
     lambda d: (d.add("event", d.during, event="breakpoints_dropped"), d.add("missed", d.during)),
     lambda d: expire(d, frozen_for=18),
-    lambda d: start_elsewhere(d, "freeze", after=-1),
+    lambda d: leg_of_attempt(d, 1),
+    lambda d: leg_of_attempt(d, 1, "freeze", node="n3"),
     lambda d: time_out_behind(d, "n5"),
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after_killing(d, "n0"),

@@ -231,16 +231,22 @@ def errors_are_explicit_and_have_a_cause(history):
             yield row
 
 
-def _is_left_over(history: History, pause: Pause, row: Row) -> bool:
-    """Whether the row is of other work, which a fault replaced before the pause began."""
-    if (row.task, row.attempt) == (pause.task, pause.attempt):
-        return False
+def _is_older_work(history: History, pause: Pause, row: Row) -> bool:
+    """Whether the row comes from an attempt that a fault replaced with one of the pause's own.
+
+    Such work was there first, so it is no copy of the paused task, and it does not wait for it.
+    """
+    paused = history.lineage(pause.label, pause.task, pause.attempt)
+    own = history.lineage(pause.label, row.task, row.attempt)
+    older = any(attempt < paused.get(task, 0) for task, attempt in own.items())
+    return older and bool(history.troubles(pause.label, pause.begun))
+
+
+def _was_on_its_way(history: History, pause: Pause, row: Row) -> bool:
+    """Whether a retry from before the pause can have launched this before it knew of the pause."""
     retried = any(start.at < pause.begun for start in history.restarts(pause.label))
-    if retried and row.at < pause.begun + IN_FLIGHT:
-        return True
-    # A machine that wakes runs what it had until it learns of its eviction.
-    harms = history.harms(history.visit(pause.label).at, pause.begun, [row.node])
-    return any(fault.how not in KILLS and row.at < fault.at for fault in harms)
+    other = (row.task, row.attempt) != (pause.task, pause.attempt)
+    return retried and other and row.at < pause.begun + IN_FLIGHT
 
 
 @rule
@@ -249,7 +255,9 @@ def a_paused_task_stands_still_and_is_not_copied(history):
         until = _safe_until(history, pause)
         for row in history.of("task", pause.label):
             moved = row.role == pause.role and pause.begun < row.at < until
-            if moved and not _is_left_over(history, pause, row):
+            if moved and not (
+                _is_older_work(history, pause, row) or _was_on_its_way(history, pause, row)
+            ):
                 yield pause, row
 
 
