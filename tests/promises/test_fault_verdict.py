@@ -115,6 +115,35 @@ def retry_of_the_paused_task(d):
     d.task_row(d.during, attempt=2, mark="start")
 
 
+def time_out_below_attempt(d, attempt, how="kill"):
+    """A leaf is paused, and another leg than its parent times out."""
+    top = make_the_job_a_retry(d)
+    pause_in(d, "rate0")
+    if how:
+        # It is over by the pause, so it blocks no news.
+        d.fault(how, "n3", after=-6, lasts=2)
+        d.find(op="open", label=d.pause.label).at -= 7
+    launch(d, top, attempt, "another leg", "leg", d.pause.begun - 0.1)
+    d.task_row(d.during, task="another leg", mark="timeout")
+
+
+def pause_in(d, role):
+    """The long pause is now in a child of the task that the sample pauses."""
+    d.find(op="follow").want["role"] = role
+    d.back("follow").got["task"] = role
+    launch(d, d.pause.task, 1, role, role, d.pause.begun - 0.001)
+
+
+def time_out_above(d, role, attempt=2, muted="n4", adopted=False):
+    """The paused task's parent times out, and the machine of one of its rates may be muted."""
+    pause_in(d, role)
+    d.fault("mute", muted)
+    d.task_row(d.during - 1.5, attempt=attempt, mark="start")
+    if adopted:
+        d.add("event", d.during - 1, event="adopted", task=role)
+    d.task_row(d.during, attempt=attempt, mark="timeout")
+
+
 def time_out_behind(d, node, how="freeze"):
     d.fault(how, node, after=-0.5)
     d.add("timeout", d.during, role="client")
@@ -233,6 +262,13 @@ DOCTORINGS = {
         lambda d: time_out_behind(d, "n3"),
         lambda d: time_out_behind(d, "n5", "kill"),
         lambda d: restart_after_killing(d, "n3"),
+        lambda d: time_out_below_attempt(d, 1, how=None),
+        lambda d: time_out_below_attempt(d, 3),
+        lambda d: (time_out_below_attempt(d, 1), d.task_row(d.during, mark="timeout")),
+        lambda d: time_out_above(d, "add", attempt=1),
+        lambda d: time_out_above(d, "add", adopted=True),
+        lambda d: time_out_above(d, "add", muted="n3"),
+        lambda d: time_out_above(d, "rate0"),
     ],
     "cancelling_waits_for_the_resume": [
         lambda d: cancel(d, told=False, ends_get=False),
@@ -273,6 +309,8 @@ ALLOWED = [
     lambda d: leg_of_attempt(d, 1),
     lambda d: leg_of_attempt(d, 1, "freeze", node="n3"),
     lambda d: time_out_behind(d, "n5"),
+    lambda d: time_out_below_attempt(d, 1),
+    lambda d: time_out_above(d, "add"),
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after_killing(d, "n0"),
     lambda d: cancel(d, told=True, ends_get=False),

@@ -236,6 +236,8 @@ def _is_older_work(history: History, pause: Pause, row: Row) -> bool:
 
     Such work was there first, so it is no copy of the paused task, and it does not wait for it.
     """
+    if row.role == "client":
+        return False
     paused = history.lineage(pause.label, pause.task, pause.attempt)
     own = history.lineage(pause.label, row.task, row.attempt)
     older = any(attempt < paused.get(task, 0) for task, attempt in own.items())
@@ -272,13 +274,29 @@ def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
     return any(timeout.at < fault.at + RESEND for fault in faults)
 
 
+def _awaits_arguments(history: History, pause: Pause, timeout: Row) -> bool:
+    """Whether a retried parent could not adopt the paused task, as a fault held up an argument."""
+    lineage = history.lineage(pause.label, pause.task, pause.attempt)
+    if (pause.role, timeout.role) != ("add", "leg") or lineage.get(timeout.task) == timeout.attempt:
+        return False
+    attempt = timeout.task, timeout.attempt
+    begun = min(r.at for r in history.of("task", pause.label) if (r.task, r.attempt) == attempt)
+    adopted = any(
+        (row.event, row.task) == ("adopted", pause.task) and begun < row.at < timeout.at - IN_FLIGHT
+        for row in history.of("event", pause.label)
+    )
+    rates = history.machines(pause.label, "rate0", "rate1", "rate2")
+    return not adopted and bool(history.harms(timeout.at - RESEND, timeout.at, rates))
+
+
 @rule
 def callers_of_a_paused_task_wait(history):
     for pause in history.pauses:
         begun, until = pause.begun + IN_FLIGHT, _safe_until(history, pause)
         for row in history.of("timeout", pause.label) + history.of("task", pause.label):
             fired = "timeout" in (row.kind, row.mark) and begun < row.at < until
-            if fired and not _way_blocked(history, pause, row):
+            excuses = _way_blocked, _is_older_work, _awaits_arguments
+            if fired and not any(excuse(history, pause, row) for excuse in excuses):
                 yield pause, row
         for row in history.restarts(pause.label):
             if begun < row.at < until and not history.troubles(pause.label, row.at):
