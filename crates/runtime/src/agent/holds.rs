@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
+use hopstep_protocol::debug::{AgentMessage, Hold, Marker, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use crate::objects::Waiter;
@@ -107,7 +107,25 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// A lost attempt's hold stands only until the session has said whether a task below it is still paused.
+    fn has_dead_hold(&self, task: TaskId) -> bool {
+        let Some(owned) = self.owned.get(&task).filter(|owned| owned.peer().is_none()) else { return false };
+        let is_above_a_pause = |marker: &Marker| {
+            let paused = self.survivors(marker.route.session).iter().filter(|survivor| survivor.paused);
+            let mut places = paused.flat_map(|survivor| &survivor.path);
+            places.any(|(place, _)| *place == marker.place || marker.unplaced.is_some())
+        };
+        owned.debug.state.as_ref().is_some_and(|state| {
+            state.reported != Hold::default()
+                && !state.asking
+                && !state.marker.as_ref().is_some_and(is_above_a_pause)
+        })
+    }
+
     fn settle_task(&mut self, task: TaskId) {
+        if self.has_dead_hold(task) {
+            self.change_task(task, |state| state.reported = Hold::default());
+        }
         self.track_executor(task);
         let Some(owned) = self.owned.get_mut(&task) else { return };
         let Some(state) = &mut owned.debug.state else { return };

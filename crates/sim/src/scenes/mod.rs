@@ -1,6 +1,7 @@
 //! Rare orders of events that a seed once found, played to one runtime by hand, as seeds drift with the code.
 
 mod executor;
+mod lost_holds;
 mod owner;
 mod races;
 
