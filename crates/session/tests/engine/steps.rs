@@ -125,6 +125,7 @@ fn a_step_fails_if_it_turns_out_to_have_needed_a_channel_that_was_lost() {
     let stop = bench.stop_at(&[who(1, N1)]);
     let (call, step) = bench.step(&stop, Motion::Follow(None));
     bench.tell(N2, Notice::LostTouch(N2));
+    bench.pass(SECOND);
     assert!(bench.reply(call).is_none());
     bench.tell(N1, Notice::Progress(step, Progress::Waiting { on: vec![N2], what: String::new() }));
     assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));

@@ -182,6 +182,7 @@ fn a_resume_that_arrives_after_its_machine_was_reported_lost_is_reported_too() {
     let mut bench = Bench::new();
     let stop = bench.stop_at(&[who(1, N2)]);
     let call = bench.ask(Request::Resume(stop.key));
+    bench.pass(SECOND);
     bench.quiet(N2, true);
     assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
     bench.quiet(N2, false);
