@@ -27,6 +27,7 @@ const BUSY_GAP: Duration = Duration::from_millis(1);
 struct ClientHost {
     net: Net,
     told: Vec<ToWorker>,
+    born: Instant,
 }
 
 impl Host for ClientHost {
@@ -48,6 +49,14 @@ impl Host for ClientHost {
 
     fn route_to(&self, guest: PeerId) -> Option<PeerId> {
         self.net.route_to(guest)
+    }
+
+    fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
+        self.net.unanswering(at_least)
+    }
+
+    fn clock(&self) -> Duration {
+        self.born.elapsed()
     }
 
     fn identity(&self, guest: PeerId) -> Option<Identity> {
@@ -112,7 +121,7 @@ impl Driver {
         mailbox.set_reader(thread.clone());
         let born = Instant::now();
         Self {
-            runtime: Runtime::new(settings, ClientHost { net, told: Vec::new() }),
+            runtime: Runtime::new(settings, ClientHost { net, told: Vec::new(), born }),
             mailbox,
             deliver,
             thread,

@@ -26,6 +26,7 @@ use hopstep_net::Incoming;
 use hopstep_protocol::Guest;
 use hopstep_protocol::saved::JobRequest;
 use life::Life;
+pub use member::boot_time;
 use store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};

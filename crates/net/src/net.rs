@@ -160,6 +160,11 @@ impl Net {
         self.shared.peers.backlog(to)
     }
 
+    /// The peers that have left data unanswered for this long, whatever routes were tried.
+    pub fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
+        self.shared.peers.unanswering(at_least)
+    }
+
     /// Appends messages that are already encoded.
     pub fn send(&mut self, to: PeerId, batch: &[u8]) {
         if let Some(open) = self.shared.peers.open_batch(to) {

@@ -1,6 +1,8 @@
 //! The world as a node's runtime sees it.
 
-use hopstep_control::Control;
+use std::time::Duration;
+
+use hopstep_control::{Control, boot_time};
 use hopstep_net::Net;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
@@ -56,6 +58,14 @@ impl Host for NodeHost {
 
     fn route_to(&self, guest: PeerId) -> Option<PeerId> {
         self.net.route_to(guest)
+    }
+
+    fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
+        self.net.unanswering(at_least)
+    }
+
+    fn clock(&self) -> Duration {
+        boot_time()
     }
 
     fn identity(&self, guest: PeerId) -> Option<Identity> {

@@ -49,6 +49,7 @@ struct World {
     killed: Vec<WorkerId>,
     asked: Vec<JobRequest>,
     launches: u64,
+    now: Duration,
 }
 
 impl World {
@@ -82,6 +83,14 @@ impl Host for World {
 
     fn route_hint(&mut self, _guest: PeerId, _via: PeerId) {}
 
+    fn unanswering(&self, _at_least: Duration) -> Vec<PeerId> {
+        vec![PEERS[2]]
+    }
+
+    fn clock(&self) -> Duration {
+        self.now
+    }
+
     fn identity(&self, guest: PeerId) -> Option<Identity> {
         guest.is_guest().then(oncall)
     }
@@ -113,11 +122,10 @@ pub fn runtime(bytes: &[u8]) {
     runtime.on_message(PEERS[1], Message::Blob(code));
     runtime.host.running.extend(me.is_guest().then_some((WorkerId::CLIENT, Ticket::CLIENT)));
 
-    let mut now = Duration::ZERO;
     for event in choices::values(bytes) {
         if let Event::Pass(time) = event {
-            now += Duration::from_millis(u64::from(time).pow(2));
-            runtime.set_time(now);
+            runtime.host.now += Duration::from_millis(u64::from(time).pow(2));
+            runtime.set_time(runtime.host.now);
         }
         happen(&mut runtime, me, event);
         for (worker, answer) in std::mem::take(&mut runtime.host.answers) {

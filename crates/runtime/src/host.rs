@@ -1,5 +1,7 @@
 //! What the state machine needs from the world.
 
+use std::time::Duration;
+
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{Seat, ToWorker};
@@ -28,6 +30,12 @@ pub trait Host {
 
     /// Whether nothing here depends on this peer, so that its silence need not be noticed soon.
     fn set_idle(&mut self, _peer: PeerId, _idle: bool) {}
+
+    /// The peers that have left a message unanswered for this long.
+    fn unanswering(&self, at_least: Duration) -> Vec<PeerId>;
+
+    /// Time since any fixed moment, as the clock reads now. A freeze can begin in the middle of a turn.
+    fn clock(&self) -> Duration;
 
     /// Whose credential a guest that has sent us something holds.
     fn identity(&self, guest: PeerId) -> Option<Identity>;

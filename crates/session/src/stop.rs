@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{self, AttemptAt, Hop, Reason, StepId, Stopped, Who};
+use hopstep_protocol::debug::{self, AttemptAt, Hop, Reason, StepId, StopId, Stopped, Who};
 use hopstep_protocol::{JobId, TaskId};
 
 /// Numbers a session's stops, from 1. Every pause gets a new one.
@@ -134,6 +134,11 @@ impl Stop {
     pub(crate) fn retrace(&mut self, who: Who, lineage: Vec<Arc<Hop>>) {
         self.parent = parent(&lineage);
         (self.raw.who, self.raw.lineage) = (who, lineage);
+    }
+
+    /// What its machine calls it.
+    pub fn id(&self) -> StopId {
+        self.raw.paused.stop
     }
 
     pub(crate) fn at(&self) -> AttemptAt {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Location, Motion, Reason, SessionRoute, Target};
 use hopstep_protocol::{Guest, JobId, PeerId};
-use hopstep_session::{CallId, CatchSpec, Engine, Output, PointSpec, Request, Stop, Update};
+use hopstep_session::{CallId, CatchSpec, Engine, Error, Output, PointSpec, Request, Stop, StopKey, Update};
 
 use crate::context::{Context, Event};
 use crate::host::identity;
@@ -27,6 +27,7 @@ pub struct Engineer {
     outputs: Vec<Output>,
     calls: u64,
     attaching: BTreeMap<CallId, JobId>,
+    resuming: BTreeMap<CallId, StopKey>,
     next_action: Duration,
     actions_left: u32,
     farewell: Farewell,
@@ -63,6 +64,7 @@ impl Engineer {
             outputs: Vec::new(),
             calls: 0,
             attaching: BTreeMap::new(),
+            resuming: BTreeMap::new(),
             next_action: cx.within_any(&[5, 20, 100]),
             actions_left: cx.choose([2, 4, 8, 16, 24]).unwrap_or_default(),
             farewell: cx.choose(farewells).unwrap_or(Farewell::Tidy),
@@ -126,6 +128,10 @@ impl Engineer {
                     cx.schedule(Event::Turn(self.me), cx.now);
                 }
                 Output::Reply(call, reply) => {
+                    if let (Some(key), Err(Error::MachineLost(_))) = (self.resuming.remove(&call), &reply) {
+                        trace!(cx, "{} FAILS to resume {key:?}", self.me);
+                        cx.oracle.note_lost_order(self.me, key);
+                    }
                     if let Some(job) = self.attaching.remove(&call) {
                         trace!(cx, "{} attached to {job}: {reply:?}", self.me);
                         cx.oracle.note_attach_answer(self.me, job, &reply);
@@ -160,6 +166,9 @@ impl Engineer {
         trace!(cx, "{} ASKS {request:?}", self.me);
         self.calls += 1;
         cx.oracle.note_request(self.me, &request);
+        if let Request::Resume(key) = request {
+            self.resuming.insert(CallId(self.calls), key);
+        }
         self.engine.on_request(CallId(self.calls), request);
         CallId(self.calls)
     }

@@ -1,6 +1,7 @@
 //! The world as a runtime sees it. It only queues; the world acts on that after the turn.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
@@ -14,6 +15,9 @@ pub struct SimHost {
     me: PeerId,
     pub gateway: PeerId,
     pub has_lease: bool,
+    pub now: Duration,
+    /// For how long each peer has left a message unanswered.
+    pub unanswered: BTreeMap<PeerId, Duration>,
     pub workers: BTreeMap<WorkerId, Worker>,
     pub sent: Vec<(PeerId, Message)>,
     pub told: Vec<(WorkerId, ToWorker)>,
@@ -26,8 +30,8 @@ pub fn identity() -> Identity {
 
 impl SimHost {
     pub fn new(me: PeerId, gateway: PeerId) -> Self {
-        let (workers, sent, told, asked) = Default::default();
-        Self { me, gateway, has_lease: true, workers, sent, told, asked }
+        let (now, unanswered, workers, sent, told, asked) = Default::default();
+        Self { me, gateway, has_lease: true, now, unanswered, workers, sent, told, asked }
     }
 }
 
@@ -52,6 +56,14 @@ impl Host for SimHost {
     }
 
     fn route_hint(&mut self, _guest: PeerId, _via: PeerId) {}
+
+    fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
+        self.unanswered.iter().filter(|(_, time)| **time >= at_least).map(|(peer, _)| *peer).collect()
+    }
+
+    fn clock(&self) -> Duration {
+        self.now
+    }
 
     fn identity(&self, guest: PeerId) -> Option<Identity> {
         guest.is_guest().then(identity)

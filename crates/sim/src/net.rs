@@ -27,6 +27,8 @@ pub struct End {
     /// How many faults keep anything from coming in.
     pub cuts: u32,
     silence: Duration,
+    /// How much of that has passed since a message was sent, if one has been since the last answer.
+    unanswered: Option<Duration>,
     pub is_watched: bool,
     is_doubted: bool,
 }
@@ -54,6 +56,7 @@ impl World {
     fn post(&mut self, from: PeerId, to: PeerId, at: Duration, message: Option<Message>) {
         let end = self.end(from, to);
         end.is_open |= message.is_some();
+        end.unanswered = end.unanswered.or(message.is_some().then_some(Duration::ZERO));
         let life = end.life;
         if !self.peers[&to].is_dead() {
             self.end(to, from).inbound.push_back((at, life, message));
@@ -105,6 +108,7 @@ impl World {
     fn begin_life(&mut self, me: PeerId, other: PeerId, life: u32) {
         let end = self.end(me, other);
         (end.life, end.is_open, end.is_watched, end.silence) = (life, false, false, Duration::ZERO);
+        end.unanswered = None;
         if std::mem::take(&mut end.is_doubted) && !self.peers[&me].is_session() {
             self.input(me, Input::Quiet(other, false));
         }
@@ -131,6 +135,7 @@ impl World {
             };
             let end = self.end(me, other);
             end.silence = if answers { Duration::ZERO } else { end.silence + TICK };
+            end.unanswered = end.unanswered.filter(|_| !answers).map(|time| time + TICK);
             let doubt = end.silence >= patience && (!is_session || end.is_watched || end.is_doubted);
             if end.silence >= GRACE || has_left {
                 self.end_channel(me, other);
@@ -138,6 +143,12 @@ impl World {
                 self.input(me, Input::Quiet(other, doubt));
                 self.cx.schedule(Event::Turn(me), self.cx.now);
             }
+        }
+        let peer = self.peer(me);
+        let unanswered =
+            peer.ends.iter().filter_map(|(other, end)| Some((*other, end.unanswered?))).collect();
+        if let Some(runtime) = peer.runtime() {
+            runtime.host.unanswered = unanswered;
         }
     }
 

@@ -77,7 +77,7 @@ impl Peer {
         matches!(self.machine, Some(Machine::Session(_)))
     }
 
-    fn runtime(&mut self) -> Option<&mut Runtime<SimHost>> {
+    pub fn runtime(&mut self) -> Option<&mut Runtime<SimHost>> {
         if let Some(Machine::Runtime(runtime)) = &mut self.machine { Some(runtime) } else { None }
     }
 
@@ -245,7 +245,8 @@ impl World {
         let has_lease = me.is_guest() || now < self.peers[&me].lease_until;
         if let Some(runtime) = self.peer(me).runtime() {
             runtime.set_time(now);
-            runtime.host.has_lease = has_lease;
+            // Each machine's clock starts somewhere else.
+            (runtime.host.has_lease, runtime.host.now) = (has_lease, now + Duration::from_secs(me.0 % 1000));
         }
     }
 
@@ -354,10 +355,10 @@ impl World {
         }
         self.count_heartbeats();
 
-        for (id, peer) in &self.peers {
-            let cut = peer.ends.iter().filter(|(_, end)| end.cuts > 0);
-            self.cx.oracle.last_cuts.extend(cut.flat_map(|(other, _)| [(*id, now), (*other, now)]));
-        }
+        let cuts = self.peers.iter().flat_map(|(id, peer)| {
+            peer.ends.iter().filter(|(_, end)| end.cuts > 0).map(|(other, _)| [*id, *other])
+        });
+        self.cx.oracle.note_cuts(cuts.collect());
         let silent = self.peers.iter().filter(|(_, peer)| !peer.is_reachable() && !peer.has_left);
         self.cx.oracle.tick(silent.map(|(id, _)| *id).collect(), self.is_troubled());
         let is_stirred = !self.faults.are_over() || self.peers.values().any(Peer::is_session);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use hopstep_protocol::saved::JobRequest;
 pub use join::known_addresses;
-pub use lease::Lease;
+pub use lease::{Lease, boot_time};
 pub use orders::{list_guests, order};
 use tokio::sync::mpsc;
 

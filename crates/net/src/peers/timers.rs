@@ -107,6 +107,11 @@ impl Peers {
         findings
     }
 
+    pub fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
+        let is_late = |it: &Peer| it.channel.has_unacked() && it.channel.waited(self.now) >= Some(at_least);
+        self.table.iter().filter(|(_, peer)| is_late(peer)).map(|(id, _)| *id).collect()
+    }
+
     /// How long after its last data the channel to a node is kept alive.
     fn ping_nodes_for(&self) -> Duration {
         if self.is_session {

@@ -54,6 +54,13 @@ pub enum Command {
         stop: StopId,
         motion: Motion,
         step: StepId,
+        /// From this time on the agent's clock, the thread moves only after `Renew`. `None` if nobody has seen the stop.
+        by: Option<Duration>,
+    },
+    /// Answers `Overdue`, unless `Disarm` does.
+    Renew {
+        step: StepId,
+        by: Duration,
     },
     /// Answers `Resting`. Any `Configure` before it may be out of date by the time that the agent wakes.
     Rest,
@@ -170,6 +177,10 @@ pub enum Notice {
         request: u64,
         asked_at: Duration,
     },
+    /// What the sender's clock reads. It comes before `Paused` and `Overdue`, and now and then while a pause lasts.
+    Clock(Duration),
+    /// This `Move` has run out before its thread could leave, so the session may have given it up.
+    Overdue(StepId),
     /// An attach has reached an attempt that is already paused, and this is where it stands in its job.
     Traced {
         who: Who,

@@ -92,6 +92,8 @@ pub enum Progress {
     /// This many results are followed. The step fails once all are `DroppedUnread`.
     Following(u32),
     DroppedUnread,
+    /// The sender gets nothing through to these peers, by any route. The step fails if it depends on one.
+    CutOff(Vec<PeerId>),
     /// The step is over. Its stop is still usable, unless `Resumed` came first.
     Failed(StepError, String),
 }

@@ -15,6 +15,7 @@ use hopstep_protocol::limits::ASSURANCE;
 use hopstep_protocol::{PeerId, Ticket};
 
 use super::Alarm;
+use super::permits::Permits;
 use crate::{Host, Runtime};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -35,8 +36,15 @@ pub enum Release {
     LostElsewhere,
 }
 
+impl Release {
+    fn step(&self) -> Option<StepId> {
+        if let Self::Move { step, .. } | Self::Armed(step) = self { Some(*step) } else { None }
+    }
+}
+
 #[derive(Default)]
 pub struct Fence {
+    pub permits: Permits,
     waiting: VecDeque<Release>,
     asked: Option<(u64, Duration)>,
     sure_until: Duration,
@@ -45,12 +53,14 @@ pub struct Fence {
 impl Fence {
     /// The step has failed or been cancelled, so its thread stays where it is.
     pub fn call_off(&mut self, failed: StepId) {
-        self.waiting.retain(|it| !matches!(it, Release::Move { step, .. } if *step == failed));
+        self.waiting.retain(|it| it.step() != Some(failed));
+        self.permits.end(failed);
     }
 
     fn push(&mut self, release: Release) {
         if let Release::Discard(ticket) = release {
             self.waiting.retain(|it| !matches!(it, Release::Move { stop, .. } if stop.ticket == ticket));
+            self.permits.end_those(|stop| stop.ticket == ticket);
         }
         self.waiting.push_back(release);
     }
@@ -92,25 +102,40 @@ impl<H: Host> Runtime<H> {
         let nothing_traced =
             || self.attempts_where(|state| state.is_marked_by(session) && state.traced).is_empty();
         let is_sure = self.host.has_lease() || !needs_lease && nothing_traced();
-        let nonce = self.next_serial();
+        let (nonce, clock) = (self.next_serial(), self.host.clock());
         let Some(fence) = self.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
-        let (is_assured, can_be_vouched_for) = (self.now < fence.sure_until, fence.can_be_vouched_for());
-        let (free, waiting): (VecDeque<_>, _) =
-            fence.waiting.drain(..).partition(|release| is_sure || is_assured && can_be_vouched_for(release));
+        let (is_assured, can_be_vouched_for) = (clock < fence.sure_until, fence.can_be_vouched_for());
+        let is_fenced = |release: &Release| !(is_sure || is_assured && can_be_vouched_for(release));
+        let steps = fence.waiting.iter().filter_map(Release::step);
+        let mut overdue: Vec<_> = steps.filter(|step| fence.permits.is_overdue(*step, clock)).collect();
+        let must_wait = |it: &Release| is_fenced(it) || it.step().is_some_and(|step| overdue.contains(&step));
+        let (waiting, free): (_, VecDeque<_>) = fence.waiting.drain(..).partition(must_wait);
         fence.waiting = waiting;
-        if !fence.waiting.is_empty() {
-            if fence.asked.is_none() && fence.waiting.iter().any(can_be_vouched_for) {
-                fence.asked = Some((nonce, self.now));
+        overdue.retain(|step| fence.permits.ask(*step));
+        if fence.waiting.iter().any(is_fenced) {
+            if fence.asked.is_none() && fence.waiting.iter().any(|it| is_fenced(it) && can_be_vouched_for(it))
+            {
+                fence.asked = Some((nonce, clock));
                 self.notify(session, Notice::Unsure(nonce));
             }
             self.set_alarm(Alarm::Fence(session), LOOK_AGAIN);
+        }
+        if !overdue.is_empty() {
+            self.tell_time(session);
+            overdue.into_iter().for_each(|step| self.notify(session, Notice::Overdue(step)));
         }
         free.into_iter().for_each(|release| self.let_through(session, release));
     }
 
     fn let_through(&mut self, session: PeerId, release: Release) {
         match release {
-            Release::Move { stop, motion, step } => self.move_thread(session, stop, motion, step),
+            Release::Move { stop, motion, step } => {
+                // Any other may have to be armed first, and keeps its permit for that.
+                if let Some(permits) = self.permits(session).filter(|_| motion == Motion::Continue) {
+                    permits.end(step);
+                }
+                self.move_thread(session, stop, motion, step);
+            }
             Release::Armed(step) => self.tell_armed(session, step, true),
             Release::Discard(ticket) => self.discard(session, ticket),
             Release::Lost | Release::LostElsewhere => {

@@ -18,6 +18,7 @@ mod leave;
 mod listing;
 mod marking;
 mod pace;
+mod permits;
 mod places;
 mod race;
 mod recall;
@@ -88,6 +89,7 @@ impl Agent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Alarm {
     Fence(PeerId),
+    Clock(PeerId),
     Order(u64),
     Awake(Ticket),
     Show(u64),
@@ -121,9 +123,8 @@ impl<H: Host> Runtime<H> {
             Command::Configure(config) => self.configure(session, config),
             Command::Rest => self.note_rest_heard(session),
             Command::End => self.pass_fence(session, fence::Release::End),
-            Command::Move { stop, motion, step } => {
-                self.pass_fence(session, fence::Release::Move { stop, motion, step })
-            }
+            Command::Move { stop, motion, step, by } => self.take_move(session, stop, motion, step, by),
+            Command::Renew { step, by } => self.take_renewal(session, step, by),
             Command::Discard(ticket) => self.pass_fence(session, fence::Release::Discard(ticket)),
             Command::Disarm(step) => self.disarm(session, step),
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
@@ -131,7 +132,10 @@ impl<H: Host> Runtime<H> {
             Command::Attach { job, passive } => self.attach(session, job, passive),
             Command::Leave(job) => self.leave_job(session, job),
             Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
-            Command::Urge { step, follows, round } => self.urge_step(session, step, follows, round),
+            Command::Urge { step, follows, round } => {
+                self.report_cuts(session, step);
+                self.urge_step(session, step, follows, round);
+            }
             Command::GoFirst { request, asked_at } => self.let_step_go_first(request, asked_at),
             Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
@@ -204,6 +208,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),
+            Alarm::Clock(session) => self.tell_time_if_paused(session),
             Alarm::Show(id) => self.show(id),
             Alarm::Order(request) => _ = self.try_finish(request),
             Alarm::Awake(ticket) => self.note_awake(ticket),

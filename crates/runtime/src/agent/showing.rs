@@ -68,6 +68,7 @@ impl<H: Host> Runtime<H> {
         let (job, marker) = (attempt.spec.job, attempt.debug.marker());
         let (lineage, unattached) =
             marker.map(|marker| (marker.lineage.clone(), marker.unattached)).unwrap_or_default();
+        self.route_of(ticket).into_iter().for_each(|route| self.tell_time(route.session));
         self.relay(ticket, Notice::Paused(Box::new(Stopped { paused, who, job, lineage, unattached })));
     }
 }

@@ -3,6 +3,7 @@
 use hopstep_protocol::debug::{
     Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, ToTracer, Token,
 };
+use hopstep_protocol::limits::SUSPECT_AFTER;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, PeerId, Ticket, WorkerId};
 
@@ -37,6 +38,9 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn note_resumed(&mut self, stop: StopId) {
+        if let Some(permits) = self.route_of(stop.ticket).and_then(|route| self.permits(route.session)) {
+            permits.end_those(|from| from == stop);
+        }
         self.show_stops_of(stop.ticket);
         if self.attempt_state(stop.ticket).is_some_and(|state| state.pauses.contains(&stop)) {
             self.change_attempt(stop.ticket, |state| state.pauses.retain(|other| *other != stop));
@@ -89,6 +93,14 @@ impl<H: Host> Runtime<H> {
     /// The step is over, or has gone on to a child or a result, so this attempt's end does not fail it.
     pub(super) fn forget_landing(&mut self, ticket: Ticket, step: StepId) {
         self.change_attempt(ticket, |state| state.landings.retain(|other| *other != step));
+    }
+
+    /// The session may well reach both ends of a link that is cut, so only they can tell it.
+    pub(super) fn report_cuts(&mut self, session: PeerId, step: StepId) {
+        let peers = self.host.unanswering(SUSPECT_AFTER);
+        if !peers.is_empty() {
+            self.notify(session, Notice::Progress(step, Progress::CutOff(peers)));
+        }
     }
 
     pub(super) fn disarm(&mut self, session: PeerId, step: StepId) {

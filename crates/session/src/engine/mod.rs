@@ -11,6 +11,7 @@ mod inspect;
 mod listing;
 mod matches;
 mod peers;
+mod permits;
 mod points;
 mod retries;
 mod steps;
@@ -47,6 +48,7 @@ pub struct Engine {
     matches: matches::Matches,
     stops: stops::Stops,
     steps: BTreeMap<StepId, steps::Step>,
+    permits: permits::Permits,
     waiters: waiters::Waiters,
     retries: retries::Retries,
     attached: BTreeSet<JobId>,
@@ -70,6 +72,7 @@ impl Engine {
             matches: matches::Matches::default(),
             stops: stops::Stops::default(),
             steps: BTreeMap::new(),
+            permits: permits::Permits::default(),
             waiters: waiters::Waiters::default(),
             retries: retries::Retries::default(),
             attached: BTreeSet::new(),
@@ -206,6 +209,8 @@ impl Engine {
                 self.command(from, Command::GoFirst { request, asked_at });
             }
             Notice::Unsure(_) | Notice::Stuck { .. } => {}
+            Notice::Clock(reading) => self.permits.note_clock(from, reading, self.now),
+            Notice::Overdue(step) => self.on_overdue(from, step),
             Notice::Matched { ticket, catch, job, task } => {
                 self.on_matched(AttemptAt { peer: from, ticket }, catch, job, task)
             }

@@ -34,6 +34,8 @@ pub(super) struct Step {
     severed: Vec<[PeerId; 2]>,
     followed: Option<u32>,
     dropped: u32,
+    /// The `MachineLost` that it ends in once its permit has run out, at `urge_at`, unless it lands first.
+    doom: Option<Error>,
 }
 
 /// A step that has found its pause.
@@ -69,12 +71,17 @@ impl Step {
             severed: Vec::new(),
             followed: None,
             dropped: 0,
+            doom: None,
         }
     }
 
     /// The stop that it began at, unless it has gone on to follow a result.
     pub fn origin(&self) -> Option<&Arc<Stop>> {
         self.from.as_ref().filter(|_| self.followed.is_none()).map(|(stop, _)| stop)
+    }
+
+    pub fn fails_at(&self) -> Option<Duration> {
+        self.doom.as_ref().map(|_| self.urge_at)
     }
 
     fn stop(&self) -> Option<&Stop> {
@@ -154,6 +161,11 @@ impl Engine {
     /// A step can come to be stuck behind an ordered wait at any time, so this goes on until it ends.
     pub(super) fn urge_steps(&mut self) {
         let (now, mut due) = (self.now, Vec::new());
+        let ending = self.steps.iter_mut().filter(|(_, step)| step.urge_at <= now);
+        for (id, error) in ending.filter_map(|(id, step)| Some((*id, step.doom.take()?))).collect::<Vec<_>>()
+        {
+            self.fail_step(id, error);
+        }
         for (id, step) in self.steps.iter_mut().filter(|(_, step)| step.urge_at <= now) {
             step.urge_at = now + (now - step.began).min(URGE_AFTER.1);
             due.push((*id, step.followed.is_some(), step.depends.clone()));
@@ -186,12 +198,20 @@ impl Engine {
         });
     }
 
-    /// A `Move` may still be on its way to a tracer, and until that has answered, its stop only looks usable.
     fn reply_after_tracers(&mut self, call: CallId, mut attempts: Vec<AttemptAt>) {
         let Some(at) = attempts.pop() else { return self.reply(call, Ok(Reply::Done)) };
+        self.after_tracer(at, move |engine, _| engine.reply_after_tracers(call, attempts));
+    }
+
+    /// A `Move` may still be on its way to a tracer, and until that has answered, its stop only looks usable.
+    pub(super) fn after_tracer(
+        &mut self,
+        at: AttemptAt,
+        then: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
         let id = self.ask(at, Query::Source(String::new()));
-        self.gather([at.peer], Expect::Answer(id, None), ACK_WITHIN, move |engine, _| {
-            engine.reply_after_tracers(call, attempts)
+        self.gather([at.peer], Expect::Answer(id, None), ACK_WITHIN, |engine, gathered| {
+            then(engine, !gathered.answers.is_empty())
         });
     }
 
@@ -218,6 +238,7 @@ impl Engine {
                 step.depends.retain(|peer| !step.left_early.contains(peer));
             }
             Progress::DroppedUnread => step.dropped += 1,
+            Progress::CutOff(peers) => return self.fail_if_cut_off(id, from, &peers),
             Progress::Failed(kind, why) => {
                 let error = match kind {
                     StepError::MachineLost => Error::MachineLost(why),
@@ -261,9 +282,24 @@ impl Engine {
     }
 
     pub(super) fn fail_step(&mut self, id: StepId, error: Error) {
-        if let Some(step) = self.disarm(id, None) {
-            self.report_failure(id, step.stop().map(|stop| stop.key), error);
+        let Some(step) = self.steps.get_mut(&id) else { return };
+        if step.doom.is_some() && !matches!(error, Error::Cancelled) {
+            return;
         }
+        let origin = step.stop().map(|stop| (stop.key, stop.at().peer));
+        if let (Error::MachineLost(_), Some((key, peer))) = (&error, origin)
+            && let Some(runs_out) = self.permits.withdraw(key, id, self.now)
+        {
+            (step.doom, step.urge_at) = (Some(error), runs_out);
+            // If it wakes in time, the step may as well land. If it never slept, the thread may as well stay.
+            if !self.peers.is_lost(peer) {
+                self.command(peer, Command::Disarm(id));
+            }
+            return;
+        }
+        self.disarm(id, None);
+        self.report_failure(id, origin.map(|(key, _)| key), error);
+        origin.into_iter().for_each(|(key, _)| self.revive(key));
     }
 
     pub(super) fn report_failure(&mut self, step: StepId, from: Option<StopKey>, error: Error) {
@@ -274,7 +310,8 @@ impl Engine {
 
     /// With `report`, it also emits the `machine_lost` event, which otherwise came with the peer's stops.
     pub(super) fn fail_steps_needing(&mut self, peer: PeerId, why: &str, report: bool) {
-        let needing = self.steps.iter().filter(|(_, step)| step.depends.contains(&peer));
+        let needing =
+            self.steps.iter().filter(|(_, step)| step.depends.contains(&peer) && step.doom.is_none());
         let failures: Vec<_> = needing
             .map(|(id, step)| {
                 (*id, step.task, format!("{why}; the step was waiting for {}", step.waiting_for))
@@ -301,6 +338,18 @@ impl Engine {
             let why = format!("{} has lost a connection that the step needed", self.peers.title(one));
             self.fail_step(id, Error::MachineLost(why));
         }
+    }
+
+    fn fail_if_cut_off(&mut self, id: StepId, from: PeerId, unreached: &[PeerId]) {
+        let Some(step) = self.steps.get(&id).filter(|it| it.depends.contains(&from) && it.doom.is_none())
+        else {
+            return;
+        };
+        let Some(&peer) = unreached.iter().find(|peer| step.depends.contains(peer)) else { return };
+        let why = format!("{} has stopped answering {}", self.peers.title(peer), self.peers.title(from));
+        let (task, detail) = (step.task, format!("{why}; the step was waiting for {}", step.waiting_for));
+        self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why);
+        self.fail_step(id, Error::MachineLost(detail));
     }
 
     pub(super) fn fail_steps_from(&mut self, at: AttemptAt, why: &str) {

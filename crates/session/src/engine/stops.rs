@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{AttemptAt, Command, Hop, Motion, Reason, StepId, StopId, Stopped, Who};
 use hopstep_protocol::{PeerId, Ticket};
@@ -56,6 +57,10 @@ impl Stops {
                 "the task has run on since this stop: use the stop that the last step returned".into(),
             )),
         }
+    }
+
+    pub fn is_moving(&self, key: StopKey, step: StepId) -> bool {
+        self.held.get(&key).is_some_and(|held| held.moving == Some(step))
     }
 
     /// Makes the stop usable again, if the step had not yet moved it.
@@ -222,22 +227,34 @@ impl Engine {
     fn let_go(&mut self, peer: PeerId, stop: StopId) {
         self.stops.leaving.insert((peer, stop));
         let step = StepId(self.next_serial());
-        self.command(peer, Command::Move { stop, motion: Motion::Continue, step });
+        self.command(peer, Command::Move { stop, motion: Motion::Continue, step, by: None });
     }
 
     pub(super) fn start_moving(&mut self, stop: &Stop, motion: Motion) -> StepId {
         let step = StepId(self.next_serial());
         self.stops.held.entry(stop.key).and_modify(|held| held.moving = Some(step));
         self.waiters.unqueue(stop.key);
-        self.command(stop.at().peer, Command::Move { stop: stop.raw.paused.stop, motion, step });
+        let by = Some(self.permits.grant(stop.at().peer, stop.key, step, self.now));
+        self.command(stop.at().peer, Command::Move { stop: stop.id(), motion, step, by });
         step
     }
 
     pub(super) fn resume(&mut self, call: CallId, key: StopKey) -> Result<()> {
         let stop = self.stops.usable(key)?;
-        self.resume_these(&[stop], move |engine| {
-            let reply = engine.stops.loss(key).map_or(Ok(Reply::Done), Err);
-            engine.reply(call, reply);
+        let (peer, step) = (stop.at().peer, self.start_moving(&stop, Motion::Continue));
+        self.gather([peer], Expect::Spent([key].into()), ACK_WITHIN, move |engine, _| {
+            let runs_out =
+                engine.stops.loss(key).and_then(|_| engine.permits.withdraw(key, step, engine.now));
+            let left = runs_out.map_or(Duration::ZERO, |at| at - engine.now);
+            engine.after(left, move |engine| {
+                let loss = engine.stops.loss(key);
+                if loss.is_some() {
+                    engine.stops.call_off(key, step);
+                    engine.command(peer, Command::Disarm(step));
+                    engine.revive(key);
+                }
+                engine.reply(call, loss.map_or(Ok(Reply::Done), Err));
+            });
         });
         Ok(())
     }
@@ -273,6 +290,7 @@ impl Engine {
         self.stops.leaving.remove(&(from, id));
         for stop in self.stops.matching(|stop| stop.raw.paused.stop == id && stop.at().peer == from) {
             self.stops.held.remove(&stop.key);
+            self.permits.close(stop.key);
             self.waiters.unqueue(stop.key);
             self.retries.note_resumed(&stop, self.now);
             self.hear(from, Heard::Resumed(stop.key));
@@ -287,7 +305,9 @@ impl Engine {
 
     pub(super) fn on_worker_lost(&mut self, from: PeerId, ticket: Ticket) {
         let why = format!("the worker process on {} has died", self.peers.name(from));
-        self.lose_attempt(AttemptAt { peer: from, ticket }, &why);
+        let at = AttemptAt { peer: from, ticket };
+        self.stops.matching(|stop| stop.at() == at).iter().for_each(|stop| self.permits.close(stop.key));
+        self.lose_attempt(at, &why);
     }
 
     /// The attempt is over for good, with its stops and the steps that still need it.
@@ -309,24 +329,37 @@ impl Engine {
     pub(super) fn forget_stops(&mut self, peer: PeerId) {
         self.stops.held.retain(|_, held| held.stop.at().peer != peer);
         self.stops.leaving.retain(|(on, _)| *on != peer);
+        self.permits.forget(peer, self.now, |key| self.stops.held.contains_key(&key));
         self.retries.note_change();
     }
 
     pub(super) fn revive_stops(&mut self, peer: PeerId) {
-        for stop in
-            self.stops.matching(|stop| stop.at().peer == peer && self.stops.lost.contains_key(&stop.key))
-        {
-            // Its resume waits for the machine's lease, and is reported when it is through.
-            if self.stops.held[&stop.key].moving.is_some() {
-                continue;
-            }
-            self.stops.lost.remove(&stop.key);
-            if self.stops.usable(stop.key).is_ok() {
-                let detail = format!("{} answers again, and {stop} is still paused", self.peers.title(peer));
-                self.event(EventKind::MachineBack, Some(stop.task), Some(stop.node.clone()), detail);
-                self.update(Update::Stopped(stop.clone()));
-                self.announce(stop);
-            }
+        self.stops.matching(|stop| stop.at().peer == peer).iter().for_each(|stop| self.revive(stop.key));
+    }
+
+    /// A lost stop whose machine answers again. One that is still to move is reported when it has.
+    fn revivable(&self, key: StopKey) -> Option<Arc<Stop>> {
+        let held = self.stops.held.get(&key).filter(|_| self.stops.lost.contains_key(&key))?;
+        (held.moving.is_none() && !self.peers.is_lost(held.stop.at().peer)).then(|| held.stop.clone())
+    }
+
+    pub(super) fn revive(&mut self, key: StopKey) {
+        let Some(stop) = self.revivable(key) else { return };
+        if self.permits.is_open(key) {
+            return self.after_tracer(stop.at(), move |engine, has_answered| {
+                if has_answered && engine.revivable(key).is_some() {
+                    engine.permits.close(key);
+                }
+                engine.revive(key);
+            });
+        }
+        self.stops.lost.remove(&key);
+        if self.stops.usable(key).is_ok() {
+            let detail =
+                format!("{} answers again, and {stop} is still paused", self.peers.title(stop.at().peer));
+            self.event(EventKind::MachineBack, Some(stop.task), Some(stop.node.clone()), detail);
+            self.update(Update::Stopped(stop.clone()));
+            self.announce(stop);
         }
     }
 

@@ -161,8 +161,12 @@ impl Engine {
 
     fn time_out(&mut self, call: CallId) {
         let Some(waiter) = self.waiters.take(|waiter| waiter.call == call) else { return };
-        self.waiters.overdue.extend(waiter.step);
         let steps = self.steps.iter().filter(|(id, _)| waiter.step.is_none_or(|step| step == **id));
+        let fails_at = steps.clone().filter_map(|(_, step)| step.fails_at()).min();
+        if fails_at.is_some() && waiter.timeout != Some(Duration::ZERO) {
+            return self.waiters.calls.push(Waiter { deadline: fails_at, ..waiter });
+        }
+        self.waiters.overdue.extend(waiter.step);
         let awaited: Vec<_> = steps.map(|(_, step)| step.waiting_for.as_str()).collect();
         let message = match awaited.join("; and for ") {
             nothing if nothing.is_empty() => "still waiting for a stop: no task has stopped".into(),

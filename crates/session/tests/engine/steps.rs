@@ -1,5 +1,6 @@
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::*;
+use hopstep_protocol::limits::MOVE_WITHIN;
 use hopstep_session::{CallId, Error, EventKind, Reply, Request};
 
 use crate::bench::*;
@@ -129,4 +130,91 @@ fn a_step_fails_if_it_turns_out_to_have_needed_a_channel_that_was_lost() {
     assert!(bench.reply(call).is_none());
     bench.tell(N1, Notice::Progress(step, Progress::Waiting { on: vec![N2], what: String::new() }));
     assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
+
+fn step_and_lose_its_machine() -> (Bench, CallId, StepId) {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let (call, step) = bench.step(&stop, Motion::Next);
+    bench.quiet(N1, true);
+    (bench, call, step)
+}
+
+#[test]
+fn a_step_raises_machine_lost_only_once_its_move_has_run_out_and_is_not_renewed() {
+    let (mut bench, call, step) = step_and_lose_its_machine();
+    assert_eq!(bench.events(), [EventKind::MachineLost]);
+    bench.pass(MOVE_WITHIN / 2);
+    bench.tell(N1, Notice::Overdue(step));
+    assert!(bench.reply(call).is_none());
+    assert!(!bench.sent().iter().any(|(_, command)| matches!(command, Command::Renew { .. })));
+    bench.pass(MOVE_WITHIN / 2);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
+
+#[test]
+fn a_step_whose_machine_wakes_before_the_error_lands() {
+    let (mut bench, call, step) = step_and_lose_its_machine();
+    bench.quiet(N1, false);
+    bench.tell(N1, Notice::Resumed(StopId { ticket: who(1, N1).at.ticket, serial: 1 }));
+    bench.tell(N1, paused(&[who(1, N1)], 2, Reason::Step, Some(step)));
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(_)))));
+}
+
+#[test]
+fn a_short_timeout_does_not_hide_an_error_that_is_due() {
+    let mut bench = Bench::new();
+    let from = bench.stop_at(&[who(1, N1)]).key;
+    let call = bench.ask(Request::Step { from, motion: Motion::Next, timeout: Some(MOVE_WITHIN / 4) });
+    bench.quiet(N1, true);
+    bench.pass(MOVE_WITHIN / 2);
+    bench.pass(MOVE_WITHIN / 2);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
+
+#[test]
+fn a_stop_that_was_told_to_move_comes_back_only_on_its_tracers_word() {
+    let (mut bench, ..) = step_and_lose_its_machine();
+    bench.pass(MOVE_WITHIN);
+    bench.quiet(N1, false);
+    bench.acknowledge(&[N1]);
+    assert_eq!(bench.events(), [EventKind::MachineLost]);
+    let Some((N1, Command::Ask { id, .. })) = bench.sent().pop() else { panic!("the tracer is not asked") };
+    bench.tell(N1, Notice::Answer(id, Answer::Gone));
+    assert_eq!(bench.events(), [EventKind::MachineLost, EventKind::MachineBack]);
+}
+
+#[test]
+fn a_move_runs_out_on_its_nodes_clock_no_later_than_on_the_sessions() {
+    let mut bench = Bench::new();
+    bench.tell(N1, Notice::Clock(500 * SECOND));
+    let from = bench.stop_at(&[who(1, N1)]).key;
+    bench.pass(59 * SECOND);
+    bench.ask(Request::Step { from, motion: Motion::Next, timeout: None });
+    let Some((_, Command::Move { step, by: Some(by), .. })) = bench.sent().pop() else { panic!("no move") };
+    assert!(by < 559 * SECOND + MOVE_WITHIN && by > 559 * SECOND + MOVE_WITHIN * 9 / 10, "{by:?}");
+
+    bench.tell(N1, Notice::Clock(600 * SECOND));
+    bench.tell(N1, Notice::Overdue(step));
+    assert!(matches!(bench.sent()[..], [(N1, Command::Renew { by, .. })] if by > 600 * SECOND));
+}
+
+#[test]
+fn an_overdue_step_from_a_stop_that_is_spent_fails() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let (call, step) = bench.step(&stop, Motion::Next);
+    bench.tell(N1, Notice::Resumed(stop.id()));
+    bench.tell(N1, Notice::Overdue(step));
+    assert!(matches!(bench.reply(call), Some(Err(Error::Invalid(_)))));
+}
+
+#[test]
+fn a_step_fails_when_two_peers_that_it_needs_are_cut_off_from_each_other() {
+    let (mut bench, call, step) = following();
+    bench.tell(N1, waiting(step, &[N2]));
+    bench.tell(N1, Notice::Progress(step, Progress::CutOff(vec![N3])));
+    assert!(bench.reply(call).is_none());
+    bench.tell(N1, Notice::Progress(step, Progress::CutOff(vec![N3, N2])));
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(why))) if why.contains("n2")));
 }

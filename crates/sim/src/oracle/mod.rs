@@ -1,5 +1,6 @@
 //! What really happened, held against the promises. It sees only what users and workers see.
 
+mod moves;
 mod pauses;
 mod steps;
 mod timers;
@@ -82,8 +83,9 @@ pub struct Oracle {
 
     troubled: Duration,
     last_trouble: Option<Duration>,
-    /// When a link of each peer's was last cut.
-    pub last_cuts: BTreeMap<PeerId, Duration>,
+    /// The links that are cut, and when a cut of one of each peer's last began.
+    cuts: Vec<[PeerId; 2]>,
+    last_cuts: BTreeMap<PeerId, Duration>,
     last_exception_retry: Option<Duration>,
     /// Since when each peer has answered nobody, and when each last did not.
     silent_since: BTreeMap<PeerId, Duration>,
@@ -95,6 +97,7 @@ pub struct Oracle {
     /// Each session, and whether it still debugs.
     sessions: BTreeMap<PeerId, bool>,
     pauses: pauses::Pauses,
+    moves: moves::Moves,
     steps: BTreeMap<StepId, steps::Step>,
 }
 
@@ -165,6 +168,12 @@ impl Oracle {
 
     pub fn note_fault(&mut self) {
         self.last_trouble = Some(self.now);
+    }
+
+    pub fn note_cuts(&mut self, cuts: Vec<[PeerId; 2]>) {
+        let new = cuts.iter().filter(|link| !self.cuts.contains(link));
+        self.last_cuts.extend(new.flatten().map(|peer| (*peer, self.now)));
+        self.cuts = cuts;
     }
 
     pub fn note_exception_retry(&mut self) {

@@ -72,6 +72,7 @@ impl Oracle {
 
     pub fn note_request(&mut self, session: PeerId, request: &Request) {
         self.last_request = self.now;
+        self.note_order(session, request);
         for run in self.runs.iter_mut().filter(|run| run.seen_by == Some(session)) {
             match request {
                 Request::Resume(key) if run.shown != Some((session, *key)) => {}
@@ -86,7 +87,7 @@ impl Oracle {
         match update {
             Update::Stopped(stop) => {
                 self.count("stops shown");
-                // A stop that comes back with its machine may have a `Move` behind it.
+                self.note_shown(session, run_of(stop), stop);
                 let is_paused = self.pauses.paused.contains(&run_of(stop));
                 let run = &mut self.runs[run_of(stop)];
                 run.first_shown.get_or_insert(self.now);
@@ -97,7 +98,12 @@ impl Oracle {
             Update::Resumed(stop) => {
                 _ = self.runs[run_of(stop)].shown.take_if(|shown| *shown == (session, stop.key))
             }
-            Update::StepFailed { step, error, .. } => self.check_step_error(*step, error),
+            Update::StepFailed { step, from, error, .. } => {
+                if let (Some(from), Error::MachineLost(_)) = (from, error) {
+                    self.note_lost_order(session, *from);
+                }
+                self.check_step_error(*step, error);
+            }
             Update::Event(event) => match event.kind {
                 EventKind::Retrying if event.detail.contains("ran out of") => {
                     self.check_timed_out_task(event.task)

@@ -234,7 +234,7 @@ impl Oracle {
             let silent = target.filter(|run| !self.evicted.contains(&self.runs[**run].peer));
             let silent = silent.and_then(|run| self.silent_since.get(&self.runs[*run].peer)).copied();
             let began = if let Goal::Reader { since, .. } = step.goal { since } else { Duration::ZERO };
-            // A real link that is cut has a detour. The model's has none, and may swallow the step until it ends.
+            // A link that is cut is a failure too, from which the time counts anew.
             let cuts = step.through.iter().filter_map(|run| self.last_cuts.get(&self.runs[*run].peer));
             let began = cuts.fold(began, |latest, at| latest.max(*at));
             if step.decided.or(silent).is_some_and(|since| self.is_overdue(session, since.max(began))) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{
     AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Pace, Paused, Progress, Reason,
-    SessionRoute, StepId, StopId, ToTracer,
+    SessionRoute, StepId, StopId, ToTracer, Token,
 };
 use hopstep_protocol::peer::{Abort, Loan, Message, Run, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -74,6 +74,7 @@ impl Scene {
 
     fn pass(&mut self, until: Duration) {
         self.node.set_time(until);
+        self.node.host.now = until;
         self.node.settle();
     }
 
@@ -122,7 +123,7 @@ fn a_replaced_attempt_is_woken_by_nothing_until_its_node_has_a_lease() {
     let mut scene = Scene::new();
     let (_, stop) = scene.pause_a_task();
     scene.node.host.has_lease = false;
-    scene.command(Command::Move { stop, motion: Motion::Continue, step: StepId(1) });
+    scene.command(Command::Move { stop, motion: Motion::Continue, step: StepId(1), by: None });
     scene.command(Command::Discard(stop.ticket));
     scene.vouch();
     scene.command(Command::End);
@@ -136,12 +137,45 @@ fn a_replaced_attempt_is_woken_by_nothing_until_its_node_has_a_lease() {
 }
 
 #[test]
+fn a_move_that_is_overdue_or_too_far_ahead_waits_for_its_renewal() {
+    for by in [SECOND, 9 * SECOND] {
+        let (mut scene, step) = (Scene::new(), StepId(1));
+        let (_, stop) = scene.pause_a_task();
+        // The turn began before the freeze.
+        scene.node.host.now = 2 * SECOND;
+        scene.command(Command::Move { stop, motion: Motion::Next, step, by: Some(by) });
+        assert!(scene.orders().is_empty());
+        assert!(scene.notices().any(|notice| matches!(notice, Notice::Overdue(_))));
+        scene.command(Command::Renew { step, by: 3 * SECOND });
+        assert!(
+            matches!(&scene.orders()[..], [ToWorker::Debug(it)] if matches!(**it, ToTracer::Move { .. }))
+        );
+    }
+}
+
+#[test]
+fn a_follow_that_is_armed_after_its_move_has_run_out_leaves_the_thread_paused() {
+    let (mut scene, step) = (Scene::new(), StepId(1));
+    let (worker, stop) = scene.pause_a_task();
+    scene.command(Command::Move { stop, motion: Motion::Follow(None), step, by: Some(SECOND) });
+    scene.tracer_says(worker, FromTracer::Follow { ticket: stop.ticket, step, object: None });
+    scene.pass(4 * SECOND);
+    scene.orders();
+    let token = Token { route: SessionRoute { session: SESSION, via: NODE }, step };
+    let armed = Debug::Agent(AgentMessage::Armed { token, refusal: None });
+    scene.node.on_message(CLIENT, Message::Debug(Box::new(armed)));
+    scene.command(Command::Disarm(step));
+    scene.pass(5 * SECOND);
+    assert!(matches!(&scene.orders()[..], [ToWorker::Debug(it)] if matches!(**it, ToTracer::Disarm(_))));
+}
+
+#[test]
 fn a_replaced_attempt_does_not_hold_up_its_neighbour() {
     let mut scene = Scene::new();
     let ((_, replaced), (_, neighbour)) = (scene.pause_a_task(), scene.pause_a_task());
     scene.node.host.has_lease = false;
     scene.command(Command::Discard(replaced.ticket));
-    scene.command(Command::Move { stop: neighbour, motion: Motion::Next, step: StepId(1) });
+    scene.command(Command::Move { stop: neighbour, motion: Motion::Next, step: StepId(1), by: None });
     scene.vouch();
     let orders = scene.orders();
     let moves_neighbour =
@@ -153,9 +187,9 @@ fn a_replaced_attempt_does_not_hold_up_its_neighbour() {
 fn a_step_fails_if_its_task_ends_and_its_worker_exits_before_the_tracer_has_it() {
     let mut scene = Scene::new();
     let (worker, stop) = scene.pause_a_task();
-    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1) });
+    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1), by: None });
     scene.command(Command::Disarm(StepId(1)));
-    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(2) });
+    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(2), by: None });
     scene.tracer_says(worker, FromTracer::Resumed(stop));
     scene.returns(worker, stop.ticket);
     scene.node.on_worker_exit(worker, "killed");
@@ -235,7 +269,7 @@ fn a_step_that_failed_while_its_node_was_frozen_leaves_its_task_paused() {
     let mut scene = Scene::new();
     let (_, stop) = scene.pause_a_task();
     scene.node.host.has_lease = false;
-    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1) });
+    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1), by: None });
     scene.command(Command::Disarm(StepId(1)));
     scene.vouch();
     let orders = scene.orders();

@@ -9,6 +9,7 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use super::Worker;
 use super::thread::{State, Turn};
 use crate::context::Context;
+use crate::oracle::RunId;
 use crate::plan::FUNCTIONS;
 
 #[derive(Default)]
@@ -71,7 +72,24 @@ impl Trace {
 }
 
 impl Worker {
+    /// The stops that this order is a step or a resume from.
+    pub(super) fn stops_ordered_by(&self, order: &ToTracer) -> Vec<(RunId, StopId)> {
+        let is_meant = |trace: &Trace| !matches!(order, ToTracer::End { .. }) && trace.is_moved_by(order);
+        let threads = self.threads.iter().filter(|thread| is_meant(&thread.trace));
+        threads.filter_map(|thread| Some((thread.run, thread.trace.stop.as_ref()?.stop))).collect()
+    }
+
     pub(super) fn obey(&mut self, order: ToTracer, cx: &mut Context) {
+        let ordered = self.stops_ordered_by(&order);
+        self.carry_out(order, cx);
+        for (run, stop) in ordered {
+            if !self.threads.iter().filter_map(|it| it.trace.stop.as_ref()).any(|it| it.stop == stop) {
+                cx.oracle.note_departure(run, stop);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, order: ToTracer, cx: &mut Context) {
         let refuse = |ticket, step, error| FromTracer::Progress {
             ticket,
             step,

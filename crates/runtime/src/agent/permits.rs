@@ -1,0 +1,87 @@
+//! An order to move a thread holds only for a time, so that one which raised `MachineLost` never takes effect.
+//!
+//! The time is on this node's clock, which the session is told with each pause. An order that is overdue waits in
+//! the fence while the session is asked to renew it.
+
+use std::time::Duration;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
+use hopstep_protocol::limits::MOVE_WITHIN;
+use rustc_hash::FxHashMap;
+
+use super::Alarm;
+use super::fence::Release;
+use crate::{Host, Runtime};
+
+/// Clocks drift apart, so a session that holds a thread here is told the time this often.
+const TELL_TIME_EVERY: Duration = Duration::from_secs(60);
+
+/// By step, until its thread has moved or the step has ended.
+#[derive(Default)]
+pub struct Permits(FxHashMap<StepId, Permit>);
+
+struct Permit {
+    stop: StopId,
+    by: Duration,
+    has_asked: bool,
+}
+
+impl Permits {
+    /// A step with no permit is past the point where anything waits for it, or is one that nobody sees.
+    pub fn is_overdue(&self, step: StepId, clock: Duration) -> bool {
+        // If it is too far ahead, this clock has stood still since the session was told it.
+        self.0.get(&step).is_some_and(|permit| permit.by <= clock || permit.by - clock > MOVE_WITHIN)
+    }
+
+    /// True if the session has yet to be asked.
+    pub fn ask(&mut self, step: StepId) -> bool {
+        self.0.get_mut(&step).is_some_and(|permit| !std::mem::replace(&mut permit.has_asked, true))
+    }
+
+    pub fn end(&mut self, step: StepId) {
+        self.0.remove(&step);
+    }
+
+    pub fn end_those(&mut self, is_over: impl Fn(StopId) -> bool) {
+        self.0.retain(|_, permit| !is_over(permit.stop));
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn permits(&mut self, session: PeerId) -> Option<&mut Permits> {
+        Some(&mut self.agent.sessions.get_mut(&session)?.fence.permits)
+    }
+
+    pub(super) fn take_move(
+        &mut self,
+        session: PeerId,
+        stop: StopId,
+        motion: Motion,
+        step: StepId,
+        by: Option<Duration>,
+    ) {
+        if let Some((permits, by)) = self.permits(session).zip(by) {
+            permits.0.insert(step, Permit { stop, by, has_asked: false });
+        }
+        self.pass_fence(session, Release::Move { stop, motion, step });
+    }
+
+    pub(super) fn take_renewal(&mut self, session: PeerId, step: StepId, by: Duration) {
+        if let Some(permit) = self.permits(session).and_then(|permits| permits.0.get_mut(&step)) {
+            (permit.by, permit.has_asked) = (by, false);
+            self.open_fence(session);
+        }
+    }
+
+    pub(super) fn tell_time(&mut self, session: PeerId) {
+        self.notify(session, Notice::Clock(self.host.clock()));
+        self.set_alarm(Alarm::Clock(session), TELL_TIME_EVERY);
+    }
+
+    pub(super) fn tell_time_if_paused(&mut self, session: PeerId) {
+        if !self.attempts_where(|state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty() {
+            self.tell_time(session);
+        }
+    }
+}
