@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 /// Batches travel in chunks of this size, between which other packets get their turn.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
 /// The most that is sent and not yet acknowledged, which bounds what a relay holds for one channel.
-const WINDOW_BYTES: usize = 2 << 20;
+pub(crate) const WINDOW_BYTES: usize = 2 << 20;
 /// This much is acknowledged at once, and less only when traffic or a tick gives the chance.
 const ACK_AFTER_BYTES: usize = WINDOW_BYTES / 8;
 /// A batch of this size takes no further message.

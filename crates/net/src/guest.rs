@@ -282,6 +282,8 @@ impl Guest {
         let now = shared.links.now;
         let link = self.link.and_then(|id| Some((id, shared.links.get(id)?)));
         let waited = link.map(|(_, link)| link.waited(now).unwrap_or_default());
+        // Behind our own large values, every node seems silent.
+        let is_full = link.is_some_and(|(_, link)| link.is_full());
         if let Some((id, _)) = link.filter(|(_, link)| now - link.answered >= CHECK_AFTER) {
             shared.links.ping(id);
         }
@@ -301,7 +303,7 @@ impl Guest {
                 }
             }
             // The gateway answers us, but may itself be cut off from the others.
-            Some(_) if findings.try_elsewhere && now - self.steady_since >= STAY_FOR => {
+            Some(_) if findings.try_elsewhere && !is_full && now - self.steady_since >= STAY_FOR => {
                 self.begin_search(true, shared);
             }
             _ => self.continue_search(shared),

@@ -10,13 +10,15 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::proxy::Flow;
-use crate::world::{PATIENCE, Peer, World};
+use crate::world::{PATIENCE, Peer, World, exchange};
+
+const LARGE: usize = 2 << 20;
 
 /// Each sender's numbers come in order up to `count`, and no channel is lost.
 async fn receive_from_all(peer: &mut Peer, senders: usize, count: u32) {
     let mut next: HashMap<PeerId, u32> = HashMap::new();
     while next.values().filter(|it| **it == count).count() < senders {
-        match peer.next(2 * PATIENCE, |it| matches!(it, Event::Batch { .. } | Event::Lost(_))).await {
+        match peer.next(6 * PATIENCE, |it| matches!(it, Event::Batch { .. } | Event::Lost(_))).await {
             Some(Event::Batch { from, bytes }) => {
                 for message in wire::decode::<(u32, bytes::Bytes)>(&bytes) {
                     let expected = next.entry(from).or_default();
@@ -79,4 +81,36 @@ async fn more_senders_than_a_gateway_can_hold_for_a_stalled_guest_all_get_throug
         send(node, id, 0, 3 << 20);
     }
     receive_from_all(&mut guest, nodes.len(), 1).await;
+}
+
+/// A guest that can reach one of 16 nodes, by a link that needs longer than `GRACE` for `LARGE` from each.
+async fn on_slow_links() -> (World, Vec<Peer>, Peer) {
+    let (world, mut nodes) = World::behind_proxies((1..=16).map(PeerId::node)).await;
+    let mut guest = world.guest("ada", "n0").await;
+    for node in &mut nodes {
+        exchange(&mut guest, node, 0..1).await;
+    }
+    world.set_flow(Flow::Cold);
+    world.proxies[&(0, 0)].set(Flow::Slow);
+    (world, nodes, guest)
+}
+
+#[tokio::test]
+async fn a_slow_guest_sends_to_many_nodes_and_loses_none() {
+    let (_world, mut nodes, mut guest) = on_slow_links().await;
+    nodes.iter().for_each(|node| send(&guest, node.id, 0, LARGE));
+    for node in &mut nodes {
+        receive_from_all(node, 1, 1).await;
+    }
+    assert_eq!(guest.next(Duration::from_secs(1), |it| matches!(it, Event::Lost(_))).await, None);
+}
+
+#[tokio::test]
+async fn a_slow_guest_reads_from_many_nodes_and_loses_none() {
+    let (_world, mut nodes, mut guest) = on_slow_links().await;
+    nodes.iter().for_each(|node| send(node, guest.id, 0, LARGE));
+    receive_from_all(&mut guest, nodes.len(), 1).await;
+    for node in &mut nodes {
+        assert_eq!(node.next(Duration::ZERO, |it| matches!(it, Event::Lost(_))).await, None);
+    }
 }

@@ -16,6 +16,8 @@ pub enum Flow {
     SilentInwards,
     /// 64 KiB every 50 ms at best.
     Slow,
+    /// Connections that are open work, and new ones get no answer.
+    Cold,
 }
 
 /// Dropping it closes its port and its connections.
@@ -32,8 +34,12 @@ impl Proxy {
         let (flow, flows) = watch::channel(Flow::Open);
         let mut task = JoinSet::new();
         task.spawn(async move {
-            let mut pumps = JoinSet::new();
+            let (mut pumps, mut unanswered) = (JoinSet::new(), Vec::new());
             while let Ok((caller, _)) = listener.accept().await {
+                if *flows.borrow() == Flow::Cold {
+                    unanswered.push(caller);
+                    continue;
+                }
                 let Ok(server) = TcpStream::connect(&server).await else { continue };
                 let ((from_caller, to_caller), (from_server, to_server)) =
                     (caller.into_split(), server.into_split());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hopstep_net::{Authority, Cluster, Credential, Event, Listener, Net, NodeAddress};
 use hopstep_protocol::{GuestKind, Identity, Member, PeerId, Role, wire};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -117,6 +118,13 @@ pub async fn exchange(a: &mut Peer, b: &mut Peer, numbers: std::ops::Range<u32>)
     a.receive(b.id, numbers).await;
 }
 
+pub async fn introduce(nodes: &[Peer], members: &[Member]) {
+    for node in nodes {
+        let members = members.to_vec();
+        node.ask(move |net| members.iter().for_each(|member| net.set_member(member))).await;
+    }
+}
+
 pub struct World {
     pub authority: Authority,
     pub members: Vec<Member>,
@@ -143,6 +151,23 @@ impl World {
                 node.ask(move |net| net.set_member(&member)).await;
             }
         }
+        (world, nodes)
+    }
+
+    /// Every node is known, to nodes and guests alike, only by the address of a proxy: `proxies[&(i, i)]`.
+    pub async fn behind_proxies(ids: impl IntoIterator<Item = PeerId>) -> (Self, Vec<Peer>) {
+        // Each link takes four sockets here.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+        let (mut world, []) = Self::start(&[]).await;
+        let nodes: Vec<_> = ids.into_iter().map(|id| world.add_node_as(id)).collect();
+        for (index, member) in world.members.iter_mut().enumerate() {
+            let proxy = Proxy::to(member.address.clone()).await;
+            member.address.clone_from(&proxy.address);
+            world.cluster.nodes[index].address.clone_from(&proxy.address);
+            world.proxies.insert((index, index), proxy);
+        }
+        introduce(&nodes, &world.members).await;
         (world, nodes)
     }
 

@@ -1,0 +1,229 @@
+//! One TLS connection.
+//!
+//! Every frame carries a receipt, the count of frames that its sender has read. So a link knows within a
+//! fraction of a second that it is cut, in either direction, and idle links need no traffic at all.
+
+mod queue;
+mod table;
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use hopstep_protocol::wire;
+use queue::Queue;
+pub(crate) use table::Links;
+use tokio::io::{AsyncBufRead, AsyncWrite};
+
+use crate::channel::{CHUNK_BYTES, WINDOW_BYTES};
+use crate::error::Error;
+use crate::frame::{self, Frame, MAX_FRAME_BYTES};
+use crate::handshake::{Socket, Welcome};
+
+/// Packets beyond this backlog are dropped, and their channels send them again.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// The most that one link reads before the others and the driver get a turn.
+const READ_PER_TURN_BYTES: usize = 512 << 10;
+/// Behind this much that the socket has not taken, packets wait in the `Queue`. That costs a copy, which
+/// a channel that has the link to itself never pays.
+const FULL_BYTES: usize = WINDOW_BYTES + 2 * CHUNK_BYTES;
+/// The queue gives the socket this much at a time.
+const REFILL_BYTES: usize = 4 * CHUNK_BYTES;
+
+/// Later links have higher ids.
+pub(crate) type LinkId = u64;
+type Dial = Pin<Box<dyn Future<Output = Result<(Socket, Welcome), Error>> + Send>>;
+
+pub(crate) enum Input {
+    Opened(Welcome),
+    Failed(Error),
+    Frame(Frame, Bytes),
+    Closed(io::Error),
+}
+
+enum State {
+    Dialing(Dial),
+    Open(Box<Socket>),
+}
+
+pub(crate) struct Link {
+    state: State,
+    waker: Waker,
+    inbox: BytesMut,
+    outbox: Vec<u8>,
+    /// How much of `outbox` is written.
+    written: usize,
+    queue: Queue,
+    /// Whether it is listed in `Links::dirty`.
+    dirty: bool,
+    /// A write must wait for the socket's wake-up.
+    blocked: bool,
+    broken: Option<io::Error>,
+    sent: u32,
+    receipted: u32,
+    received: u32,
+    owes_receipt: bool,
+    waiting_since: Option<Duration>,
+    /// When a receipt last made progress.
+    pub answered: Duration,
+    /// When a frame last came.
+    pub heard: Duration,
+    /// When a frame last went either way.
+    pub used: Duration,
+}
+
+impl Link {
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
+    /// For how long frames have had no receipt.
+    pub fn waited(&self, now: Duration) -> Option<Duration> {
+        self.waiting_since.map(|since| now - since)
+    }
+
+    /// Whether packets come faster than it carries them.
+    pub fn is_full(&self) -> bool {
+        !self.queue.is_empty() || self.backlog() >= FULL_BYTES
+    }
+
+    fn backlog(&self) -> usize {
+        self.outbox.len() - self.written
+    }
+
+    fn append(&mut self, frame: Option<&Frame>, body: &[u8]) {
+        frame::append(&mut self.outbox, |bytes| {
+            bytes.extend_from_slice(&self.received.to_le_bytes());
+            frame.inspect(|frame| wire::encode(frame, bytes));
+            bytes.extend_from_slice(body);
+        });
+        self.owes_receipt = false;
+    }
+
+    fn note_sent(&mut self, needs_receipt: bool, now: Duration) {
+        self.used = now;
+        if needs_receipt {
+            self.sent = self.sent.wrapping_add(1);
+            self.waiting_since.get_or_insert(now);
+        }
+    }
+
+    /// Leaves packets in the queue only if the outbox is not empty, so the socket's wake-up will follow.
+    fn write(&mut self, now: Duration) {
+        self.write_outbox();
+        while self.backlog() == 0 && !self.queue.is_empty() {
+            while self.backlog() < REFILL_BYTES
+                && let Some(packet) = self.queue.pop()
+            {
+                self.append(None, &packet.bytes);
+                self.note_sent(packet.needs_receipt, now);
+            }
+            self.write_outbox();
+        }
+    }
+
+    fn write_outbox(&mut self) {
+        let State::Open(socket) = &mut self.state else { return };
+        if self.blocked {
+            return;
+        }
+        let cx = &mut Context::from_waker(&self.waker);
+        let mut write_all = || {
+            while self.written < self.outbox.len() {
+                match ready!(Pin::new(&mut *socket).poll_write(cx, &self.outbox[self.written..]))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    count => self.written += count,
+                }
+            }
+            Pin::new(&mut *socket).poll_flush(cx)
+        };
+        match write_all() {
+            Poll::Ready(Ok(())) => {}
+            Poll::Ready(Err(error)) => {
+                self.broken = Some(error);
+                self.waker.wake_by_ref();
+            }
+            Poll::Pending => self.blocked = true,
+        }
+        if self.written >= self.backlog() {
+            self.outbox.drain(..self.written);
+            self.written = 0;
+        }
+    }
+
+    /// Returns how many bytes it read.
+    fn read(&mut self, now: Duration, input: &mut impl FnMut(Input)) -> io::Result<usize> {
+        let mut total = 0;
+        while let State::Open(socket) = &mut self.state {
+            if total >= READ_PER_TURN_BYTES {
+                self.waker.wake_by_ref();
+                break;
+            }
+            let cx = &mut Context::from_waker(&self.waker);
+            let Poll::Ready(bytes) = Pin::new(&mut *socket).poll_fill_buf(cx)? else {
+                // What came before a failed write, such as a goodbye, has now been read.
+                return self.broken.take().map_or(Ok(total), Err);
+            };
+            let count = bytes.len();
+            if count == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.inbox.extend_from_slice(bytes);
+            Pin::new(socket).consume(count);
+            total += count;
+            while let Some(bytes) = frame::take(&mut self.inbox, MAX_FRAME_BYTES)? {
+                self.on_frame(bytes, now, input)?;
+            }
+        }
+        Ok(total)
+    }
+
+    fn on_frame(&mut self, bytes: Bytes, now: Duration, input: &mut impl FnMut(Input)) -> io::Result<()> {
+        // On a slow link, receipts queue behind a large value, whose own progress is proof enough.
+        let is_bulk = bytes.len() >= CHUNK_BYTES;
+        let (receipt, content) = frame::parse(bytes)?;
+        if receipt != self.receipted || is_bulk {
+            self.receipted = receipt;
+            self.answered = now;
+            self.waiting_since = (receipt != self.sent).then_some(now);
+        }
+        self.heard = now;
+        if let Some((frame, body)) = content {
+            if frame.needs_receipt(&body) {
+                self.received = self.received.wrapping_add(1);
+                self.owes_receipt = true;
+            }
+            self.used = now;
+            if matches!(frame, Frame::Ping) && self.backlog() < MAX_BACKLOG_BYTES {
+                self.append(None, &[]);
+            }
+            input(Input::Frame(frame, body));
+        }
+        Ok(())
+    }
+
+    /// False if the link has ended.
+    fn poll(&mut self, now: Duration, read_bytes: &mut u64, mut input: impl FnMut(Input)) -> bool {
+        if let State::Dialing(dial) = &mut self.state {
+            match dial.as_mut().poll(&mut Context::from_waker(&self.waker)) {
+                Poll::Pending => return true,
+                Poll::Ready(Err(error)) => {
+                    input(Input::Failed(error));
+                    return false;
+                }
+                Poll::Ready(Ok((socket, welcome))) => {
+                    self.state = State::Open(Box::new(socket));
+                    (self.answered, self.heard) = (now, now);
+                    self.waiting_since = self.waiting_since.and(Some(now));
+                    input(Input::Opened(welcome));
+                }
+            }
+        }
+        self.read(now, &mut input)
+            .map(|count| *read_bytes += count as u64)
+            .map_err(|error| input(Input::Closed(error)))
+            .is_ok()
+    }
+}
