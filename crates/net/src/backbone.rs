@@ -26,14 +26,12 @@ impl Backbone {
         // With a power of two, each hop matches more of the id, so nodes that disagree on it cause no loop.
         let groups = nodes.len().isqrt().next_power_of_two();
         let mut backbone = Self { contacts: vec![None; groups], mates: Vec::new() };
-        // The runtime ranks its neighbours the same way, so many of these links are open anyway.
-        let rank = |node: &PeerId| FxBuildHasher.hash_one(node.0 ^ me.0);
         for &node in nodes.iter().filter(|node| **node != me) {
             if group_of(node, groups) == group_of(me, groups) {
                 backbone.mates.push(node);
             } else {
                 let contact = &mut backbone.contacts[group_of(node, groups)];
-                *contact = contact.iter().copied().chain([node]).min_by_key(rank);
+                *contact = contact.iter().copied().chain([node]).min_by_key(|it| rank(me, *it));
             }
         }
         backbone
@@ -49,6 +47,21 @@ impl Backbone {
         let contact = self.contacts.get(group_of(node, self.contacts.len().max(1)))?;
         contact.filter(|contact| *contact != node)
     }
+
+    /// Those that have a link both to us and to `node`: our whole group if it is in that, and otherwise our
+    /// contact in its group and its contact in ours.
+    pub fn between(&self, me: PeerId, node: PeerId) -> Vec<PeerId> {
+        if self.mates.contains(&node) {
+            return self.mates.iter().copied().filter(|mate| *mate != node).collect();
+        }
+        let its_contact = self.mates.iter().copied().chain([me]).min_by_key(|it| rank(node, *it));
+        self.towards(node).into_iter().chain(its_contact.filter(|it| *it != me)).collect()
+    }
+}
+
+/// The runtime ranks its neighbours the same way, so many of these links are open anyway.
+fn rank(chooser: PeerId, candidate: PeerId) -> u64 {
+    FxBuildHasher.hash_one(candidate.0 ^ chooser.0)
 }
 
 fn group_of(node: PeerId, groups: usize) -> usize {
@@ -78,6 +91,20 @@ mod tests {
             assert!(last == nodes[0] || ours.nodes().any(|node| node == last));
             assert!(backbone(last).nodes().any(|node| node == target));
             assert_eq!(backbone(last).towards(target), None);
+        }
+    }
+
+    #[test]
+    fn nodes_with_no_link_have_two_others_between_them() {
+        let nodes = ids(800);
+        let backbones: std::collections::HashMap<_, _> =
+            nodes.iter().map(|node| (*node, Backbone::new(*node, &nodes))).collect();
+        let keeps = |a, b| backbones[&a].nodes().any(|node| node == b);
+        let is_linked = |a, b| keeps(a, b) || keeps(b, a);
+        for &target in &nodes[1..] {
+            let between = backbones[&nodes[0]].between(nodes[0], target);
+            assert!(between.iter().all(|it| is_linked(nodes[0], *it) && is_linked(*it, target)));
+            assert!(between.len() >= 2 || is_linked(nodes[0], target));
         }
     }
 

@@ -334,7 +334,8 @@ impl Mesh {
         self.paths.entry(node).or_default().detour = detour;
     }
 
-    /// A warm link comes first. After a failure any node may be next, so the one that works is found.
+    /// A way that is warm to its end comes first, as a new connection can take seconds, and then a warm link.
+    /// After a failure any node may be next, so the one that works is found.
     fn choose_relay(
         &self,
         node: PeerId,
@@ -346,10 +347,13 @@ impl Mesh {
         let eligible = |it: &PeerId| {
             *it != node && *it != self.me && Some(*it) != failed && members.address(*it).is_some()
         };
-        let warm = self.far_ends.iter().filter(|(link, _)| is_sound(links, **link)).map(|(_, far)| *far);
+        let sound = self.far_ends.iter().filter(|(link, _)| is_sound(links, **link)).map(|(_, far)| *far);
+        let between = self.backbone.between(self.me, node);
+        let warm_to_the_end = sound.clone().filter(|it| between.contains(it)).filter(eligible).choose(rng);
+        let warm = sound.filter(eligible).choose(rng);
+        let is_taken = |chance| failed.is_none() || rand::random_bool(chance);
         let any = members.iter().map(|member| member.peer);
-        let warm = warm.filter(eligible).choose(rng).filter(|_| failed.is_none() || rand::random_bool(0.75));
-        warm.or_else(|| {
+        warm_to_the_end.filter(|_| is_taken(0.5)).or(warm.filter(|_| is_taken(0.75))).or_else(|| {
             any.filter(eligible)
                 .filter(|it| !self.paths.get(it).is_some_and(|path| path.is_cut(links)))
                 .choose(rng)

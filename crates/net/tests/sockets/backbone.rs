@@ -6,7 +6,8 @@ use hopstep_net::Event;
 use hopstep_protocol::{Member, PeerId};
 use tokio::time::{sleep, timeout};
 
-use crate::world::{PATIENCE, Peer, World, exchange};
+use crate::proxy::Flow;
+use crate::world::{PATIENCE, Peer, World, exchange, introduce};
 
 /// A gateway and its mate, its contact in another group and that one's mate, and a guest of the gateway.
 ///
@@ -70,6 +71,35 @@ async fn a_frozen_contact_casts_no_suspicion_on_the_node_behind_it() {
     let suspected = guest.next(Duration::from_secs(4), |event| *event == Event::Suspected(watched));
     assert_eq!(suspected.await, None);
     exchange(&mut guest, &mut far, 1..100).await;
+}
+
+#[tokio::test]
+async fn a_frozen_contact_is_passed_on_links_that_are_already_open() {
+    // Six groups of eight, and one of members that never answer. Few of the gateway's links lead to `far`.
+    let ids = (0..48).map(|n| PeerId((n / 6 + 1) << 8 | (n % 6)));
+    let (world, mut nodes) = World::behind_proxies(ids).await;
+    let absent =
+        |n: u64| Member { name: format!("absent {n}"), peer: PeerId(n << 8 | 7), ..world.members[0].clone() };
+    introduce(&nodes, &(1..20).map(absent).collect::<Vec<_>>()).await;
+    let mut guest = world.guest("ada", "n0").await;
+    sleep(Duration::from_secs(8)).await;
+    world.set_flow(Flow::Cold);
+    for group in 1..6 {
+        let mut mates: Vec<_> = nodes.iter_mut().skip(group).step_by(6).collect();
+        let mut relays = Vec::new();
+        for mate in &mut mates {
+            exchange(&mut guest, mate, 0..1).await;
+        }
+        for mate in &mates {
+            relays.push(relayed(mate).await);
+        }
+        let contact = (0..relays.len()).max_by_key(|index| relays[*index]).unwrap();
+        mates.remove(contact).freeze(60.0);
+        for far in mates.iter().map(|mate| mate.id) {
+            guest.tell(move |net| net.watch(far, true));
+        }
+    }
+    assert_eq!(guest.next(Duration::from_secs(5), |it| matches!(it, Event::Suspected(_))).await, None);
 }
 
 #[tokio::test]
