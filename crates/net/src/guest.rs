@@ -137,7 +137,7 @@ impl Guest {
             Frame::Guests(directory) => {
                 shared.peers.on_directory(&directory);
                 if std::mem::take(&mut self.wants_guests) {
-                    shared.peers.emit(Event::Guests(directory));
+                    shared.peers.emit(Event::Guests(each_once(directory)));
                 }
             }
             Frame::Reply(request) if self.requests.remove(&request).is_some() => {
@@ -340,6 +340,12 @@ impl Guest {
             shared.links.send(link, frame, body);
         }
     }
+}
+
+/// A guest that has just moved is listed by both gateways. Our own gateway's entries come last, and win.
+fn each_once(directory: Vec<hopstep_protocol::Guest>) -> Vec<hopstep_protocol::Guest> {
+    let by_id: BTreeMap<_, _> = directory.into_iter().map(|guest| (guest.peer, guest)).collect();
+    by_id.into_values().collect()
 }
 
 fn describe(trouble: Option<&Error>) -> String {

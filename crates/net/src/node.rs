@@ -278,7 +278,7 @@ impl Node {
 
     pub fn set_directory(&mut self, mut directory: Vec<Guest>, shared: &mut Shared) {
         // Our own guests are known here before any heartbeat has told of them.
-        directory.retain(|guest| guest.gateway != self.me && !self.guests.contains_key(&guest.peer));
+        directory.retain(|guest| guest.gateway != self.me);
         directory.extend(self.guests().cloned());
         shared.peers.on_directory(&directory);
         let frame = Frame::Guests(directory);

@@ -47,9 +47,11 @@ impl Peers {
     }
 
     /// Tries the routes of the whole cluster's guests. A guest that is not listed may still live: the voter
-    /// that made the list can be cut off from its gateway.
+    /// that made the list can be cut off from its gateway. One that is listed twice has left a gateway that
+    /// has not yet noticed, so the one to try is whichever we are not trying now.
     pub fn on_directory(&mut self, guests: &[Guest]) {
-        for guest in guests {
+        let untried: Vec<_> = guests.iter().filter(|it| self.via(it.peer) != Some(it.gateway)).collect();
+        for guest in untried {
             self.repair_route(guest.peer, guest.gateway);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_net::{Cluster, Error, Event, Net};
 use hopstep_protocol::limits::GRACE;
-use hopstep_protocol::{GuestKind, Identity, Member, Role};
+use hopstep_protocol::{Guest, GuestKind, Identity, Member, PeerId, Role};
 
 use crate::proxy::{Flow, Proxy};
 use crate::world::{PATIENCE, World, exchange};
@@ -74,7 +74,7 @@ async fn a_new_life_of_a_name_ends_the_old_one() {
     let mut guest = world.guest("ada", "n0").await;
     exchange(&mut guest, &mut far, 0..1).await;
     let old = world.members[1].clone();
-    let new = Member { peer: hopstep_protocol::PeerId::node(7), incarnation: 2, ..old.clone() };
+    let new = Member { peer: PeerId::node(7), incarnation: 2, ..old.clone() };
     let told = new.clone();
     gateway.tell(move |net| net.set_member(&told));
     for event in [Event::Member(Member { up: false, ..old }), Event::Lost(far.id), Event::Member(new)] {
@@ -96,8 +96,51 @@ async fn the_directory_finds_a_guest() {
 
     guest.tell(Net::ask_guests);
     gateway.expect(PATIENCE, Event::NeedDirectory).await;
-    gateway.tell(|net| net.set_directory(Vec::new()));
+    let stale = Guest { gateway: far.id, ..directory[0].clone() };
+    gateway.tell(|net| net.set_directory(vec![stale]));
     guest.expect(PATIENCE, Event::Guests(directory)).await;
+}
+
+/// A gateway goes on listing a guest whose connection has gone silent.
+#[tokio::test]
+async fn the_directory_finds_a_guest_that_two_gateways_list() {
+    for is_stale_last in [false, true] {
+        let (world, [mut gateway, old, mut far]) = World::start(&[]).await;
+        let mut guest = world.guest("ada", "n0").await;
+        gateway.expect(PATIENCE, Event::GuestsChanged).await;
+        let mut directory = gateway.ask(|net| net.guests()).await;
+        directory.insert(is_stale_last.into(), Guest { gateway: old.id, ..directory[0].clone() });
+        let (id, via) = (guest.id, old.id);
+        far.tell(move |net| net.route_hint(id, via));
+        far.send(id, 0..5);
+        let answer = async {
+            loop {
+                far.expect(PATIENCE, Event::NeedDirectory).await;
+                let told = directory.clone();
+                far.tell(|net| net.set_directory(told));
+            }
+        };
+        let sender = world.members[2].peer;
+        tokio::select! {
+            () = guest.receive(sender, 0..5) => {}
+            _ = answer => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_finds_a_guest_that_has_left_it_without_a_word() {
+    let (world, mut nodes) = World::behind_proxies([1, 2].map(PeerId::node)).await;
+    let [old, new] = &mut nodes[..] else { unreachable!() };
+    let mut guest = world.guest("ada", "n0").await;
+    old.expect(PATIENCE, Event::GuestsChanged).await;
+    world.proxies[&(0, 0)].set(Flow::Silent);
+    new.expect(PATIENCE, Event::GuestsChanged).await;
+    let directory = new.ask(|net| net.guests()).await;
+    old.send(guest.id, 0..5);
+    old.expect(PATIENCE, Event::NeedDirectory).await;
+    old.tell(|net| net.set_directory(directory));
+    guest.receive(old.id, 0..5).await;
 }
 
 #[tokio::test]
