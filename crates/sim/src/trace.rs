@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Debug, Notice};
+use hopstep_protocol::debug::{Command, Config, Debug, Notice};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::{FromWorker, ToWorker};
 
@@ -26,6 +26,11 @@ pub fn message(message: &Message) -> String {
         Message::Debug(debug) => match &**debug {
             Debug::Notice(Notice::Paused(stop)) => format!("{:?}", stop.paused),
             Debug::Notice(notice) => format!("{notice:?}"),
+            Debug::Command(Command::Configure(Config { version, offers, survivors, .. })) => {
+                let offers = offers.iter().map(|(place, at)| (&place.0[..2], at.peer, at.ticket.0));
+                let paused = survivors.iter().filter(|survivor| survivor.paused).count();
+                format!("Configure {version}, {paused} paused, offers {:x?}", offers.collect::<Vec<_>>())
+            }
             Debug::Command(command) => format!("{command:?}"),
             Debug::Agent(message) => format!("{message:?}"),
             Debug::Admin(admin) => format!("{admin:?}"),

@@ -16,16 +16,17 @@ use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
 pub struct Config {
     pub version: u64,
     pub breakpoints: Breakpoints,
-    /// The latest pause first.
+    /// A launch at one of these places adopts the first attempt there whose node is live.
+    pub offers: Vec<(Place, AttemptAt)>,
     pub survivors: Vec<Survivor>,
     /// The places of caught tasks that may run again. A passive marker at one of them is passive no more.
     pub caught: Vec<Place>,
 }
 
-/// A task that is or was lately paused, with an ancestor that is being retried.
+/// A task that is or was lately paused, and that an ancestor's retry has yet to reach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survivor {
-    /// From the retried task down to the paused one. A launch at one of these places adopts that attempt.
+    /// From the retried task down to the paused one.
     pub path: Vec<(Place, AttemptAt)>,
     /// While true, timers stop for new attempts at the places above it.
     pub paused: bool,
@@ -163,8 +164,10 @@ pub enum Notice {
         task: TaskId,
         why: String,
     },
-    /// A retried parent has taken over this attempt of the sender's, for the launch with this id and place.
-    Adopted(Ticket, TaskId, Place),
+    /// A retried parent has taken over this attempt of the sender's, and knows it as this task and attempt.
+    Adopted(Ticket, TaskId, u32),
+    /// This attempt of the sender's is on offer, and has ended.
+    Over(Ticket),
     /// A retried task has ended without launching the survivor at this place again.
     NotAdopted(Place),
     /// The attempt was cancelled, which waits until it resumes.
@@ -212,15 +215,15 @@ pub enum Notice {
     Object(u64, Option<ObjectRow>),
 }
 
-/// What an owner knows of an attempt that it is about to replace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What an owner knows of an attempt that it is about to replace. Of two owners' reports, the greater holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fate {
+    /// Only its last owner is lost. If it still runs, it is to be adopted.
+    Ownerless,
     /// Its node has said that it is over.
     Ended,
     /// Its node is lost, and it must never move again.
     Lost,
-    /// Only its last owner is lost. If it still runs, it is to be adopted.
-    Ownerless,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! A paused task is never run twice, even if an ancestor is retried.
 //!
-//! The owner of a marked task asks the session before each retry. The session knows every stop, and publishes
-//! the paths to those below the task. A launch at a place on such a path goes to the node of the old attempt,
+//! The owner of a marked task asks the session before each retry. The session knows every stop, and offers
+//! the attempts that lead to those below the task. A launch at the place of an offer goes to the node of the old attempt,
 //! which answers to its new owner instead of starting again.
 
 use std::time::Duration;
@@ -143,6 +143,7 @@ impl<H: Host> Runtime<H> {
 
     /// Keeps a verdict that a retried parent may yet want, and gives the one that is to be sent now.
     pub(super) fn keep_for_adoption(&mut self, ticket: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
+        self.withdraw_offer(ticket);
         let (attempt, Some(state)) = (&self.attempts[&ticket], self.attempt_state(ticket)) else {
             return verdict;
         };
@@ -221,7 +222,7 @@ impl<H: Host> Runtime<H> {
             self.take_kept(ticket)
                 .into_iter()
                 .for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));
-            self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, marker.place));
+            self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, known_as.1));
             return true;
         }
         let same_place = self
@@ -238,7 +239,7 @@ impl<H: Host> Runtime<H> {
         [run.spec.call.code, run.spec.call.function.group]
             .into_iter()
             .for_each(|blob| self.ask_elsewhere(blob));
-        self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, marker.place));
+        self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, known_as.1));
         if let Some(step) = marker.step {
             let token = hopstep_protocol::debug::Token { route: marker.route, step };
             let reason = hopstep_protocol::debug::Reason::Into;

@@ -1,7 +1,9 @@
 //! The owner's side of adoption: asking the session before a retry, and sending a launch to its survivor.
 
-use hopstep_protocol::debug::{Fate, Hold, Notice, StepError, Survivor};
-use hopstep_protocol::{Outcome, PeerId, TaskId};
+use std::collections::BTreeSet;
+
+use hopstep_protocol::debug::{AttemptAt, Config, Fate, Hold, Notice, Place, StepError, Survivor};
+use hopstep_protocol::{Outcome, PeerId, TaskId, Ticket};
 
 use crate::owner::{Mishap, Owned, OwnedState};
 use crate::{Host, Runtime};
@@ -16,6 +18,30 @@ impl<H: Host> Runtime<H> {
     pub(super) fn survivors(&self, session: PeerId) -> &[Survivor] {
         let config = self.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
         config.map_or(&[], |config| &config.survivors)
+    }
+
+    fn offers(&self, session: PeerId) -> &[(Place, AttemptAt)] {
+        let config = self.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
+        config.map_or(&[], |config| &config.offers)
+    }
+
+    /// Only this node can tell the session which of its attempts are still there to be adopted.
+    pub(super) fn check_new_offers(&mut self, session: PeerId, config: &Config) {
+        let own = |offers: &[(Place, AttemptAt)]| -> BTreeSet<_> {
+            offers.iter().filter(|(_, at)| at.peer == self.me).map(|(_, at)| at.ticket).collect()
+        };
+        for ticket in &own(&config.offers) - &own(self.offers(session)) {
+            if !self.is_working(ticket) || self.route_of(ticket).is_none_or(|it| it.session != session) {
+                self.notify(session, Notice::Over(ticket));
+            }
+        }
+    }
+
+    pub(super) fn withdraw_offer(&mut self, ticket: Ticket) {
+        let Some(session) = self.route_of(ticket).map(|route| route.session) else { return };
+        if self.offers(session).iter().any(|(_, at)| (at.peer, at.ticket) == (self.me, ticket)) {
+            self.notify(session, Notice::Over(ticket));
+        }
     }
 
     pub(crate) fn debugger_mishap(&mut self, task: TaskId, mishap: Mishap, error: &Outcome, retry: bool) {
@@ -98,11 +124,8 @@ impl<H: Host> Runtime<H> {
         };
         self.find_place(task);
         let place = self.owned[&task].debug.marker().map(|marker| marker.place);
-        // Several attempts may have had the place. One that has paused comes first, and then the newest.
-        let paths = || self.survivors(session).iter().map(|survivor| &survivor.path);
-        let mut hops = paths().filter_map(|path| path.last()).chain(paths().flatten());
-        let old =
-            hops.find(|(its_place, at)| Some(*its_place) == place && self.peers.live.contains_key(&at.peer));
+        let mut offers = self.offers(session).iter();
+        let old = offers.find(|(its, at)| Some(*its) == place && self.peers.live.contains_key(&at.peer));
         let Some(&(_, at)) = old else { return Clearance::Go };
         self.change_task(task, |state| {
             state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket))

@@ -85,6 +85,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn configure(&mut self, session: PeerId, config: Config) {
         self.forget_vacant_tracers(session);
         self.rest_if_unused(session);
+        self.check_new_offers(session, &config);
         let Some(subscription) = self.agent.sessions.get_mut(&session).filter(|it| !it.rest_unheard) else {
             return self.notify(session, Notice::Configured(config.version));
         };

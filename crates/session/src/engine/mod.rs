@@ -7,15 +7,18 @@ mod admin;
 mod attach;
 mod catches;
 mod errands;
+mod fates;
 mod inspect;
 mod listing;
 mod matches;
+mod offers;
 mod peers;
 mod permits;
 mod points;
 mod retries;
 mod steps;
 mod stops;
+mod survivors;
 mod sweeps;
 mod waiters;
 
@@ -182,7 +185,10 @@ impl Engine {
             Notice::Subscribe => self.on_subscribe(from),
             Notice::Resting => self.on_resting(from),
             Notice::Paused(stopped) => self.on_paused(from, *stopped),
-            Notice::Traced { who, lineage } => self.stops.retrace(from, &who, &lineage),
+            Notice::Traced { who, lineage } => {
+                self.stops.retrace(from, &who, &lineage);
+                self.retries.note_change();
+            }
             Notice::Resumed(stop) => self.on_resumed(from, stop),
             Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
             Notice::LostTouch(peer) => self.on_lost_touch(from, peer),
@@ -194,7 +200,10 @@ impl Engine {
                 self.on_retrying(from, &retries::Failure { task, place, attempt: failed, on, fate, why });
             }
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
-            Notice::Adopted(ticket, launch, place) => self.on_adopted(from, ticket, launch, place),
+            Notice::Adopted(ticket, task, attempt) => {
+                self.on_adopted(AttemptAt { peer: from, ticket }, task, attempt)
+            }
+            Notice::Over(ticket) => self.retries.note_over(AttemptAt { peer: from, ticket }),
             Notice::NotAdopted(place) => self.on_not_adopted(place),
             Notice::CancelWaits(who) => {
                 let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);

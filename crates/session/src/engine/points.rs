@@ -128,6 +128,7 @@ impl Engine {
 
     pub(super) fn on_resting(&mut self, from: PeerId) {
         self.peers.resting.insert(from);
+        self.retries.note_change();
         self.command(from, Command::Rest);
     }
 
@@ -148,11 +149,13 @@ impl Engine {
             condition: point.spec.condition.clone(),
             log: point.spec.log.clone(),
         });
+        let (offers, survivors) = self.retries.published.clone();
         Config {
             version: self.points.version,
             breakpoints: Breakpoints { points: points.collect(), on_raise: self.points.on_raise },
-            survivors: self.retries.survivors(),
             caught: self.matches.retried(),
+            offers,
+            survivors,
         }
     }
 

@@ -119,7 +119,7 @@ impl Engine {
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
-        let is_stale = self.retries.is_stale(&stop);
+        let is_stale = self.is_stale(&stop);
         if is_stale {
             self.miss_caught(from, Some(stop.task), "a task that launched it was lost, and runs again");
         } else {
@@ -181,7 +181,7 @@ impl Engine {
         self.stops.last_key = key.0;
         let stop = Arc::new(stop);
         self.stops.held.insert(key, Held { stop: stop.clone(), moving: None, shown: false });
-        self.note_held(&stop);
+        self.retries.note_held(&stop);
         // Word of it was long on the way, and its machine has been reported silent since.
         if self.peers.is_lost(stop.at().peer) {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
@@ -316,7 +316,7 @@ impl Engine {
             self.mark_lost(&stop, why);
             self.stops.held.remove(&stop.key);
         }
-        self.retries.note_change();
+        self.retries.note_over(at);
         self.fail_steps_from(at, why);
     }
 

@@ -45,7 +45,7 @@ fn a_retry_waits_until_the_subscribers_know_the_survivors() {
 
     bench.tell(N3, Notice::Configured(1));
     assert!(has_retry(&bench.sent()));
-    bench.tell(N3, Notice::Adopted(chain[2].at.ticket, chain[2].task, chain[2].place));
+    bench.tell(N3, Notice::Adopted(chain[2].at.ticket, chain[2].task, 1));
     assert_eq!(survivors(bench.sent()), Some(vec![Survivor { path, paused: false }]));
 }
 
@@ -145,7 +145,7 @@ fn the_end_of_a_leftover_does_not_withdraw_its_adopted_twin() {
     };
     bench.stop_at(&[parent.clone(), child.clone()]);
     bench.tell(N3, retry(parent.task, &parent, 1));
-    bench.tell(N2, Notice::Adopted(child.at.ticket, who(3, N2).task, child.place));
+    bench.tell(N2, Notice::Adopted(child.at.ticket, who(3, N2).task, 1));
     bench.tell(N3, retry(who(4, N2).task, &child, 1));
     bench.tell(N3, retry(parent.task, &parent, 2));
     let Some((_, Command::Configure(config))) = bench.sent().pop() else { panic!("the nodes are told") };
@@ -160,7 +160,7 @@ fn an_adoption_counts_though_the_paused_task_that_it_was_for_has_been_lost() {
     bench.tell(N1, Notice::Retrying { task, place, failed: 1, on: None, fate: Fate::Ownerless, why });
     bench.engine.on_member(&member(N3, false));
     bench.tell(N2, retrying(&child));
-    bench.tell(N1, Notice::Adopted(top.at.ticket, task, place));
+    bench.tell(N1, Notice::Adopted(top.at.ticket, task, 2));
 
     let again = Who { attempt: 2, at: who(4, N2).at, ..child };
     bench.tell(N2, paused(&[top, parent, again], 1, Reason::Hardcoded, None));

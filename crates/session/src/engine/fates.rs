@@ -1,0 +1,76 @@
+//! What has become of each attempt, by its owners' word.
+//!
+//! An owner knows an attempt by a task and a number, and an adopter by another such name. Only names are matched, as
+//! a place and a node can each have had many attempts.
+
+use std::collections::BTreeMap;
+
+use hopstep_protocol::TaskId;
+use hopstep_protocol::debug::{AttemptAt, Fate, Who};
+
+type Name = (TaskId, u32);
+
+#[derive(Default)]
+pub(super) struct Fates {
+    /// Each attempt that an owner has replaced, and how many reports came before.
+    failures: BTreeMap<Name, (Fate, u64)>,
+    reports: u64,
+    adoptions: BTreeMap<AttemptAt, Adoption>,
+}
+
+#[derive(Default)]
+struct Adoption {
+    /// The present owner's is the last.
+    names: Vec<Name>,
+    /// The attempt has outlived this many reports, as it was there to be adopted after them.
+    outlived: u64,
+}
+
+impl Fates {
+    pub fn is_empty(&self) -> bool {
+        self.failures.is_empty()
+    }
+
+    /// The last attempt of the task that has been replaced.
+    pub fn last_failed(&self, task: TaskId) -> Option<u32> {
+        self.failures.range((task, 0)..=(task, u32::MAX)).next_back().map(|((_, attempt), _)| *attempt)
+    }
+
+    pub fn note_failure(&mut self, name: Name, fate: Fate) {
+        self.failures.insert(name, (fate, self.reports));
+        self.reports += 1;
+    }
+
+    pub fn note_adoption(&mut self, at: AttemptAt, name: Name) {
+        let adoption = self.adoptions.entry(at).or_default();
+        adoption.names.push(name);
+        adoption.outlived = self.reports;
+    }
+
+    pub fn is_adopted(&self, at: AttemptAt) -> bool {
+        self.adoptions.contains_key(&at)
+    }
+
+    /// A report also stands for the earlier attempts that had none.
+    fn report_on(&self, (task, attempt): Name) -> Option<(Fate, u64)> {
+        self.failures.range((task, attempt)..=(task, u32::MAX)).next().map(|(_, report)| *report)
+    }
+
+    /// `None` unless another attempt has taken its place.
+    pub fn of(&self, who: &Who) -> Option<Fate> {
+        let own = (who.task, who.attempt);
+        let Some(Adoption { names, outlived }) = self.adoptions.get(&who.at) else {
+            return self.report_on(own).map(|(fate, _)| fate);
+        };
+        // The present owner's report can overtake the news that it is the owner.
+        let present = names.last().and_then(|name| self.report_on(*name));
+        let reports = names.iter().chain([&own]).filter_map(|name| self.report_on(*name));
+        let fates = reports.filter(|(_, before)| before >= outlived).chain(present).map(|(fate, _)| fate);
+        fates.max()
+    }
+
+    /// Whether a retry has replaced the attempt or taken it over.
+    pub fn is_disturbed(&self, who: &Who) -> bool {
+        self.is_adopted(who.at) || self.of(who).is_some()
+    }
+}

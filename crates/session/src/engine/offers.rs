@@ -1,0 +1,99 @@
+//! The attempts that a launch takes over instead of running again.
+//!
+//! One rule keeps a paused task from being duplicated: once a retry has touched the line that leads to a stop, that
+//! line is on offer, and each attempt in it stays so until its own node says that it is over. What owners report,
+//! and in which order, only ever adds to the offers.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::{AttemptAt, Place, Who};
+
+use crate::StopKey;
+
+/// What an attempt has to do with a stop. Of several at one place, the last of these is adopted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Above,
+    HasPaused,
+    /// It is paused, or in a step.
+    InHand,
+}
+
+#[derive(Default)]
+pub(super) struct Offers {
+    all: BTreeMap<AttemptAt, Offer>,
+    /// Peers that an owner has lost, and that have not answered the session since.
+    pub doubted: BTreeSet<PeerId>,
+}
+
+struct Offer {
+    place: Place,
+    standing: Standing,
+    /// The newest stop at or below it.
+    stop: StopKey,
+    /// It is on a line that leads to a stop, and so is on offer even when it is over: its result may have been kept.
+    is_on_a_line: bool,
+    is_over: bool,
+    /// Its retried caller has ended without it.
+    is_unwanted: bool,
+}
+
+impl Offers {
+    /// Takes the lines, each from its first attempt that a retry has touched down to a stop.
+    pub fn renew<'a>(
+        &mut self,
+        lines: impl Iterator<Item = (Vec<&'a Who>, Standing, StopKey)>,
+        may_have_work: impl Fn(PeerId) -> bool,
+    ) {
+        for offer in self.all.values_mut() {
+            (offer.is_on_a_line, offer.standing) = (false, offer.standing.min(Standing::HasPaused));
+        }
+        for (line, standing, stop) in lines {
+            let standings = [standing].into_iter().chain(std::iter::repeat(Standing::Above));
+            for (&Who { at, place, .. }, standing) in line.into_iter().rev().zip(standings) {
+                let (is_on_a_line, is_over, is_unwanted) = Default::default();
+                let new = Offer { place, standing, stop, is_on_a_line, is_over, is_unwanted };
+                let offer = self.all.entry(at).or_insert(new);
+                (offer.place, offer.is_on_a_line) = (place, true);
+                (offer.standing, offer.stop) = (offer.standing.max(standing), offer.stop.max(stop));
+            }
+        }
+        self.all.retain(|at, offer| offer.is_on_a_line || !offer.is_over && may_have_work(at.peer));
+    }
+
+    /// By place, and the one to adopt first.
+    pub fn list(&self, may_have_work: impl Fn(PeerId) -> bool) -> Vec<(Place, AttemptAt)> {
+        let mut all: Vec<_> = self.all.iter().collect();
+        all.sort_by_key(|(at, offer)| {
+            let is_there = !offer.is_over && may_have_work(at.peer);
+            (offer.place, Reverse((is_there, offer.standing, offer.stop)))
+        });
+        all.into_iter().map(|(at, offer)| (offer.place, *at)).collect()
+    }
+
+    pub fn has(&self, at: AttemptAt) -> bool {
+        self.all.contains_key(&at)
+    }
+
+    pub fn has_any_on(&self, peer: PeerId) -> bool {
+        self.all.keys().any(|at| at.peer == peer)
+    }
+
+    pub fn note_over(&mut self, at: AttemptAt) {
+        self.all.entry(at).and_modify(|offer| offer.is_over = true);
+    }
+
+    pub fn note_unwanted(&mut self, at: AttemptAt) {
+        self.all.entry(at).and_modify(|offer| offer.is_unwanted = true);
+    }
+
+    /// Whether new stops at or below the attempt count: a retry is to take it over, or the user has been in it.
+    pub fn spares(&self, at: AttemptAt) -> bool {
+        self.all.get(&at).is_some_and(|offer| {
+            let is_to_be_adopted = !offer.is_over && !offer.is_unwanted && !self.doubted.contains(&at.peer);
+            is_to_be_adopted || offer.standing > Standing::Above
+        })
+    }
+}
