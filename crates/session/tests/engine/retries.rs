@@ -23,6 +23,15 @@ fn survivors(sent: Vec<(PeerId, Command)>) -> Option<Vec<Survivor>> {
     })
 }
 
+/// The attempt that a launch at this one's place adopts, by the last edit.
+fn first_offer(sent: &[(PeerId, Command)], like: &Who) -> Option<AttemptAt> {
+    let config = sent.iter().rev().find_map(|(_, command)| match command {
+        Command::Configure(config) => Some(config),
+        _ => None,
+    });
+    config?.offers.iter().find(|(place, _)| *place == like.place).map(|(_, at)| *at)
+}
+
 fn has_retry(sent: &[(PeerId, Command)]) -> bool {
     sent.iter().any(|(_, command)| matches!(command, Command::Retry(..)))
 }
@@ -41,12 +50,14 @@ fn a_retry_waits_until_the_subscribers_know_the_survivors() {
     let sent = bench.sent();
     assert!(!has_retry(&sent));
     let path = chain[1..].iter().map(|who| (who.place, who.at)).collect();
-    assert_eq!(survivors(sent), Some(vec![Survivor { path: Vec::clone(&path), paused: true }]));
+    assert_eq!(survivors(sent), Some(vec![Survivor { path, paused: true }]));
 
     bench.tell(N3, Notice::Configured(1));
     assert!(has_retry(&bench.sent()));
     bench.tell(N3, Notice::Adopted(chain[2].at.ticket, chain[2].task, 1));
-    assert_eq!(survivors(bench.sent()), Some(vec![Survivor { path, paused: false }]));
+    let sent = bench.sent();
+    assert_eq!(first_offer(&sent, &chain[2]), Some(chain[2].at), "the adopter may be retried too");
+    assert_eq!(survivors(sent), Some(Vec::new()));
 }
 
 #[test]
@@ -118,8 +129,8 @@ fn a_task_that_one_retried_ancestor_does_not_launch_is_kept_for_the_other() {
     assert!(!bench.events().contains(&EventKind::Orphaned));
     bench.tell(N1, Notice::NotAdopted(who(3, N2).place));
     assert!(bench.events().contains(&EventKind::Orphaned));
-    let Some((_, Command::Configure(config))) = bench.sent().pop() else { panic!("the nodes are told") };
-    assert!(!config.survivors.is_empty(), "a third retry may still launch it");
+    let child = who(3, N2);
+    assert_eq!(first_offer(&bench.sent(), &child), Some(child.at), "a third retry may still launch it");
 }
 
 #[test]
