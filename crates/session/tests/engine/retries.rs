@@ -1,5 +1,5 @@
-use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::*;
+use hopstep_protocol::{PeerId, Ticket};
 use hopstep_session::{Error, EventKind, Request};
 
 use crate::bench::*;
@@ -176,4 +176,76 @@ fn an_adoption_counts_though_the_paused_task_that_it_was_for_has_been_lost() {
     let again = Who { attempt: 2, at: who(4, N2).at, ..child };
     bench.tell(N2, paused(&[top, parent, again], 1, Reason::Hardcoded, None));
     assert!(bench.collect().is_some());
+}
+
+fn ended(failed: &Who) -> Notice {
+    let (task, place, on) = (failed.task, failed.place, Some(failed.at.peer));
+    Notice::Retrying { task, place, failed: failed.attempt, on, fate: Fate::Ended, why: String::new() }
+}
+
+/// The same call on the same node, launched by another attempt of its parent.
+fn relaunched(old: &Who) -> Who {
+    let at = AttemptAt { ticket: Ticket(old.at.ticket.0 + 100), ..old.at };
+    let task = hopstep_protocol::TaskId { origin: 10, ..old.task };
+    Who { at, task, ..old.clone() }
+}
+
+#[test]
+fn a_paused_task_is_adopted_before_an_older_attempt_at_its_place() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone()]);
+    bench.tell(N2, Notice::Resumed(StopId { ticket: parent.at.ticket, serial: 1 }));
+    bench.stop_at(&[top.clone(), parent.clone(), child.clone()]);
+    bench.tell(N3, ended(&top));
+    bench.tell(N2, Notice::Over(parent.at.ticket));
+
+    let (top_again, parent_again) = (Who { attempt: 2, at: relaunched(&top).at, ..top }, relaunched(&parent));
+    bench.stop_at(&[top_again.clone(), parent_again.clone()]);
+    bench.tell(N3, ended(&top_again));
+    bench.tell(N3, Notice::Adopted(child.at.ticket, relaunched(&child).task, 1));
+    assert_eq!(first_offer(&bench.sent(), &parent), Some(parent_again.at));
+}
+
+#[test]
+fn a_stop_that_overtakes_the_news_of_an_adoption_is_shown() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone(), child]);
+    bench.tell(N3, retrying(&top));
+    let sibling = who(4, N3);
+    bench.stop_at(&[top, parent, sibling.clone()]);
+    assert_eq!(first_offer(&bench.sent(), &sibling), Some(sibling.at));
+}
+
+#[test]
+fn a_stop_below_an_offer_that_is_over_runs_on() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone(), child]);
+    bench.tell(N3, retrying(&top));
+    bench.tell(N2, Notice::Over(parent.at.ticket));
+    bench.tell(N3, paused(&[top, parent, who(4, N3)], 1, Reason::Hardcoded, None));
+    assert!(bench.collect().is_none());
+}
+
+#[test]
+fn a_stop_counts_below_a_lost_attempt_whose_node_still_answers() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone(), child]);
+    bench.tell(N1, retrying(&parent));
+    bench.acknowledge(&[N2]);
+    bench.stop_at(&[top, parent, who(4, N3)]);
+}
+
+#[test]
+fn an_adopted_task_stays_on_offer_for_as_long_as_it_runs() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone(), child.clone()]);
+    bench.tell(N1, retrying(&parent));
+    bench.tell(N3, Notice::Adopted(child.at.ticket, relaunched(&child).task, 1));
+    bench.tell(N3, Notice::Resumed(StopId { ticket: child.at.ticket, serial: 1 }));
+    bench.pass(600 * SECOND);
+    bench.tell(N3, ended(&top));
+    assert_eq!(first_offer(&bench.sent(), &child), Some(child.at));
+    bench.tell(N3, Notice::Over(child.at.ticket));
+    let Some((_, Command::Configure(config))) = bench.sent().pop() else { panic!("the nodes are told") };
+    assert!(config.offers.iter().all(|(_, at)| *at != child.at));
 }
