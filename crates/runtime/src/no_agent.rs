@@ -80,6 +80,7 @@ impl<H: Host> Runtime<H> {
         debugger_closed_request(&Request);
         debugger_timed_out(u64);
         debugger_disowned(&Owned);
+        debugger_failing(TaskId, &Outcome);
         debugger_freed(&Object);
         debugger_launcher_waits(Ticket, Option<crate::room::Crowd>);
         debugger_lost_peer(PeerId);

@@ -243,6 +243,9 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn fail(&mut self, task: TaskId, error: Outcome) {
+        if !self.agent.is_dormant() {
+            self.debugger_failing(task, &error);
+        }
         self.complete(task, std::iter::repeat(error));
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{LaunchFrame, StepId};
-use crate::{PeerId, TaskId, Ticket};
+use crate::{JobId, PeerId, TaskId, Ticket};
 
 /// A session, and the node through which it could last be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,22 @@ pub struct SessionRoute {
 /// A retried parent's children have new ids, but the same places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Place(pub [u8; 16]);
+
+/// A marked task that has ended as cancelled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cancellation {
+    pub job: JobId,
+    pub task: TaskId,
+    pub place: Place,
+}
+
+impl Cancellation {
+    /// Whether it is for one of this line of tasks. A retried parent gives its child another id, but the same place.
+    pub fn covers(&self, job: JobId, mut line: impl Iterator<Item = (TaskId, Place)>) -> bool {
+        let is_placed = self.place != Place::default();
+        job == self.job && line.any(|(task, place)| task == self.task || is_placed && place == self.place)
+    }
+}
 
 /// Names one attempt anywhere in the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

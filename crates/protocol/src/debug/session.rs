@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, AttemptAt, Breakpoints, Catch, Hop, Motion, Paused, Place, Progress, Query, Remark, StepId,
-    StopId, Who,
+    Answer, AttemptAt, Breakpoints, Cancellation, Catch, Hop, Motion, Paused, Place, Progress, Query, Remark,
+    StepId, StopId, Who,
 };
 use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
 
@@ -67,6 +67,8 @@ pub enum Command {
     Rest,
     /// End this paused attempt: a retry has replaced it.
     Discard(Ticket),
+    /// End the attempts below this task that have lost their parents, or come to.
+    Cancel(Cancellation),
     /// Sent to every peer that reported on the step, once it has landed, failed or been cancelled.
     Disarm(StepId),
     Ask {
@@ -170,6 +172,8 @@ pub enum Notice {
     Over(Ticket),
     /// A retried task has ended without launching the survivor at this place again.
     NotAdopted(Place),
+    /// From the task's owner.
+    Cancelled(Cancellation),
     /// The attempt was cancelled, which waits until it resumes.
     CancelWaits(Who),
     /// The sender has no lease, and moves no thread until it gets one or `Sure`.

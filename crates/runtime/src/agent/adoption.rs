@@ -88,6 +88,7 @@ impl<H: Host> Runtime<H> {
                 self.unlist(ticket, attempt.owner, attempt.known_as.0);
                 self.change_attempt(ticket, |state| state.orphan = true);
                 self.set_alarm(Alarm::Orphan(ticket), ADOPTION_PATIENCE);
+                self.end_if_unwanted(ticket);
                 true
             }
             Abort::Cancelled | Abort::Abandoned => false,
@@ -99,8 +100,16 @@ impl<H: Host> Runtime<H> {
     }
 
     /// A paused child may hold refs to its siblings' results, so none of them is abandoned.
-    pub(crate) fn spares_children(&self, ticket: Ticket) -> bool {
-        self.attempt_state(ticket).is_some_and(|state| state.children.slowest() == Pace::Paused)
+    pub(crate) fn spares_children(&mut self, ticket: Ticket) -> bool {
+        let spares = self
+            .attempt_state(ticket)
+            .is_some_and(|it| it.children.slowest() == Pace::Paused && !it.unwanted);
+        if spares {
+            for child in self.tasks_where(|owned| owned.launcher == Some(ticket)) {
+                self.change_task(child, |state| state.spared = true);
+            }
+        }
+        spares
     }
 
     pub(super) fn cancel_if_free(&mut self, ticket: Ticket) {
@@ -267,7 +276,7 @@ impl<H: Host> Runtime<H> {
         self.tickets.insert((owner, known_as.0), ticket);
         self.change_attempt(ticket, |state| {
             state.earlier_owners.extend((!state.orphan && !state.cancelled).then_some((old_owner, old_name)));
-            (state.orphan, state.cancelled, state.unreported) = (false, false, true);
+            (state.orphan, state.cancelled, state.unwanted, state.unreported) = (false, false, false, true);
         });
     }
 

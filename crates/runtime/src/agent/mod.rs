@@ -6,6 +6,7 @@
 mod adoption;
 mod aliases;
 mod attach;
+mod cancels;
 mod catch;
 mod claims;
 mod credit;
@@ -126,6 +127,7 @@ impl<H: Host> Runtime<H> {
             Command::Move { stop, motion, step, by } => self.take_move(session, stop, motion, step, by),
             Command::Renew { step, by } => self.take_renewal(session, step, by),
             Command::Discard(ticket) => self.pass_fence(session, fence::Release::Discard(ticket)),
+            Command::Cancel(cancellation) => self.cancel_below(session, cancellation),
             Command::Disarm(step) => self.disarm(session, step),
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),

@@ -103,6 +103,8 @@ pub struct TaskRecord {
     pub hold: Hold,
     pub share: Option<HeldShare>,
     pub told: Told,
+    /// Its parent was given up, and it goes on only because it or a sibling is paused.
+    pub spared: bool,
 }
 
 impl OwnedDebug {
@@ -177,6 +179,8 @@ pub struct AttemptRecord {
     pub cancelled: bool,
     /// Its owner has gone, and it waits to be adopted.
     pub orphan: bool,
+    /// A task above it has been cancelled, so no adoption is to be expected.
+    pub unwanted: bool,
     /// Those who owned it before an adoption, and what they know it as. They may still want its result.
     pub earlier_owners: Vec<(PeerId, (TaskId, u32))>,
     /// The session whose catch it matched, until that has answered.

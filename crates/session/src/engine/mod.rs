@@ -5,6 +5,7 @@
 
 mod admin;
 mod attach;
+mod cancels;
 mod catches;
 mod errands;
 mod fates;
@@ -205,6 +206,7 @@ impl Engine {
             }
             Notice::Over(ticket) => self.retries.note_over(AttemptAt { peer: from, ticket }),
             Notice::NotAdopted(place) => self.on_not_adopted(place),
+            Notice::Cancelled(cancellation) => self.on_cancelled(cancellation),
             Notice::CancelWaits(who) => {
                 let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);
                 self.event(EventKind::CancelWaits, Some(who.task), Some(who.node), detail);

@@ -99,7 +99,7 @@ impl Engine {
     }
 
     /// The stops whose tasks must not be duplicated. One that has resumed may have done so after its parent was lost.
-    fn guarded_stops(&self) -> Vec<(Arc<Stop>, Standing)> {
+    pub(super) fn guarded_stops(&self) -> Vec<(Arc<Stop>, Standing)> {
         let lately = self.retries.lately.iter().filter(|(resumed, _)| self.now <= *resumed + LATELY_PAUSED);
         let lately = lately.map(|(_, stop)| (stop, Standing::HasPaused));
         let in_hand = self.steps.values().filter_map(Step::origin).chain(self.stops.held());
