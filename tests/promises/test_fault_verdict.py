@@ -163,6 +163,22 @@ def cancel(d, told, ends_get):
     vars(get).update(got=None, error="TaskCancelledError", at=d.during if ends_get else get.at)
 
 
+def fail_to_resume(d, how, runs, struck=0.1, says="the task has run on"):
+    """The resume is sent 1 s into the pause and fails at 2 s. The task `runs` at that time."""
+    begun = d.pause.begun
+    d.fault(how, d.pause.node, after=struck, lasts=3)
+    d.add("sent", begun + 1, op="resume", call="resume")
+    d.add("back", begun + 2, call="resume", error="MachineLost")
+    d.task_row(begun + runs, mark="line")
+    d.add("event", begun + 4, event="machine_back", detail=says)
+    d.add("missed", begun + 5)
+
+
+def drop_breakpoints(d):
+    d.add("event", d.during, event="breakpoints_dropped", detail="")
+    d.add("missed", d.during)
+
+
 def paused_for_ever(d):
     d.add("sent", d.during, op="result", call="last", pid=1)
     d.add("killed", d.during + 1, process=1)
@@ -224,6 +240,12 @@ DOCTORINGS = {
         lambda d: d.fail("into", "StillWaiting"),
         lambda d: (d.fault("kill", "n3", after=-1), d.fail("into", "StillWaiting")),
         lambda d: (d.fault("kill", "n0"), d.add("missed", d.during)),
+        lambda d: fail_to_resume(d, "mute", runs=1.1, says="the task is still paused"),
+    ],
+    "a_failed_command_moves_nothing_later": [
+        lambda d: fail_to_resume(d, "freeze", runs=3.2),
+        lambda d: fail_to_resume(d, "deaf", runs=3.2),
+        lambda d: fail_to_resume(d, "cut", runs=4.2, struck=1.1),
     ],
     "landings_are_exact": [
         lambda d: d.back("into").got.update(task=d.find(role="route").task),
@@ -240,6 +262,7 @@ DOCTORINGS = {
         lambda d: d.fail("submit", "ConnectionError"),
         lambda d: expire(d, frozen_for=8),
         death_by_stall,
+        drop_breakpoints,
     ],
     "a_paused_task_stands_still_and_is_not_copied": [
         lambda d: d.task_row(d.during, mark="line"),
@@ -304,7 +327,9 @@ ALLOWED = [
     lambda d: lose_a_race(d, "freeze", "n0"),
     lambda d: lose_a_race(d, "link", "n2", "n0"),
     lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n0 is lost")),
-    lambda d: (d.add("event", d.during, event="breakpoints_dropped"), d.add("missed", d.during)),
+    lambda d: (d.fault("cut", d.pause.actor, whom="engineer"), drop_breakpoints(d)),
+    lambda d: fail_to_resume(d, "mute", runs=1.1),
+    lambda d: fail_to_resume(d, "freeze", runs=4.1, struck=1.01),
     lambda d: expire(d, frozen_for=18),
     lambda d: leg_of_attempt(d, 1),
     lambda d: leg_of_attempt(d, 1, "freeze", node="n3"),

@@ -50,6 +50,9 @@ class Visit:
             try:
                 self.saved = saved
                 getattr(self, story)()
+            except MachineLost:
+                # A detach would hide it if the failed command arrived after all.
+                self.hold(5)
             finally:
                 self.note_events()
                 self.call("detach", lambda: self.session.__exit__(None, None, None))

@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import History, Pause
+from .history import MOVES, History, Pause
 from .record import Row
 
 BOUND = 5.0
@@ -17,6 +17,8 @@ GRACE = 15.0
 """Seconds after which a vanished debugger's tasks resume."""
 IN_FLIGHT = 0.5
 """A timer that fired just before a pause began can be recorded this much after."""
+STRIKE = 0.05
+"""Seconds that it takes to freeze every process of an episode."""
 RESEND = 2.0
 """Seconds that TCP may take to send again, after a cut too short to cost a node its life."""
 RACE = 2.0
@@ -188,12 +190,35 @@ def no_stop_is_missed(history):
         if waiting and not history.troubles(call.label, call.ended):
             yield call
     for row in history.rows["missed"]:
-        events = {event.event for event in history.of("event", row.label)}
-        # A resume that fails can still arrive, if the machine was only out of reach.
+        events = history.of("event", row.label)
+        dropped = any(event.event == "breakpoints_dropped" for event in events)
+        # A resume can arrive and its answer not. The next rule sees that it arrived in time.
         resumed = any(call.op == "resume" for call in history.of("call", row.label))
-        told = "breakpoints_dropped" in events or (resumed and "machine_back" in events)
-        if not told and not _expired(history, row.label, row.at):
+        ran_on = resumed and any(e.event == "machine_back" and "run on" in e.detail for e in events)
+        if not dropped and not ran_on and not _expired(history, row.label, row.at):
             yield row
+
+
+@rule
+def a_failed_command_moves_nothing_later(history):
+    for pause in history.pauses:
+        calls = history.of("call", pause.label)
+        moves = [call for call in calls if call.op in MOVES and call.at >= pause.ended]
+        if not moves or moves[0].error != "MachineLost":
+            continue
+        failed = moves[0]
+        until = min(
+            (call.at for call in moves[1:]), default=history.killed.get(failed.pid, math.inf)
+        )
+        rows = history.of("task", pause.label)
+        own = [r for r in rows if (r.task, r.attempt) == (pause.task, pause.attempt)]
+        first = next((row for row in own if row.at > pause.ended), None)
+        if first and failed.ended + history.skew < first.at < until - history.skew:
+            # A machine can freeze with the order on its way from the node to the worker.
+            harms = history.harms(failed.at, failed.ended, [pause.node])
+            overtaken = any(f.how == "freeze" and failed.at < f.struck + STRIKE for f in harms)
+            if not overtaken and not _expired(history, pause.label, first.at):
+                yield failed, first
 
 
 def _has_a_cause(history: History, label: str, at: float, text: str) -> bool:
@@ -227,7 +252,8 @@ def errors_are_explicit_and_have_a_cause(history):
         if call.op == "submit" and call.error and not unreachable:
             yield call
     for row in history.rows["event"]:
-        if row.event == "machine_lost" and not _has_a_cause(history, row.label, row.at, row.detail):
+        loss = row.event in ("machine_lost", "breakpoints_dropped")
+        if loss and not _has_a_cause(history, row.label, row.at, row.detail):
             yield row
 
 
