@@ -97,5 +97,5 @@ def audit(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) ->
                 "audit", lambda: hopstep.job(job).result(), job=job, answer=jobs[job].answer
             )
 
-    with ThreadPoolExecutor(16) as pool:
+    with ThreadPoolExecutor(128) as pool:
         list(pool.map(read, jobs))
