@@ -292,6 +292,10 @@ DOCTORINGS = {
         lambda d: time_out_above(d, "add", adopted=True),
         lambda d: time_out_above(d, "add", muted="n3"),
         lambda d: time_out_above(d, "rate0"),
+        lambda d: (
+            time_out_above(d, "add", muted="n3"),
+            launch(d, d.pause.task, 1, "an old rate", "rate2", d.pause.begun - 0.01, node="n3"),
+        ),
     ],
     "cancelling_waits_for_the_resume": [
         lambda d: cancel(d, told=False, ends_get=False),

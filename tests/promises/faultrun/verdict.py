@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import MOVES, History, Pause
+from .history import MOVES, PLACES, History, Pause
 from .record import Row
 
 BOUND = 5.0
@@ -311,7 +311,10 @@ def _awaits_arguments(history: History, pause: Pause, timeout: Row) -> bool:
         (row.event, row.task) == ("adopted", pause.task) and begun < row.at < timeout.at - IN_FLIGHT
         for row in history.of("event", pause.label)
     )
-    rates = history.machines(pause.label, "rate0", "rate1", "rate2")
+    launches = [r for r in history.of("launch", pause.label) if (r.task, r.attempt) == attempt]
+    children = {child for row in launches for child in row.children}
+    rates = {history.visit(pause.label).nodes[PLACES[f"rate{index}"]] for index in range(3)}
+    rates |= {row.node for row in history.of("task", pause.label) if row.task in children}
     return not adopted and bool(history.harms(timeout.at - RESEND, timeout.at, rates))
 
 
