@@ -35,9 +35,11 @@ pub(crate) const DETACH_WITHIN: Duration = Duration::from_secs(3);
 pub(crate) const LATELY_PAUSED: Duration = Duration::from_secs(60);
 /// The most tasks that are remembered as lately paused.
 pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;
+/// The most tasks that can be adopted although their parents ended before an attach.
+pub(crate) const MAX_UNPLACED: usize = 1_000_000;
 /// The most lost stops that are told apart from spent ones.
 pub(crate) const MAX_LOST_STOPS: usize = 10_000;
 /// The most step errors that wait to be collected. Front ends that follow the updates collect none.
 pub(crate) const MAX_UNCOLLECTED_ERRORS: usize = 100;
-/// The longest that a stop in a job that was not yet attached is kept back, for its backtrace to be filled in.
-pub(crate) const ATTACH_BEFORE_SHOWING: Duration = Duration::from_secs(1);
+/// The longest that a stop in a job that was not yet attached waits for the attach to come down to it.
+pub(crate) const ATTACH_BEFORE_SHOWING: Duration = Duration::from_secs(3);

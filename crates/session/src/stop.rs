@@ -133,7 +133,7 @@ impl Stop {
     /// An attach has found out where the attempt stands in its job.
     pub(crate) fn retrace(&mut self, who: Who, lineage: Vec<Arc<Hop>>) {
         self.parent = parent(&lineage);
-        (self.raw.who, self.raw.lineage) = (who, lineage);
+        (self.raw.who, self.raw.lineage, self.raw.unattached) = (who, lineage, false);
     }
 
     /// What its machine calls it.

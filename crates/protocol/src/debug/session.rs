@@ -21,6 +21,7 @@ pub struct Config {
     pub survivors: Vec<Survivor>,
     /// The places of caught tasks that may run again. A passive marker at one of them is passive no more.
     pub caught: Vec<Place>,
+    pub likenesses: Vec<Likeness>,
 }
 
 /// A task that is or was lately paused, and that an ancestor's retry has yet to reach.
@@ -30,6 +31,18 @@ pub struct Survivor {
     pub path: Vec<(Place, AttemptAt)>,
     /// While true, timers stop for new attempts at the places above it.
     pub paused: bool,
+}
+
+/// How to tell that a retry has launched a task again whose parent ended before an attach.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Likeness {
+    /// The place that the attach made up for it.
+    pub place: Place,
+    /// A hash of its call, its depth and the place of `ancestor`, which is the nearest that is known.
+    pub call: Place,
+    pub ancestor: AttemptAt,
+    /// The true place of the one launch that counts as this task.
+    pub given_to: Option<Place>,
 }
 
 /// An attach has been passed on to this peer, which will report on this task.
@@ -202,6 +215,13 @@ pub enum Notice {
     /// An attach has reached the job's top-level task. It comes just before that hop's `Attached`.
     Top(Who),
     AttachRefused(JobId, Refusal),
+    Unplaced(Likeness),
+    /// From the owner of a launch at the place `own`, which wants that of a `Likeness`. Answered by `Retry`.
+    Resembles {
+        task: TaskId,
+        own: Place,
+        wanted: Place,
+    },
     /// For each job that had any such task there: those on which an `Attached` is to come.
     Swept(u64, Vec<(JobId, Result<Vec<Due>, Refusal>)>),
     Matched {

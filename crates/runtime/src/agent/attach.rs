@@ -1,7 +1,7 @@
 //! Attaching: sending the marker down the tree of a job that is already running.
 
 use bytes::Bytes;
-use hopstep_protocol::debug::{AgentMessage, Due, Fate, Marker, Notice, Refusal, SessionRoute};
+use hopstep_protocol::debug::{AgentMessage, Due, Fate, Marker, Notice, Place, Refusal, SessionRoute};
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{JobId, PeerId, Role, TaskId, Ticket, wire};
@@ -10,7 +10,7 @@ use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
 
 /// What is saved with a job: its session, and whether the marker is passive.
-type SavedMarker = (SessionRoute, bool);
+pub type SavedMarker = (SessionRoute, bool);
 
 fn encode(marker: &SavedMarker) -> Bytes {
     wire::encode_one(marker).into()
@@ -18,28 +18,44 @@ fn encode(marker: &SavedMarker) -> Bytes {
 
 impl<H: Host> Runtime<H> {
     pub(super) fn attach(&mut self, session: PeerId, job: JobId, passive: bool) {
-        let is_top = |owned: &Owned| owned.launcher.is_none_or(|launcher| launcher == Ticket::CLIENT);
-        let tops = self.tasks_where(|owned| owned.spec.job == job && is_top(owned));
+        let tops = self.tops_of(job);
         if let Some(refusal) = self.refuse_attach(session, job, &tops) {
             return self.notify(session, Notice::AttachRefused(job, refusal));
         }
-        let marker = Marker { passive, ..Marker::new(self.welcome(session)) };
-        let next = tops.into_iter().filter_map(|task| self.mark_running_task(task, marker.clone())).collect();
-        // The top-level task may have ended while the refs in its result are still awaited.
-        let top = self.owned.get(&job.0).and_then(|owned| owned.debug.marker()).unwrap_or(&marker);
-        self.save_marker(job.0, Some((top.route, top.passive)));
-        let report = Notice::Attached { job, task: None, next };
-        // Until the marker is saved, the job's next owner would run it unmarked.
-        match self.saved.running_mut(job) {
-            Some(_) => self.agent.unsaved_attaches.push((job, session, report)),
-            None => self.notify(session, report),
+        let route = self.welcome(session);
+        if self.saved.running_mut(job).is_none() {
+            return self.mark_job(job, (route, passive));
         }
+        // Until the marker is saved, the job's next owner would run it unmarked, and so run a paused task again.
+        let is_whole = tops.iter().filter_map(|task| self.owned[task].debug.marker()).any(|it| !it.passive)
+            || self.agent.unsaved_attaches.iter().any(|(its_job, (_, passive))| *its_job == job && !passive);
+        self.save_marker(job.0, Some((route, passive && !is_whole)));
+        self.agent.unsaved_attaches.push((job, (route, passive)));
     }
 
-    pub(super) fn report_saved_attaches(&mut self, job: JobId) {
+    /// The top-level task may have ended while the refs in its result are still awaited.
+    fn tops_of(&self, job: JobId) -> Vec<TaskId> {
+        let is_top = |owned: &Owned| owned.launcher.is_none_or(|launcher| launcher == Ticket::CLIENT);
+        self.tasks_where(|owned| owned.spec.job == job && is_top(owned))
+    }
+
+    fn mark_job(&mut self, job: JobId, (route, passive): SavedMarker) {
+        let marker = Marker { passive, ..Marker::new(route) };
+        let tops = self.tops_of(job);
+        let next = tops.into_iter().filter_map(|task| self.mark_running_task(task, marker.clone())).collect();
+        self.notify(route.session, Notice::Attached { job, task: None, next });
+    }
+
+    pub(super) fn begin_saved_attaches(&mut self, job: JobId) {
         let saved: Vec<_> =
-            self.agent.unsaved_attaches.extract_if(.., |(its_job, ..)| *its_job == job).collect();
-        saved.into_iter().for_each(|(_, session, report)| self.notify(session, report));
+            self.agent.unsaved_attaches.extract_if(.., |(its_job, _)| *its_job == job).collect();
+        for (_, (route, passive)) in saved {
+            if self.subscribe(route) {
+                self.mark_job(job, (route, passive));
+            } else {
+                self.save_marker(job.0, None);
+            }
+        }
     }
 
     fn refuse_attach(&mut self, session: PeerId, job: JobId, tops: &[TaskId]) -> Option<Refusal> {
@@ -52,14 +68,22 @@ impl<H: Host> Runtime<H> {
         {
             return Some(Refusal::Forbidden { user });
         }
-        if tops.is_empty() { Some(Refusal::Finished) } else { self.taken_by_another(session, tops) }
+        let mut unsaved = self.agent.unsaved_attaches.iter().filter(|(its_job, _)| *its_job == job);
+        match unsaved.find(|(_, (route, _))| route.session != session) {
+            _ if tops.is_empty() => Some(Refusal::Finished),
+            Some((_, (route, _))) => Some(self.taken_by(route.session)),
+            None => self.taken_by_another(session, tops),
+        }
     }
 
     pub(super) fn taken_by_another(&self, session: PeerId, tasks: &[TaskId]) -> Option<Refusal> {
         let mut sessions = tasks.iter().filter_map(|task| self.owned[task].debug.session());
-        let other = sessions.find(|other| *other != session)?;
+        sessions.find(|other| *other != session).map(|other| self.taken_by(other))
+    }
+
+    fn taken_by(&self, other: PeerId) -> Refusal {
         let user = self.host.identity(other).map_or_else(|| self.user.clone(), |holder| holder.user);
-        Some(Refusal::Taken { session: other, user })
+        Refusal::Taken { session: other, user }
     }
 
     /// Marks an owned task with its parent's marker, and gives the report that is to follow, if it has been sent.
@@ -73,6 +97,9 @@ impl<H: Host> Runtime<H> {
         marker.passive &= old.as_ref().is_none_or(|old| old.passive);
         marker.step = old.as_ref().and_then(|old| old.step);
         let parents = marker.clone();
+        if self.has_lost_its_parent(owned) {
+            marker.place = Place(task.to_bytes());
+        }
         match old.filter(|old| !old.unattached) {
             Some(old) => {
                 self.change_task(task, |state| state.marker = Some(Marker { passive: marker.passive, ..old }))
@@ -84,6 +111,7 @@ impl<H: Host> Runtime<H> {
             OwnedState::Inherited(maker) => (maker, parents),
             OwnedState::Sent(executor) => {
                 self.find_place(task);
+                self.report_likeness(task);
                 (executor, self.owned[&task].debug.marker()?.clone())
             }
         };

@@ -16,6 +16,7 @@ mod halt;
 mod holds;
 mod job_steps;
 mod leave;
+mod likeness;
 mod listing;
 mod marking;
 mod pace;
@@ -71,8 +72,8 @@ pub struct Agent {
     recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
-    /// What each session is to be told once the control group has its marker for a job.
-    unsaved_attaches: Vec<(JobId, PeerId, Notice)>,
+    /// Attaches that begin once the control group has their marker.
+    unsaved_attaches: Vec<(JobId, attach::SavedMarker)>,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
     /// The jobs that were swept for lately.

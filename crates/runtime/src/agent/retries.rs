@@ -123,6 +123,9 @@ impl<H: Host> Runtime<H> {
             return Clearance::Go;
         };
         self.find_place(task);
+        if self.asks_for_place(task) {
+            return Clearance::Wait;
+        }
         let place = self.owned[&task].debug.marker().map(|marker| marker.place);
         let mut offers = self.offers(session).iter();
         let old = offers.find(|(its, at)| Some(*its) == place && self.peers.live.contains_key(&at.peer));

@@ -155,14 +155,16 @@ impl Engine {
         }
     }
 
-    /// For a job that a `follow` has led into.
-    pub(super) fn attach_unasked(&mut self, job: JobId, then: impl FnOnce(&mut Self) + Send + 'static) {
+    /// For a job that a `follow` has led into. `then` learns whether the session may not have it.
+    pub(super) fn attach_unasked(&mut self, job: JobId, then: impl FnOnce(&mut Self, bool) + Send + 'static) {
         self.attach(job, move |engine, attached| {
+            let is_refused =
+                matches!(attached, Err(Error::Taken(_) | Error::Forbidden(_) | Error::TaskFinished(_)));
             if let Some(error) = attached.err().filter(|error| !matches!(error, Error::TaskFinished(_))) {
                 let detail = format!("the rest of job {job} is not debugged: {error}");
                 engine.event(EventKind::BreakpointsDropped, Some(job.0), None, detail);
             }
-            then(engine);
+            then(engine, is_refused);
         });
     }
 

@@ -10,6 +10,7 @@ mod catches;
 mod errands;
 mod fates;
 mod inspect;
+mod likeness;
 mod listing;
 mod matches;
 mod offers;
@@ -50,6 +51,7 @@ pub struct Engine {
     points: points::Points,
     catches: catches::Catches,
     matches: matches::Matches,
+    likenesses: likeness::Likenesses,
     stops: stops::Stops,
     steps: BTreeMap<StepId, steps::Step>,
     permits: permits::Permits,
@@ -74,6 +76,7 @@ impl Engine {
             points: points::Points::default(),
             catches: catches::Catches::default(),
             matches: matches::Matches::default(),
+            likenesses: likeness::Likenesses::default(),
             stops: stops::Stops::default(),
             steps: BTreeMap::new(),
             permits: permits::Permits::default(),
@@ -229,6 +232,8 @@ impl Engine {
                 self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
             }
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
+            Notice::Unplaced(likeness) => self.likenesses.note(likeness),
+            Notice::Resembles { task, own, wanted } => self.on_resembles(from, task, own, wanted),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {
                 self.matches.note_hop(from, job, task);

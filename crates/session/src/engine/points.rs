@@ -135,6 +135,7 @@ impl Engine {
     /// Sends a new version to every subscriber with work, and calls `then` once those that answer have it.
     pub(super) fn push_config(&mut self, then: impl FnOnce(&mut Self) + Send + 'static) {
         self.points.version += 1;
+        self.likenesses.publish(&self.retries.published.1);
         let (config, subscribers) = (self.config(), &self.peers.subscribers - &self.peers.resting);
         for &peer in &subscribers {
             self.command(peer, Command::Configure(config.clone()));
@@ -156,6 +157,7 @@ impl Engine {
             caught: self.matches.retried(),
             offers,
             survivors,
+            likenesses: self.likenesses.published(),
         }
     }
 

@@ -190,8 +190,28 @@ impl Engine {
             return self.show(key, landing);
         }
         let late = landing.clone();
-        self.attach_unasked(job, move |engine| engine.show(key, landing));
-        self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show(key, late));
+        self.attach_unasked(job, move |engine, is_refused| {
+            if is_refused { engine.show(key, landing) } else { engine.show_if_reached(key, landing) }
+        });
+        self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show_if_reached(key, late));
+    }
+
+    /// If the attach has not come down to a pause, an ancestor is lost, and its retry could not adopt the task.
+    fn show_if_reached(&mut self, key: StopKey, landing: Option<Landing>) {
+        let Some(stop) = self.stops.held.get(&key).filter(|held| !held.shown).map(|it| it.stop.clone())
+        else {
+            return;
+        };
+        if !stop.raw.unattached || self.stops.lost.contains_key(&key) {
+            return self.show(key, landing);
+        }
+        self.stops.held.remove(&key);
+        self.let_go(stop.at().peer, stop.raw.paused.stop);
+        let why = format!("a task that launched {stop} is out of reach, so it runs on");
+        match stop.step {
+            Some(step) => self.report_failure(step, stop.from, Error::MachineLost(why)),
+            None => self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why),
+        }
     }
 
     /// A step has come to a thread that was already paused.

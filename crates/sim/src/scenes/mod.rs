@@ -1,5 +1,6 @@
 //! Rare orders of events that a seed once found, played to one runtime by hand, as seeds drift with the code.
 
+mod attaching;
 mod executor;
 mod lost_holds;
 mod owner;
