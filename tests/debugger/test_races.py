@@ -119,3 +119,26 @@ def test_a_pause_earns_nothing_for_time_that_was_needed_anyway(s, how):
     time.sleep(3.0)
     stop.resume()
     assert result(ref) == "quick"
+
+
+@hopstep.remote(num_cpus=0)
+def needs_it_late(how):
+    ref = on("n3").remote(2.0, "paused")
+    time.sleep(2.0)
+    hopstep.get(takes_both.remote(ref) if how == "argument" else ref)
+    return "quick"
+
+
+@hopstep.remote
+def races_a_late_reader(how):
+    return winner(on("n4").remote(3.2, "slow"), needs_it_late.options(node="n2").remote(how))
+
+
+@pytest.mark.parametrize("how", ["get", "argument"])
+def test_waiting_for_a_task_that_an_earlier_pause_made_late_is_not_charged(s, how):
+    s.break_at(at("nap"), "x == 'paused'")
+    ref = launch(s, races_a_late_reader.options(node="n1"), how)
+    stop = s.wait(PATIENCE)
+    time.sleep(2.5)
+    stop.resume()
+    assert result(ref) == "quick"

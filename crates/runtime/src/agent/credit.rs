@@ -70,13 +70,20 @@ impl<H: Host> Runtime<H> {
             if lag.source() == source {
                 continue;
             }
-            // With no debugger it would have waited for its last argument too.
-            let arguments = self.owned[&task].spec.call.deps.iter();
-            let last = arguments.filter_map(|id| self.arrival(launcher, lag.inherited, *id)).max();
+            // With no debugger it would have set out when its last argument came.
+            let owned = &self.owned[&task];
+            let deps = &owned.spec.call.deps;
+            let (earliest, latest) = self.arrival(deps.iter().copied(), deps.len(), launcher, lag.inherited);
+            let launched = owned.debug.launched_at.saturating_sub(lag.inherited);
+            let came = deps.iter().filter_map(|id| Some(self.timed_result(*id)?.0)).max();
+            let least = came.unwrap_or_default().saturating_sub(latest.max(launched));
             self.correct_lag(id, |lag| {
                 lag.lose_source(now);
                 if let Some(source) = source {
-                    lag.limit_exact(now.saturating_sub(last.unwrap_or_default()), now);
+                    lag.set_exact(
+                        lag.exact(now).max(least).min(now.saturating_sub(earliest.max(launched))),
+                        now,
+                    );
                     lag.hear(source, Duration::ZERO, now);
                 }
             });
@@ -107,23 +114,50 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    pub(super) fn exact_lag(&self, id: ObjectId) -> Duration {
+        let watch = self.objects.get(&id).and_then(|object| object.debug.watch.as_ref());
+        watch.map_or(Duration::ZERO, |watch| watch.lag.exact(self.now))
+    }
+
     fn correct_lag(&mut self, id: ObjectId, change: impl FnOnce(&mut Lag)) {
+        let now = self.now;
+        let mut dependents = self.change_lag(id, change);
+        // Not by recursion, as a chain of arguments can be very long.
+        while let Some((id, least)) = dependents.pop() {
+            dependents.extend(self.change_lag(id, |lag| lag.set_exact(lag.exact(now).max(least), now)));
+        }
+    }
+
+    /// Tells a result's waiters of a change. Gives the results that may now be as late, with that lag.
+    fn change_lag(&mut self, id: ObjectId, change: impl FnOnce(&mut Lag)) -> Vec<(ObjectId, Duration)> {
+        let mut dependents = Vec::new();
         let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else {
-            return;
+            return dependents;
         };
         let lag = &mut object.debug.watch_mut().lag;
         let old = lag.exact(self.now);
         change(lag);
-        // Too much credit keeps a wait from ending, so its waiters hear of that at once.
-        if old.saturating_sub(lag.exact(self.now)) > NEGLIGIBLE {
-            let waiters = object.waiters.clone();
-            self.tell_borrowers_lag(id, &waiters);
-            let requests = waiters.into_iter().filter_map(|waiter| match waiter {
-                Waiter::Request(key) => Some(Timed::Request(key)),
-                _ => None,
-            });
-            self.agent.unsettled.extend(requests);
+        let new = lag.exact(self.now);
+        if old.abs_diff(new) <= NEGLIGIBLE {
+            return dependents;
         }
+        let waiters = object.waiters.clone();
+        // A borrower passes on only cuts, as a rise could go round between two of them for ever.
+        if new < old || object.task.is_some() {
+            self.tell_borrowers_lag(id, &waiters);
+        }
+        for waiter in waiters {
+            match waiter {
+                Waiter::Request(key) if new < old => self.agent.unsettled.push_back(Timed::Request(key)),
+                Waiter::Request(key) => self.wait_from_behind(key, new),
+                Waiter::Task(task) if new > old => {
+                    let results = self.owned.get(&task).map(|owned| owned.spec.call.results());
+                    dependents.extend(results.into_iter().flatten().map(|id| (id, new)));
+                }
+                _ => {}
+            }
+        }
+        dependents
     }
 
     pub(super) fn tell_borrowers_lag(&mut self, id: ObjectId, waiters: &[Waiter]) {

@@ -105,12 +105,13 @@ impl Lag {
         self.at(now).saturating_sub(self.excess)
     }
 
-    pub fn limit(&mut self, most: Duration, now: Duration) {
-        (self.before, self.since) = (self.at(now).min(most), now);
+    pub fn set(&mut self, lag: Duration, now: Duration) {
+        (self.before, self.since) = (lag, now);
     }
 
-    pub fn limit_exact(&mut self, most: Duration, now: Duration) {
-        self.excess = self.excess.max(self.at(now).saturating_sub(most));
+    pub fn set_exact(&mut self, lag: Duration, now: Duration) {
+        self.set(self.at(now).max(lag), now);
+        self.excess = self.before - lag;
     }
 
     pub fn set_pace(&mut self, pace: Pace, now: Duration) {
@@ -135,8 +136,7 @@ impl Lag {
         let ours = last.map_or(self.exact(now), |last| {
             last.ours.saturating_add(theirs).saturating_sub(last.theirs.unwrap_or(theirs))
         });
-        (self.before, self.since) = (self.at(now).max(ours), now);
-        self.excess = self.before - ours;
+        self.set_exact(ours, now);
         self.anchor = Some(Anchor { source, ours, theirs: Some(theirs) });
     }
 
@@ -148,7 +148,7 @@ impl Lag {
     /// The source will not confirm what has been added since its last word. Only a pause is sure to have lasted.
     pub fn lose_source(&mut self, now: Duration) {
         if let Some(last) = self.anchor.take().filter(|_| self.pace != Pace::Paused) {
-            self.limit_exact(last.ours, now);
+            self.set_exact(last.ours, now);
         }
     }
 }

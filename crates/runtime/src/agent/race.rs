@@ -29,7 +29,9 @@ impl<H: Host> Runtime<H> {
         RequestDebug(((state.is_some() || waiting.marking) && blocks).then(|| {
             let lag = state.map_or(Duration::ZERO, |state| state.lag.at(self.now));
             let began = self.now.saturating_sub(lag);
-            let ordered_until = waiting.timeout.map(|timeout| began.saturating_add(timeout));
+            // The lag may be another thread's, which must not use up this one's timeout.
+            let is_alone = self.attempts.get(&waiting.by).is_none_or(|attempt| attempt.waits <= 1);
+            let ordered_until = waiting.timeout.filter(|_| is_alone).map(|it| began.saturating_add(it));
             Box::new(RequestRecord {
                 ordered_from: Some(began),
                 ordered_until,
@@ -48,6 +50,19 @@ impl<H: Host> Runtime<H> {
         for id in &request.objects {
             self.objects.entry(*id).and_modify(|object| _ = object.debug.watch_mut());
         }
+        self.wait_from_behind(key, self.greatest_lag(&request.objects));
+    }
+
+    /// One who waits for a late result may turn out to be as late. `catch_up` settles that.
+    pub(super) fn wait_from_behind(&mut self, key: u64, lag: Duration) {
+        if let Some(request) = self.requests.get(&key).filter(|request| request.debug.keeps_order()) {
+            self.set_clock(request.by, Duration::ZERO, self.now.saturating_sub(lag));
+        }
+    }
+
+    fn greatest_lag(&self, objects: &[ObjectId]) -> Duration {
+        let pending = objects.iter().filter(|id| self.is_pending(**id));
+        pending.map(|id| self.exact_lag(*id)).max().unwrap_or_default()
     }
 
     /// An attach may find the attempt in the middle of a wait.
@@ -63,15 +78,16 @@ impl<H: Host> Runtime<H> {
 
     /// A launch after a pause is late by as much, even if the session has detached since.
     pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
-        let Some(lag) = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| state.lag)
-        else {
-            return;
-        };
-        for id in self.owned[&task].spec.call.results() {
-            let lag = Lag::starting_from(lag.at(self.now));
+        let state = self.attempt_state(launcher).filter(|state| state.ordered);
+        let inherited = state.map(|state| state.lag.at(self.now));
+        let call = &self.owned[&task].spec.call;
+        let mut lag = Lag::starting_from(inherited.unwrap_or_default());
+        // Until it is sent, it may be as late as an argument.
+        lag.set(lag.inherited.max(self.greatest_lag(&call.deps)), self.now);
+        for id in call.results().filter(|_| inherited.is_some() || !lag.at(self.now).is_zero()) {
             self.objects.entry(id).and_modify(|object| {
                 let watch = object.debug.watch_mut();
-                (watch.lag, watch.launcher) = (lag, Some(launcher));
+                (watch.lag, watch.launcher) = (lag, inherited.map(|_| launcher));
             });
         }
     }
@@ -83,18 +99,31 @@ impl<H: Host> Runtime<H> {
     }
 
     /// A failure has no time of its own, as it may be a cancellation that the pause delayed.
-    fn timed_result(&self, id: ObjectId) -> Option<(Duration, &Watch)> {
+    pub(super) fn timed_result(&self, id: ObjectId) -> Option<(Duration, &Watch)> {
         let object = self.objects.get(&id).filter(|it| !matches!(it.outcome, Some(Outcome::Failed(..))))?;
         let watch = object.debug.watch.as_deref()?;
         Some((watch.resolved_at?, watch))
     }
 
-    /// When a result would have come with no debugger, by the clock of one who was `behind` on beginning to wait.
-    /// Only what that one launched is on the same clock. Any other result may have been behind by as much.
-    pub(super) fn arrival(&self, by: Option<Ticket>, behind: Duration, id: ObjectId) -> Option<Duration> {
-        let (resolved_at, watch) = self.timed_result(id)?;
-        let unknown = if watch.launcher == by { Duration::ZERO } else { behind };
-        Some(resolved_at.saturating_sub(watch.lag.exact(self.now)).saturating_sub(unknown))
+    /// The earliest and the latest that `needed` of these results would have come with no debugger, by the clock of
+    /// one who was `behind` on beginning to wait. What another launched may have been behind by as much.
+    pub(super) fn arrival(
+        &self,
+        results: impl Iterator<Item = ObjectId>,
+        needed: usize,
+        by: Option<Ticket>,
+        behind: Duration,
+    ) -> (Duration, Duration) {
+        let bounds = |id| {
+            let Some((resolved_at, watch)) = self.timed_result(id) else { return (Duration::ZERO, self.now) };
+            let latest = resolved_at.saturating_sub(watch.lag.exact(self.now));
+            (if watch.launcher == by { latest } else { latest.saturating_sub(behind) }, latest)
+        };
+        let (mut earliest, mut latest): (Vec<_>, Vec<_>) = results.map(bounds).unzip();
+        if needed == 0 || latest.len() < needed {
+            return (earliest.into_iter().take(needed).max().unwrap_or_default(), self.now);
+        }
+        (*earliest.select_nth_unstable(needed - 1).1, *latest.select_nth_unstable(needed - 1).1)
     }
 
     /// Whether a result is here only because the request's task was paused for longer than its timeout.
@@ -109,38 +138,38 @@ impl<H: Host> Runtime<H> {
         })
     }
 
-    /// With no debugger the task would have waited for these results, so it is now that much less late.
+    /// With no debugger the task would have waited until these results came, and no longer.
     pub(super) fn catch_up(&mut self, request: &Request) {
-        let Some(state) = request.debug.0.as_ref().filter(|_| request.debug.keeps_order()) else { return };
-        let (objects, needed) = match request.goal {
+        let Some(state) = &request.debug.0 else { return };
+        let Some(began) = state.ordered_from else { return };
+        let (objects, count) = match request.goal {
             // It ends at the first error.
             Goal::Values { next } => (&request.objects[..request.objects.len().min(next + 1)], usize::MAX),
             Goal::Ready { count, .. } => (&request.objects[..], count as usize),
         };
-        let came = objects.iter().filter(|id| !self.is_pending(**id) && !self.is_too_early(request, **id));
-        let mut arrivals: Vec<_> = came.map(|id| self.arrival(Some(request.by), state.behind, *id)).collect();
-        arrivals.sort_unstable();
-        arrivals.truncate(needed);
-        if let Some(&Some(last)) = arrivals.last() {
-            self.advance_to(request.by, last);
-        }
+        let came =
+            objects.iter().copied().filter(|id| !self.is_pending(*id) && !self.is_too_early(request, *id));
+        let (earliest, latest) = self.arrival(came, count.min(objects.len()), Some(request.by), state.behind);
+        self.set_clock(request.by, earliest.max(began), latest.max(began));
     }
 
     /// With no debugger the wait would have lasted until its timeout too.
     pub(crate) fn debugger_timed_out(&mut self, key: u64) {
         let request = self.requests.get(&key);
         if let Some((by, until)) = request.and_then(|it| Some((it.by, it.debug.0.as_ref()?.ordered_until?))) {
-            self.advance_to(by, until);
+            self.set_clock(by, until, self.now);
         }
     }
 
-    /// With no debugger it would be at least this late by the attempt's clock.
-    fn advance_to(&mut self, ticket: Ticket, time: Duration) {
-        let (now, most) = (self.now, self.now.saturating_sub(time));
-        if self.attempt_state(ticket).is_some_and(|state| state.lag.at(now) > most) {
+    /// With no debugger, the attempt would have got to where it is between these two times.
+    fn set_clock(&mut self, ticket: Ticket, earliest: Duration, latest: Duration) {
+        let now = self.now;
+        let Some(old) = self.attempt_state(ticket).map(|state| state.lag.at(now)) else { return };
+        let new = old.max(now.saturating_sub(latest)).min(now.saturating_sub(earliest));
+        if new != old {
             self.change_attempt(ticket, |state| {
-                state.unreported |= state.lag.at(now) - most > NEGLIGIBLE;
-                state.lag.limit(most, now);
+                state.unreported |= old.abs_diff(new) > NEGLIGIBLE;
+                state.lag.set(new, now);
             });
         }
     }
