@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -128,6 +129,15 @@ def test_attach_can_catch_a_task_of_live_traffic(editor, shared_cluster):
         editor.ask("continue", threadId=stop["threadId"])
         assert "result 780" in traffic.result().stdout
     editor.event("terminated")
+
+
+def test_a_match_that_ran_on_is_shown(editor, shared_cluster):
+    editor.start("attach", catch="tiny if number == 31")
+    editor.process.send_signal(signal.SIGSTOP)
+    run_script(TROUBLE, "crowd", cluster=shared_cluster)
+    editor.process.send_signal(signal.SIGCONT)
+    shown = editor.take(lambda it: "will not stop" in it.get("body", {}).get("output", ""))
+    assert shown["body"]["category"] == "important"
 
 
 def test_a_breakpoint_on_the_first_statement_stops(editor):

@@ -1,6 +1,7 @@
 """`hopstep debug` as a person meets it: on a terminal."""
 
 import re
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from subprocess import PIPE
@@ -168,6 +169,20 @@ def test_catch_takes_one_task_out_of_live_traffic(terminal, shared_cluster):
         traffic = pool.submit(run_script, TROUBLE, "crowd", cluster=shared_cluster)
         debugger.expect("Caught tiny")
         assert "\n23\r" in debugger.run("number")
+        debugger.run("resume")
+        assert "result 780" in traffic.result().stdout
+
+
+def test_a_match_that_ran_on_is_shown_and_the_next_is_caught(terminal, shared_cluster):
+    debugger = terminal()
+    debugger.run("catch tiny if number == 23")
+    debugger.kill(signal.SIGSTOP)
+    run_script(TROUBLE, "crowd", cluster=shared_cluster)
+    debugger.kill(signal.SIGCONT)
+    debugger.expect("matched catch 1, but will not stop")
+    with ThreadPoolExecutor() as pool:
+        traffic = pool.submit(run_script, TROUBLE, "crowd", cluster=shared_cluster)
+        debugger.expect("Caught tiny")
         debugger.run("resume")
         assert "result 780" in traffic.result().stdout
 

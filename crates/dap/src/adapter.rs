@@ -286,7 +286,10 @@ impl Adapter {
 
     fn notice(&mut self, event: &Event) {
         let category = match event.kind {
-            EventKind::MachineLost | EventKind::PauseLimit | EventKind::Released => "important",
+            EventKind::MachineLost
+            | EventKind::BreakpointsDropped
+            | EventKind::PauseLimit
+            | EventKind::Released => "important",
             _ => "console",
         };
         self.editor.output(category, &format!("{}\n", event.detail));
