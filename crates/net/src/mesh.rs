@@ -32,6 +32,9 @@ const BACKBONE_DIALS_PER_TICK: usize = 2;
 const TRICKLE_BYTES: usize = 64 << 10;
 /// A relay through which no echo returns for this long is replaced.
 const CHANGE_RELAY_AFTER: Duration = Duration::from_millis(700);
+/// Detours open links no faster than this, after a burst. Or slow connections would cause ever more of them.
+const DETOUR_DIAL_EVERY: Duration = Duration::from_millis(125);
+const DETOUR_DIAL_BURST: u32 = 32;
 /// A detour that carries nothing for this long is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 
@@ -72,6 +75,8 @@ pub(crate) struct Mesh {
     /// The bytes that have gone towards each node by the backbone, and since when they are counted.
     trickled: FxHashMap<PeerId, usize>,
     trickled_since: Duration,
+    /// When the dials that detours have made are all paid for.
+    detour_dials_until: Duration,
 }
 
 impl Path {
@@ -118,6 +123,7 @@ impl Mesh {
             rebuild_at: None,
             trickled: FxHashMap::default(),
             trickled_since: Duration::ZERO,
+            detour_dials_until: Duration::ZERO,
         }
     }
 
@@ -158,7 +164,12 @@ impl Mesh {
             }
         }
         let gone = hop == node && path.is_gone(links.now);
-        if let Some(link) = self.link_to(hop, links, members) {
+        let link = if packet.detoured {
+            self.link_for_detour(hop, links, members)
+        } else {
+            self.link_to(hop, links, members)
+        };
+        if let Some(link) = link {
             links.send(link, &Frame::Packet(packet), body);
         }
         !gone
@@ -182,6 +193,15 @@ impl Mesh {
         path.links.push((link, self.me < node));
         self.far_ends.insert(link, node);
         Some(link)
+    }
+
+    fn link_for_detour(&mut self, node: PeerId, links: &mut Links, members: &Members) -> Option<LinkId> {
+        let best = self.paths.get(&node).and_then(|path| path.best(links));
+        let until = self.detour_dials_until.max(links.now) + DETOUR_DIAL_EVERY;
+        if best.is_some() || until - links.now > DETOUR_DIAL_BURST * DETOUR_DIAL_EVERY {
+            return best;
+        }
+        self.link_to(node, links, members).inspect(|_| self.detour_dials_until = until)
     }
 
     pub fn on_accepted(&mut self, link: LinkId, node: PeerId) {
@@ -324,7 +344,7 @@ impl Mesh {
         detour = detour.filter(|it| members.address(it.relay).is_some());
         if let Some(detour) = detour.as_mut().filter(|_| must_echo) {
             detour.echoed = now;
-            if let Some(link) = self.link_to(detour.relay, links, members) {
+            if let Some(link) = self.link_for_detour(detour.relay, links, members) {
                 links.send(link, &self.probe(node, Signal::Echo), &[]);
             }
             if let Some(link) = self.link_to(node, links, members) {

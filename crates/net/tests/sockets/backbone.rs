@@ -6,7 +6,7 @@ use hopstep_net::Event;
 use hopstep_protocol::{Member, PeerId};
 use tokio::time::{sleep, timeout};
 
-use crate::proxy::Flow;
+use crate::proxy::{Flow, Proxy};
 use crate::world::{PATIENCE, Peer, World, exchange, introduce};
 
 /// A gateway and its mate, its contact in another group and that one's mate, and a guest of the gateway.
@@ -100,6 +100,27 @@ async fn a_frozen_contact_is_passed_on_links_that_are_already_open() {
         }
     }
     assert_eq!(guest.next(Duration::from_secs(5), |it| matches!(it, Event::Suspected(_))).await, None);
+}
+
+#[tokio::test]
+async fn slow_connections_set_off_no_storm_of_dials() {
+    let (world, mut nodes) = World::behind_proxies([1, 2].map(PeerId::node)).await;
+    let cold = Proxy::to(String::new()).await;
+    cold.set(Flow::Cold);
+    let unreached = |n: u64| Member {
+        name: format!("unreached {n}"),
+        peer: PeerId::node(n),
+        address: cold.address.clone(),
+        ..world.members[0].clone()
+    };
+    introduce(&nodes, &(3..800).map(unreached).collect::<Vec<_>>()).await;
+    let [sender, relay] = &mut nodes[..] else { unreachable!() };
+    exchange(sender, relay, 0..1).await;
+    (3..53).for_each(|n| sender.send(PeerId::node(n), 0..1));
+    sleep(Duration::from_secs(5)).await;
+    // For its own 50 peers, for the backbone, and for detours: 32 at once and 8 a second.
+    let links = sender.ask(|net| net.counters().links).await;
+    assert!((50..=50 + 56 + 32 + 8 * 6).contains(&links), "{links}");
 }
 
 #[tokio::test]
