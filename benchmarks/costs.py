@@ -1,21 +1,34 @@
 """Costs from paired rounds, with their intervals and verdicts."""
 
+import functools
 import math
 import random
 import statistics
 
 LOAD = 0.7
 PROMISE = 0.03
-RESAMPLES = 10_000
+DRAWS = 200_000
+
+
+@functools.cache
+def _t_quantile(freedom: int) -> float:
+    """The 97.5th percentile of Student's t, which the standard library lacks, to about 1%."""
+    rng = random.Random(0)
+    draws = (
+        rng.gauss() / math.sqrt(rng.gammavariate(freedom / 2, 2 / freedom)) for _ in range(DRAWS)
+    )
+    return statistics.quantiles(map(abs, draws), n=20)[-1]
 
 
 def cost(worse: list[float], better: list[float]) -> dict[str, float]:
-    """By how much `worse` exceeds `better` round by round, with a 95% bootstrap interval."""
+    """By how much `worse` exceeds `better` round by round, with a 95% interval.
+
+    It is Student's. A bootstrap of seven rounds holds the truth only 88% of the time.
+    """
     logs = [math.log(a / b) for a, b in zip(worse, better, strict=True)]
-    rng = random.Random(0)
-    means = [statistics.fmean(rng.choices(logs, k=len(logs))) for _ in range(RESAMPLES)]
-    low, *_, high = statistics.quantiles(means, n=40)
-    ends = {"mean": statistics.fmean(logs), "low": low, "high": high}
+    mean = statistics.fmean(logs)
+    margin = _t_quantile(len(logs) - 1) * statistics.stdev(logs) / math.sqrt(len(logs))
+    ends = {"mean": mean, "low": mean - margin, "high": mean + margin}
     return {name: math.expm1(value) for name, value in ends.items()}
 
 

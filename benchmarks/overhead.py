@@ -40,7 +40,7 @@ CLIENT = Path(__file__).with_name("overhead_client.py")
 NODES = 4
 CORES_PER_GENERATOR = 4
 LEAST_ROUNDS = 16
-"""With fewer, a bootstrap interval is too narrow."""
+"""With fewer, one stall decides the result."""
 WARM_UP_S = 0.3
 RAMP = 0.2
 """Before each slice, the load runs for this share of its length, unmeasured."""
@@ -158,7 +158,7 @@ def row(measure: str, rounds: list[Figures]) -> list[object]:
     both = [math.sqrt(a * b) for a, b in zip(badness["plain"], badness["control"], strict=True)]
     control = cost(badness["control"], badness["plain"])
     costs = [cost(badness[name], both) for name in ("debugger", "after")]
-    worse = max(costs, key=lambda ends: ends["high"])
+    worse = {end: max(ends[end] for ends in costs) for end in ("low", "high")}
     without = f"{statistics.median(both) ** sign:,.1f}"
     return [measure, without, *map(interval, [*costs, control]), verdict(worse, control)]
 

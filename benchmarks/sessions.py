@@ -87,9 +87,10 @@ def compare(commands: Series, rounds: int, options: list[object]) -> Any:
     saturation = row("saturation, tasks/s", closed, lambda run: run["tasks_per_s"], -1)
     rate = round(LOAD * statistics.median(saturation["runs"]["without"]))
     opened = alternate(commands, rounds, [*options, "--rate", rate])
-    rows = [
-        saturation,
-        row("saturation, cores in task code", closed, cores_in_task_code, -1),
+    rows = [saturation]
+    if closed["without"][0]["plan"]["size"] != "none":
+        rows.append(row("saturation, cores in task code", closed, cores_in_task_code, -1))
+    rows += [
         row("p99 at 70%, ms", opened, lambda run: run["job"]["p99_ms"], 1),
         row("p50 at 70%, ms", opened, lambda run: run["job"]["p50_ms"], 1),
         row("cores used at 70%", opened, lambda run: run["cores_used"], 1),
@@ -102,12 +103,14 @@ def render(sizes: dict[str, Any]) -> str:
     times: list[list[object]] = []
     for size, result in sizes.items():
         for each in result["rows"]:
-            medians = (f"{statistics.median(each['runs'][it]):,.1f}" for it in ("without", "with"))
+            # The cost is the ratio of these two. That of two medians can be far from it.
+            means = (statistics.geometric_mean(each["runs"][it]) for it in ("without", "with"))
+            figures = (f"{mean:,.1f}" for mean in means)
             ends = each["with"], each.get("control")
             costs.append(
-                [size, each["measure"], *medians, *(interval(it) for it in ends), verdict(*ends)]
+                [size, each["measure"], *figures, *(interval(it) for it in ends), verdict(*ends)]
             )
-        times += [[size, name, *figures] for name, figures in result["steps"].items()]
+        times += [[size, name, *spread] for name, spread in result["steps"].items()]
     heads = ["tasks", "measure", "without", "with", "cost (95% interval)", "control", "within 3%"]
     tables = [table([*heads], *costs)]
     if times:
