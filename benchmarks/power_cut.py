@@ -57,7 +57,7 @@ def play(kind: str, home: Path, disks: dict[str, Disk]) -> dict[str, Any]:
     victims = NAMES if kind == "cut" else sorted(voters, key=lambda it: it != status["leader"])[:2]
     with subprocess.Popen(
         [*FLEET, "save", home / "acknowledged", str(SAVING_S + 1)], stdout=subprocess.DEVNULL
-    ):
+    ) as saving:
         time.sleep(SAVING_S)
         for name in victims:
             os.killpg(pids[name], signal.SIGSTOP)
@@ -67,6 +67,8 @@ def play(kind: str, home: Path, disks: dict[str, Disk]) -> dict[str, Any]:
         control.write_text("This must be lost, or the cut proves nothing.")
         for name in victims:
             disks[name].cut()
+    if saving.returncode:
+        raise SystemExit("No job was saved in this round, so it proves nothing.")
     # The others go too, so that the results must come from their disks.
     run(*HOPSTEP, "down", "--dir", home)
     for name in victims:

@@ -142,8 +142,13 @@ def under_load(nodes: list[Node], rate: float, args: argparse.Namespace) -> dict
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
         time.sleep(start + args.warmup + 1 - time.time())
         seen = observe(nodes, args.seconds)
+        is_late = time.time() > start + args.warmup + options["duration"]
         report = json.loads(bench.communicate()[0])
-    return seen | {key: report[key] for key in ("correct", "problems", "job", "commands")}
+    if is_late:
+        raise SystemExit("The load ended before every node was read: give more --seconds.")
+    if not report["correct"]:
+        raise SystemExit(f"The load went wrong: {report['problems']}")
+    return seen | {key: report[key] for key in ("job", "commands")}
 
 
 def main() -> None:

@@ -39,7 +39,7 @@ def cluster(python: str, nodes: int) -> Iterator[Path]:
 
 
 def run_case(python: str, case: str, file: Path, args: argparse.Namespace) -> dict[str, float]:
-    """The case's figures. One that fails or runs out of time gives those that it reached."""
+    """The case's figures. One that fails gives none, as its last may be of a wrong answer."""
     command = [python, str(CASES), case, "--seed", str(args.seed), "--scale", str(args.scale)]
     environment = os.environ | {"HOPSTEP_CLUSTER": str(file)}
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as client:
@@ -49,7 +49,7 @@ def run_case(python: str, case: str, file: Path, args: argparse.Namespace) -> di
             client.kill()
             output, _ = client.communicate()
     figures = dict(json.loads(line) for line in output.splitlines())
-    return figures if client.returncode == 0 else figures | {f"{case}: FAILED": 1}
+    return figures if client.returncode == 0 else {f"{case}: FAILED": 1}
 
 
 def show(results: Results, builds: list[str]) -> None:
@@ -87,6 +87,8 @@ def main() -> int:
                 for measure, figure in run_case(python, case, file, args).items():
                     print(f"{python}: {measure}: {figure:.4g}", file=sys.stderr)
                     results.setdefault(measure, {}).setdefault(python, []).append(figure)
+    if args.scale != 1:
+        print(f"Every count and size is {args.scale:g} times what its label says.")
     show(results, builds)
     if args.json:
         args.json.write_text(json.dumps(results, indent=1))
