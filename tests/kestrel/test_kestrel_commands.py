@@ -103,7 +103,7 @@ def test_shards_start_together_and_merge(shared_cluster, tmp_path):
         (["--fault", "kill@1", "--cluster", "elsewhere.json"], "only a local cluster"),
         (["--shard", "0/2", "--rate", 5], "need --cluster"),
         (["--cluster", "missing.json"], "missing.json"),
-        (["--merge", __file__], "cannot merge"),
+        (["--merge", __file__], f"cannot merge {__file__}"),
     ],
 )
 def test_bad_options_get_one_clear_error(options, message):

@@ -161,13 +161,22 @@ def _measure(args: argparse.Namespace) -> report.Report:
     return {"steps_per_ms": steps_per_ms} | report.summarise(asdict(plan), [stage.shard], tally)
 
 
+def _read_report(file: Path) -> report.Report:
+    try:
+        shard = report.merge([json.loads(file.read_bytes())])
+        text.render(shard)
+    except (OSError, ValueError) as error:
+        raise UsageError(f"cannot merge {file}: {error}") from error
+    except (KeyError, TypeError, AttributeError) as error:
+        raise UsageError(f"cannot merge {file}: it is not from `hopstep bench --json`") from error
+    return shard
+
+
 def _merge(files: list[Path]) -> report.Report:
     try:
-        return report.merge([json.loads(file.read_text(encoding="utf-8")) for file in files])
-    except (OSError, ValueError) as error:
+        return report.merge(list(map(_read_report, files)))
+    except ValueError as error:
         raise UsageError(f"cannot merge: {error}") from error
-    except (KeyError, TypeError, AttributeError) as error:
-        raise UsageError("cannot merge: a file is not from `hopstep bench --json`") from error
 
 
 def main(args: argparse.Namespace) -> int:
