@@ -1,6 +1,8 @@
 //! Carries packets between nodes: on a link that opens on demand, or through a third node while that is cut.
 //! In a large cluster the backbone carries them until that link is open, and a guest's trickle opens none.
 
+mod detours;
+
 use std::io;
 use std::time::Duration;
 
@@ -11,11 +13,10 @@ use rustc_hash::FxHashMap;
 use crate::backbone::Backbone;
 use crate::credential::Credential;
 use crate::error::Error;
-use crate::frame::{Frame, Packet, Place, Signal};
+use crate::frame::{Frame, Packet};
 use crate::handshake::Hello;
 use crate::link::{Link, LinkId, Links};
 use crate::members::Members;
-use crate::peers::PROBE_EVERY;
 
 /// A link whose frames have no receipt for this long is routed around.
 const STALLED_AFTER: Duration = Duration::from_millis(600);
@@ -30,11 +31,6 @@ const REBUILD_AFTER: Duration = Duration::from_secs(3);
 const BACKBONE_DIALS_PER_TICK: usize = 2;
 /// Guests get a link of their own to a node once they send it this much within `FORGET_AFTER`.
 const TRICKLE_BYTES: usize = 64 << 10;
-/// A relay through which no echo returns for this long is replaced.
-const CHANGE_RELAY_AFTER: Duration = Duration::from_millis(700);
-/// Detours open links no faster than this, after a burst. Or slow connections would cause ever more of them.
-const DETOUR_DIAL_EVERY: Duration = Duration::from_millis(125);
-const DETOUR_DIAL_BURST: u32 = 32;
 /// A detour that carries nothing for this long is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 
@@ -195,15 +191,6 @@ impl Mesh {
         Some(link)
     }
 
-    fn link_for_detour(&mut self, node: PeerId, links: &mut Links, members: &Members) -> Option<LinkId> {
-        let best = self.paths.get(&node).and_then(|path| path.best(links));
-        let until = self.detour_dials_until.max(links.now) + DETOUR_DIAL_EVERY;
-        if best.is_some() || until - links.now > DETOUR_DIAL_BURST * DETOUR_DIAL_EVERY {
-            return best;
-        }
-        self.link_to(node, links, members).inspect(|_| self.detour_dials_until = until)
-    }
-
     pub fn on_accepted(&mut self, link: LinkId, node: PeerId) {
         let path = self.paths.entry(node).or_default();
         path.links.push((link, node < self.me));
@@ -238,34 +225,6 @@ impl Mesh {
         let node = self.far_ends.remove(&link)?;
         self.paths.get_mut(&node)?.links.retain(|(id, _)| *id != link);
         Some(node)
-    }
-
-    /// `node` cannot reach us directly, so our own packets had better take the same way back.
-    pub fn on_echo(&mut self, node: PeerId, link: LinkId, links: &mut Links) {
-        let Some(relay) = self.far_end(link).filter(|relay| *relay != node) else { return };
-        links.send(link, &self.probe(node, Signal::EchoReply), &[]);
-        let now = links.now;
-        let path = self.paths.entry(node).or_default();
-        path.detour.get_or_insert(Detour { relay, began: now, trusted: now, echoed: now });
-        if let Some(direct) = path.best(links) {
-            links.ping(direct);
-        }
-    }
-
-    pub fn on_echo_reply(&mut self, node: PeerId, link: LinkId, now: Duration) {
-        let relay = self.far_end(link);
-        if let Some(detour) = self.paths.get_mut(&node).and_then(|path| path.detour.as_mut())
-            && relay == Some(detour.relay)
-        {
-            detour.trusted = now;
-        }
-    }
-
-    fn probe(&self, node: PeerId, signal: Signal) -> Frame {
-        Frame::Packet(Packet {
-            detoured: true,
-            ..Packet::new(Place::node(self.me), Place::node(node), signal)
-        })
     }
 
     pub fn on_tick(&mut self, links: &mut Links, members: &Members) {
@@ -317,66 +276,5 @@ impl Mesh {
         for node in missing.into_iter().sample(&mut rand::rng(), BACKBONE_DIALS_PER_TICK) {
             self.link_to(node, links, members).inspect(|id| links.ping(*id));
         }
-    }
-
-    /// Begins, checks or ends the detour of a path that is in trouble.
-    fn mend(&mut self, node: PeerId, links: &mut Links, members: &Members) {
-        let now = links.now;
-        let Some(path) = self.paths.get_mut(&node) else { return };
-        let direct = path.best(links).filter(|id| is_sound(links, *id)).and_then(|id| links.get(id));
-        if path.detour.take_if(|detour| direct.is_some_and(|link| link.answered > detour.began)).is_some() {
-            return tracing::debug!("the link to {node} works again");
-        }
-        if !path.is_wanted(now) {
-            return;
-        }
-        let mut detour = path.detour.take();
-        let mut must_echo = detour.as_ref().is_none_or(|it| now - it.echoed >= PROBE_EVERY);
-        if detour.as_ref().is_none_or(|it| now - it.trusted >= CHANGE_RELAY_AFTER)
-            && let Some(relay) = self.choose_relay(node, detour.as_ref().map(|it| it.relay), links, members)
-        {
-            tracing::debug!("reaching {node} through {relay}");
-            self.detours += u64::from(detour.is_none());
-            detour =
-                Some(Detour { relay, began: detour.map_or(now, |it| it.began), trusted: now, echoed: now });
-            must_echo = true;
-        }
-        detour = detour.filter(|it| members.address(it.relay).is_some());
-        if let Some(detour) = detour.as_mut().filter(|_| must_echo) {
-            detour.echoed = now;
-            if let Some(link) = self.link_for_detour(detour.relay, links, members) {
-                links.send(link, &self.probe(node, Signal::Echo), &[]);
-            }
-            if let Some(link) = self.link_to(node, links, members) {
-                links.ping(link);
-            }
-        }
-        self.paths.entry(node).or_default().detour = detour;
-    }
-
-    /// A way that is warm to its end comes first, as a new connection can take seconds, and then a warm link.
-    /// After a failure any node may be next, so the one that works is found.
-    fn choose_relay(
-        &self,
-        node: PeerId,
-        failed: Option<PeerId>,
-        links: &Links,
-        members: &Members,
-    ) -> Option<PeerId> {
-        let rng = &mut rand::rng();
-        let eligible = |it: &PeerId| {
-            *it != node && *it != self.me && Some(*it) != failed && members.address(*it).is_some()
-        };
-        let sound = self.far_ends.iter().filter(|(link, _)| is_sound(links, **link)).map(|(_, far)| *far);
-        let between = self.backbone.between(self.me, node);
-        let warm_to_the_end = sound.clone().filter(|it| between.contains(it)).filter(eligible).choose(rng);
-        let warm = sound.filter(eligible).choose(rng);
-        let is_taken = |chance| failed.is_none() || rand::random_bool(chance);
-        let any = members.iter().map(|member| member.peer);
-        warm_to_the_end.filter(|_| is_taken(0.5)).or(warm.filter(|_| is_taken(0.75))).or_else(|| {
-            any.filter(eligible)
-                .filter(|it| !self.paths.get(it).is_some_and(|path| path.is_cut(links)))
-                .choose(rng)
-        })
     }
 }
