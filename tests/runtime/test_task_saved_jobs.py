@@ -1,5 +1,6 @@
 """`submit` and `job`."""
 
+import time
 import uuid
 
 import pytest
@@ -34,6 +35,36 @@ def test_result_times_out_and_the_job_runs_on(cluster, tmp_path):
         job.result(timeout=0.05)
     (tmp_path / "go").touch()
     assert job.result() == "late"
+
+
+def poll(job):
+    # Longer than a dropped ref takes to be released.
+    time.sleep(0.2)
+    try:
+        return job.result(timeout=0)
+    except GetTimeoutError:
+        return None
+
+
+@pytest.mark.parametrize(
+    "handle", [lambda job: job, lambda job: hopstep.job(job.id)], ids=["kept", "new"]
+)
+@pytest.mark.parametrize("is_running", [True, False], ids=["running", "finished"])
+def test_polling_finds_a_result(cluster, tmp_path, handle, is_running):
+    job = hopstep.submit(gated, tmp_path / "go", "done")
+    if is_running:
+        assert poll(handle(job)) is None
+    (tmp_path / "go").touch()
+    if not is_running:
+        hopstep.get(hopstep.remote(lambda: job.result()).remote())
+    assert eventually(lambda: poll(handle(job))) == "done"
+    assert poll(handle(job)) == "done"
+
+
+def test_polling_finds_that_a_job_is_unknown(cluster):
+    job = hopstep.job("4000000000000001-2")
+    with pytest.raises(ObjectLostError):
+        eventually(lambda: poll(job))
 
 
 def test_unknown_jobs_and_bad_ids(cluster):

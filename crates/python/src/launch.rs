@@ -1,11 +1,13 @@
 //! Making calls: `.remote()`, and saved jobs.
 
+use std::hash::{Hash, Hasher};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES};
 use hopstep_protocol::worker::{AskRoom, FromWorker, Launch, Reply};
 use hopstep_protocol::{Call, JobId, Options, TaskId};
+use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -168,27 +170,60 @@ impl Invocation<'_, '_> {
 
 /// A saved job.
 #[pyclass(frozen, eq, hash, module = "hopstep")]
-#[derive(PartialEq, Eq, Hash)]
-pub struct Job(JobId);
+pub struct Job {
+    id: JobId,
+    /// The ref of a `result` that timed out. Its fetch goes on, for the next call to find, however late that is.
+    fetching: Mutex<Option<Py<ObjectRef>>>,
+}
+
+impl Job {
+    fn new(id: JobId) -> Self {
+        Self { id, fetching: Mutex::default() }
+    }
+
+    /// Gives the old ref, so that it is dropped outside the lock.
+    fn keep(&self, fetching: Option<Py<ObjectRef>>) -> Option<Py<ObjectRef>> {
+        std::mem::replace(&mut self.fetching.lock(), fetching)
+    }
+}
+
+impl PartialEq for Job {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Hash for Job {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.id.hash(state);
+    }
+}
 
 #[pymethods]
 impl Job {
     #[getter]
     fn id(&self) -> String {
-        self.0.to_string()
+        self.id.to_string()
     }
 
     /// Waits for the job's result, which is saved before it is returned.
     #[pyo3(signature = (timeout=None))]
     fn result<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
         let link = Caller::here(py)?.link;
-        link.note(FromWorker::OpenJob(self.0));
-        let result = Bound::new(py, ObjectRef::granted(&link, self.0.result()))?;
-        waits::get(&result, timeout)
+        link.note(FromWorker::OpenJob(self.id));
+        let result = Bound::new(py, ObjectRef::granted(&link, self.id.result()))?;
+        waits::get(&result, timeout).inspect_err(|error| {
+            if error.is_instance_of::<errors::GetTimeoutError>(py) {
+                self.keep(Some(result.clone().unbind()));
+            } else if error.is_instance_of::<errors::ObjectLostError>(py) {
+                // Its key may be submitted again.
+                self.keep(None);
+            }
+        })
     }
 
     fn __repr__(&self) -> String {
-        format!("Job({})", self.0)
+        format!("Job({})", self.id)
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
@@ -203,7 +238,7 @@ pub fn job(job_id: &str) -> PyResult<Job> {
     if id.client().is_some() {
         return Err(PyValueError::new_err(format!("job {id} is not a saved job: only submit() makes those")));
     }
-    Ok(Job(id))
+    Ok(Job::new(id))
 }
 
 /// Runs `function(*args, **kwargs)` as a saved job, and returns once it is saved. The same key gives the same job.
@@ -226,7 +261,7 @@ pub fn submit<'py>(
     let invocation = Invocation { function: function.bind(py), options: &options, args, kwargs };
     let submit = |launch| caller.ask(py, request, FromWorker::Submit { request, launch }, Slot::Kept);
     match invocation.with_launch(&caller, id.0, submit)? {
-        Reply::Saved(Ok(())) => Ok(Job(id)),
+        Reply::Saved(Ok(())) => Ok(Job::new(id)),
         Reply::Saved(Err(why)) => Err(errors::RefusedError::new_err(why)),
         other => Err(errors::unexpected(&other)),
     }

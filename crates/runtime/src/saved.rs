@@ -19,6 +19,8 @@ use crate::{Host, Runtime};
 const ASK_AGAIN: Duration = Duration::from_millis(50);
 /// The wait before offering a result again to a store that had no room for it.
 const STORE_AGAIN: Duration = Duration::from_secs(1);
+/// How long a result that nobody waits for any more is kept for the next poll.
+const KEPT_FOR_POLLS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Saved {
@@ -169,6 +171,9 @@ impl<H: Host> Runtime<H> {
             return;
         }
         self.saved.opened.remove(&job);
+        if matches!(status, JobStatus::Done(_)) {
+            self.keep_for_polls(job.result());
+        }
         let outcome = match status {
             _ if !self.is_pending(job.result()) => return,
             JobStatus::Running { owner } if owner != from && self.peers.live.contains_key(&owner) => {
@@ -191,6 +196,15 @@ impl<H: Host> Runtime<H> {
             }
         };
         self.resolve(job.result(), outcome);
+    }
+
+    /// A poll has given up before any answer can come, so only a later one can find it.
+    fn keep_for_polls(&mut self, id: ObjectId) {
+        let object = self.object_or_new(id, self.me);
+        let is_unawaited = object.outcome.is_none() && object.waiters.is_empty();
+        if is_unawaited && self.timers.set(Alarm::Linger(id), self.now + KEPT_FOR_POLLS) {
+            self.hold(id);
+        }
     }
 
     pub(crate) fn jobs_lost_peer(&mut self, peer: PeerId) {
