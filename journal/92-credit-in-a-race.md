@@ -1,0 +1,67 @@
+# What a race credits
+
+## The problem
+
+[A race](03-holds.md#races-in-wait) is ordered by finishing time less *lag*. The waiter's node made up the lag by summing the pace
+that it had last been told. The [fault run](55-independent-check.md) found a slow task that won because its machine froze during its
+set-up, in 1 try of 8. With a function that is slow to load, the freeze can be aimed, and it then happened on the first try.
+
+The first guess was that this was about freezes. It is about a pace saying that timers must stop, which is not the same as time
+being lost. Reading the code with that in mind gave more cases. The first five have tests in `test_races.py`, which all failed on 0.2.0. The last two were found by reading, and have no test of their own.
+
+| what was credited | needs a fault |
+|---|---|
+| A freeze of the task's machine during set-up, a condition or slow tracing | yes |
+| The time that word of a resume spent on its way, as when the waiter's machine is frozen | yes |
+| All of a child's pause, to a parent that had to wait as long for another child anyway | **no** |
+| The same, with borrowed refs | **no** |
+| The same, with arguments | **no** |
+| The seconds until an eviction, if a machine died during set-up | yes |
+| The time that an `into` spent on its way to a silent machine | yes |
+
+Two things were charged: the time that word of a pause spent on its way and, with no fault, a wait for a result that an earlier pause had made late.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+|---|---|
+| Set-up earns nothing | A cold worker takes longer than a 50 ms task. It mends one row. |
+| A cap on what set-up earns | A slow import, or a session that is slow to send its breakpoints, is really the debugger's cost. |
+| No credit while the peer is quiet | Quiet is noticed after a second, and a frozen waiter notices nothing. |
+| Timestamps on holds | Needs clocks that agree, and misses the three rows with no fault. |
+| **Measure lag where the attempt runs, and send the figure with each change of pace** | Chosen. Only differences between one sender's figures are used. |
+
+The sum stands in between two words, and the last word comes before the value. The design is in dd3e6d4.
+While a node sets up or traces an attempt, it wakes every 50 ms, and a gap earns 100 ms at most. A pause earns all its time, through a freeze too: it would have lasted anyway.
+
+The second wrong guess was that a pending result can only delay a wait, so that its figure need be right only at the end. Correcting the reader of a
+late result as its wait closed left both tests of that failing: the rival had been declared the winner by then. Too much credit delays a wait, but too little
+decides it. So whoever waits for a late result is taken to be as late, until the result comes (283798d).
+
+**Timeouts keep the old sum.** Too much credit loses a race, but too little makes a `get` time out because of a pause. So a result has both
+figures, and each is used where its error is harmless.
+
+## A step of a session that has gone
+
+In seed 8113235 at afc5cd8, a `follow` lay in a frozen node's socket while its session left. The node woke, armed the result, and took 15 s to
+find that the session had gone. An armed result, or a step in the waiting task, let the wait through with nobody asked.
+
+Both shortcuts are removed, which leaves only [the search](07-a-step-goes-first.md). Its rounds can be as stale, so a wait that one finds asks the
+session, and gives way only to an answer that comes within a second. Checking the node's lease would not do, as a short freeze keeps it.
+The price is that such a step lands with the next round, from 50 ms to 1 s after it is stuck, and not at once.
+
+## Python 3.11: no exact figure helps
+
+A busy traced task's timeout runs at an eighth of its speed, so a loop that runs by the clock can outlast a timeout that it would have met. Crediting
+only what tracing really cost was not built, as it would not mend that. A loop that ran for half a second of CPU time made 4.7 to 12.3 times fewer
+passes when traced (five pairs, median 6.2, on a busy machine). So tracing did cost it five sixths of its time, just as it does a loop that counts.
+The two differ only in why they end, which no tracer can see. Of the two errors, a timeout that the debugger causes is the worse.
+
+## What is left
+
+- A cold worker's loading of the function counts as set-up, though a production worker might have been cold too.
+- A worker that is frozen alone, on a live node, looks like slow set-up.
+- A borrower knows only of the lag that a result gained after it asked for that.
+- An attempt has one clock, so with several threads its lag is that of the last wait to end.
