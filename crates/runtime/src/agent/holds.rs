@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{AgentMessage, Hold, Marker, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
-use crate::objects::Waiter;
+use crate::objects::{Object, Waiter};
 use crate::owner::OwnedState;
 use crate::requests::Request;
 use crate::room::Crowd;
@@ -180,6 +180,11 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<Duration>) {
+        // Only the peer that is to send a value speaks for it. An adoption may have given the ref another source.
+        let has_other_source = |object: &Object| object.task.is_none() && object.asked != Some(from);
+        if JobId::with_result(id).is_none() && self.objects.get(&id).is_some_and(has_other_source) {
+            return;
+        }
         lag.into_iter().for_each(|lag| self.hear_lenders_lag(from, id, lag));
         self.take_pace(from, id, pace);
         if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {

@@ -1,36 +1,52 @@
-//! A client that waits for a held task, whose node is then lost and cannot be evicted.
+//! A client that waits for a held result, whose source is lost or replaced.
 
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Command, Config, Debug, Hold, LaunchDebug, Notice, Pace, SessionRoute, Survivor,
 };
-use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::{Estate, Loan, Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Mint, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{Mint, ObjectId, Outcome, PeerId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
 use crate::host::SimHost;
+use crate::value::Value;
 
 fn hear(client: &mut Runtime<SimHost>, from: PeerId, message: Debug) {
     client.on_message(from, Message::Debug(Box::new(message)));
     client.settle();
 }
 
-/// Whether a `get` for a second times out while the retry, sent to the same node, says nothing.
-fn get_times_out(has_paused_descendant: bool) -> bool {
+fn a_client() -> Runtime<SimHost> {
     let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
     let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
     client.on_member(&the_node());
+    client
+}
+
+fn get(client: &mut Runtime<SimHost>, object: ObjectId) {
+    let (by, objects, timeout) = (Ticket::CLIENT, vec![object], Some(SECOND));
+    let waiting = Waiting { by, request: 1, objects, timeout, aside: false, marking: false };
+    client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
+    client.settle();
+}
+
+fn times_out(mut client: Runtime<SimHost>) -> bool {
+    client.set_time(2 * SECOND);
+    client.settle();
+    client.host.told.iter().any(|(_, told)| matches!(told, ToWorker::Reply { reply: Reply::TimedOut, .. }))
+}
+
+/// Whether a `get` for a second times out while the retry, sent to the same node, says nothing.
+fn get_times_out(has_paused_descendant: bool) -> bool {
+    let mut client = a_client();
     let (by, task) = (Ticket::CLIENT, Mint::new(CLIENT, WorkerId::CLIENT).task(1));
     let marking = Some(SessionRoute { session: SESSION, via: NODE });
     let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
-    let (objects, timeout) = (vec![task.result(0)], Some(SECOND));
-    let waiting = Waiting { by, request: 1, objects, timeout, aside: false, marking: false };
-    client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
-    client.settle();
+    get(&mut client, task.result(0));
     let hold = Hold { below: Pace::Paused, result: Pace::Paused };
     hear(&mut client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt: 1, hold, lag: Duration::ZERO }));
 
@@ -49,9 +65,7 @@ fn get_times_out(has_paused_descendant: bool) -> bool {
     let config = Config { version: 1, survivors, ..Config::default() };
     hear(&mut client, SESSION, Debug::Command(Command::Configure(config)));
     hear(&mut client, SESSION, Debug::Command(Command::Retry(task, 1)));
-    client.set_time(2 * SECOND);
-    client.settle();
-    client.host.told.iter().any(|(_, told)| matches!(told, ToWorker::Reply { reply: Reply::TimedOut, .. }))
+    times_out(client)
 }
 
 #[test]
@@ -62,4 +76,22 @@ fn a_paused_task_that_is_lost_holds_no_timer() {
 #[test]
 fn a_lost_task_above_a_paused_one_still_holds_them() {
     assert!(!get_times_out(true));
+}
+
+#[test]
+fn only_the_peer_that_is_to_send_a_value_can_end_its_hold() {
+    let (mut client, owner) = (a_client(), PeerId::node(2));
+    let task = Mint::new(CLIENT, WorkerId::CLIENT).task(1);
+    let launch = Launch { by: Ticket::CLIENT, call: call(task), debug: None };
+    client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
+    client.settle();
+    let object = Mint::new(owner, WorkerId(1)).task(1).result(0);
+    let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
+    let estate = Estate { loans: vec![Loan { object, owner }], ..Estate::default() };
+    client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
+    get(&mut client, object);
+    for (from, pace) in [(owner, Pace::Paused), (NODE, Pace::Normal)] {
+        hear(&mut client, from, Debug::Agent(AgentMessage::Pace { object, pace, lag: None }));
+    }
+    assert!(!times_out(client));
 }
