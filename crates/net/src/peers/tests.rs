@@ -210,6 +210,24 @@ fn a_guest_that_was_never_reached_is_given_up_only_after_the_grace_time_in_touch
 }
 
 #[test]
+fn a_peer_is_unanswering_from_when_data_has_waited_so_long_until_it_answers() {
+    let (mut pair, patience) = (Pair::new(0), Duration::from_secs(3));
+    pair.send(0, 3);
+    pair.transmit(0);
+    pair.tick(0, 2_900);
+    assert_eq!(pair.sides[0].peers.unanswering(patience), []);
+    pair.tick(0, 100);
+    assert_eq!(pair.sides[0].peers.unanswering(patience), [IDS[1]]);
+    for from in [0, 1] {
+        pair.transmit(from);
+        for (packet, body) in std::mem::take(&mut pair.sides[from].in_flight) {
+            pair.sides[1 - from].peers.on_packet(packet, body);
+        }
+    }
+    assert_eq!(pair.sides[0].peers.unanswering(patience), []);
+}
+
+#[test]
 fn a_resting_node_and_its_session_ping_once_a_minute() {
     let (node, guest) = (IDS[0], PeerId::guest(7));
     let (mut ours, mut session) = (Peers::new(node), Peers::new(guest));

@@ -8,6 +8,7 @@ mod attach;
 mod cancels;
 mod catches;
 mod errands;
+mod failures;
 mod fates;
 mod inspect;
 mod likeness;

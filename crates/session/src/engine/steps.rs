@@ -12,7 +12,7 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 use super::Engine;
 use super::errands::Expect;
 use crate::limits::{ACK_WITHIN, URGE_AFTER};
-use crate::{ArmedStep, CallId, Error, EventKind, Reply, Result, Stop, StopKey, Update};
+use crate::{ArmedStep, CallId, Error, Reply, Result, Stop, StopKey};
 
 /// An error names at most this many candidates.
 const CANDIDATES_NAMED: usize = 10;
@@ -25,17 +25,17 @@ pub(super) struct Step {
     pub urge_at: Duration,
     /// `None` for a `pause`.
     from: Option<(Arc<Stop>, Motion)>,
-    task: TaskId,
+    pub task: TaskId,
     /// Every peer that may have armed something.
     involved: BTreeSet<PeerId>,
     /// Peers whose `Left` overtook another peer's word that the step depends on them.
     left_early: BTreeSet<PeerId>,
     /// Channels that were lost while it was armed. Word that it depended on one may come later.
-    severed: Vec<[PeerId; 2]>,
+    pub severed: Vec<[PeerId; 2]>,
     followed: Option<u32>,
     dropped: u32,
     /// The `MachineLost` that it ends in once its permit has run out, at `urge_at`, unless it lands first.
-    doom: Option<Error>,
+    pub doom: Option<Error>,
 }
 
 /// A step that has found its pause.
@@ -84,7 +84,7 @@ impl Step {
         self.doom.as_ref().map(|_| self.urge_at)
     }
 
-    fn stop(&self) -> Option<&Stop> {
+    pub fn stop(&self) -> Option<&Stop> {
         self.from.as_ref().map(|(stop, _)| &**stop)
     }
 
@@ -161,11 +161,8 @@ impl Engine {
     /// A step can come to be stuck behind an ordered wait at any time, so this goes on until it ends.
     pub(super) fn urge_steps(&mut self) {
         let (now, mut due) = (self.now, Vec::new());
-        let ending = self.steps.iter_mut().filter(|(_, step)| step.urge_at <= now);
-        for (id, error) in ending.filter_map(|(id, step)| Some((*id, step.doom.take()?))).collect::<Vec<_>>()
-        {
-            self.fail_step(id, error);
-        }
+        let doomed = self.steps.iter().filter(|(_, step)| step.fails_at().is_some_and(|at| at <= now));
+        doomed.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.meet_doom(id));
         for (id, step) in self.steps.iter_mut().filter(|(_, step)| step.urge_at <= now) {
             step.urge_at = now + (now - step.began).min(URGE_AFTER.1);
             due.push((*id, step.followed.is_some(), step.depends.clone()));
@@ -281,87 +278,7 @@ impl Engine {
         Some(Landing { step: id, ambiguity })
     }
 
-    pub(super) fn fail_step(&mut self, id: StepId, error: Error) {
-        let Some(step) = self.steps.get_mut(&id) else { return };
-        if step.doom.is_some() && !matches!(error, Error::Cancelled) {
-            return;
-        }
-        let origin = step.stop().map(|stop| (stop.key, stop.at().peer));
-        if let (Error::MachineLost(_), Some((key, peer))) = (&error, origin)
-            && let Some(runs_out) = self.permits.withdraw(key, id, self.now)
-        {
-            (step.doom, step.urge_at) = (Some(error), runs_out);
-            // If it wakes in time, the step may as well land. If it never slept, the thread may as well stay.
-            if !self.peers.is_lost(peer) {
-                self.command(peer, Command::Disarm(id));
-            }
-            return;
-        }
-        self.disarm(id, None);
-        self.report_failure(id, origin.map(|(key, _)| key), error);
-        origin.into_iter().for_each(|(key, _)| self.revive(key));
-    }
-
-    pub(super) fn report_failure(&mut self, step: StepId, from: Option<StopKey>, error: Error) {
-        let usable = from.is_some_and(|key| self.stops.usable(key).is_ok());
-        self.update(Update::StepFailed { step, from, usable, error: error.clone() });
-        self.deliver(step, Err(error));
-    }
-
-    /// With `report`, it also emits the `machine_lost` event, which otherwise came with the peer's stops.
-    pub(super) fn fail_steps_needing(&mut self, peer: PeerId, why: &str, report: bool) {
-        let needing =
-            self.steps.iter().filter(|(_, step)| step.depends.contains(&peer) && step.doom.is_none());
-        let failures: Vec<_> = needing
-            .map(|(id, step)| {
-                (*id, step.task, format!("{why}; the step was waiting for {}", step.waiting_for))
-            })
-            .collect();
-        for (id, task, detail) in failures {
-            if report {
-                self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why.into());
-            }
-            self.fail_step(id, Error::MachineLost(detail));
-        }
-    }
-
-    pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {
-        for id in self.steps.keys().copied().collect::<Vec<_>>() {
-            self.steps.entry(id).and_modify(|step| step.severed.push([one, other]));
-            self.fail_if_severed(id);
-        }
-    }
-
-    fn fail_if_severed(&mut self, id: StepId) {
-        let Some(Step { severed, depends, .. }) = self.steps.get(&id) else { return };
-        if let Some(&[one, _]) = severed.iter().find(|ends| ends.iter().all(|end| depends.contains(end))) {
-            let why = format!("{} has lost a connection that the step needed", self.peers.title(one));
-            self.fail_step(id, Error::MachineLost(why));
-        }
-    }
-
-    fn fail_if_cut_off(&mut self, id: StepId, from: PeerId, unreached: &[PeerId]) {
-        let Some(step) = self.steps.get(&id).filter(|it| it.depends.contains(&from) && it.doom.is_none())
-        else {
-            return;
-        };
-        let Some(&peer) = unreached.iter().find(|peer| step.depends.contains(peer)) else { return };
-        let why = format!("{} has stopped answering {}", self.peers.title(peer), self.peers.title(from));
-        let (task, detail) = (step.task, format!("{why}; the step was waiting for {}", step.waiting_for));
-        self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why);
-        self.fail_step(id, Error::MachineLost(detail));
-    }
-
-    pub(super) fn fail_steps_from(&mut self, at: AttemptAt, why: &str) {
-        let needs =
-            |step: &Step| step.stop().is_some_and(|stop| stop.at() == at) && step.depends.contains(&at.peer);
-        let ids: Vec<_> = self.steps.iter().filter(|(_, step)| needs(step)).map(|(id, _)| *id).collect();
-        for id in ids {
-            self.fail_step(id, Error::MachineLost(why.into()));
-        }
-    }
-
-    fn disarm(&mut self, id: StepId, landing: Option<&Stop>) -> Option<Step> {
+    pub(super) fn disarm(&mut self, id: StepId, landing: Option<&Stop>) -> Option<Step> {
         let step = self.steps.remove(&id)?;
         if let Some(stop) = step.stop() {
             self.stops.call_off(stop.key, id);

@@ -218,3 +218,19 @@ fn a_step_fails_when_two_peers_that_it_needs_are_cut_off_from_each_other() {
     bench.tell(N1, Notice::Progress(step, Progress::CutOff(vec![N3, N2])));
     assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(why))) if why.contains("n2")));
 }
+
+#[test]
+fn a_step_towards_a_lost_machine_fails_as_soon_as_its_own_tracer_has_given_it_up() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    bench.quiet(N2, true);
+    let (call, step) = bench.step(&stop, Motion::Follow(None));
+    bench.tell(N1, waiting(step, &[N2]));
+    assert!(bench.reply(call).is_none());
+    let [(N1, Command::Disarm(_)), (N1, Command::Ask { id, .. })] = bench.sent()[..] else {
+        panic!("not asked")
+    };
+    bench.tell(N1, Notice::Answer(id, Answer::Gone));
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+    assert_eq!(bench.engine.stops().len(), 1);
+}

@@ -154,6 +154,18 @@ fn a_move_that_is_overdue_or_too_far_ahead_waits_for_its_renewal() {
 }
 
 #[test]
+fn a_session_is_told_the_time_each_minute_while_it_holds_a_thread() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    [1, 61, 121].into_iter().for_each(|second| scene.pass(second * SECOND));
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    scene.pass(200 * SECOND);
+    let told =
+        scene.notices().filter_map(|it| if let Notice::Clock(at) = it { Some(at.as_secs()) } else { None });
+    assert_eq!(told.collect::<Vec<_>>(), [0, 61, 121]);
+}
+
+#[test]
 fn a_follow_that_is_armed_after_its_move_has_run_out_leaves_the_thread_paused() {
     let (mut scene, step) = (Scene::new(), StepId(1));
     let (worker, stop) = scene.pause_a_task();
