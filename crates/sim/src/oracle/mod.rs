@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::StepId;
+use hopstep_protocol::debug::{Debug, Notice, StepId};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId};
 use hopstep_session::StopKey;
@@ -212,7 +212,10 @@ impl Oracle {
 
     pub fn note_message(&mut self, message: &Message) {
         self.count("messages");
-        if matches!(message, Message::Debug(_)) {
+        if let Message::Debug(debug) = message {
+            if matches!(**debug, Debug::Notice(Notice::Overdue(_))) && !self.has_had_faults() {
+                self.broken("with no fault, no step takes a second round trip", format!("{debug:?}"));
+            }
             self.count("debug messages");
             self.note_debug_message();
         }

@@ -14,6 +14,7 @@ use crate::plan::ScriptId;
 pub struct Step {
     /// The session, for as long as it has the step armed.
     armed_in: Option<PeerId>,
+    first_armed: Option<Duration>,
     last_armed: Duration,
     /// The runs that it has moved, or asked to stop.
     through: Vec<RunId>,
@@ -46,7 +47,10 @@ impl Oracle {
         for step in self.steps.values_mut().filter(|step| step.armed_in == Some(session)) {
             (step.armed_in, step.last_armed) = (None, self.now);
         }
-        armed.iter().for_each(|step| self.step(step.id).armed_in = Some(session));
+        for ArmedStep { id, .. } in armed {
+            let step = self.steps.entry(*id).or_default();
+            (step.armed_in, step.first_armed) = (Some(session), step.first_armed.or(Some(self.now)));
+        }
     }
 
     pub fn note_step_through(&mut self, step: StepId, run: RunId) {
@@ -229,11 +233,14 @@ impl Oracle {
             let target = self.live.iter().find(|run| match &step.goal {
                 Goal::Child { task, .. } => self.runs[**run].task.is_some_and(|(_, own)| own == *task),
                 Goal::Reader { producer, .. } => *producer == Some(**run),
-                Goal::Line => false,
+                Goal::Line => step.through.last() == Some(*run),
             });
-            let silent = target.filter(|run| !self.evicted.contains(&self.runs[**run].peer));
+            // What is left on a machine that was evicted before the command is not what the command means.
+            let asked = step.first_armed.unwrap_or_default();
+            let is_stale = |peer| self.evicted.contains(peer) && self.severed[peer] < asked;
+            let silent = target.filter(|run| !is_stale(&self.runs[**run].peer));
             let silent = silent.and_then(|run| self.silent_since.get(&self.runs[*run].peer)).copied();
-            let began = if let Goal::Reader { since, .. } = step.goal { since } else { Duration::ZERO };
+            let began = if let Goal::Reader { since, .. } = step.goal { since } else { asked };
             // A link that is cut is a failure too, from which the time counts anew.
             let cuts = step.through.iter().filter_map(|run| self.last_cuts.get(&self.runs[*run].peer));
             let began = cuts.fold(began, |latest, at| latest.max(*at));

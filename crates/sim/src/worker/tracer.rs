@@ -74,7 +74,8 @@ impl Trace {
 impl Worker {
     /// The stops that this order is a step or a resume from.
     pub(super) fn stops_ordered_by(&self, order: &ToTracer) -> Vec<(RunId, StopId)> {
-        let is_meant = |trace: &Trace| !matches!(order, ToTracer::End { .. }) && trace.is_moved_by(order);
+        let is_release = matches!(order, ToTracer::End { .. } | ToTracer::Move { step: StepId(0), .. });
+        let is_meant = |trace: &Trace| !is_release && trace.is_moved_by(order);
         let threads = self.threads.iter().filter(|thread| is_meant(&thread.trace));
         threads.filter_map(|thread| Some((thread.run, thread.trace.stop.as_ref()?.stop))).collect()
     }
