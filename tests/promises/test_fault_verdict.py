@@ -179,6 +179,15 @@ def drop_breakpoints(d):
     d.add("missed", d.during)
 
 
+def let_matches_go(d, told_of):
+    d.fault("cut", d.pause.actor, whom="engineer")
+    for task in "a match", "the next match":
+        d.task_row(d.during, task=task, role="rate1", mode="caught")
+    for task in told_of:
+        d.add("event", d.during, event="breakpoints_dropped", task=task, detail="")
+    d.add("missed", d.during)
+
+
 def paused_for_ever(d):
     d.add("sent", d.during, op="result", call="last", pid=1)
     d.add("killed", d.during + 1, process=1)
@@ -241,6 +250,8 @@ DOCTORINGS = {
         lambda d: (d.fault("kill", "n3", after=-1), d.fail("into", "StillWaiting")),
         lambda d: (d.fault("kill", "n0"), d.add("missed", d.during)),
         lambda d: fail_to_resume(d, "mute", runs=1.1, says="the task is still paused"),
+        lambda d: let_matches_go(d, []),
+        lambda d: let_matches_go(d, ["a match"]),
     ],
     "a_failed_command_moves_nothing_later": [
         lambda d: fail_to_resume(d, "freeze", runs=3.2),
@@ -332,6 +343,7 @@ ALLOWED = [
     lambda d: lose_a_race(d, "link", "n2", "n0"),
     lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n0 is lost")),
     lambda d: (d.fault("cut", d.pause.actor, whom="engineer"), drop_breakpoints(d)),
+    lambda d: let_matches_go(d, ["a match", "the next match"]),
     lambda d: fail_to_resume(d, "mute", runs=1.1),
     lambda d: fail_to_resume(d, "freeze", runs=4.1, struck=1.01),
     lambda d: expire(d, frozen_for=18),

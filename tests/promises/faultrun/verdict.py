@@ -27,6 +27,8 @@ MOST_ATTEMPTS = 20
 """More than the longest outage can explain, at one for each timeout."""
 READS = ("get", "result", "audit", "bequeath")
 KILLS = ("kill", "crash")
+CAUGHT = ("caught", "rate1")
+"""The mode and role of the tasks that a catch matches."""
 NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering)")
 
 RULES: dict[str, Callable[[History], Iterator[object]]] = {}
@@ -191,11 +193,14 @@ def no_stop_is_missed(history):
             yield call
     for row in history.rows["missed"]:
         events = history.of("event", row.label)
-        dropped = any(event.event == "breakpoints_dropped" for event in events)
+        dropped = {event.task for event in events if event.event == "breakpoints_dropped"}
+        # A catch outlives a match that it lets go, so each match that ran needs its own word.
+        matches = {it.task for it in history.of("task", row.label) if (it.mode, it.role) == CAUGHT}
+        told = dropped and matches <= dropped
         # A resume can arrive and its answer not. The next rule sees that it arrived in time.
         resumed = any(call.op == "resume" for call in history.of("call", row.label))
         ran_on = resumed and any(e.event == "machine_back" and "run on" in e.detail for e in events)
-        if not dropped and not ran_on and not _expired(history, row.label, row.at):
+        if not told and not ran_on and not _expired(history, row.label, row.at):
             yield row
 
 
