@@ -257,6 +257,7 @@ DOCTORINGS = {
         lambda d: fail_to_resume(d, "freeze", runs=3.2),
         lambda d: fail_to_resume(d, "deaf", runs=3.2),
         lambda d: fail_to_resume(d, "cut", runs=4.2, struck=1.1),
+        lambda d: fail_to_resume(d, "freeze", runs=4.9, struck=1.8),
     ],
     "landings_are_exact": [
         lambda d: d.back("into").got.update(task=d.find(role="route").task),

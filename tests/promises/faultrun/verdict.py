@@ -221,7 +221,10 @@ def a_failed_command_moves_nothing_later(history):
         if first and failed.ended + history.skew < first.at < until - history.skew:
             # A machine can freeze with the order on its way from the node to the worker.
             harms = history.harms(failed.at, failed.ended, [pause.node])
-            overtaken = any(f.how == "freeze" and failed.at < f.struck + STRIKE for f in harms)
+            overtaken = any(
+                f.how == "freeze" and f.begun - IN_FLIGHT < failed.at < f.struck + STRIKE
+                for f in harms
+            )
             if not overtaken and not _expired(history, pause.label, first.at):
                 yield failed, first
 
