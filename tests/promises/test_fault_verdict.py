@@ -188,6 +188,12 @@ def let_matches_go(d, told_of):
     d.add("missed", d.during)
 
 
+def miss_after_attaching(d, by):
+    d.add("sent", d.pause.begun - 0.1, op="attach", call="attach", by=d.pause.begun + by)
+    d.add("back", d.pause.begun, call="attach")
+    d.add("missed", d.during)
+
+
 def paused_for_ever(d):
     d.add("sent", d.during, op="result", call="last", pid=1)
     d.add("killed", d.during + 1, process=1)
@@ -251,6 +257,7 @@ DOCTORINGS = {
         lambda d: (d.fault("kill", "n0"), d.add("missed", d.during)),
         lambda d: fail_to_resume(d, "mute", runs=1.1, says="the task is still paused"),
         lambda d: let_matches_go(d, []),
+        lambda d: miss_after_attaching(d, by=0.05),
         lambda d: let_matches_go(d, ["a match"]),
     ],
     "a_failed_command_moves_nothing_later": [
@@ -345,6 +352,7 @@ ALLOWED = [
     lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n0 is lost")),
     lambda d: (d.fault("cut", d.pause.actor, whom="engineer"), drop_breakpoints(d)),
     lambda d: let_matches_go(d, ["a match", "the next match"]),
+    lambda d: miss_after_attaching(d, by=-0.05),
     lambda d: fail_to_resume(d, "mute", runs=1.1),
     lambda d: fail_to_resume(d, "freeze", runs=4.1, struck=1.01),
     lambda d: expire(d, frozen_for=18),

@@ -99,7 +99,7 @@ class Visit:
         self.waiter = threading.Thread(target=wait)
         self.waiter.start()
         if job.mode == "attached":
-            self.call("attach", lambda: session.attach(handle.id))
+            self.call("attach", lambda: session.attach(handle.id), by=job.gate_opens)
             self.open_gate()
 
     def land(self, op, action, function, marker, role):

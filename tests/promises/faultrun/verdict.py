@@ -200,7 +200,9 @@ def no_stop_is_missed(history):
         # A resume can arrive and its answer not. The next rule sees that it arrived in time.
         resumed = any(call.op == "resume" for call in history.of("call", row.label))
         ran_on = resumed and any(e.event == "machine_back" and "run on" in e.detail for e in events)
-        if not told and not ran_on and not _expired(history, row.label, row.at):
+        # A job does not wait for ever for its attach, and may then pass the breakpoint before it.
+        late = any(c.by and c.by < c.ended for c in history.of("call", row.label))
+        if not (told or ran_on or late) and not _expired(history, row.label, row.at):
             yield row
 
 
