@@ -194,6 +194,11 @@ def miss_after_attaching(d, by):
     d.add("missed", d.during)
 
 
+def detach_slowly(d, how, name, seconds):
+    d.fault(how, name, lasts=20)
+    d.back("detach").at += seconds
+
+
 def paused_for_ever(d):
     d.add("sent", d.during, op="result", call="last", pid=1)
     d.add("killed", d.during + 1, process=1)
@@ -250,6 +255,9 @@ DOCTORINGS = {
     "commands_answer_in_time": [
         lambda d: vars(d.back("detach")).update(at=d.back("detach").at + 6),
         lambda d: (d.fault("kill", "n3", after=8), vars(d.back("detach")).update(at=d.during + 10)),
+        lambda d: detach_slowly(d, "flaky", "n0", 9),
+        lambda d: detach_slowly(d, "flaky", "n3", 7),
+        lambda d: detach_slowly(d, "link", "n0", 7),
     ],
     "no_stop_is_missed": [
         lambda d: d.fail("into", "StillWaiting"),
@@ -353,6 +361,7 @@ ALLOWED = [
     lambda d: (d.fault("cut", d.pause.actor, whom="engineer"), drop_breakpoints(d)),
     lambda d: let_matches_go(d, ["a match", "the next match"]),
     lambda d: miss_after_attaching(d, by=-0.05),
+    lambda d: detach_slowly(d, "flaky", "n0", 7),
     lambda d: fail_to_resume(d, "mute", runs=1.1),
     lambda d: fail_to_resume(d, "freeze", runs=4.1, struck=1.01),
     lambda d: expire(d, frozen_for=18),

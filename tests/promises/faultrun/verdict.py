@@ -13,6 +13,8 @@ BOUND = 5.0
 """Seconds within which a command answers, or a loss is reported."""
 SLACK = 0.5
 """For the recorder's own delays. A call that waits 5 s by design needs a moment to return."""
+SILENCE = 3.0
+"""Seconds after which a silent machine is lost."""
 GRACE = 15.0
 """Seconds after which a vanished debugger's tasks resume."""
 IN_FLIGHT = 0.5
@@ -164,7 +166,9 @@ def commands_answer_in_time(history):
             f for f in faults if (f.whom, f.how) == ("engineer", "freeze") or call.op == "open"
         ]
         since = max([call.at, *(f.undone for f in blocking), *(f.struck for f in faults)])
-        if since + BOUND + SLACK < call.ended < math.inf:
+        # A flaky machine can fall silent at any moment, and a call then waits for the verdict.
+        verdict = SILENCE if any(fault.how == "flaky" for fault in faults) else 0
+        if since + BOUND + verdict + SLACK < call.ended < math.inf:
             yield f"{call.ended - since:.1f} s", call
 
 
