@@ -15,6 +15,8 @@ from .users import PATIENCE, Users
 
 CALM = 2.5
 """Seconds of health between episodes."""
+BACKOFF = 15
+"""Seconds for which TCP can wait to send again, after the longest flaky spell."""
 LINGER = 100
 """Seconds for the nodes to drop what gone users left. An orphan may run on for 75."""
 
@@ -68,6 +70,10 @@ class Conductor:
         for cure in cures:
             cure()
         try:
+            if any(fault.how == "flaky" for fault in episode.faults):
+                # TCP backs off for seconds, and until it is done the machine is still silent.
+                with contextlib.suppress(AssertionError):
+                    eventually(lambda: not self.machines.network.resending(), BACKOFF)
             self._heal()
         finally:
             for fault, names in targets:

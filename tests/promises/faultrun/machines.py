@@ -23,6 +23,8 @@ from .relay import Links
 DESK = "desk"
 """The engineers' machine. The other clients are on `OFFICE`."""
 OFFICE = "office"
+STATE, TIMEOUTS, ESTABLISHED = 3, 6, "01"
+"""Two columns of /proc/net/tcp, and a value of the first."""
 FLAKY_LOSS = 30
 """Percent of its packets that a flaky machine loses, each way."""
 
@@ -132,6 +134,12 @@ class Routed:
         """Adds or deletes the rules that make one machine flaky."""
         ways = (f"{way} {self._hosts[name]}" for way in ("from", "to"))
         self._ip([], *(f"rule {verb} priority 20 {way} lookup 20" for way in ways))
+
+    def resending(self) -> bool:
+        """Whether any connection has timed out and is waiting to send again."""
+        tables = (Path(f"/proc/{it.pid}/net/tcp").read_text() for it in self._holders.values())
+        sockets = (line.split() for table in tables for line in table.splitlines()[1:])
+        return any(row[STATE] == ESTABLISHED and int(row[TIMEOUTS], 16) > 1 for row in sockets)
 
     def _relay(self, device: str, table: int, links: Links, seed: int) -> None:
         self._ip(
