@@ -149,6 +149,12 @@ def time_out_behind(d, node, how="freeze"):
     d.add("timeout", d.during, role="client")
 
 
+def time_out_behind_a_dead_owner(d, after):
+    d.fault("kill", "n5", after=after)
+    d.add("event", d.during, event="retrying", detail="the one that owned the saved job was lost")
+    d.add("timeout", d.during, role="client")
+
+
 def restart_after_killing(d, node):
     d.fault("kill", node)
     d.task_row(d.during, role="route", mark="start", task="the retry")
@@ -314,6 +320,8 @@ DOCTORINGS = {
         lambda d: restart_after_killing(d, "n3"),
         lambda d: time_out_below_attempt(d, 1, how=None),
         lambda d: time_out_below_attempt(d, 3),
+        lambda d: time_out_behind_a_dead_owner(d, after=0.1),
+        lambda d: time_out_behind_a_dead_owner(d, after=-1.5),
         lambda d: (time_out_below_attempt(d, 1), d.task_row(d.during, mark="timeout")),
         lambda d: time_out_above(d, "add", attempt=1),
         lambda d: time_out_above(d, "add", adopted=True),
@@ -370,6 +378,7 @@ ALLOWED = [
     lambda d: time_out_behind(d, "n5"),
     lambda d: time_out_below_attempt(d, 1),
     lambda d: time_out_above(d, "add"),
+    lambda d: time_out_behind_a_dead_owner(d, after=-0.5),
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after_killing(d, "n0"),
     lambda d: cancel(d, told=True, ends_get=False),

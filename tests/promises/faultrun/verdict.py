@@ -311,6 +311,12 @@ def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
         # A client leaves a gateway that was killed at once.
         gateways = history.harms(*span, history.gateways(pause.label, timeout.at))
         faults += [f for f in gateways if f.how not in KILLS] + history.absences(*span, pause.actor)
+        # But the gateway may have owned its saved job, which then has no way to it for a moment.
+        events = history.of("event", pause.label)
+        if any("owned the saved job was lost" in (event.detail or "") for event in events):
+            kills = [f for f in gateways if f.how == "kill"]
+            if any(timeout.at < fault.struck + SILENCE for fault in kills):
+                return True
     return any(timeout.at < fault.at + RESEND for fault in faults)
 
 
