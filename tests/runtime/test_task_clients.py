@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 
 import psutil
 import pytest
@@ -141,3 +142,53 @@ def test_a_busy_clients_last_launch_goes_out_though_nothing_waits(cluster, tmp_p
 def test_an_embedded_cluster_has_no_more_slots_than_any_node():
     with pytest.raises(ValueError, match="from 1 to 1024"):
         hopstep.init(num_cpus=1025)
+
+
+SLEEPER = """
+    import sys
+    import time
+    import uuid
+    from pathlib import Path
+
+    import hopstep
+
+    folder = Path(sys.argv[1])
+
+    @hopstep.remote
+    def draw():
+        while not (folder / "go").exists():
+            time.sleep(0.01)
+        return uuid.uuid4().hex
+
+    @hopstep.remote
+    def record(value):
+        (folder / "read").write_text(value)
+
+    @hopstep.remote
+    def begin():
+        drawn = draw.remote()
+        record.remote(drawn)
+        return drawn
+
+    hopstep.init()
+    ref = hopstep.get(begin.remote())
+    print("ready", flush=True)
+    print(hopstep.get(ref))
+"""
+
+
+def test_a_returned_ref_keeps_its_value_through_a_lost_channel(cluster, write_script, tmp_path):
+    words, env = [sys.executable, write_script(SLEEPER), tmp_path], environment(cluster)
+    with subprocess.Popen(words, env=env, stdout=subprocess.PIPE, text=True) as client:
+        try:
+            assert client.stdout.readline() == "ready\n"
+            client.send_signal(signal.SIGSTOP)
+            time.sleep(18)  # A silent channel ends after 15 s.
+            (tmp_path / "go").touch()
+            read = eventually(
+                lambda: (tmp_path / "read").exists() and (tmp_path / "read").read_text()
+            )
+            client.send_signal(signal.SIGCONT)
+            assert client.communicate(timeout=60)[0] == f"{read}\n"
+        finally:
+            client.kill()

@@ -35,7 +35,7 @@ pub enum Message {
     /// The task that needed it has ended meanwhile.
     NoBlob(BlobId),
     Fetch(ObjectId),
-    /// To the maker of a pending heirloom, when an heir between the two is lost. Answered by `Value`.
+    /// To an earlier owner of a pending heirloom, after a lost channel. Answered by `Value`.
     Inherit(ObjectId),
     Value {
         object: ObjectId,
@@ -131,6 +131,16 @@ pub enum Verdict {
 pub struct Loan {
     pub object: ObjectId,
     pub owner: PeerId,
+    pub standing: Standing,
+}
+
+/// What a loan's owner has. A peer gives up its own only for a better one, so no two come to borrow from each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    Lost,
+    /// A value that has outlived the real owner.
+    Copy,
+    Title,
 }
 
 /// The refs that come with a result.
@@ -153,11 +163,11 @@ pub struct Heirloom {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HeirloomState {
     Ready(Resolved),
-    /// The sender sends the value when it has it. If it is lost first, the heir runs the task again.
+    /// The sender sends the value when it has it. The heir runs the task again only if no earlier owner is left.
     Pending {
         spec: Arc<Spec>,
-        /// Who sees the task through, which the sender does unless it is an heir itself.
-        maker: PeerId,
+        /// Its owners so far. The first sees the task through.
+        line: Vec<PeerId>,
         attempt: u32,
         #[cfg(feature = "debugger")]
         debug: (Option<Box<debug::Marker>>, debug::Pace),

@@ -1,10 +1,10 @@
 //! Refs inside a result. Those that the task made pass to its caller's owner, so that they outlive the machine.
 //!
-//! A pending one passes with its call. The old owner sees the task through and sends the value on; the heir
-//! runs the call itself only if the old owner is lost first, or loses a ref that the call needs.
+//! A pending one passes with its call. The old owner sees the task through and sends the value on.
+//! `succession` says what happens if that fails.
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message};
+use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Standing};
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
@@ -37,7 +37,7 @@ impl<H: Host> Runtime<H> {
             let ours = self.objects.get(&id).filter(|object| {
                 maker.is_some()
                     && object.owner == self.me
-                    && (object.maker.is_none() || object.maker == maker)
+                    && (object.maker.is_none() || object.maker == maker || object.is_shared)
             });
             let pending = ours.and_then(|object| self.owned.get(&object.task?));
             if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
@@ -92,13 +92,14 @@ impl<H: Host> Runtime<H> {
                 }
                 let state = HeirloomState::Pending {
                     spec: owned.spec.clone(),
-                    maker: owned.first_maker.filter(|_| owned.is_inherited()).unwrap_or(self.me),
+                    line: if owned.line.is_empty() { vec![self.me] } else { owned.line.clone() },
                     attempt: owned.attempt,
                     #[cfg(feature = "debugger")]
                     debug: (owned.debug.marker().cloned().map(Box::new), self.object_pace(id)),
                 };
                 if heir != self.me {
                     self.wait_for(id, Waiter::Heir(heir));
+                    self.objects.entry(id).and_modify(|object| object.has_heirs = true);
                 }
                 state
             }
@@ -111,11 +112,25 @@ impl<H: Host> Runtime<H> {
         estate.loans.into_iter().for_each(|loan| self.borrow(from, loan));
         // Heirlooms refer to each other, so all must exist before any is filled in.
         let mut new = estate.heirlooms;
-        new.retain(|heirloom| self.take_title(from, maker, heirloom.object));
+        new.retain(|heirloom| {
+            self.extend_line(&heirloom.state);
+            self.take_title(from, maker, heirloom.object)
+        });
         for Heirloom { object, state } in new {
             self.fill_heirloom(from, maker, object, state);
         }
         estate.blobs.into_iter().for_each(|blob| self.store_blob(blob));
+    }
+
+    /// A ref that comes back has had more owners meanwhile. They may still need it, and then later heirs ask them.
+    fn extend_line(&mut self, state: &HeirloomState) {
+        let HeirloomState::Pending { spec, line, .. } = state else { return };
+        let Some(owned) = self.owned.get_mut(&spec.call.task) else { return };
+        for owner in [&self.me].into_iter().chain(line) {
+            if !owned.line.contains(owner) {
+                owned.line.push(*owner);
+            }
+        }
     }
 
     /// Becomes the object's owner, and says whether that is news.
@@ -127,13 +142,15 @@ impl<H: Host> Runtime<H> {
         let (old_maker, task, stranded) = (object.maker, object.task, object.stranded);
         let kept = known && old_maker.is_some_and(|old| self.is_working(old));
         let object = if stranded { self.revive(id, me) } else { self.object_or_new(id, from) };
-        if !kept {
+        if kept {
+            object.is_shared |= old_maker != maker;
+        } else {
             object.maker = maker;
         }
         let spare = if known {
             Some(from)
         } else {
-            (object.owner, object.asked) = (me, Some(from));
+            (object.owner, object.standing, object.asked) = (me, Standing::Title, Some(from));
             object.lender.replace(from)
         };
         if let Some(spare) = spare {
@@ -150,7 +167,7 @@ impl<H: Host> Runtime<H> {
             HeirloomState::Ready(value) => self.take_resolved(id, value),
             HeirloomState::Pending {
                 spec,
-                maker: first_maker,
+                mut line,
                 attempt,
                 #[cfg(feature = "debugger")]
                     debug: (marker, pace),
@@ -159,12 +176,9 @@ impl<H: Host> Runtime<H> {
                 self.object_or_new(id, self.me).task = Some(task);
                 if !self.owned.contains_key(&task) {
                     let state = OwnedState::Inherited(from);
-                    self.own(Owned {
-                        attempt,
-                        state,
-                        first_maker: Some(first_maker),
-                        ..Owned::new(spec, maker)
-                    });
+                    line.retain(|owner| *owner != self.me);
+                    line.push(self.me);
+                    self.own(Owned { attempt, state, line, ..Owned::new(spec, maker) });
                     #[cfg(feature = "debugger")]
                     self.mark_inherited(task, marker);
                 }
@@ -172,40 +186,6 @@ impl<H: Host> Runtime<H> {
                 self.take_pace(from, id, pace);
                 self.prune_inherited(Some(task));
             }
-        }
-    }
-
-    /// Turns to a task's first maker when the heir in between is lost. A second run would give its refs two values.
-    pub(crate) fn turns_to_maker(&mut self, task: TaskId) -> bool {
-        let Some(owned) = self.owned.get_mut(&task).filter(|owned| owned.is_inherited()) else {
-            return false;
-        };
-        let is_left = |maker: &PeerId| Some(*maker) != owned.peer() && self.peers.live.contains_key(maker);
-        let Some(maker) = owned.first_maker.filter(is_left).filter(|maker| *maker != self.me) else {
-            return false;
-        };
-        owned.state = OwnedState::Inherited(maker);
-        for id in owned.spec.call.results() {
-            let Some(object) = self.objects.get_mut(&id).filter(|it| it.task == Some(task)) else { continue };
-            (object.asked, object.lender) = (Some(maker), Some(maker));
-            self.send(maker, Message::Inherit(id));
-            #[cfg(feature = "debugger")]
-            self.take_pace(maker, id, Default::default());
-        }
-        true
-    }
-
-    /// If nothing here has kept the object, it reads as lost, and the heir runs its task.
-    pub(crate) fn serve_heir(&mut self, heir: PeerId, id: ObjectId) {
-        // It may have been freed and then borrowed again, perhaps from this very heir.
-        let is_ours = |task| self.owned.get(&task).is_some_and(|owned| !owned.is_inherited());
-        let is_kept =
-            self.objects.get(&id).is_some_and(|it| it.outcome.is_some() || it.task.is_some_and(is_ours));
-        if is_kept {
-            self.lend(heir, id);
-        }
-        if !is_kept || !self.wait_for(id, Waiter::Heir(heir)) {
-            self.send_value(heir, id, is_kept);
         }
     }
 
@@ -219,6 +199,7 @@ impl<H: Host> Runtime<H> {
 
     /// Forgets an inherited call once none of its results is awaited here.
     pub(crate) fn prune_inherited(&mut self, task: Option<TaskId>) {
+        task.into_iter().for_each(|task| self.take_early_results(task));
         let Some(owned) = task.and_then(|task| self.owned.get(&task)) else { return };
         let call = &owned.spec.call;
         // A result that is only borrowed does not count, as nothing would look again when that is freed.

@@ -95,6 +95,13 @@ impl Attempt {
         }
     }
 
+    /// The refs inside its arguments, and inside the values of those that were refs themselves.
+    #[cfg(feature = "debugger")]
+    pub fn given_refs(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        let in_values = self.deps.iter().flatten().flat_map(|value| value.outcome.refs());
+        self.spec.call.args.refs.iter().chain(in_values).copied()
+    }
+
     pub fn is_runnable(&self) -> bool {
         self.waits == 0 && !self.given_up
     }

@@ -89,7 +89,9 @@ impl<H: Host> Runtime<H> {
         self.debugger_lost_peer(peer);
         self.abandon_attempts_of(peer);
         self.retry_tasks_on(peer);
+        self.keep_heirlooms_of(peer);
         self.settle_loans_with(peer);
+        self.reclaim_heirlooms_from(peer);
         self.blobs_lost_peer(peer);
         self.jobs_lost_peer(peer);
         self.balance.forget(peer);

@@ -27,6 +27,7 @@ mod requests;
 mod room;
 mod saved;
 mod seal;
+mod succession;
 mod tempo;
 mod timers;
 mod workers;
@@ -89,6 +90,8 @@ pub struct Runtime<H> {
     objects: FxHashMap<ObjectId, objects::Object>,
     /// Objects to free at the end of the turn, unless something holds them by then.
     unheld: Vec<ObjectId>,
+    /// The heirlooms that are kept for each lost heir.
+    unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
     requests: FxHashMap<u64, requests::Request>,
     seals: FxHashMap<u64, seal::Seal>,
     saved: saved::Saved,
@@ -131,6 +134,7 @@ impl<H: Host> Runtime<H> {
             blobs: Default::default(),
             objects: Default::default(),
             unheld: Vec::new(),
+            unclaimed: Default::default(),
             requests: Default::default(),
             seals: Default::default(),
             saved: Default::default(),
@@ -195,6 +199,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Stuck(worker) => self.check_stuck(worker),
             Alarm::Reap => self.reap_workers(),
             Alarm::Linger(object) => self.release(object),
+            Alarm::Unclaimed(heir) => self.release_heirlooms_of(heir),
             Alarm::Unplaceable(task) => self.place_for_the_last_time(task),
             Alarm::Room => self.wake_launchers(),
             Alarm::Jobs => self.ask_again_for_jobs(),

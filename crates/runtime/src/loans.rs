@@ -4,7 +4,7 @@
 //! reached zero, so order does not matter. A receiver then moves its loan to the owner, so that it does not
 //! depend on a machine in between.
 
-use hopstep_protocol::peer::{Loan, Message};
+use hopstep_protocol::peer::{Loan, Message, Standing};
 use hopstep_protocol::{ObjectId, PeerId};
 use rustc_hash::FxHashMap;
 
@@ -29,17 +29,29 @@ impl<H: Host> Runtime<H> {
         }
         // A node stands in for a client, which would otherwise have to serve the whole cluster.
         let owner = self.objects.get(&id).map(|object| object.owner).filter(|owner| !owner.is_guest());
-        Loan { object: id, owner: owner.unwrap_or(self.me) }
+        Loan { object: id, owner: owner.unwrap_or(self.me), standing: self.standing(id) }
+    }
+
+    fn standing(&self, id: ObjectId) -> Standing {
+        match self.objects.get(&id) {
+            Some(object) if !object.stranded => object.standing,
+            Some(_) if !self.leads_to_lost_ref([id].into_iter()) => Standing::Copy,
+            _ => Standing::Lost,
+        }
     }
 
     /// The object lasts to the end of the turn, and after that for as long as something here holds it.
-    pub(crate) fn borrow(&mut self, from: PeerId, Loan { object: id, owner }: Loan) {
+    pub(crate) fn borrow(&mut self, from: PeerId, Loan { object: id, owner, standing }: Loan) {
         let owner_is_gone = self.peers.is_gone(owner) || owner == self.me;
-        let known = self.objects.get(&id).is_some_and(|object| !object.stranded || owner_is_gone);
+        let known = self
+            .objects
+            .get(&id)
+            .is_some_and(|object| !object.stranded || owner_is_gone || standing <= self.standing(id));
         if known {
             return self.send(from, Message::Repay(id));
         }
         let object = self.revive(id, owner);
+        object.standing = standing;
         let (earlier, wanted) = (object.lender.replace(from), !object.waiters.is_empty());
         if let Some(earlier) = earlier {
             self.send(earlier, Message::Repay(id));
@@ -101,7 +113,7 @@ impl<H: Host> Runtime<H> {
         (object.owner, object.stranded) = (self.me, true);
         let is_pending = object.outcome.is_none();
         self.repay_lender(id);
-        if is_pending && !self.awaits_adoption(id) {
+        if is_pending && !self.takes_spare(id) && !self.awaits_adoption(id) {
             self.resolve(id, lost(id));
         }
     }

@@ -97,6 +97,7 @@ impl<H: Host> Runtime<H> {
         debugger_sent_value(ObjectId, PeerId);
         debugger_started(Ticket);
         debugger_stored(ObjectId, &Resolved);
+        debugger_unblocked(TaskId) -> bool;
         debugger_watching_job(JobId, Option<PeerId>);
         debugger_waiting(u64);
         defers_abort(Ticket, Abort) -> bool;
@@ -108,10 +109,15 @@ impl<H: Host> Runtime<H> {
         sessions_and_pauses() -> (u64, u64);
         spares_children(Ticket) -> bool;
         spread_holds();
+        takes_spare(ObjectId) -> bool;
     }
 
     pub(crate) fn agent_is_idle(&self) -> bool {
         true
+    }
+
+    pub(crate) fn unless_audited(&self, _: TaskId, verdict: Verdict) -> Option<Verdict> {
+        Some(verdict)
     }
 
     pub(crate) fn debugger_concluding(&self, _: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {

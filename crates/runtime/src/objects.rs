@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Estate, Message, Resolved};
+use hopstep_protocol::peer::{Estate, Message, Resolved, Standing};
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
 use smallvec::SmallVec;
 
@@ -27,8 +27,14 @@ pub struct Object {
     pub asked: Option<PeerId>,
     /// Its owner was lost. The next loan of it is taken up, as an heir may have made it again.
     pub stranded: bool,
+    /// What its owner has, until it is stranded.
+    pub standing: Standing,
+    /// It was passed on while it was pending.
+    pub has_heirs: bool,
     /// The attempt here that made it, and that passes it on by returning it.
     pub maker: Option<Ticket>,
+    /// An adopted task has returned it to several attempts here, and any of them may pass it on.
+    pub is_shared: bool,
     /// The owned task that produces it.
     pub task: Option<TaskId>,
     pub waiters: SmallVec<[Waiter; 1]>,
@@ -70,7 +76,10 @@ impl Object {
             lender: None,
             asked: None,
             stranded: false,
+            standing: Standing::Title,
+            has_heirs: false,
             maker: None,
+            is_shared: false,
             task: None,
             waiters: SmallVec::new(),
             debug: ObjectDebug::default(),
@@ -113,6 +122,7 @@ impl<H: Host> Runtime<H> {
         }
         let object = self.object_or_new(id, owner);
         (object.owner, object.stranded, object.asked) = (owner, false, None);
+        (object.task, object.standing, object.has_heirs) = (None, Standing::Title, false);
         object
     }
 
@@ -274,11 +284,16 @@ impl<H: Host> Runtime<H> {
         let awaited =
             self.objects.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
         let Some(object) = awaited else { return self.decline(from, estate) };
-        let (maker, borrowed) = (object.maker, object.owner != self.me);
-        if is_lost(&value.outcome) && self.takes_over_lost(object.task, from) {
+        let (maker, is_shared, borrowed) = (object.maker, object.is_shared, object.owner != self.me);
+        if is_lost(&value.outcome)
+            && (self.takes_over_lost(object.task, from) || borrowed && self.takes_spare(id))
+        {
             return;
         }
+        let shared: Vec<_> = estate.heirlooms.iter().take_while(|_| is_shared).map(|it| it.object).collect();
         self.inherit(from, maker, estate);
+        shared.into_iter().for_each(|id| _ = self.objects.entry(id).and_modify(|it| it.is_shared = true));
+        let Some(value) = self.unless_early(from, id, value) else { return };
         if borrowed
             && value.outcome.size() > INLINE_BYTES
             && self.timers.set(Alarm::Linger(id), self.now + LINGER)
@@ -292,10 +307,11 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn take_resolved(&mut self, id: ObjectId, value: Resolved) {
         let Some(object) = self.objects.get_mut(&id) else { return };
         let arbitrated = object.debug.arrive(&value);
-        // An heir has no more need of the old owner, unless reads are still claimed there.
-        let paid_off = object.lender.take_if(|_| object.owner == self.me && !arbitrated);
+        // An heir has no more need of the old owner, unless reads are claimed there or its own heirs may ask there.
+        let is_needed = (arbitrated || object.has_heirs) && !is_lost(&value.outcome);
+        let paid_off = object.lender.take_if(|_| object.owner == self.me && !is_needed);
         let task = object.task;
-        object.stranded |= task.is_none() && is_lost(&value.outcome);
+        object.stranded |= (task.is_none() || object.has_heirs) && is_lost(&value.outcome);
         self.resolve(id, value.outcome);
         if let Some(lender) = paid_off {
             self.send(lender, Message::Repay(id));

@@ -3,20 +3,22 @@
 use std::sync::Arc;
 
 use hopstep_protocol::limits::MAX_DEPTH;
-use hopstep_protocol::peer::{Abort, Estate, Message, Verdict};
+use hopstep_protocol::peer::{Abort, Estate, Message, Resolved, Verdict};
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 
 use crate::agent::OwnedDebug;
-use crate::objects::{Object, Waiter, lost};
+use crate::objects::{Object, Waiter, is_lost, lost};
 use crate::{Host, Runtime};
 
 pub struct Owned {
     pub spec: Arc<Spec>,
     pub launcher: Option<Ticket>,
     pub state: OwnedState,
-    /// For an inherited task: the peer at the far end of its line of heirs.
-    pub first_maker: Option<PeerId>,
+    /// Its known owners, from the one that sees it through. Empty while this peer is the only one.
+    pub line: Vec<PeerId>,
+    /// The results of an inherited task that have come before the rest. They hold the refs inside them.
+    pub early: Vec<(ObjectId, Resolved)>,
     /// The current attempt's number.
     pub attempt: u32,
     pub retries_used: u32,
@@ -32,7 +34,7 @@ pub enum OwnedState {
     Needs(u32),
     Ready,
     Sent(PeerId),
-    /// This peer made it and sees it through.
+    /// This earlier owner is going to send its results.
     Inherited(PeerId),
 }
 
@@ -44,6 +46,9 @@ pub enum Mishap {
     Crashed,
     Bystander,
     MachineLost,
+    /// It was adopted, and had read other values than its new call has. That was never this task's attempt.
+    #[cfg(feature = "debugger")]
+    Outdated,
 }
 
 impl Owned {
@@ -52,7 +57,8 @@ impl Owned {
             spec,
             launcher,
             state: OwnedState::Ready,
-            first_maker: None,
+            line: Vec::new(),
+            early: Vec::new(),
             attempt: 1,
             retries_used: 0,
             solo: false,
@@ -116,6 +122,7 @@ impl<H: Host> Runtime<H> {
         self.owned_bytes -= owned.spec.call.args.bytes.len();
         // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
         self.release_all(owned.spec.call.refs());
+        self.release_results(&owned.early);
         if !self.agent.is_dormant() {
             self.debugger_disowned(&owned);
         }
@@ -175,8 +182,16 @@ impl<H: Host> Runtime<H> {
         let Some(owned) = self.owned.get_mut(&task).filter(current) else {
             return self.decline(from, estate);
         };
-        let (launcher, was_cancelled) = (owned.launcher, owned.cancelled);
+        let launcher = owned.launcher;
         self.inherit(from, launcher, estate);
+        if self.agent.is_dormant() {
+            self.act_on_verdict(from, task, verdict);
+        } else if let Some(verdict) = self.unless_audited(task, verdict) {
+            self.act_on_verdict(from, task, verdict);
+        }
+    }
+
+    pub(crate) fn act_on_verdict(&mut self, from: PeerId, task: TaskId, verdict: Verdict) {
         let failed = |failure, why: &str| Outcome::Failed(failure, why.into());
         match verdict {
             Verdict::Returned(outcomes) => self.complete(task, outcomes),
@@ -200,19 +215,28 @@ impl<H: Host> Runtime<H> {
                 );
                 self.retry_or_fail(task, Mishap::Bystander, failed(Failure::Crashed, &why));
             }
-            Verdict::Bounced(_) if was_cancelled => {
+            Verdict::Bounced(_) if self.owned.get(&task).is_some_and(|owned| owned.cancelled) => {
                 self.fail(task, failed(Failure::Cancelled, &cancelled(task)))
             }
             Verdict::Bounced(idle) => self.place_bounced(task, idle),
         }
     }
 
-    /// Runs an inherited call here if its maker has lost the result or one of the call's refs, but this runtime has not.
+    /// Goes on without an earlier owner that has lost the result or one of the call's refs, if this runtime has not.
     pub(crate) fn takes_over_lost(&mut self, task: Option<TaskId>, maker: PeerId) -> bool {
-        let Some(task) = task.filter(|task| !self.was_given_lost_ref(*task)) else { return false };
-        let is_wanted = |owned: &Owned| owned.state == OwnedState::Inherited(maker) && !owned.cancelled;
-        let Some(owned) = self.owned.get(&task).filter(|owned| is_wanted(owned)) else { return false };
-        for id in owned.spec.call.results() {
+        let is_asked = |owned: &&mut Box<Owned>| owned.state == OwnedState::Inherited(maker);
+        let Some(owned) = task.and_then(|task| self.owned.get_mut(&task)).filter(is_asked) else {
+            return false;
+        };
+        let (task, results) = (owned.spec.call.task, owned.spec.call.results());
+        owned.line.retain(|owner| *owner != maker);
+        if self.asks_earlier_owner(task) {
+            return true;
+        }
+        if self.was_given_lost_ref(task) {
+            return false;
+        }
+        for id in results {
             self.objects.entry(id).and_modify(|object| object.asked = None);
             self.repay_lender(id);
         }
@@ -238,6 +262,15 @@ impl<H: Host> Runtime<H> {
         // Fewer outcomes than results must not leave a reader hanging.
         let missing = std::iter::repeat_with(|| Outcome::Failed(Failure::Refused, "too few results".into()));
         for (id, outcome) in owned.spec.call.results().zip(outcomes.into_iter().chain(missing)) {
+            // It may have been freed and then borrowed again, from an heir that has run the task itself.
+            let Some(object) = self.objects.get_mut(&id).filter(|object| object.task == Some(task)) else {
+                continue;
+            };
+            // An heir may make it again and lend it here, and an earlier owner may come to borrow it from here.
+            if object.outcome.is_none() && is_lost(&outcome) {
+                object.stranded |= object.has_heirs;
+                self.repay_lender(id);
+            }
             self.resolve(id, outcome);
         }
     }
@@ -249,7 +282,7 @@ impl<H: Host> Runtime<H> {
         self.complete(task, std::iter::repeat(error));
     }
 
-    fn retry_or_fail(&mut self, task: TaskId, mishap: Mishap, error: Outcome) {
+    pub(crate) fn retry_or_fail(&mut self, task: TaskId, mishap: Mishap, error: Outcome) {
         let Some(owned) = self.owned.get_mut(&task) else { return };
         if owned.cancelled {
             return self.fail(task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
@@ -257,12 +290,19 @@ impl<H: Host> Runtime<H> {
         let max_retries = owned.spec.call.options.max_retries;
         // Only once, or a child that always crashes would have its parent retried for ever.
         let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
+        #[cfg(feature = "debugger")]
+        let free = free || mishap == Mishap::Outdated;
         let retry = free || owned.retries_used < max_retries;
         self.debugger_mishap(task, mishap, &error, retry);
         let Some(owned) = self.owned.get_mut(&task).filter(|_| retry) else { return self.fail(task, error) };
         owned.retries_used += u32::from(!free && max_retries != u32::MAX);
         owned.attempt = owned.attempt.saturating_add(1);
         owned.solo |= matches!(mishap, Mishap::Crashed | Mishap::Bystander);
+        if owned.is_inherited() {
+            owned.line.clear();
+            let early = std::mem::take(&mut owned.early);
+            self.release_results(&early);
+        }
         self.counters.tasks_retried += 1;
         self.await_arguments(task);
     }
@@ -271,7 +311,7 @@ impl<H: Host> Runtime<H> {
         let lost = self.owned.iter().filter(|(_, owned)| owned.peer() == Some(peer));
         let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
         lost.sort_unstable();
-        lost.retain(|task| !self.turns_to_maker(*task));
+        lost.retain(|task| self.source_of(*task).is_none());
         for task in lost {
             let why = format!("task {task} was lost with machine {}", self.peers.name_of(peer));
             self.retry_or_fail(task, Mishap::MachineLost, Outcome::Failed(Failure::Crashed, why));

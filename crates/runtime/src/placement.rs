@@ -58,6 +58,9 @@ impl<H: Host> Runtime<H> {
     }
 
     fn place_unblocked(&mut self, task: TaskId) {
+        if !self.agent.is_dormant() && self.debugger_unblocked(task) {
+            return;
+        }
         let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
             return;
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::{ObjectId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,6 +16,7 @@ pub enum Alarm {
     Stuck(WorkerId),
     Reap,
     Linger(ObjectId),
+    Unclaimed(PeerId),
     Unplaceable(TaskId),
     Room,
     Jobs,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Marker, Reason, SessionRoute, StepId};
+use super::{Marker, Readings, Reason, SessionRoute, StepId};
 use crate::peer::Loan;
 use crate::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
@@ -136,6 +136,8 @@ pub enum AgentMessage {
         objects: Vec<ObjectId>,
         token: Token,
         origin: PeerId,
+        /// The sender has the value, which names the receiver.
+        has_value: bool,
     },
     /// To the origin of a step: `None`, or why its target is out of reach.
     Armed {
@@ -177,6 +179,12 @@ pub enum AgentMessage {
     HeadStart {
         task: TaskId,
         by: Duration,
+    },
+    /// Executor to owner, just before `Done`. Also to a task's heirs, which take it as their launcher's.
+    Read {
+        task: TaskId,
+        attempt: u32,
+        readings: Readings,
     },
     /// After an adoption: borrow these refs from me, as their old owner is gone.
     Relend {

@@ -3,6 +3,7 @@
 mod agent;
 mod inspect;
 mod marker;
+mod readings;
 mod session;
 mod step;
 mod tracer;
@@ -10,6 +11,7 @@ mod tracer;
 pub use agent::*;
 pub use inspect::*;
 pub use marker::*;
+pub use readings::*;
 use serde::{Deserialize, Serialize};
 pub use session::*;
 pub use step::*;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Notice, Pace, Place, Survivor};
+use hopstep_protocol::debug::{AgentMessage, Notice, Pace, Place, Readings, Survivor};
 use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::peer::{Abort, Run, Verdict};
 use hopstep_protocol::{Failure, PeerId, TaskId, Ticket};
@@ -31,6 +31,7 @@ pub struct Kept {
     pub owner: PeerId,
     pub undelivered: bool,
     verdict: Verdict,
+    readings: Readings,
     took: Duration,
 }
 
@@ -153,10 +154,11 @@ impl<H: Host> Runtime<H> {
     /// Keeps a verdict that a retried parent may yet want, and gives the one that is to be sent now.
     pub(super) fn keep_for_adoption(&mut self, ticket: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
         self.withdraw_offer(ticket);
+        let readings = self.close_ledger(ticket, verdict.as_ref());
         let (attempt, Some(state)) = (&self.attempts[&ticket], self.attempt_state(ticket)) else {
             return verdict;
         };
-        let (owner, orphan) = (attempt.owner, state.orphan);
+        let (owner, known_as, orphan) = (attempt.owner, attempt.known_as, state.orphan);
         let as_cancelled = || Verdict::Failed(Failure::Cancelled, cancelled(attempt.known_as.0));
         let verdict = state.cancelled.then(as_cancelled).or(verdict);
         let marked = attempt.debug.marker().map(|marker| (marker.route.session, marker.place));
@@ -173,7 +175,15 @@ impl<H: Host> Runtime<H> {
                 let took = self.undebugged_age(ticket);
                 self.agent.kept.insert(
                     ticket,
-                    Kept { session, place, owner, undelivered: orphan, verdict: ending.clone(), took },
+                    Kept {
+                        session,
+                        place,
+                        owner,
+                        undelivered: orphan,
+                        verdict: ending.clone(),
+                        readings: readings.clone(),
+                        took,
+                    },
                 );
                 self.set_alarm(Alarm::Kept(ticket), ADOPTION_PATIENCE);
             }
@@ -187,7 +197,11 @@ impl<H: Host> Runtime<H> {
             self.attempt_state(ticket).map(|it| it.earlier_owners.clone()).unwrap_or_default()
         {
             self.unlist(ticket, owner, known_as.0);
+            self.tell_readings(owner, known_as, readings.clone());
             self.send_verdict(owner, known_as, ticket, verdict.clone().unwrap_or(Verdict::Bystander));
+        }
+        if !orphan {
+            self.tell_readings(owner, known_as, readings);
         }
         verdict.filter(|_| !orphan)
     }
@@ -228,6 +242,7 @@ impl<H: Host> Runtime<H> {
         };
         if let Some(by) = self.agent.kept.get(&ticket).filter(usable).map(|kept| kept.took) {
             self.tell_agent(owner, AgentMessage::HeadStart { task: known_as.0, by });
+            self.tell_readings(owner, known_as, self.agent.kept[&ticket].readings.clone());
             self.take_kept(ticket)
                 .into_iter()
                 .for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));

@@ -9,13 +9,14 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use super::Alarm;
 use super::adoption::ADOPTION_PATIENCE;
 use super::holds::Timed;
+use super::state::AttemptRecord;
 use crate::executor::Attempt;
 use crate::objects::{Waiter, lost};
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
 impl<H: Host> Runtime<H> {
-    /// The refs in an adopted task's arguments get the values of those in the new call.
+    /// The refs in the new call become spares for those in the adopted task's arguments.
     pub(super) fn alias_refs(&mut self, ticket: Ticket, run: &Run) {
         let attempt = &self.attempts[&ticket];
         let mut pairs: Vec<_> = zip(attempt.spec.call.args.refs.clone(), &run.spec.call.args.refs).collect();
@@ -24,27 +25,51 @@ impl<H: Host> Runtime<H> {
                 pairs.extend(zip(old.outcome.refs().to_vec(), new.outcome.refs()));
             }
         }
-        let after_loss = run.marker.as_ref().is_some_and(|marker| marker.after_loss);
-        let mut aliased = Vec::new();
         for (old, &new) in pairs {
-            let is_local = self.objects.get(&old).is_none_or(|object| object.task.is_some());
-            // After a loss, news of it may not be here yet. Otherwise the old ref works, and others may hold it.
-            let is_needed = after_loss && self.is_pending(old) || self.leads_to_lost_ref([old].into_iter());
-            if is_local || !is_needed || aliased.contains(&old) {
+            if self.objects.get(&old).is_none_or(|object| object.task.is_some()) {
                 continue;
             }
-            aliased.push(old);
+            let is_lost = self.leads_to_lost_ref([old].into_iter());
             if old == new {
+                if is_lost || self.is_pending(old) {
+                    self.relend(ticket, &[old]);
+                }
                 continue;
             }
-            self.revive(old, self.me).debug.handed_out = true;
-            self.repay_lender(old);
             self.hold(new);
-            if !self.wait_for(new, Waiter::Alias(old)) {
-                self.resolve_alias(old, new);
+            self.attempts.entry(ticket).and_modify(|attempt| attempt.borrowed.push(new));
+            self.change_attempt(ticket, |state| state.ledger.spares.push((old, new)));
+            // A ref that works keeps its own value, as others may hold it. The adopter may want to know that value.
+            if !is_lost || !self.takes_spare(old) {
+                self.fetch(old, None);
             }
         }
-        self.relend(ticket, &aliased);
+    }
+
+    /// Gives a lost ref the value of the retry's, if a task that holds it has been adopted.
+    pub(crate) fn takes_spare(&mut self, old: ObjectId) -> bool {
+        if self.agent.is_dormant() {
+            return false;
+        }
+        let spare_in = |state: &AttemptRecord| Some(state.ledger.spares.iter().rfind(|it| it.0 == old)?.1);
+        let holders = self.attempts_where(|state| spare_in(state).is_some());
+        let Some(new) = holders.last().and_then(|ticket| spare_in(self.attempt_state(*ticket)?)) else {
+            return false;
+        };
+        self.revive(old, self.me).debug.handed_out = true;
+        self.repay_lender(old);
+        self.hold(new);
+        if !self.wait_for(new, Waiter::Alias(old)) {
+            self.resolve_alias(old, new);
+        }
+        for ticket in holders {
+            self.change_attempt(ticket, |state| {
+                state.ledger.spares.retain(|it| *it != (old, new));
+                state.ledger.aliases.push((old, new));
+            });
+            self.relend(ticket, &[old]);
+        }
+        true
     }
 
     pub(crate) fn resolve_alias(&mut self, old: ObjectId, new: ObjectId) {
@@ -138,8 +163,7 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let mut survivors = self.agent.sessions.keys().flat_map(|session| self.survivors(*session));
-        // A task that is paused in a `get` of it would be given up.
-        if survivors.any(|survivor| survivor.paused) || self.sessions_and_pauses().1 > 0 {
+        if survivors.any(|survivor| survivor.paused) {
             self.set_alarm(Alarm::Stranded(id), ADOPTION_PATIENCE);
         } else {
             self.resolve(id, lost(id));

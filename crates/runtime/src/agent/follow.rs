@@ -36,7 +36,17 @@ impl<H: Host> Runtime<H> {
 
     fn forward_arm(&mut self, to: PeerId, objects: Vec<ObjectId>, token: Token, origin: PeerId) {
         self.report_waiting(token, Some(to), format!("{}, which holds the result", self.peers.name_of(to)));
-        self.tell_agent(to, AgentMessage::Arm { objects, token, origin });
+        let has_value = objects.first().is_some_and(|id| self.outcome(*id).is_some());
+        self.tell_agent(to, AgentMessage::Arm { objects, token, origin, has_value });
+    }
+
+    pub(super) fn take_arm(&mut self, objects: Vec<ObjectId>, token: Token, origin: PeerId, has_value: bool) {
+        // An arbiter can lose its heir, forget the result and borrow the ref again. The step would go round for ever.
+        if has_value && objects.first().is_some_and(|id| self.is_pending(*id)) {
+            let refusal = Some("the result may have been read, on a machine that was lost".into());
+            return self.tell_agent(origin, AgentMessage::Armed { token, refusal });
+        }
+        self.arm(objects, token, origin);
     }
 
     /// The next peer on the way to an object's arbiter.
@@ -135,6 +145,15 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_freed(&mut self, object: &Object) {
         if let Some(token) = object.debug.token() {
             self.report(token, Progress::DroppedUnread);
+        }
+    }
+
+    /// The readers may have gone with the heir, and the refs are kept for longer than a step may take to say so.
+    pub(crate) fn fail_follows_lent_to(&mut self, heir: PeerId, objects: &[ObjectId]) {
+        let tokens = objects.iter().filter_map(|id| self.objects.get(id)?.debug.token());
+        for token in tokens.collect::<Vec<_>>() {
+            let why = format!("{} had the ref, and was lost", self.peers.name_of(heir));
+            self.fail_step(token, StepError::MachineLost, why);
         }
     }
 

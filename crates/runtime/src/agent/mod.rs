@@ -6,6 +6,7 @@
 mod adoption;
 mod aliases;
 mod attach;
+mod audit;
 mod cancels;
 mod catch;
 mod claims;
@@ -166,7 +167,9 @@ impl<H: Host> Runtime<H> {
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),
             AgentMessage::HaltJob { job, halt } => self.await_job(job, halt),
-            AgentMessage::Arm { objects, token, origin } => self.arm(objects, token, origin),
+            AgentMessage::Arm { objects, token, origin, has_value } => {
+                self.take_arm(objects, token, origin, has_value)
+            }
             AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
             AgentMessage::Claim { claim, object } => self.arbitrate(from, claim, object),
             AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
@@ -175,6 +178,9 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Mark { job, task, marker } => self.take_mark(from, job, task, marker),
             AgentMessage::Unmark { session, task } => self.take_unmark(from, session, task),
             AgentMessage::HeadStart { task, by } => self.take_head_start(task, by),
+            AgentMessage::Read { task, attempt, readings } => {
+                self.take_readings(from, task, attempt, readings)
+            }
             AgentMessage::Relend { task, loans } => self.take_relent(from, task, loans),
             AgentMessage::Describe { id, object, route } => self.describe(route, id, object),
         }

@@ -52,6 +52,11 @@ fn digest(value: &Payload, name: impl Fn(usize, ObjectId) -> Place) -> [u8; 32] 
     })
 }
 
+/// Equal for equal values, whichever refs they hold.
+pub fn digest_of_value(value: &Payload) -> [u8; 32] {
+    digest(value, |index, _| nth(Place::default(), index))
+}
+
 impl<H: Host> Runtime<H> {
     fn name_refs(&mut self, by: Ticket, of: Place, refs: impl IntoIterator<Item = ObjectId>) {
         self.change_attempt(by, |state| {
@@ -63,15 +68,14 @@ impl<H: Host> Runtime<H> {
 
     fn name_arguments(&mut self, ticket: Ticket) {
         if self.attempt_state(ticket).is_some_and(|state| state.places.names.is_empty()) {
-            let attempt = &self.attempts[&ticket];
-            let in_values = attempt.deps.iter().flatten().flat_map(|value| value.outcome.refs());
-            let refs: Vec<_> = attempt.spec.call.args.refs.iter().chain(in_values).copied().collect();
+            let refs: Vec<_> = self.attempts[&ticket].given_refs().collect();
             self.name_refs(ticket, Place::default(), refs);
         }
     }
 
     #[cold]
     pub(crate) fn debugger_reading(&mut self, by: Ticket, objects: &[ObjectId]) {
+        self.note_readings(by, objects);
         if by == Ticket::CLIENT || self.route_of(by).is_none() {
             return;
         }

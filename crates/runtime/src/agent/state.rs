@@ -8,6 +8,7 @@ use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
+use super::audit::{Audit, Ledger};
 use super::holds::Timed;
 use super::pace::{Lag, PacedTimer, Tally};
 use super::places::Places;
@@ -105,6 +106,7 @@ pub struct TaskRecord {
     pub told: Told,
     /// Its parent was given up, and it goes on only because it or a sibling is paused.
     pub spared: bool,
+    pub audit: Option<Box<Audit>>,
 }
 
 impl OwnedDebug {
@@ -157,6 +159,7 @@ pub struct AttemptRecord {
     pub landings: Vec<StepId>,
     pub held_launches: Vec<TaskId>,
     pub places: Places,
+    pub ledger: Ledger,
 
     pub tracing: Pace,
     pub setting_up: bool,

@@ -211,6 +211,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn debugger_disowned(&mut self, owned: &crate::owner::Owned) {
         let Some(state) = &owned.debug.state else { return };
+        self.drop_audit(state.audit.as_deref());
         self.shift_child(owned.launcher, state.hold.below, Pace::Normal);
         self.release_ancestors(owned.spec.call.task, &state.told);
         if let Some(token) = owned.debug.token() {

@@ -6,7 +6,7 @@ use hopstep_protocol::debug::{
     AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Pace, Paused, Progress, Reason,
     SessionRoute, StepId, StopId, ToTracer, Token,
 };
-use hopstep_protocol::peer::{Abort, Loan, Message, Run, Verdict};
+use hopstep_protocol::peer::{Abort, Loan, Message, Run, Standing, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Blob, Call, JobId, Member, Mint, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -338,8 +338,10 @@ fn a_maker_that_now_only_borrows_a_ref_does_not_keep_its_heir_waiting() {
     let mut scene = Scene::new();
     let (object, heir) = (Mint::new(NODE, WorkerId(9)).object(), PeerId::node(2));
     let task = scene.tasks.task(1);
-    let (spec, loans) =
-        (Spec { call: call(task), job: JobId(task), depth: 0 }, vec![Loan { object, owner: heir }]);
+    let (spec, loans) = (
+        Spec { call: call(task), job: JobId(task), depth: 0 },
+        vec![Loan { object, owner: heir, standing: Standing::Title }],
+    );
     let run = Run { spec: spec.into(), attempt: 1, solo: false, deps: Vec::new(), loans, marker: None };
     scene.node.on_message(heir, Message::Run(run));
     scene.node.on_message(heir, Message::Inherit(object));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Command, Config, Debug, Hold, LaunchDebug, Notice, Pace, SessionRoute, Survivor,
 };
-use hopstep_protocol::peer::{Estate, Loan, Message, Verdict};
+use hopstep_protocol::peer::{Estate, Loan, Message, Standing, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Mint, ObjectId, Outcome, PeerId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -87,7 +87,8 @@ fn only_the_peer_that_is_to_send_a_value_can_end_its_hold() {
     client.settle();
     let object = Mint::new(owner, WorkerId(1)).task(1).result(0);
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
-    let estate = Estate { loans: vec![Loan { object, owner }], ..Estate::default() };
+    let estate =
+        Estate { loans: vec![Loan { object, owner, standing: Standing::Title }], ..Estate::default() };
     client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
     get(&mut client, object);
     for (from, pace) in [(owner, Pace::Paused), (NODE, Pace::Normal)] {

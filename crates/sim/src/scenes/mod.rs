@@ -2,6 +2,7 @@
 
 mod attaching;
 mod executor;
+mod loans;
 mod lost_holds;
 mod owner;
 mod races;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Debug, Pace};
+use hopstep_protocol::debug::{AgentMessage, Debug, Pace, SessionRoute, StepId, Token};
 use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Resolved, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Failure, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
-use super::{CLIENT, NODE, SECOND, call, the_node};
+use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
 use crate::host::SimHost;
 use crate::value::Value;
 
@@ -22,6 +22,10 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
+        Self::with_results(1)
+    }
+
+    fn with_results(returns: u32) -> Self {
         let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
         let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
         client.on_member(&the_node());
@@ -30,12 +34,15 @@ impl Scene {
         client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
         client.settle();
 
-        let (heirloom, spec) =
-            (child.result(0), Spec { call: call(child), job: JobId(task), depth: 1 }.into());
-        let state = HeirloomState::Pending { spec, maker: MAKER, attempt: 1, debug: Default::default() };
-        let estate = Estate { heirlooms: vec![Heirloom { object: heirloom, state }], ..Estate::default() };
-        let verdict =
-            Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![heirloom], false))].into());
+        let mut call = call(child);
+        call.options.returns = returns;
+        let (heirloom, refs): (_, Vec<_>) = (child.result(0), call.results().collect());
+        let spec = Spec { call, job: JobId(task), depth: 1 }.into();
+        let state =
+            HeirloomState::Pending { spec, line: vec![MAKER, NODE], attempt: 1, debug: Default::default() };
+        let heirlooms = refs.iter().map(|&object| Heirloom { object, state: state.clone() }).collect();
+        let estate = Estate { heirlooms, ..Estate::default() };
+        let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(refs, false))].into());
         client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
         client.settle();
         client.host.sent.clear();
@@ -124,6 +131,55 @@ fn an_heir_asks_the_maker_when_the_heir_between_them_is_lost() {
         .client
         .on_message(MAKER, Message::Value { object: scene.heirloom, value, estate: Estate::default() });
     assert!(matches!(scene.reply_by(Duration::ZERO), Some(Reply::Got(_))));
+}
+
+#[test]
+fn an_heir_asks_again_for_as_long_as_an_earlier_owner_is_a_member() {
+    let Scene { mut client, .. } = Scene::new();
+    let [maker, spare] =
+        [MAKER, PeerId::node(3)].map(|peer| Member { name: peer.to_string(), peer, ..the_node() });
+    [&maker, &spare].into_iter().for_each(|member| client.on_member(member));
+    let objects = vec![Mint::new(NODE, WorkerId::CLIENT).task(1).result(0)];
+    let waiting =
+        Waiting { by: Ticket::CLIENT, request: 1, objects, timeout: None, aside: false, marking: false };
+    client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
+    for member in [the_node(), maker] {
+        for _ in 0..3 {
+            client.host.sent.clear();
+            client.on_peer_lost(member.peer);
+            client.settle();
+            let sent = &client.host.sent;
+            assert!(matches!(sent[..], [(to, Message::Inherit(_))] if to == member.peer), "{sent:?}");
+        }
+        client.on_member(&Member { up: false, ..member });
+        client.settle();
+    }
+    assert!(matches!(client.host.sent.last(), Some((to, Message::Run(_))) if *to == spare.peer));
+}
+
+#[test]
+fn the_results_of_an_inherited_task_count_only_together() {
+    let mut scene = Scene::with_results(2);
+    scene.get(false);
+    for index in [0, 1] {
+        assert!(scene.reply_by(Duration::ZERO).is_none());
+        let (object, estate) = (scene.heirloom.0.result(index), Estate::default());
+        let outcome = Outcome::Value(Value::plain(1).pickle(Vec::new(), false));
+        scene
+            .client
+            .on_message(NODE, Message::Value { object, value: Resolved { outcome, arbiter: None }, estate });
+    }
+    assert!(matches!(scene.reply_by(Duration::ZERO), Some(Reply::Got(_))));
+}
+
+#[test]
+fn a_follow_ends_at_an_arbiter_that_no_longer_has_the_value() {
+    let Scene { mut client, heirloom } = Scene::new();
+    let token = Token { route: SessionRoute { session: SESSION, via: NODE }, step: StepId(1) };
+    let arm = AgentMessage::Arm { objects: vec![heirloom], token, origin: NODE, has_value: true };
+    client.on_message(NODE, Message::Debug(Box::new(Debug::Agent(arm))));
+    let is_refusal = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Armed { refusal: Some(_), .. }));
+    assert!(matches!(&client.host.sent[..], [(NODE, Message::Debug(debug))] if is_refusal(debug)));
 }
 
 #[test]

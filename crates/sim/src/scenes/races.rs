@@ -127,7 +127,7 @@ fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
 fn a_follow_whose_session_says_no_more_decides_no_race() {
     let mut scene = Scene::stuck();
     let objects = vec![scene.tasks[SLOW].result(0)];
-    scene.hear_agent(AgentMessage::Arm { objects, token: STEP, origin: NODE });
+    scene.hear_agent(AgentMessage::Arm { objects, token: STEP, origin: NODE, has_value: false });
     scene.urge();
     assert_eq!(scene.at(14).winner(), None);
 }

@@ -1,0 +1,295 @@
+//! An adopted attempt's result counts only if it rests on the values that a new attempt would have read.
+//!
+//! Its old refs may have other values than the retry's, and those may not exist yet when it is adopted. So each
+//! marked attempt tells its owner what it has read, just before its verdict. An adopter waits for the same refs of
+//! its own call, as the task would have, and runs the task again if one differs.
+
+use std::iter::zip;
+
+use hopstep_protocol::debug::{AgentMessage, Hold, Reading, Readings};
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::places::digest_of_value;
+use crate::executor::refs_in;
+use crate::objects::{Waiter, is_lost};
+use crate::owner::{Mishap, Owned, OwnedState};
+use crate::{Host, Runtime};
+
+/// An attempt's side.
+#[derive(Default)]
+pub struct Ledger {
+    /// The refs in its arguments, and those found inside them. Any other is its own, and is adopted with it.
+    given: FxHashSet<ObjectId>,
+    read: FxHashSet<(ObjectId, Reading)>,
+    /// Each ref in its arguments with an adopter's, until the old one is lost. The pair is then an alias.
+    pub spares: Vec<(ObjectId, ObjectId)>,
+    pub aliases: Vec<(ObjectId, ObjectId)>,
+}
+
+/// An adopter's side.
+pub struct Audit {
+    executor: PeerId,
+    /// Pairs of an old ref and the new call's.
+    unchecked: Vec<(ObjectId, ObjectId)>,
+    checked: FxHashSet<(ObjectId, ObjectId)>,
+    successors: FxHashMap<ObjectId, ObjectId>,
+    readings: FxHashMap<ObjectId, Vec<Reading>>,
+    aliases: Vec<(ObjectId, ObjectId)>,
+    /// It holds the refs inside it.
+    verdict: Option<Verdict>,
+}
+
+fn reading_of(outcome: Option<&Outcome>) -> Reading {
+    match outcome {
+        Some(Outcome::Value(value)) => {
+            Reading::Value { digest: digest_of_value(value), refs: value.refs.clone() }
+        }
+        Some(outcome) if !is_lost(outcome) => Reading::Error,
+        _ => Reading::Unknown,
+    }
+}
+
+impl Ledger {
+    fn enter(&mut self, read: Vec<(ObjectId, Reading)>) {
+        let mut by_ref = group(read);
+        let mut unvisited: Vec<_> = by_ref.keys().copied().filter(|id| self.given.contains(id)).collect();
+        while let Some(id) = unvisited.pop() {
+            for reading in by_ref.remove(&id).unwrap_or_default() {
+                if let Reading::Value { refs, .. } = &reading {
+                    self.given.extend(refs);
+                    unvisited.extend(refs);
+                }
+                self.read.insert((id, reading));
+            }
+        }
+    }
+}
+
+fn group(read: impl IntoIterator<Item = (ObjectId, Reading)>) -> FxHashMap<ObjectId, Vec<Reading>> {
+    let mut by_ref: FxHashMap<_, Vec<_>> = FxHashMap::default();
+    read.into_iter().for_each(|(id, reading)| by_ref.entry(id).or_default().push(reading));
+    by_ref
+}
+
+fn rename_refs(verdict: &mut Verdict, successors: &FxHashMap<ObjectId, ObjectId>) {
+    let outcomes = match verdict {
+        Verdict::Returned(outcomes) => &mut outcomes[..],
+        Verdict::Raised { error, .. } => std::slice::from_mut(error),
+        _ => return,
+    };
+    for outcome in outcomes {
+        let (Outcome::Value(value) | Outcome::Raised(value)) = outcome else { continue };
+        if !value.refs.iter().any(|id| successors.contains_key(id)) {
+            continue;
+        }
+        let mut bytes = value.bytes.to_vec();
+        for (at, window) in value.bytes.array_windows().enumerate() {
+            if let Some(new) = successors.get(&ObjectId(TaskId::from_bytes(*window))) {
+                bytes[at..at + window.len()].copy_from_slice(&new.0.to_bytes());
+            }
+        }
+        value.bytes = bytes.into();
+        value.refs.iter_mut().for_each(|id| *id = successors.get(id).copied().unwrap_or(*id));
+    }
+}
+
+impl Audit {
+    /// Whether the old ref's readings agree with the new one's outcome. The refs inside are checked later.
+    fn agrees(&mut self, old: ObjectId, new: &Reading) -> bool {
+        self.readings[&old].iter().all(|old| match (old, new) {
+            (Reading::Value { digest, refs }, Reading::Value { digest: other, refs: new_refs }) => {
+                self.unchecked.extend(zip(refs.iter().copied(), new_refs.iter().copied()));
+                digest == other
+            }
+            (Reading::Error, Reading::Error) => true,
+            _ => false,
+        })
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    /// The ledger of an attempt that is or was marked, and is still at work.
+    fn ledger(&mut self, ticket: Option<Ticket>) -> Option<&mut Ledger> {
+        let attempt = self.attempts.get_mut(&ticket.filter(|ticket| *ticket != Ticket::CLIENT)?)?;
+        let is_new = attempt.debug.0.as_ref().filter(|state| state.ordered)?.ledger.given.is_empty();
+        let given: Vec<_> = attempt.given_refs().take_while(|_| is_new).collect();
+        let ledger = &mut attempt.debug.0.as_mut().filter(|_| !attempt.given_up)?.ledger;
+        ledger.given.extend(given);
+        Some(ledger)
+    }
+
+    fn read_now(&self, objects: impl IntoIterator<Item = ObjectId>) -> Vec<(ObjectId, Reading)> {
+        objects.into_iter().map(|id| (id, reading_of(self.outcome(id)))).collect()
+    }
+
+    pub(super) fn note_readings(&mut self, by: Ticket, objects: &[ObjectId]) {
+        let Some(ledger) = self.ledger(Some(by)) else { return };
+        let given: Vec<_> = objects.iter().copied().filter(|id| ledger.given.contains(id)).collect();
+        let read = self.read_now(given);
+        if let Some(ledger) = self.ledger(Some(by)) {
+            ledger.enter(read);
+        }
+    }
+
+    /// For a task that no longer waits for a ref. True if it has run already, and only its audit was waiting.
+    #[cold]
+    pub(crate) fn debugger_unblocked(&mut self, task: TaskId) -> bool {
+        if self.owned.get(&task).is_none_or(|owned| owned.state != OwnedState::Ready) {
+            return false;
+        }
+        self.note_arguments(task);
+        self.resumes_audit(task)
+    }
+
+    /// A task reads its arguments. One that is launched after a detach does not say what else it reads.
+    fn note_arguments(&mut self, task: TaskId) {
+        let owned = &self.owned[&task];
+        let (by, spec, is_marked) = (owned.launcher, owned.spec.clone(), owned.debug.marker().is_some());
+        let read = match by.filter(|by| self.is_working(*by)) {
+            Some(by) if is_marked => return self.note_readings(by, &spec.call.deps),
+            Some(by) => self.read_through(by, spec.call.refs()),
+            None if is_marked => self.read_now(spec.call.deps.iter().copied()),
+            None => return,
+        };
+        self.pass_readings_up(task, read);
+    }
+
+    /// Every given ref that these lead to, through values and pending calls.
+    fn read_through(&mut self, by: Ticket, refs: impl Iterator<Item = ObjectId>) -> Vec<(ObjectId, Reading)> {
+        let has_refs = self.ledger(Some(by)).is_some_and(|ledger| !ledger.given.is_empty());
+        let Some(state) = self.attempt_state(by).filter(|_| has_refs) else { return Vec::new() };
+        let mut unvisited: Vec<_> = refs.map(|id| (id, false)).collect();
+        let (mut seen, mut found) = (FxHashSet::default(), Vec::new());
+        while let Some((id, is_inside_given)) = unvisited.pop() {
+            let is_given = is_inside_given || state.ledger.given.contains(&id);
+            if seen.insert((id, is_given)) {
+                let pending = self.objects.get(&id).and_then(|object| self.owned.get(&object.task?));
+                unvisited.extend(pending.iter().flat_map(|it| it.spec.call.refs()).map(|id| (id, false)));
+                unvisited
+                    .extend(self.outcome(id).into_iter().flat_map(Outcome::refs).map(|id| (*id, is_given)));
+                found.extend(is_given.then_some(id));
+            }
+        }
+        self.read_now(found)
+    }
+
+    /// What a task has read counts for its launcher or, if that has returned its ref, for the heir's.
+    fn pass_readings_up(&mut self, task: TaskId, read: Vec<(ObjectId, Reading)>) {
+        let Some(owned) = self.owned.get(&task).filter(|_| !read.is_empty()) else { return };
+        if let Some(ledger) = self.ledger(owned.launcher) {
+            return ledger.enter(read);
+        }
+        let owned = &self.owned[&task];
+        let results = owned.spec.call.results().filter_map(|id| self.objects.get(&id));
+        let heirs = results.flat_map(|object| &object.waiters).filter(|it| matches!(it, Waiter::Heir(_)));
+        let (attempt, mut heirs): (_, Vec<_>) = (owned.attempt, heirs.filter_map(|it| it.peer()).collect());
+        heirs.sort_unstable();
+        heirs.dedup();
+        for heir in heirs {
+            let readings = Readings { read: read.clone(), ..Readings::default() };
+            self.tell_readings(heir, (task, attempt), readings);
+        }
+    }
+
+    pub(super) fn close_ledger(&mut self, ticket: Ticket, verdict: Option<&Verdict>) -> Readings {
+        let Some(verdict @ (Verdict::Returned(_) | Verdict::Raised { .. })) = verdict else {
+            return Readings::default();
+        };
+        let Some(ledger) = self.ledger(Some(ticket)) else { return Readings::default() };
+        let aliases = ledger.aliases.clone();
+        let own: Vec<_> = refs_in(verdict).filter(|id| !ledger.given.contains(id)).collect();
+        let (unknown, mut read): (Vec<_>, _) = ledger.read.drain().partition(|it| it.1 == Reading::Unknown);
+        read.extend(self.read_through(ticket, unknown.into_iter().map(|(id, _)| id)));
+        let returned = self.read_through(ticket, own.iter().copied());
+        let gives_back = own.len() < refs_in(verdict).count();
+        Readings { given: self.attempts[&ticket].given_refs().collect(), read, gives_back, returned, aliases }
+    }
+
+    pub(super) fn tell_readings(&mut self, to: PeerId, (task, attempt): (TaskId, u32), readings: Readings) {
+        if readings.gives_back || !readings.read.is_empty() || !readings.returned.is_empty() {
+            self.tell_agent(to, AgentMessage::Read { task, attempt, readings });
+        }
+    }
+
+    pub(super) fn take_readings(&mut self, from: PeerId, task: TaskId, attempt: u32, readings: Readings) {
+        let is_current = |it: &Owned| it.peer() == Some(from) && (it.is_inherited() || it.attempt == attempt);
+        let Some(owned) = self.owned.get(&task).filter(|owned| is_current(owned)) else { return };
+        let call = &owned.spec.call;
+        let in_values = call.deps.iter().filter_map(|id| self.outcome(*id)).flat_map(Outcome::refs);
+        let pairs = zip(readings.given, call.args.refs.iter().chain(in_values).copied());
+        let unchecked: Vec<_> = pairs.filter(|(old, new)| old != new).collect();
+        if !unchecked.is_empty() {
+            let by_ref = group(readings.read.iter().cloned().chain(readings.returned));
+            let ((checked, successors), aliases) = (Default::default(), readings.aliases);
+            let audit = Audit {
+                executor: from,
+                unchecked,
+                checked,
+                successors,
+                readings: by_ref,
+                aliases,
+                verdict: None,
+            };
+            self.change_task(task, |state| state.audit = Some(Box::new(audit)));
+        }
+        self.pass_readings_up(task, readings.read);
+    }
+
+    /// Gives the verdict back, unless it has to be checked first.
+    #[cold]
+    pub(crate) fn unless_audited(&mut self, task: TaskId, verdict: Verdict) -> Option<Verdict> {
+        let is_result = matches!(verdict, Verdict::Returned(_) | Verdict::Raised { .. });
+        let Some(mut audit) = self.take_audit(task).filter(|_| is_result) else { return Some(verdict) };
+        refs_in(&verdict).for_each(|id| self.hold(id));
+        audit.verdict = Some(verdict);
+        self.change_task(task, |state| (state.audit, state.reported) = (Some(audit), Hold::default()));
+        self.resumes_audit(task);
+        None
+    }
+
+    fn take_audit(&mut self, task: TaskId) -> Option<Box<Audit>> {
+        self.owned.get_mut(&task)?.debug.state.as_mut()?.audit.take()
+    }
+
+    fn resumes_audit(&mut self, task: TaskId) -> bool {
+        let Some(mut audit) = self.take_audit(task).filter(|it| it.verdict.is_some()) else { return false };
+        let mut is_sound = true;
+        while let Some((old, new)) = audit.unchecked.pop().filter(|_| is_sound) {
+            audit.successors.insert(old, new);
+            let Some(readings) = audit.readings.get_mut(&old).filter(|_| old != new) else { continue };
+            if audit.aliases.contains(&(old, new)) {
+                readings.retain(|reading| *reading != Reading::Unknown);
+            }
+            let is_comparable = !readings.contains(&Reading::Unknown);
+            if !readings.is_empty() && is_comparable && self.wait_for(new, Waiter::Task(task)) {
+                audit.unchecked.push((old, new));
+                self.owned.entry(task).and_modify(|owned| owned.state = OwnedState::Needs(1));
+                self.change_task(task, |state| state.audit = Some(audit));
+                return true;
+            }
+            if audit.checked.insert((old, new)) {
+                let reading = reading_of(self.outcome(new));
+                is_sound = audit.agrees(old, &reading);
+                self.pass_readings_up(task, vec![(new, reading)]);
+            }
+        }
+        self.owned.entry(task).and_modify(|owned| owned.state = OwnedState::Sent(audit.executor));
+        let Some(mut verdict) = audit.verdict else { return true };
+        self.release_all(refs_in(&verdict));
+        if is_sound {
+            rename_refs(&mut verdict, &audit.successors);
+            self.act_on_verdict(audit.executor, task, verdict);
+        } else {
+            let why =
+                format!("task {task} was adopted, but its caller's retry gave other values to its refs");
+            self.retry_or_fail(task, Mishap::Outdated, Outcome::Failed(Failure::Crashed, why));
+        }
+        true
+    }
+
+    pub(super) fn drop_audit(&mut self, audit: Option<&Audit>) {
+        self.release_all(audit.and_then(|audit| audit.verdict.as_ref()).into_iter().flat_map(refs_in));
+    }
+}

@@ -1,0 +1,52 @@
+# One value for a returned ref
+
+## The problem
+
+A task returns the ref of a child that is still running. [Until now](52-two-copies-of-a-ref.md) the heir ran the call again whenever its channel to the maker
+ended, though the maker might live and hold the first result. A client that is stopped for 15 s was enough: it then read one value, and a task on the maker's side another.
+
+## What can be promised
+
+The simulation's rule was that any two reads of a ref agree, with excuses. No design meets that rule without them. If the maker's machine dies just after a task there has
+read the value, and before the heir has it, the retry must make another. What a user relies on is that **every answer is one that some undisturbed run would give**.
+
+So each run now carries all that it has read, and all that those values were computed from. A client that ends up with two values of one thing breaks the rule, with no excuse.
+A second rule covers work that nobody reads: a launch has one result for as long as the machine that launched it is a member. On the old runtime the first broke in
+66 of 200,000 seeds and the second in one. [Adoptions](89-what-an-adopted-task-has-read.md) needed a fix of their own.
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| option | verdict |
+|---|---|
+| Nobody reads a value until its last heir has it | The only one under which no two reads ever differ. But in `return g.remote(f.remote())`, `g` would wait while `f`'s result went to the client's laptop and back, with no fault at all. |
+| The heir always reruns, and loans carry a rank so that its readers never use the maker's copy | The maker's node may run those readers. It would need two views of one ref, and titles come round to the same node all the time in a small cluster. |
+| **The heir asks again while an earlier owner is a member** | Chosen. There is one decider, with no new message unless a channel is lost. |
+
+## What asking again needs
+
+- **The whole line of owners**, not only the first. A middle heir may have the value when the maker is dead.
+- **The maker must still have it.** A middle heir used to repay as soon as the value came. It now waits until it lets the ref go. An owner that loses an heir keeps what it
+  had promised for a minute after the last of it has a value, and frees it all together. Otherwise the heir could get `s = f(r)` from the first run and `r` from a second.
+- **A task's results count together.** In one seed of a million the maker died between the two results of one task, and the client had one from each run.
+
+## What failed
+
+- Keeping for two minutes left a `follow` of such a ref armed for as long, in 9 of 400,000 seeds. It now fails when the heir is lost.
+- A bound on the asking was planned, for a dead maker that no majority can evict. A client that is offline cannot tell that case from its own, and would rerun beside a live
+  copy. So it waits for the majority, which costs only time.
+
+## The leak of seed 2522990
+
+A node kept a loan after an adoption, and that was never understood. The seed no longer gives that run, but the code still had a fault that fits, and another seed showed it. When a ref's owner
+dies, each node with a copy becomes its owner, and any new loan replaced such a copy, as an heir might have made the ref again. Adopted tasks go on lending those copies. Two nodes whose loans
+crossed each gave way to the other, and neither was ever repaid.
+
+A loan now says whether its owner has the title, a copy or nothing, and a node gives way only to a better one than its own.
+
+## What is left
+
+- A task on the maker's own machine can read the value and hand its result to a third machine, while the heir has not had the value. If the maker then dies, the two disagree.
+  Only the first option closes that. No seed has shown it.
+- A channel that stays down for over a minute, with both ends members, lets the maker free some refs and not others.

@@ -1,0 +1,73 @@
+"""An adopted task's result rests on the values that its new caller sees, as with no debugger."""
+
+import os
+import signal
+import uuid
+
+import pytest
+from debuggees import await_file, note, notes
+from debugging import at, event, result
+
+import hopstep
+from support import PATIENCE, eventually, launch
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=5, node="n0")
+
+
+@hopstep.remote(node="n3")
+def draws(gate, is_random):
+    await_file(gate)
+    return uuid.uuid4().hex if is_random else "fixed"
+
+
+@hopstep.remote(node="n4")
+def unboxes(boxed):
+    return hopstep.get(boxed[0])
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def uses(log, boxed, how):
+    note(log, "began")
+    early = hopstep.get(boxed[0]) if how == "before" else None
+    early = hopstep.get(unboxes.remote(boxed)) if how == "in a child" else early
+    is_returned = how == "returned"  # @uses
+    return boxed[0] if is_returned else early or hopstep.get(boxed[0])
+
+
+@hopstep.remote(node="n1")
+def compares(gate, log, pids, is_random, how):
+    drawn = draws.remote(gate, is_random)
+    note(pids, os.getpid())
+    theirs = hopstep.get(uses.remote(log, [drawn], how))
+    return hopstep.get(drawn), hopstep.get(theirs) if how == "returned" else theirs
+
+
+@pytest.mark.parametrize("lost", ["machine", "worker"])
+@pytest.mark.parametrize("how", ["before", "in a child", "after", "returned"])
+@pytest.mark.parametrize("is_random", [False, True], ids=["fixed", "random"])
+def test_a_parent_and_its_adopted_child_agree_on_a_ref(
+    s, cluster, gate, log, tmp_path, is_random, how, lost
+):
+    pids, has_read = tmp_path / "pids", how in ("before", "in a child")
+    if has_read:
+        gate.touch()
+    point = s.break_at(at("uses", __file__))
+    ref = launch(s, compares, gate, log, pids, is_random, how)
+    stop = s.wait(PATIENCE)
+    point.remove()
+    if lost == "machine":
+        cluster.kill("n1")
+    else:
+        os.kill(int(eventually(lambda: notes(pids))[0]), signal.SIGKILL)
+    event(s, "adopted")
+    assert notes(log) == ["began"]
+    gate.touch()
+    stop.resume()
+
+    mine, theirs = result(ref)
+    assert mine == theirs
+    if not is_random or how == "returned" or (how, lost) == ("after", "machine"):
+        assert notes(log) == ["began"]
