@@ -4,6 +4,7 @@ mod moves;
 mod pauses;
 mod steps;
 mod timers;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -16,7 +17,6 @@ use hopstep_session::StopKey;
 
 use crate::Counts;
 use crate::plan::{Audience, Plan, ScriptId};
-use crate::value::Value;
 use crate::world::TICK;
 
 /// An error or an event that a fault calls for comes within this long.
@@ -76,8 +76,7 @@ pub struct Oracle {
     completions: BTreeMap<ScriptId, u32>,
     launches: BTreeMap<TaskId, Launch>,
     first_reads: BTreeMap<ObjectId, Duration>,
-    /// What each ref was last read as, by anyone and by each run.
-    values: BTreeMap<(ObjectId, Option<RunId>), Value>,
+    values: values::Values,
     /// The latest task that read something it did not expect.
     surprise: String,
 
@@ -294,26 +293,19 @@ impl Oracle {
         if self.checks_only_answers && landing.is_none() {
             return;
         }
+        self.check_value(run, object, outcome);
         // After a loss, an adoption gives the refs in a task's arguments the values of the retry's.
         let is_repeated = |launch| self.is_repeated(launch);
         let may_be_alias =
             self.has_had_faults() && self.ancestry(run).any(is_repeated) && !self.pauses.touched.is_empty();
         self.check_reader(run, object, landing, may_be_alias);
-        if may_be_alias {
-            return;
-        }
-        self.first_reads.entry(object).or_insert(self.now);
-        let Some(value) = outcome.payload().map(Value::of) else { return };
-        let mut differs = |reader| self.values.insert((object, reader), value).is_some_and(|it| it != value);
-        let (for_itself, for_others) = (differs(Some(run)), differs(None));
-        let is_client = self.runs[run].task.is_none();
-        if for_itself && is_client || (for_itself || for_others) && !self.may_have_two_owners(object) {
-            self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
+        if !may_be_alias {
+            self.first_reads.entry(object).or_insert(self.now);
         }
     }
 
-    /// An heir runs a returned task again if it loses the maker, and what is left on the maker's side sees the
-    /// other copy. A ref that an adopted task returns may likewise be its old one, or stand for the retry's.
+    /// Whether two peers may each have seen a first read. An heir that loses a channel no longer claims reads at the
+    /// maker, and a ref that an adopted task returns may be its old one, or stand for the retry's.
     fn may_have_two_owners(&self, object: ObjectId) -> bool {
         let Some(launch) = self.producer_of(object).map(|task| &self.launches[&task]) else { return false };
         let things = &self.plan.things;
