@@ -1,0 +1,97 @@
+# A third review
+
+A model-made review, by a model that wrote none of the product, of what the [first](80-design-review.md) and
+[second](81-second-review.md) skipped.
+
+**Read:** all of `net` but part of its credentials; `benchmarks/`; the simulation's oracle, world, network, faults, engineer and fleet.
+**Not read:** the simulation's workers and scenes, and most of its generator.
+
+I found no way for a channel to lose, repeat or reorder a batch. The bugs were all in the layers around it, which could make a live
+peer look dead. Each was found by reading, and has a test on sockets that fails without its fix.
+
+## A slow link silenced its own channels
+
+A link was one queue of up to 32 MiB, which takes 27 s at 10 Mbit/s, and a channel is lost after 15. So a client that sent 2 MiB to each
+of 16 nodes, or read as much, lost the channels at the back, and their tasks would be retried.
+
+My first test passed on the old code. The guest blamed its gateway for the silence and moved, and each move put fresh pings at the head
+of a new connection. With only one node in reach, as from a laptop, it failed in both directions.
+
+| option | outcome |
+|---|---|
+| Let pings overtake data | Not built. A ping says how far its sender has got, so it would report a gap and have a window sent again. |
+| A longer grace time | Not built. It moves the limit, and slows every real loss. |
+| Channels take turns of 64 KiB, once 256 KiB are waiting | Built, and not kept. A lone large value pays a copy: 100 MiB there and back took 757 to 810 ms, against 670 to 837 before. |
+| **The same, once more than one channel's window is waiting** | Kept. 687 to 1,216 ms, against 791 to 934 in alternate runs on a host with a load average near 40. That shows no cost, and could hide one. |
+
+A guest whose own link is full no longer looks for another gateway. On a real cluster of 16 nodes, through a proxy of 10 Mbit/s, 16 tasks with
+2 MiB each and no retries ended right in 28 and 26 s. A round of turns still grows with the channels: by arithmetic, about 280 busy ones
+reach the grace time at that speed.
+
+## Detours needed new connections
+
+The [backbone](60-a-warm-backbone.md) exists because a first packet can take seconds. But when a contact froze, the way round it was a
+random neighbour, and among 800 nodes only about one in ten of those has a link to the target. The test opens the backbone of 48 nodes,
+lets no new connection through, and freezes five contacts. The session suspected a live node.
+
+There is always a second warm way, and it needs no message to find: the target's own contact in our group, which anyone can work out
+from the ids. Relays with both links now come first. After a failure they get half of the tries.
+
+Slow connections also made more of themselves. Each waiting path tried another relay every 700 ms, and each try was a dial.
+
+| a node with 50 peers that do not answer, among 800 members | links after 5 s, three runs |
+|---|---|
+| before | 237, 235, 239 |
+| detours may open 32 links at once, and then 8 a second | 143, 143, 143 |
+
+I chose a rate over a limit on open dials, because a dial to a frozen node holds its place for 10 s.
+
+## A guest in two places
+
+A gateway lists a guest until its link has been silent for 15 s, so one that has just moved is listed twice. The last entry always won, and
+a gateway always believed its own. A node that had not yet heard from the guest could try the dead route until it gave up. It now tries
+whichever listed route it is not using. My first two tests of this passed too: one node had no stale route to begin with, and the other was
+saved by [asking around](12-gateways-and-suspicion.md#two-guests-that-move-at-once).
+
+## Benchmarks
+
+| how often a "95%" interval held the truth, in 2,000 trials of normal noise | 3 rounds | 7 | 12 | 16 |
+|---|---|---|---|---|
+| the bootstrap | 76% | 88% | 92% | 92% |
+| **Student's t** | 94% | 95% | 95% | 95% |
+
+The cost of sessions in 0.2.0 was published from 7 rounds. Its table also set two medians that were 23% apart beside a cost of 8%. It now
+shows the geometric means, whose ratio is the cost. The script divided by zero on its first default size.
+
+`power_cut.py` could verify the last round's jobs again if none were saved. `scaling.py` could count time after its load had ended.
+`wide.py` kept the times of a case that failed. These three were changed by reading, and only their normal paths were run.
+
+## The oracle
+
+At ba3d97a it passed more than the promises allow. These were passed on to be narrowed, and are not changed by this review.
+
+| rule | excuse |
+|---|---|
+| A step ends within 5 s | A frozen target stopped counting at its eviction, after 3 s, so the rule could hardly fire for one |
+| A paused task is never ended or copied | Any lost channel of its session, at any earlier time, or of its node since it began |
+| Errors have a cause | Any fault at any earlier time, whichever machine the error names |
+| Other timeouts fire | Any fault from 24 s before the wait until the end of the run |
+| No timeout or race is decided by a pause | Trouble on any peer, or any silent client |
+| A ref never changes | Every read below a repeated launch, after any fault and any pause |
+| The old attempt never moves | Unless its retry had already begun |
+
+## Files that people edit
+
+`cluster.json`, a credential, a file of debugger commands, a script, a module and a shard's report were each saved again in 11 to 46 ways:
+other line ends and encodings, stray space, comments and so on. None was misread. `bench --merge` did not name the file that it refused,
+and crashed on one with a missing key.
+
+## What was left
+
+- **A guest keeps no spare link.** If its gateway freezes and a new connection takes over about 2.5 s, a session suspects the nodes that it
+  watches. This is from the timers, and was not tried.
+- **Up to 64 nodes there is no backbone**, so there a relay may still have to dial.
+- `a_killed_node_is_suspected_before_its_silence_would_tell` failed once among the other socket tests on a crowded host, and then passed
+  600 times alone. The cause is not known. Another test may have taken the dead node's port.
+- `link.rs` held both one connection and the table of them, and `mesh.rs` held detours too. Both are split. No logic in these parts is written
+  twice, except that two benchmarks each parse the metrics.
