@@ -7,6 +7,7 @@ import socket
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from debuggees import noted, notes
@@ -26,6 +27,7 @@ class Link:
 
     def __init__(self, server):
         self.passes = {"inwards": threading.Event(), "outwards": threading.Event()}
+        self.delay = 0
         self.mend()
         self.listener = socket.create_server(("127.0.0.1", 0))
         threading.Thread(target=self._serve, args=[server], daemon=True).start()
@@ -43,11 +45,15 @@ class Link:
                     threading.Thread(target=self._pump, args=way, daemon=True).start()
 
     def _pump(self, source, sink, way):
-        with contextlib.suppress(OSError), source:
+        with contextlib.suppress(OSError), source, ThreadPoolExecutor(1) as in_order:
             while chunk := source.recv(1 << 16):
-                self.passes[way].wait()
-                sink.sendall(chunk)
-            sink.shutdown(socket.SHUT_WR)
+                in_order.submit(self._deliver, chunk, sink, way, time.monotonic() + self.delay)
+            in_order.submit(sink.shutdown, socket.SHUT_WR)
+
+    def _deliver(self, chunk, sink, way, due):
+        time.sleep(max(0, due - time.monotonic()))
+        self.passes[way].wait()
+        sink.sendall(chunk)
 
 
 @pytest.fixture
@@ -60,6 +66,7 @@ def link(tmp_path):
         port.bind(("127.0.0.1", 0))
         link = Link(port.getsockname())
         cleanup.enter_context(link.listener)
+        cleanup.callback(link.mend)
         outer, inner = (f"127.0.0.1:{it.getsockname()[1]}" for it in (link.listener, port))
         run_hopstep("credentials", "create", "--dir", tmp_path, "--node", f"n0={outer}")
         file = tmp_path / "cluster.json"
@@ -129,3 +136,11 @@ def test_a_step_that_is_delayed_but_not_given_up_lands(link, log, stall):
         link.passes["inwards"].clear()
         threading.Timer(stall, link.mend).start()
         assert (stop.next().eval("doubled"), s.events()) == ("8", [])
+
+
+def test_a_link_too_slow_for_any_first_order_still_steps(link, log):
+    with Session() as s:
+        _, stop = stop_in(s, at("noted"), noted, log, 4)
+        link.delay = 0.6
+        assert stop.next(timeout=PATIENCE).next(timeout=PATIENCE).line == line("noted") + 2
+        link.delay = 0

@@ -30,8 +30,7 @@ struct Permit {
 impl Permits {
     /// A step with no permit is past the point where anything waits for it, or is one that nobody sees.
     pub fn is_overdue(&self, step: StepId, clock: Duration) -> bool {
-        // If it is too far ahead, this clock has stood still since the session was told it.
-        self.0.get(&step).is_some_and(|permit| permit.by <= clock || permit.by - clock > MOVE_WITHIN)
+        self.0.get(&step).is_some_and(|permit| permit.by <= clock)
     }
 
     /// True if the session has yet to be asked.
@@ -61,6 +60,9 @@ impl<H: Host> Runtime<H> {
         step: StepId,
         by: Option<Duration>,
     ) {
+        // If it is too far ahead, this clock has stood still since the session was told it.
+        let latest = self.host.clock().saturating_add(MOVE_WITHIN);
+        let by = by.map(|by| if by > latest { Duration::ZERO } else { by });
         if let Some((permits, by)) = self.permits(session).zip(by) {
             permits.0.insert(step, Permit { stop, by, has_asked: false });
         }

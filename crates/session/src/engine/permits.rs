@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Command, StepId};
-use hopstep_protocol::limits::MOVE_WITHIN;
+use hopstep_protocol::limits::{MOVE_WITHIN, SUSPECT_AFTER};
 
 use super::Engine;
 use crate::{Error, StopKey};
@@ -37,7 +37,10 @@ impl Permits {
 
     /// Gives the end of the permit by the peer's clock.
     pub fn grant(&mut self, peer: PeerId, from: StopKey, step: StepId, now: Duration) -> Duration {
-        let until = now + MOVE_WITHIN;
+        self.grant_until(peer, from, step, now + MOVE_WITHIN)
+    }
+
+    fn grant_until(&mut self, peer: PeerId, from: StopKey, step: StepId, until: Duration) -> Duration {
         self.orders.insert(from, Permit { step, until, is_withdrawn: false });
         self.clocks.get(&peer).map_or(Duration::ZERO, |(reading, heard)| {
             let since = until - *heard;
@@ -73,7 +76,8 @@ impl Engine {
             self.permits.orders.iter().find(|(_, permit)| permit.step == step && !permit.is_withdrawn);
         match order.map(|(from, _)| *from).filter(|from| self.stops.is_moving(*from, step)) {
             Some(from) => {
-                let by = self.permits.grant(peer, from, step, self.now);
+                // The peer has just been heard, and this is long enough for any link that is not taken for silent.
+                let by = self.permits.grant_until(peer, from, step, self.now + SUSPECT_AFTER);
                 self.command(peer, Command::Renew { step, by });
             }
             None => {

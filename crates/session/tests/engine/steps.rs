@@ -196,7 +196,7 @@ fn a_move_runs_out_on_its_nodes_clock_no_later_than_on_the_sessions() {
 
     bench.tell(N1, Notice::Clock(600 * SECOND));
     bench.tell(N1, Notice::Overdue(step));
-    assert!(matches!(bench.sent()[..], [(N1, Command::Renew { by, .. })] if by > 600 * SECOND));
+    assert!(matches!(bench.sent()[..], [(N1, Command::Renew { by, .. })] if by > 602 * SECOND));
 }
 
 #[test]
