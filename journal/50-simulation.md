@@ -178,7 +178,7 @@ The last million hold 19.7 million tasks, 245 million messages, 685,122 faults, 
 | 8073139 | a paused task is never duplicated | Two sessions had attached to one job. One caught a task, whose ancestor then raised and was retried. |
 | 8113235 | a pause decides no race | The session left while the racing task's node was frozen, with a `follow` of the slow result on its way there. It seems to have gone first, 15 s later. |
 | 6743490, 6957626 at 65dfb47 | a paused task is never duplicated | Several ancestors were retried close together. The cause was not found. |
-| 6263094 at 65dfb47 | a pause makes no task time out | It followed 26 s with no leader. The check may be wrong. |
+| 6263094 at 65dfb47 | a pause makes no task time out | A lost task's hold outlived it. [Since mended](93-what-else-waits-on-a-pause.md). |
 | 6705213 at 7dbe840 | a step ends within 5 s | A link on the `follow`'s way was cut, with no detour. |
 | 2522990 at 899d679 | nothing leaks | A node kept a loan after an adoption. It was not understood, and no later million had one. |
 
