@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Hold, Marker, Pace};
+use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use crate::objects::{Object, Waiter};
@@ -107,24 +107,26 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// A lost attempt's hold stands only until the session has said whether a task below it is still paused.
-    fn has_dead_hold(&self, task: TaskId) -> bool {
-        let Some(owned) = self.owned.get(&task).filter(|owned| owned.peer().is_none()) else { return false };
-        let is_above_a_pause = |marker: &Marker| {
-            let paused = self.survivors(marker.route.session).iter().filter(|survivor| survivor.paused);
-            let mut places = paused.flat_map(|survivor| &survivor.path);
-            places.any(|(place, _)| *place == marker.place || marker.unplaced.is_some())
+    /// From the approval of a retry until its executor speaks, the session knows best whether a task below is paused.
+    fn hold_between_attempts(&self, task: TaskId) -> Option<Hold> {
+        let owned = self.owned.get(&task).filter(|owned| owned.peer().is_none())?;
+        let state = owned.debug.state.as_ref().filter(|state| !state.asking)?;
+        let marker = state.marker.as_ref().filter(|_| owned.attempt > 1);
+        let survivors = marker.map_or(&[][..], |marker| self.survivors(marker.route.session));
+        let mut hops = survivors.iter().filter(|it| it.paused).flat_map(|survivor| &survivor.path);
+        let is_above_a_pause = match marker {
+            // An heir may not know the place yet.
+            Some(marker) if marker.unplaced.is_some() && hops.clone().next().is_some() => return None,
+            Some(marker) => hops.any(|(place, _)| *place == marker.place),
+            None => false,
         };
-        owned.debug.state.as_ref().is_some_and(|state| {
-            state.reported != Hold::default()
-                && !state.asking
-                && !state.marker.as_ref().is_some_and(is_above_a_pause)
-        })
+        let pace = pace_if(is_above_a_pause, Pace::Paused);
+        Some(Hold { below: pace, result: pace }).filter(|hold| *hold != state.reported)
     }
 
     fn settle_task(&mut self, task: TaskId) {
-        if self.has_dead_hold(task) {
-            self.change_task(task, |state| state.reported = Hold::default());
+        if let Some(hold) = self.hold_between_attempts(task) {
+            self.change_task(task, |state| state.reported = hold);
         }
         self.track_executor(task);
         let Some(owned) = self.owned.get_mut(&task) else { return };

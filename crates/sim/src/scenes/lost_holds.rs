@@ -40,14 +40,14 @@ fn times_out(mut client: Runtime<SimHost>) -> bool {
 }
 
 /// Whether a `get` for a second times out while the retry, sent to the same node, says nothing.
-fn get_times_out(has_paused_descendant: bool) -> bool {
+fn get_times_out(last_word: Pace, has_paused_descendant: bool) -> bool {
     let mut client = a_client();
     let (by, task) = (Ticket::CLIENT, Mint::new(CLIENT, WorkerId::CLIENT).task(1));
     let marking = Some(SessionRoute { session: SESSION, via: NODE });
     let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
     get(&mut client, task.result(0));
-    let hold = Hold { below: Pace::Paused, result: Pace::Paused };
+    let hold = Hold { below: last_word, result: last_word };
     hear(&mut client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt: 1, hold, lag: Duration::ZERO }));
 
     client.on_peer_lost(NODE);
@@ -70,12 +70,18 @@ fn get_times_out(has_paused_descendant: bool) -> bool {
 
 #[test]
 fn a_paused_task_that_is_lost_holds_no_timer() {
-    assert!(get_times_out(false));
+    assert!(get_times_out(Pace::Paused, false));
 }
 
 #[test]
 fn a_lost_task_above_a_paused_one_still_holds_them() {
-    assert!(!get_times_out(true));
+    assert!(!get_times_out(Pace::Paused, true));
+}
+
+/// As for a saved job's next owner.
+#[test]
+fn it_does_so_for_an_owner_that_had_not_heard_of_the_pause() {
+    assert!(!get_times_out(Pace::Normal, true));
 }
 
 #[test]
