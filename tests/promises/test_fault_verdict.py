@@ -250,7 +250,10 @@ DOCTORINGS = {
         lambda d: lose_a_race(d, "stall", "n2"),
         lambda d: lose_a_race(d, "link", "n2", "n1"),
     ],
-    "a_ref_never_changes": [lambda d: replace(d.back("get"), 1, "made again")],
+    "a_ref_never_changes": [
+        lambda d: replace(d.back("get"), 1, "made again"),
+        lambda d: d.add("reads", d.during, values=[[1, "made"], [1, "made again"]]),
+    ],
     "a_saved_result_never_changes": [lambda d: replace(d.back("audit"), 1, "made again")],
     "a_key_names_one_job": [lambda d: vars(d.back("submit")).update(got="another job")],
     "every_saved_job_is_read_through_every_node": [lambda d: d.rows.remove(d.find(op="audit"))],

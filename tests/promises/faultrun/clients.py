@@ -29,12 +29,13 @@ def plain(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) ->
             there = {"node": draw.choice(nodes)}
             answer = workload.serial(job)
             if number % 2:
-                ref, put = caller.call(
+                ref, put, witness = caller.call(
                     "bequeath",
                     lambda: hopstep.get(workload.bequeath.options(**there).remote(job)),  # noqa: B023
                     show=repr,
                 )
                 held.append((f"{job.label}-put", put, job.label))
+                held.append((job.label, witness, answer))
             else:
                 ref = workload.tree.options(**there).remote(job)
             held.append((job.label, ref, answer))

@@ -26,7 +26,7 @@ LONGEST_WAIT = 40
 """Seconds to wait for a stop, which is more than two outages in a row."""
 STORIES = (
     *("steps", "steps", "steps", "candidates", "sit", "sit", "race", "race"),
-    *("armed", "uncollected", "catch", "catch", "cancel"),
+    *("armed", "uncollected", "catch", "catch", "cancel", "share", "share"),
 )
 
 
@@ -70,7 +70,7 @@ class Visit:
 
     def launch(self, function=workload.route, answer=workload.ROUTE_ANSWER):
         job, session = self.job, self.session
-        timeout = workload.TASK_TIMEOUT if function is workload.route else None
+        timeout = workload.TASK_TIMEOUT if function is not workload.race else None
         timed = function.options(node=job.nodes[0], timeout=timeout)
         with session.marking() if job.mode == "marked" else contextlib.nullcontext():
             if self.saved:
@@ -226,6 +226,13 @@ class Visit:
         except MachineLost:
             self.land("wait", self.session.wait, "rate", "priced", "rate1")
 
+    def share(self):
+        """Sits in a task that holds a ref of its parent's, before or after it has read it."""
+        self.break_at("borrowed")
+        self.launch(workload.lend)
+        self.land("wait", self.session.wait, "borrow", "borrowed", "leg")
+        self.hold(9)
+
     def race(self):
         self.break_at("run", "seconds < 1")
         self.launch(workload.race, 0.05)
@@ -238,7 +245,7 @@ def engineer(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...])
     while caller.running():
         number += 1
         story = draw.choice(STORIES)
-        attached = story not in ("race", "catch", "cancel") and draw.random() < 0.2
+        attached = story not in ("race", "catch", "cancel", "share") and draw.random() < 0.2
         job = Job(
             str(caller.folder),
             f"{caller.actor}-{os.getpid()}-{number}",

@@ -126,7 +126,8 @@ def every_answer_is_right(history):
 
 @rule
 def a_ref_never_changes(history):
-    return _disagreements((call.ref, call.got) for call in history.calls if call.ref and call.got)
+    yield from _disagreements((it.ref, it.got) for it in history.calls if it.ref and it.got)
+    yield from (row for row in history.rows["reads"] if row.values[0] != row.values[1])
 
 
 @rule

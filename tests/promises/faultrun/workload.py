@@ -104,7 +104,8 @@ def solve(job, shape, path, node):
                 unbox.options(scheduling_strategy="SPREAD").remote([launch(job, path)])
             )
         case "returned":
-            return hopstep.get(hopstep.get(bequeath.options(node=node).remote(job, path))[0])
+            ref, _, witness = hopstep.get(bequeath.options(node=node).remote(job, path))
+            return compare(job, "tree", ref, hopstep.get(witness))
         case "put":
             padded = hopstep.put([*hopstep.get(launch(job, path)), bytes(200_000)])
             return hopstep.get(unbox.options(node=node).remote([padded]))
@@ -137,8 +138,17 @@ def unbox(box):
 
 @task
 def bequeath(job, path=""):
-    """Returns refs that must outlive this task's machine."""
-    return tree.options(node=job.nodes[-1]).remote(job, path), hopstep.put(stamped(job.label))
+    """Returns refs that must outlive this task's machine. The last is a reader of the first."""
+    ref = tree.options(node=job.nodes[-1]).remote(job, path)
+    witness = unbox.options(node=job.nodes[0]).remote([ref])
+    return ref, hopstep.put(stamped(job.label)), witness
+
+
+def compare(job, role, ref, theirs):
+    """Reads a ref that another task has read."""
+    mine = hopstep.get(ref)
+    note(job, role, "compared", "reads", ref=name_of(ref), values=[mine, theirs])
+    return mine
 
 
 @task
@@ -230,6 +240,30 @@ def rate(job, index):
 def add(job, *rates):
     note(job, "add", "start")  # @add
     return sum(rates)
+
+
+@task
+def lend(job):
+    """Shares a ref with a child. Its value differs each time that this task runs."""
+    note(job, "route", "start")
+    token = mint.options(node=job.nodes[2]).remote(job)
+    borrowed = placed(borrow, job, 1).remote(job, [token])
+    note_launches(job, "route", token, borrowed)
+    return compare(job, "route", token, read(job, "route", borrowed))
+
+
+@task
+def mint(job):
+    note(job, "rate0", "start")
+    return stamped(ROUTE_ANSWER)
+
+
+@task
+def borrow(job, box):
+    note(job, "leg", "start")
+    early = hopstep.get(box[0]) if job.reader == "get" else None
+    note(job, "leg", "line")  # @borrowed
+    return early or hopstep.get(box[0])
 
 
 @task
