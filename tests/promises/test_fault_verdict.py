@@ -81,6 +81,12 @@ def copy_in_a_job_that_was_retried_before(d):
     d.task_row(d.during, task="a copy", mark="start")
 
 
+def retry_after_a_crash(d, after):
+    """The paused attempt started 0.11 s before its stop arrived."""
+    d.fault("crash", d.pause.node, after=after, lasts=-0.99)
+    d.task_row(d.during, attempt=2, mark="start")
+
+
 def start_elsewhere(d, how, **when):
     d.fault(how, "n3", **when)
     d.task_row(d.during, task="a copy", mark="start", node="n3")
@@ -314,6 +320,7 @@ DOCTORINGS = {
         lambda d: leg_of_attempt(d, 3),
         lambda d: leg_of_attempt(d, 3, node="n3"),
         retry_of_the_paused_task,
+        lambda d: retry_after_a_crash(d, after=-0.2),
     ],
     "callers_of_a_paused_task_wait": [
         lambda d: d.add("timeout", d.during, role="client"),
@@ -376,6 +383,7 @@ ALLOWED = [
     lambda d: fail_to_resume(d, "mute", runs=1.1),
     lambda d: fail_to_resume(d, "freeze", runs=4.1, struck=1.01),
     lambda d: expire(d, frozen_for=18),
+    lambda d: retry_after_a_crash(d, after=-0.05),
     lambda d: leg_of_attempt(d, 1),
     lambda d: leg_of_attempt(d, 1, "freeze", node="n3"),
     lambda d: time_out_behind(d, "n5"),

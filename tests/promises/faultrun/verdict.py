@@ -68,6 +68,11 @@ def _expired(history: History, label: str, at: float) -> bool:
 def _safe_until(history: History, pause: Pause) -> float:
     """When the pause ended, or its own machine was harmed, or its session may have expired."""
     harms = history.harms(pause.begun, pause.ended, [pause.node])
+    # On a slow link, a stop can arrive after its worker has been killed.
+    rows = history.of("task", pause.label)
+    own = [row.at for row in rows if (row.task, row.attempt) == (pause.task, pause.attempt)]
+    earlier = history.harms(own[0], pause.begun, [pause.node]) if own else []
+    harms += [fault for fault in earlier if fault.how in KILLS and own[0] < fault.begun]
     absences = history.absences(history.visit(pause.label).at, pause.ended, pause.actor)
     return min(
         [
