@@ -161,6 +161,11 @@ def time_out_behind_a_dead_owner(d, after):
     d.add("timeout", d.during, role="client")
 
 
+def time_out_on_links(d, after, device="links", lost=1):
+    d.add("relay", d.during, device=device, lost=lost)
+    d.add("timeout", d.pause.begun + after, role="client")
+
+
 def restart_after_killing(d, node):
     d.fault("kill", node)
     d.task_row(d.during, role="route", mark="start", task="the retry")
@@ -330,6 +335,9 @@ DOCTORINGS = {
         lambda d: restart_after_killing(d, "n3"),
         lambda d: time_out_below_attempt(d, 1, how=None),
         lambda d: time_out_below_attempt(d, 3),
+        lambda d: time_out_on_links(d, 2.1),
+        lambda d: time_out_on_links(d, 1, lost=0),
+        lambda d: time_out_on_links(d, 1, device="flaky"),
         lambda d: time_out_behind_a_dead_owner(d, after=0.1),
         lambda d: time_out_behind_a_dead_owner(d, after=-1.5),
         lambda d: (time_out_below_attempt(d, 1), d.task_row(d.during, mark="timeout")),
@@ -390,6 +398,7 @@ ALLOWED = [
     lambda d: time_out_below_attempt(d, 1),
     lambda d: time_out_above(d, "add"),
     lambda d: time_out_behind_a_dead_owner(d, after=-0.5),
+    lambda d: time_out_on_links(d, 1),
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after_killing(d, "n0"),
     lambda d: cancel(d, told=True, ends_get=False),

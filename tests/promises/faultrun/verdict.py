@@ -346,8 +346,12 @@ def _awaits_arguments(history: History, pause: Pause, timeout: Row) -> bool:
 
 @rule
 def callers_of_a_paused_task_wait(history):
+    # A lost packet holds up news of a pause as it would the result. A timer that is never held
+    # fires again after that.
+    lossy = any(row.device == "links" and row.lost for row in history.rows["relay"])
     for pause in history.pauses:
-        begun, until = pause.begun + IN_FLIGHT, _safe_until(history, pause)
+        begun = pause.begun + (RESEND if lossy else IN_FLIGHT)
+        until = _safe_until(history, pause)
         for row in history.of("timeout", pause.label) + history.of("task", pause.label):
             fired = "timeout" in (row.kind, row.mark) and begun < row.at < until
             excuses = _way_blocked, _is_older_work, _awaits_arguments
