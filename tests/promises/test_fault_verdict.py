@@ -166,6 +166,13 @@ def time_out_on_links(d, after, device="links", lost=1):
     d.add("timeout", d.pause.begun + after, role="client")
 
 
+def time_out_in_a_retry(d, how, **when):
+    d.fault("kill", "n0")
+    d.fault(how, "n3", **when)
+    d.task_row(d.during, role="route", mark="start", task="the retry", node="n3")
+    d.task_row(d.during + 1.5, role="route", mark="timeout", task="the retry", node="n3")
+
+
 def restart_after_killing(d, node):
     d.fault("kill", node)
     d.task_row(d.during, role="route", mark="start", task="the retry")
@@ -336,6 +343,9 @@ DOCTORINGS = {
         lambda d: time_out_below_attempt(d, 1, how=None),
         lambda d: time_out_below_attempt(d, 3),
         lambda d: time_out_on_links(d, 2.1),
+        lambda d: time_out_in_a_retry(d, "mute", after=2.5),
+        lambda d: time_out_in_a_retry(d, "mute", lasts=1.5),
+        lambda d: time_out_in_a_retry(d, "crash"),
         lambda d: time_out_on_links(d, 1, lost=0),
         lambda d: time_out_on_links(d, 1, device="flaky"),
         lambda d: time_out_behind_a_dead_owner(d, after=0.1),
@@ -399,6 +409,7 @@ ALLOWED = [
     lambda d: time_out_above(d, "add"),
     lambda d: time_out_behind_a_dead_owner(d, after=-0.5),
     lambda d: time_out_on_links(d, 1),
+    lambda d: time_out_in_a_retry(d, "flaky"),
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after_killing(d, "n0"),
     lambda d: cancel(d, told=True, ends_get=False),

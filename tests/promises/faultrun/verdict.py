@@ -313,6 +313,11 @@ def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
     """Whether a fault kept news of the pause from a caller. It would keep the result away too."""
     span = pause.begun - RESEND, pause.begun
     faults = history.harms(*span, history.machines(pause.label, "route", "leg"))
+    # A caller that is retried has yet to hear of the pause.
+    for start in history.restarts(pause.label):
+        if start.role in ("route", "leg") and pause.begun < start.at < timeout.at:
+            harms = history.harms(start.at, start.at, [start.node])
+            faults += [f for f in harms if f.how not in KILLS and start.at < f.undone]
     if timeout.role == "client":
         # A client leaves a gateway that was killed at once.
         gateways = history.harms(*span, history.gateways(pause.label, timeout.at))
