@@ -301,6 +301,7 @@ impl Oracle {
         self.check_reader(run, object, landing, may_be_alias);
         if !may_be_alias {
             self.first_reads.entry(object).or_insert(self.now);
+            self.compare_reads(run, object, outcome);
         }
     }
 

@@ -16,6 +16,8 @@ pub struct Values {
     /// The runs whose results each ref has been read as.
     made_by: BTreeMap<ObjectId, Vec<RunId>>,
     sources: BTreeMap<RunId, Sources>,
+    /// What each ref was last read as, by anyone and by each run.
+    last: BTreeMap<(ObjectId, Option<RunId>), Value>,
 }
 
 /// All that a run has read, and that those values were computed from.
@@ -42,6 +44,18 @@ impl Oracle {
         if let Some((thing, runs)) = sources.clash.filter(|_| self.runs[reader].task.is_none()) {
             let detail = format!("{} has thing {thing} from runs {runs:?}", self.name(reader));
             self.broken("an answer rests on one value of each ref", detail);
+        }
+    }
+
+    /// Where no retry can have replaced a value, any two reads agree, whatever becomes of the readers' results.
+    pub(super) fn compare_reads(&mut self, run: RunId, object: ObjectId, outcome: &Outcome) {
+        let Some(value) = outcome.payload().map(Value::of) else { return };
+        let mut differs =
+            |reader| self.values.last.insert((object, reader), value).is_some_and(|it| it != value);
+        let (for_itself, for_others) = (differs(Some(run)), differs(None));
+        let is_client = self.runs[run].task.is_none();
+        if for_itself && is_client || (for_itself || for_others) && !self.may_have_two_owners(object) {
+            self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
         }
     }
 
