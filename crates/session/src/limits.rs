@@ -43,3 +43,5 @@ pub(crate) const MAX_LOST_STOPS: usize = 10_000;
 pub(crate) const MAX_UNCOLLECTED_ERRORS: usize = 100;
 /// The longest that a stop in a job that was not yet attached waits for the attach to come down to it.
 pub(crate) const ATTACH_BEFORE_SHOWING: Duration = Duration::from_secs(3);
+/// The longest that a stop in work that awaits adoption is kept back, for the subscribers to hear of it.
+pub(crate) const VET_WITHIN: Duration = Duration::from_secs(1);

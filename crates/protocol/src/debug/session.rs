@@ -181,7 +181,7 @@ pub enum Notice {
     },
     /// A retried parent has taken over this attempt of the sender's, and knows it as this task and attempt.
     Adopted(Ticket, TaskId, u32),
-    /// This attempt of the sender's is on offer, and has ended.
+    /// This attempt of the sender's is on offer, but has ended and left no result that a launch would take.
     Over(Ticket),
     /// A retried task has ended without launching the survivor at this place again.
     NotAdopted(Place),
@@ -244,9 +244,11 @@ pub enum Notice {
 pub enum Fate {
     /// Only its last owner is lost. If it still runs, it is to be adopted.
     Ownerless,
+    /// The channel to its node has ended, and the node has not been evicted. The session decides what that means.
+    CutOff,
     /// Its node has said that it is over.
     Ended,
-    /// Its node is lost, and it must never move again.
+    /// Its node has been evicted, and it must never move again.
     Lost,
 }
 

@@ -153,7 +153,6 @@ impl<H: Host> Runtime<H> {
 
     /// Keeps a verdict that a retried parent may yet want, and gives the one that is to be sent now.
     pub(super) fn keep_for_adoption(&mut self, ticket: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {
-        self.withdraw_offer(ticket);
         let readings = self.close_ledger(ticket, verdict.as_ref());
         let (attempt, Some(state)) = (&self.attempts[&ticket], self.attempt_state(ticket)) else {
             return verdict;
@@ -193,6 +192,9 @@ impl<H: Host> Runtime<H> {
                 }
             }
         }
+        if let Some((session, _)) = marked.filter(|_| !self.agent.kept.contains_key(&ticket)) {
+            self.withdraw_offer(session, ticket);
+        }
         for (owner, known_as) in
             self.attempt_state(ticket).map(|it| it.earlier_owners.clone()).unwrap_or_default()
         {
@@ -221,7 +223,8 @@ impl<H: Host> Runtime<H> {
 
     /// The verdict's refs last to the end of the turn.
     pub(super) fn take_kept(&mut self, ticket: Ticket) -> Option<Verdict> {
-        let verdict = self.agent.kept.remove(&ticket)?.verdict;
+        let Kept { session, verdict, .. } = self.agent.kept.remove(&ticket)?;
+        self.withdraw_offer(session, ticket);
         self.cancel_alarm(Alarm::Kept(ticket));
         self.release_all(refs_in(&verdict));
         Some(verdict)
@@ -243,10 +246,10 @@ impl<H: Host> Runtime<H> {
         if let Some(by) = self.agent.kept.get(&ticket).filter(usable).map(|kept| kept.took) {
             self.tell_agent(owner, AgentMessage::HeadStart { task: known_as.0, by });
             self.tell_readings(owner, known_as, self.agent.kept[&ticket].readings.clone());
+            self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, known_as.1));
             self.take_kept(ticket)
                 .into_iter()
                 .for_each(|verdict| self.send_verdict(owner, known_as, ticket, verdict));
-            self.notify(marker.route.session, Notice::Adopted(ticket, known_as.0, known_as.1));
             return true;
         }
         let same_place = self
@@ -255,6 +258,10 @@ impl<H: Host> Runtime<H> {
             .and_then(|it| it.debug.marker())
             .is_some_and(|it| it.place == marker.place);
         if !same_place || !self.is_working(ticket) {
+            // A kept verdict was of no use, so all that led to it is done again.
+            if self.agent.kept.contains_key(&ticket) {
+                self.notify(marker.route.session, Notice::Over(ticket));
+            }
             return false;
         }
         self.tell_agent(owner, AgentMessage::HeadStart { task: known_as.0, by: self.undebugged_age(ticket) });

@@ -31,14 +31,15 @@ impl<H: Host> Runtime<H> {
             offers.iter().filter(|(_, at)| at.peer == self.me).map(|(_, at)| at.ticket).collect()
         };
         for ticket in &own(&config.offers) - &own(self.offers(session)) {
-            if !self.is_working(ticket) || self.route_of(ticket).is_none_or(|it| it.session != session) {
+            let runs =
+                self.is_working(ticket) && self.route_of(ticket).is_some_and(|it| it.session == session);
+            if !runs && !self.agent.kept.contains_key(&ticket) {
                 self.notify(session, Notice::Over(ticket));
             }
         }
     }
 
-    pub(super) fn withdraw_offer(&mut self, ticket: Ticket) {
-        let Some(session) = self.route_of(ticket).map(|route| route.session) else { return };
+    pub(super) fn withdraw_offer(&mut self, session: PeerId, ticket: Ticket) {
         if self.offers(session).iter().any(|(_, at)| (at.peer, at.ticket) == (self.me, ticket)) {
             self.notify(session, Notice::Over(ticket));
         }
@@ -51,6 +52,7 @@ impl<H: Host> Runtime<H> {
         let (failed, on, child_step) = (owned.attempt, owned.peer(), owned.debug.token());
         let fate = match (owned.state, mishap) {
             (OwnedState::Inherited(_), _) => Fate::Ownerless,
+            (_, Mishap::MachineLost) if on.is_some_and(|on| !self.peers.is_gone(on)) => Fate::CutOff,
             (_, Mishap::MachineLost) => Fate::Lost,
             _ => Fate::Ended,
         };

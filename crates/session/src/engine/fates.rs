@@ -37,6 +37,11 @@ impl Fates {
     }
 
     pub fn note_failure(&mut self, name: Name, fate: Fate) {
+        // The attempt that was lost had been sent to take over the one before it.
+        let before = self.failures.get_mut(&(name.0, name.1.saturating_sub(1)));
+        if let Some((earlier @ Fate::Ownerless, _)) = before.filter(|_| fate == Fate::Lost) {
+            *earlier = Fate::Lost;
+        }
         self.failures.insert(name, (fate, self.reports));
         self.reports += 1;
     }
@@ -49,6 +54,11 @@ impl Fates {
 
     pub fn is_adopted(&self, at: AttemptAt) -> bool {
         self.adoptions.contains_key(&at)
+    }
+
+    pub fn is_known_as(&self, who: &Who, task: TaskId) -> bool {
+        let mut adopters = self.adoptions.get(&who.at).into_iter().flat_map(|adoption| &adoption.names);
+        who.task == task || adopters.any(|name| name.0 == task)
     }
 
     /// A report also stands for the earlier attempts that had none.

@@ -5,7 +5,7 @@
 //! and in which order, only ever adds to the offers.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Place, Who};
@@ -24,8 +24,6 @@ pub(super) enum Standing {
 #[derive(Default)]
 pub(super) struct Offers {
     all: BTreeMap<AttemptAt, Offer>,
-    /// Peers that an owner has lost, and that have not answered the session since.
-    pub doubted: BTreeSet<PeerId>,
 }
 
 struct Offer {
@@ -77,8 +75,8 @@ impl Offers {
         self.all.contains_key(&at)
     }
 
-    pub fn has_any_on(&self, peer: PeerId) -> bool {
-        self.all.keys().any(|at| at.peer == peer)
+    pub fn note_all_over(&mut self, peer: PeerId) {
+        self.all.iter_mut().for_each(|(at, offer)| offer.is_over |= at.peer == peer);
     }
 
     pub fn note_over(&mut self, at: AttemptAt) {
@@ -89,11 +87,16 @@ impl Offers {
         self.all.entry(at).and_modify(|offer| offer.is_unwanted = true);
     }
 
-    /// Whether new stops at or below the attempt count: a retry is to take it over, or the user has been in it.
-    pub fn spares(&self, at: AttemptAt) -> bool {
-        self.all.get(&at).is_some_and(|offer| {
-            let is_to_be_adopted = !offer.is_over && !offer.is_unwanted && !self.doubted.contains(&at.peer);
-            is_to_be_adopted || offer.standing > Standing::Above
-        })
+    pub fn withdraw(&mut self, at: AttemptAt) {
+        self.all.remove(&at);
+    }
+
+    /// Whether the attempt is still there, for all that is known, and a retry may yet want it.
+    pub fn is_open(&self, at: AttemptAt) -> bool {
+        self.all.get(&at).is_some_and(|it| !it.is_over && !it.is_unwanted)
+    }
+
+    pub fn has_paused(&self, at: AttemptAt) -> bool {
+        self.all.get(&at).is_some_and(|offer| offer.standing > Standing::Above)
     }
 }

@@ -1,6 +1,7 @@
 //! Breakpoints: edits, which reach every subscriber, and hits, which are counted here.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{Breakpoint, Breakpoints, Command, Config, Location, Remark, Who};
 use hopstep_protocol::{PeerId, TaskId};
@@ -134,13 +135,21 @@ impl Engine {
 
     /// Sends a new version to every subscriber with work, and calls `then` once those that answer have it.
     pub(super) fn push_config(&mut self, then: impl FnOnce(&mut Self) + Send + 'static) {
+        self.push_config_within(ACK_WITHIN, then);
+    }
+
+    pub(super) fn push_config_within(
+        &mut self,
+        within: Duration,
+        then: impl FnOnce(&mut Self) + Send + 'static,
+    ) {
         self.points.version += 1;
         self.likenesses.publish(&self.retries.published.1);
         let (config, subscribers) = (self.config(), &self.peers.subscribers - &self.peers.resting);
         for &peer in &subscribers {
             self.command(peer, Command::Configure(config.clone()));
         }
-        self.gather(subscribers, Expect::Configured(config.version), ACK_WITHIN, |engine, _| then(engine));
+        self.gather(subscribers, Expect::Configured(config.version), within, |engine, _| then(engine));
     }
 
     fn config(&self) -> Config {

@@ -12,7 +12,7 @@ use super::fates::Fates;
 use super::offers::{Offers, Standing};
 use super::steps::Step;
 use super::survivors::Survivors;
-use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED};
+use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED, VET_WITHIN};
 use crate::{EventKind, Stop};
 
 /// An attempt that is over, as its owner reports it.
@@ -25,9 +25,21 @@ pub(super) struct Failure {
     pub why: String,
 }
 
+/// What a new stop is worth, given the retries above it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Worth {
+    Counts,
+    /// It counts if a retry takes over this attempt, or one below it.
+    HangsOn(AttemptAt),
+    /// It is in work that a retry does again.
+    Stale,
+}
+
 #[derive(Default)]
 pub(super) struct Retries {
     fates: Fates,
+    /// Where more than one attempt has been launched, so that any of them may launch the same children.
+    retried: BTreeSet<Place>,
     offers: Offers,
     survivors: Survivors,
     /// What the subscribers were last told of those two.
@@ -54,7 +66,7 @@ impl Retries {
 
     pub fn note_held(&mut self, stop: &Arc<Stop>) {
         self.changed = true;
-        self.survivors.add_below(stop, |at| self.offers.spares(at));
+        self.survivors.add_below(stop, |at| self.offers.is_open(at) || self.offers.has_paused(at));
     }
 
     pub fn note_resumed(&mut self, stop: &Arc<Stop>, now: Duration) {
@@ -81,17 +93,50 @@ impl Retries {
 }
 
 impl Engine {
-    /// Whether the stop is in work that a retry does again: below a replaced attempt, and not spared.
-    pub(super) fn is_stale(&self, stop: &Stop) -> bool {
+    /// The attempt nearest to the stop that a retry has replaced, taken over, or may take over, decides.
+    pub(super) fn judge(&self, stop: &Stop) -> Worth {
         let Retries { fates, offers, .. } = &self.retries;
-        let is_spared = |who: &Who| offers.spares(who.at) && self.may_have_work(who.at.peer);
-        let judge = |who: &Who| match fates.of(who) {
-            Some(Fate::Ended) => Some(true),
-            _ if is_spared(who) => Some(false),
-            Some(Fate::Lost | Fate::Ownerless) => Some(true),
-            None => fates.is_adopted(who.at).then_some(false),
-        };
-        self.retries.is_lost(&stop.raw.who) || stop.chain().filter_map(judge).last().unwrap_or(false)
+        if self.retries.is_lost(&stop.raw.who) {
+            return Worth::Stale;
+        }
+        stop.chain().fold(Worth::Counts, |above, who| match fates.of(who) {
+            Some(Fate::Ended) => Worth::Stale,
+            None if fates.is_adopted(who.at) || above == Worth::Counts => Worth::Counts,
+            _ if offers.has_paused(who.at) && self.may_have_work(who.at.peer) => Worth::Counts,
+            _ if self.is_to_be_adopted(who.at) && who.at == stop.at() => Worth::Counts,
+            None if above != Worth::Stale => above,
+            _ if self.is_to_be_adopted(who.at) => Worth::HangsOn(who.at),
+            _ => Worth::Stale,
+        })
+    }
+
+    fn is_to_be_adopted(&self, at: AttemptAt) -> bool {
+        self.retries.offers.is_open(at) && self.may_have_work(at.peer)
+    }
+
+    /// Offers a new stop below an attempt that awaits adoption, and tells `then` whether that was still there.
+    ///
+    /// If it was, an earlier launch went to it and a later one sees the offer, so none can have made a twin.
+    pub(super) fn vet(
+        &mut self,
+        stop: &Stop,
+        above: AttemptAt,
+        then: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let line: Vec<_> = stop.chain().map(|who| who.at).skip_while(|at| *at != above).collect();
+        let open: Vec<_> = line.iter().copied().filter(|at| self.is_to_be_adopted(*at)).collect();
+        self.renew_offers();
+        self.push_config_within(VET_WITHIN, move |engine| {
+            let counts = open.iter().any(|at| engine.is_to_be_adopted(*at))
+                || line.iter().any(|at| engine.retries.fates.is_adopted(*at));
+            if !counts {
+                line.iter()
+                    .filter(|at| !open.contains(at))
+                    .for_each(|at| engine.retries.offers.withdraw(*at));
+                engine.retries.note_change();
+            }
+            then(engine, counts);
+        });
     }
 
     fn may_have_work(&self, peer: PeerId) -> bool {
@@ -113,10 +158,16 @@ impl Engine {
 
     pub(super) fn on_retrying(&mut self, owner: PeerId, failure: &Failure) {
         let Failure { task, place, attempt, fate, on, ref why } = *failure;
+        let fate = match fate {
+            Fate::CutOff if on.is_some_and(|on| self.has_in_hand(on, task)) => Fate::Ownerless,
+            Fate::CutOff => Fate::Lost,
+            fate => fate,
+        };
         // A new owner has not heard of its predecessor's retries.
         let known = self.retries.fates.last_failed(task).filter(|_| fate == Fate::Ownerless);
         let attempt = known.map_or(attempt, |last| attempt.max(last.saturating_add(1)));
         self.retries.fates.note_failure((task, attempt), fate);
+        self.retries.retried.insert(place);
         let lost_on = on.filter(|_| fate == Fate::Lost);
         lost_on.into_iter().for_each(|peer| self.end_lost_attempts(peer, why));
         let node = on.map(|peer| self.peers.name(peer));
@@ -133,7 +184,9 @@ impl Engine {
             }
         }
         let is_news = self.renew_offers();
-        lost_on.into_iter().for_each(|peer| self.doubt(peer));
+        if let Some(evicted) = on.filter(|_| failure.fate == Fate::Lost) {
+            self.retries.offers.note_all_over(evicted);
+        }
         let assured = lost_on.and_then(|on| self.retries.assured_until.get(&on)).copied();
         let allow = move |engine: &mut Self| {
             let left = assured.unwrap_or_default().saturating_sub(engine.now);
@@ -142,24 +195,22 @@ impl Engine {
         if is_news || has_survivors { self.push_config(allow) } else { allow(self) }
     }
 
+    /// Whether the task is paused on a machine that still answers, so that its owner should try to take it back.
+    ///
+    /// That is tried once. If the owner still cannot get through, the task has to run elsewhere.
+    fn has_in_hand(&self, on: PeerId, task: TaskId) -> bool {
+        let fates = &self.retries.fates;
+        let mut in_hand = self.steps.values().filter_map(Step::origin).chain(self.stops.held());
+        let is_it = |who: &Who| who.at.peer == on && fates.is_known_as(who, task) && fates.of(who).is_none();
+        !self.peers.is_lost(on) && in_hand.any(|stop| is_it(&stop.raw.who))
+    }
+
     /// A stop on an attempt that was given up for lost must never move, even if its machine is still there.
     fn end_lost_attempts(&mut self, peer: PeerId, why: &str) {
         let lost = self.stops.held().filter(|it| it.at().peer == peer && self.retries.is_lost(&it.raw.who));
         for at in lost.map(|stop| stop.at()).collect::<BTreeSet<_>>() {
             self.command(at.peer, Command::Discard(at.ticket));
             self.lose_attempt(at, why);
-        }
-    }
-
-    /// Only the channel may have been lost. Then the peer answers, before its attempts can be adopted.
-    fn doubt(&mut self, peer: PeerId) {
-        if self.retries.offers.has_any_on(peer) {
-            self.retries.offers.doubted.insert(peer);
-            self.probe([peer], move |engine, gathered| {
-                if !gathered.answers.is_empty() {
-                    engine.retries.offers.doubted.remove(&peer);
-                }
-            });
         }
     }
 
@@ -211,9 +262,14 @@ impl Engine {
             .retain(|it| self.may_be_adopted(it) && (attempts.contains(&it.at()) || offers.has(it.at())));
         let awaited = survivors.stops().filter(|(stop, _)| attempts.contains(&stop.at()));
         let awaited = awaited.map(|(stop, depth)| (stop, depth, Standing::HasPaused));
-        let is_touched = |who: &Who| offers.has(who.at) || self.retries.fates.is_disturbed(who);
-        let touched =
-            guarded.iter().filter_map(|(stop, it)| Some((stop, stop.chain().position(is_touched)?, *it)));
+        // Past stops in the retry's own work can be very many, and nothing waits to adopt their results.
+        let is_touched = |who: &Who, standing| {
+            self.retries.fates.is_disturbed(who)
+                || standing == Standing::InHand && self.retries.retried.contains(&who.place)
+        };
+        let touched = guarded
+            .iter()
+            .filter_map(|(stop, it)| Some((stop, stop.chain().position(|who| is_touched(who, *it))?, *it)));
         let lines: Vec<_> = touched.chain(awaited).collect();
         let lines =
             lines.into_iter().map(|(stop, depth, it)| (stop.chain().skip(depth).collect(), it, stop.key));

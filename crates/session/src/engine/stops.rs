@@ -9,6 +9,7 @@ use hopstep_protocol::{PeerId, Ticket};
 
 use super::Engine;
 use super::errands::{Expect, Heard};
+use super::retries::Worth;
 use super::steps::Landing;
 use crate::limits::{ACK_WITHIN, ATTACH_BEFORE_SHOWING, MAX_LOST_STOPS, MAX_PAUSED};
 use crate::{CallId, Error, EventKind, Reply, Result, Stop, StopGroup, StopKey, Update};
@@ -30,7 +31,7 @@ struct Held {
     stop: Arc<Stop>,
     /// The step whose `Move` is on its way.
     moving: Option<StepId>,
-    /// False while its job is being attached, which fills in its backtrace.
+    /// False while it is vetted, or while its job is being attached, which fills in its backtrace.
     shown: bool,
 }
 
@@ -119,27 +120,28 @@ impl Engine {
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
-        let is_stale = self.is_stale(&stop);
-        if is_stale {
-            self.miss_caught(from, Some(stop.task), "a task that launched it was lost, and runs again");
-        } else {
-            self.note_caught(&stop);
+        let worth = self.judge(&stop);
+        if worth == Worth::Stale {
+            return self.drop_stale(&stop);
         }
-        if is_stale {
-            if self.retries.is_lost(&stop.raw.who) {
-                self.command(from, Command::Discard(id.ticket));
-            } else {
-                // Ending it would cost it a retry, and something that is adopted may yet want its result.
-                self.let_go(from, id);
-            }
-            if let Some(step) = stop.step {
-                let why = format!("a task that launched {stop} was lost, and runs again from its start");
-                self.fail_step(step, Error::MachineLost(why));
-            }
-        } else if self.is_wanted(&stop) {
-            self.hold(stop);
+        self.note_caught(&stop);
+        if self.is_wanted(&stop) { self.hold(stop, worth) } else { self.let_go(from, id) }
+    }
+
+    fn drop_stale(&mut self, stop: &Stop) {
+        let AttemptAt { peer, ticket } = stop.at();
+        self.miss_caught(peer, Some(stop.task), "a task that launched it was lost, and runs again");
+        if self.retries.is_lost(&stop.raw.who) {
+            self.command(peer, Command::Discard(ticket));
         } else {
-            self.let_go(from, id);
+            // Ending it would cost it a retry, and something that is adopted may yet want its result.
+            self.let_go(peer, stop.raw.paused.stop);
+        }
+        let why = format!("a task that launched {stop} was lost, and runs again from its start");
+        match stop.step {
+            Some(step) if self.steps.contains_key(&step) => self.fail_step(step, Error::MachineLost(why)),
+            Some(step) => self.report_failure(step, stop.from, Error::MachineLost(why)),
+            None => {}
         }
     }
 
@@ -173,7 +175,7 @@ impl Engine {
         }
     }
 
-    fn hold(&mut self, mut stop: Stop) {
+    fn hold(&mut self, mut stop: Stop, worth: Worth) {
         let (key, job) = (stop.key, stop.job);
         let unattached = stop.raw.unattached;
         // The step ends now, so that no other pause can be taken for its landing.
@@ -185,6 +187,15 @@ impl Engine {
         // Word of it was long on the way, and its machine has been reported silent since.
         if self.peers.is_lost(stop.at().peer) {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
+        }
+        if let Worth::HangsOn(above) = worth {
+            return self.vet(&stop, above, move |engine, counts| {
+                if counts || engine.stops.lost.contains_key(&key) {
+                    engine.show(key, landing);
+                } else if let Some(held) = engine.stops.held.remove(&key) {
+                    engine.drop_stale(&held.stop);
+                }
+            });
         }
         if !unattached {
             return self.show(key, landing);

@@ -212,7 +212,9 @@ fn a_stop_that_overtakes_the_news_of_an_adoption_is_shown() {
     bench.stop_at(&[top.clone(), parent.clone(), child]);
     bench.tell(N3, retrying(&top));
     let sibling = who(4, N3);
-    bench.stop_at(&[top, parent, sibling.clone()]);
+    bench.tell(N3, paused(&[top, parent, sibling.clone()], 1, Reason::Hardcoded, None));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(bench.collect().is_some());
     assert_eq!(first_offer(&bench.sent(), &sibling), Some(sibling.at));
 }
 
@@ -230,9 +232,45 @@ fn a_stop_below_an_offer_that_is_over_runs_on() {
 fn a_stop_counts_below_a_lost_attempt_whose_node_still_answers() {
     let (mut bench, [top, parent, child]) = (Bench::new(), family());
     bench.stop_at(&[top.clone(), parent.clone(), child]);
-    bench.tell(N1, retrying(&parent));
-    bench.acknowledge(&[N2]);
-    bench.stop_at(&[top, parent, who(4, N3)]);
+    let (task, place, on) = (parent.task, parent.place, Some(N2));
+    bench.tell(N1, Notice::Retrying { task, place, failed: 1, on, fate: Fate::CutOff, why: String::new() });
+    bench.tell(N3, paused(&[top, parent, who(4, N3)], 1, Reason::Hardcoded, None));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(bench.collect().is_some());
+}
+
+#[test]
+fn a_stop_runs_on_if_the_offer_above_it_ends_before_the_nodes_know_of_it() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone(), child]);
+    bench.tell(N3, retrying(&top));
+    bench.tell(N3, paused(&[top, parent.clone(), who(4, N3)], 1, Reason::Hardcoded, None));
+    bench.tell(N2, Notice::Over(parent.at.ticket));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(bench.collect().is_none());
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Move { .. }))));
+}
+
+#[test]
+fn a_stop_in_a_retry_is_offered_to_what_is_left_of_other_attempts() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.tell(N3, ended(&parent));
+    bench.stop_at(&[top, Who { attempt: 2, ..parent }, child.clone()]);
+    assert_eq!(first_offer(&bench.sent(), &child), Some(child.at));
+}
+
+#[test]
+fn an_owner_that_is_cut_off_from_a_paused_task_gets_one_try_to_take_it_back() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    let stop = bench.stop_at(&[top, parent, child.clone()]);
+    let (task, place, on) = (child.task, child.place, Some(N3));
+    let cut_off =
+        |failed| Notice::Retrying { task, place, failed, on, fate: Fate::CutOff, why: String::new() };
+    bench.tell(N2, cut_off(1));
+    assert_eq!(first_offer(&bench.sent(), &child), Some(child.at));
+    assert_eq!(bench.engine.stops()[0].key, stop.key);
+    bench.tell(N2, cut_off(2));
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Discard(_)))));
 }
 
 #[test]
