@@ -220,6 +220,9 @@ impl World {
             Input::Assigned(assigned) => trace!(self.cx, "{me} is assigned {}", assigned.job.call.task),
             _ => ended.iter().for_each(|peer| trace!(self.cx, "{me} has lost {peer}")),
         }
+        if let Input::Assigned(assigned) = &input {
+            self.cx.oracle.note_owner(JobId(assigned.job.call.task), me);
+        }
         let now = self.cx.now;
         self.set_clock(me);
         match &mut self.peer(me).machine {

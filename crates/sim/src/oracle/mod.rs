@@ -279,6 +279,7 @@ impl Oracle {
     }
 
     pub fn note_completion(&mut self, run: RunId) {
+        self.pauses.completed.insert(run);
         *self.completions.entry(self.runs[run].script).or_default() += 1;
     }
 
@@ -342,6 +343,7 @@ impl Oracle {
     }
 
     pub fn check_completions(&mut self) {
+        self.check_passed_stops();
         for (id, script) in self.plan.clone().scripts.iter().enumerate() {
             let done = self.completions.get(&id).copied().unwrap_or_default();
             if !self.has_had_faults() && script.completions.is_some_and(|planned| planned != done) {

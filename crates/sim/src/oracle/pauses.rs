@@ -22,6 +22,13 @@ pub struct Pauses {
     /// The jobs that an attach has reached, asked for or not, and when a session has heard of a retry.
     reached: BTreeSet<TaskId>,
     retries: Vec<Duration>,
+    /// Runs that came to a breakpoint, and were told to run on unseen.
+    let_go: BTreeSet<RunId>,
+    pub completed: BTreeSet<RunId>,
+    /// Every node that each saved job has been assigned to.
+    owners: BTreeSet<(JobId, PeerId)>,
+    /// When the channel between each two peers was last lost, under both orders of the two.
+    lost_channels: BTreeMap<(PeerId, PeerId), Duration>,
     attached: BTreeMap<JobId, (PeerId, Duration)>,
 }
 
@@ -126,12 +133,44 @@ impl Oracle {
         }
     }
 
-    /// Whether it is paused before the eyes of a session that no node has lost touch with.
+    pub fn note_let_go(&mut self, run: RunId) {
+        self.count("stops let go in replaced work");
+        self.pauses.let_go.insert(run);
+    }
+
+    /// A run counts for certain if it and all above it ran to their ends, and no other run of them did.
+    pub(super) fn check_passed_stops(&mut self) {
+        let is_the_only_one = |id: RunId| {
+            let alike = |other: &&RunId| self.runs[**other].script == self.runs[id].script;
+            self.pauses.completed.iter().filter(alike).eq([&id])
+        };
+        let has_counted =
+            |run: &&RunId| self.ancestry(**run).map(|launch| launch.by).chain([**run]).all(is_the_only_one);
+        if let Some(&run) = self.pauses.let_go.iter().find(has_counted) {
+            self.broken("no breakpoint is passed in work that counts", self.name(run));
+        }
+    }
+
+    pub fn note_owner(&mut self, job: JobId, node: PeerId) {
+        self.pauses.owners.insert((job, node));
+    }
+
+    pub fn note_lost_channel(&mut self, one: PeerId, other: PeerId) {
+        self.pauses.lost_channels.extend([((one, other), self.now), ((other, one), self.now)]);
+    }
+
+    fn lost_touch(&self, one: PeerId, other: PeerId) -> Option<Duration> {
+        self.pauses.lost_channels.get(&(one, other)).copied()
+    }
+
+    /// Whether it is paused before the eyes of a session that its node has not lost touch with.
     fn is_in_safe_hands(&self, run: &Run) -> bool {
-        let is_sound = |session| self.sessions[&session] && !self.severed.contains_key(&session);
+        let is_sound = |session| {
+            self.sessions[&session] && self.lost_touch(session, run.peer).is_none_or(|at| at < run.started.at)
+        };
         run.seen_by.is_some_and(is_sound)
+            && (run.shown.is_some() || !self.severed.contains_key(&run.peer))
             && !self.evicted.contains(&run.peer)
-            && self.severed.get(&run.peer).is_none_or(|at| *at < run.started.at && run.shown.is_some())
     }
 
     pub(super) fn check_copies(&mut self, script: ScriptId) {
@@ -188,7 +227,18 @@ impl Oracle {
             line
         };
         let is_zombie =
-            |run: &RunId| self.severed.contains_key(&self.runs[*run].peer) && !line(paused).contains(run);
+            |run: &RunId| self.evicted.contains(&self.runs[*run].peer) && !line(paused).contains(run);
+        // A peer that has given up on the session runs its work as if undebugged, retries and all.
+        let Run { task, seen_by, .. } = self.runs[paused];
+        let owners = self.pauses.owners.iter().filter(|(job, _)| task.is_some_and(|it| it.0 == *job));
+        let mut peers = [copy, paused]
+            .into_iter()
+            .flat_map(line)
+            .map(|run| self.runs[run].peer)
+            .chain(owners.map(|it| it.1));
+        if peers.any(|peer| seen_by.is_some_and(|session| self.lost_touch(session, peer).is_some())) {
+            return false;
+        }
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
         let shown = self.runs[paused].first_shown.unwrap_or(self.now);
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
