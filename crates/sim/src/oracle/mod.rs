@@ -39,7 +39,8 @@ pub struct Run {
     shown: Option<(PeerId, StopKey)>,
     /// The session that has shown its present pause, and has not been asked to end it.
     seen_by: Option<PeerId>,
-    first_shown: Option<Duration>,
+    /// The last session to show it, and when that one first did.
+    first_shown: Option<(PeerId, Duration)>,
     ended: Option<Duration>,
     /// The refs that it held when it last paused.
     pub refs: Vec<ObjectId>,

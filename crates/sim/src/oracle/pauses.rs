@@ -97,7 +97,7 @@ impl Oracle {
                 self.note_shown(session, run_of(stop), stop);
                 let is_paused = self.pauses.paused.contains(&run_of(stop));
                 let run = &mut self.runs[run_of(stop)];
-                run.first_shown.get_or_insert(self.now);
+                run.first_shown = run.first_shown.filter(|it| it.0 == session).or(Some((session, self.now)));
                 (run.shown, run.seen_by) =
                     (Some((session, stop.key)), (run.ended.is_none() && is_paused).then_some(session));
                 self.check_copies(self.runs[run_of(stop)].script);
@@ -240,7 +240,7 @@ impl Oracle {
             return false;
         }
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
-        let shown = self.runs[paused].first_shown.unwrap_or(self.now);
+        let shown = self.runs[paused].first_shown.map_or(self.now, |it| it.1);
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
         let is_informed =
             self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started.at).contains(at))
