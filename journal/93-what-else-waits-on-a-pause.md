@@ -39,6 +39,10 @@ less than an undebugged run does. Instead the hold ends when the session approve
 (8c109d2). With that patch on 65dfb47, the seed passes under the same faults. Until a silent machine is given up its holds do stand, as it
 may only be cut off.
 
+The opposite gap was there too. A saved job's next owner has heard of no pause, so its readers' timers ran until the adopted attempt reported.
+The session's answer now sets the hold either way (0a5d47b). I found this while looking for the cause of one `job.result` that timed out in a pause, in a
+fault run with slow and lossy links. Its record does not show whether this was the cause.
+
 ## A ref with two sources
 
 After an adoption, a ref could wait for the retry's value while its old owner still reported on it. The old owner's "normal" then restarted the timers of
