@@ -46,5 +46,5 @@ The [outside check](55-independent-check.md) found this, and several million sim
 ## Limits
 
 A ref inside an adopted child's arguments is matched by the call that made it, and gets the new parent's value if it had
-none yet. If the child had already read it, and that call is not deterministic, parent and child have seen different
-values.
+none yet. If the child had already read it, and that call is not deterministic, the child's result is
+[discarded](89-what-an-adopted-task-has-read.md).

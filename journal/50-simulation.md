@@ -180,7 +180,7 @@ The last million hold 19.7 million tasks, 245 million messages, 685,122 faults, 
 | 6743490, 6957626 at 65dfb47 | a paused task is never duplicated | Several ancestors were retried close together. The cause was not found. |
 | 6263094 at 65dfb47 | a pause makes no task time out | A lost task's hold outlived it. [Since mended](93-what-else-waits-on-a-pause.md). |
 | 6705213 at 7dbe840 | a step ends within 5 s | A link on the `follow`'s way was cut, with no detour. |
-| 2522990 at 899d679 | nothing leaks | A node kept a loan after an adoption. It was not understood, and no later million had one. |
+| 2522990 at 899d679 | nothing leaks | A node kept a loan after an adoption. It was not understood then. A [likely cause](88-one-value-for-a-returned-ref.md#the-leak-of-seed-2522990) is mended. |
 
 These were mended:
 

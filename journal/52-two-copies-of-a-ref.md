@@ -19,8 +19,7 @@ Only the last was built.
 The fallback was already there, from another seed. A ref in the call's arguments can be lost on M alone, when M had borrowed it through a node that
 died. M then failed the task as lost, and the client got that as its answer. An heir now runs such a call itself (899d679).
 
-## What is left
+## What was left
 
-If the channel between M and its own heir is lost while both live, there is nobody else to ask, and the task runs twice. An adopted task's old refs
-also take the retry's values on its node only. In both cases a client reads one value, which the oracle checks with no excuse, but two tasks can disagree.
-`docs/promises.md` says so.
+If the channel between M and its own heir was lost while both lived, there was nobody else to ask, and the task ran twice. An adopted task's old refs
+also took the retry's values on its node only. [88](88-one-value-for-a-returned-ref.md) and [89](89-what-an-adopted-task-has-read.md) mend these.

@@ -14,6 +14,9 @@ So each run now carries all that it has read, and all that those values were com
 A second rule covers work that nobody reads: a launch has one result for as long as the machine that launched it is a member. On the old runtime the first broke in
 66 of 200,000 seeds and the second in one. [Adoptions](89-what-an-adopted-task-has-read.md) needed a fix of their own.
 
+The new rules first replaced the old one. A model-made review showed that they missed two values under one id in a run with no fault, so the old comparison stands beside them.
+At 1d37882, none of a million fresh seeds (from 10,000,000) broke a rule about values, answers or leaks. Five broke rules about steps and lost machines.
+
 ## Options
 
 These were weighed on paper. Only the last was built.
