@@ -154,6 +154,18 @@ def test_catch_takes_exactly_as_many_as_asked_with_what_they_launch(s):
     assert result(refs) == [2 * km for km in range(40)]
 
 
+def test_a_match_that_one_catch_turns_down_goes_to_another(s):
+    with Session() as second:
+        for _ in range(5):
+            s.catch("double", count=3)
+            second.catch("double", count=3)
+            refs = [double.remote(x) for x in range(6)]
+            stops = [each.wait(PATIENCE) for each in (s, second) for _ in range(3)]
+            for stop in stops:
+                stop.resume()
+            assert result(refs) == [2 * x for x in range(6)]
+
+
 def test_the_callers_of_a_caught_task_wait_and_are_not_debugged(s):
     s.catch("double")
     s.break_at(at("parent_return"))

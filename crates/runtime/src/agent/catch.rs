@@ -47,17 +47,22 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn catches_to_test(&self, ticket: Ticket) -> Option<Box<OfferDebug>> {
-        if self.agent.catches.is_empty() || self.attempt_state(ticket).is_some_and(|state| state.tested) {
+        if self.agent.catches.is_empty() {
             return None;
         }
         let attempt = &self.attempts[&ticket];
         let function = self.function_name(&attempt.spec.call);
         let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
         let covers = |it: &&Catching| it.only.as_ref().is_none_or(|jobs| jobs.contains(&attempt.spec.job));
+        let matched = self.attempt_state(ticket).map_or(&[][..], |state| &state.matched);
+        let is_new = |it: &&Catching| !matched.contains(&(it.session, it.catch.id));
         let relevant =
             self.agent.catches.iter().filter(|it| it.catch.function == function && free_for(it.session));
-        let tests: Vec<_> =
-            relevant.filter(covers).map(|catching| (catching.session, catching.catch.clone())).collect();
+        let tests: Vec<_> = relevant
+            .filter(covers)
+            .filter(is_new)
+            .map(|catching| (catching.session, catching.catch.clone()))
+            .collect();
         (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
     }
 
@@ -70,7 +75,8 @@ impl<H: Host> Runtime<H> {
         attempt.state = AttemptState::Preparing(1);
         let (job, task) = (attempt.spec.job, attempt.spec.call.task);
         self.change_attempt(ticket, |state| {
-            (state.caught_by, state.tested, state.setting_up) = (Some(session), true, true)
+            (state.caught_by, state.setting_up) = (Some(session), true);
+            state.matched.push((session, catch));
         });
         if !self
             .agent
@@ -116,13 +122,19 @@ impl<H: Host> Runtime<H> {
 
     /// Production must not wait for a session that is out of reach.
     pub(super) fn give_up_on_taker(&mut self, ticket: Ticket) {
+        let silent = self.attempt_state(ticket).and_then(|state| state.caught_by);
+        let its = self.agent.catches.iter().filter(|it| Some(it.session) == silent);
+        let its: Vec<_> = its.map(|it| (it.session, it.catch.id)).collect();
+        self.change_attempt(ticket, |state| state.matched.extend(its));
         self.report_untaken(ticket, "the session did not answer in time");
         self.let_caught_go(ticket);
     }
 
     /// The session ignores this if the task has stopped.
     pub(super) fn report_untaken(&mut self, ticket: Ticket, why: &str) {
-        let Some(state) = self.attempt_state(ticket).filter(|state| state.tested) else { return };
+        let Some(state) = self.attempt_state(ticket).filter(|state| !state.matched.is_empty()) else {
+            return;
+        };
         let attempt = &self.attempts[&ticket];
         if let Some(session) = state.caught_by.or(attempt.debug.lane()) {
             self.notify(session, Notice::Untaken(attempt.spec.call.task, why.into()));

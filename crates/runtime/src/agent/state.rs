@@ -188,7 +188,8 @@ pub struct AttemptRecord {
     pub earlier_owners: Vec<(PeerId, (TaskId, u32))>,
     /// The session whose catch it matched, until that has answered.
     pub caught_by: Option<PeerId>,
-    pub tested: bool,
+    /// The catches that have had their turn at it. One that lets it go leaves it to the others.
+    pub matched: Vec<(PeerId, u32)>,
 }
 
 impl AttemptDebug {
