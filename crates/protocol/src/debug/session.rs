@@ -99,6 +99,11 @@ pub enum Command {
         job: JobId,
         passive: bool,
     },
+    /// Settles an `Attach` that is not passive, which has only reserved the job: mark it, or else give it up.
+    Confirm {
+        job: JobId,
+        is_wanted: bool,
+    },
     /// To every node and the job's client: undo a passive `Attach`.
     Leave(JobId),
     /// To every node, after `Attach`: mark these jobs' tasks whose parents have ended. Answered by `Swept`.
@@ -214,6 +219,8 @@ pub enum Notice {
     },
     /// An attach has reached the job's top-level task. It comes just before that hop's `Attached`.
     Top(Who),
+    /// The job's owner, and any next one, keeps it for the session. Answered by `Confirm`.
+    Reserved(JobId),
     AttachRefused(JobId, Refusal),
     Unplaced(Likeness),
     /// From the owner of a launch at the place `own`, which wants that of a `Likeness`. Answered by `Retry`.

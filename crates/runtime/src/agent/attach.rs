@@ -18,19 +18,23 @@ fn encode(marker: &SavedMarker) -> Bytes {
 
 impl<H: Host> Runtime<H> {
     pub(super) fn attach(&mut self, session: PeerId, job: JobId, passive: bool) {
+        self.agent
+            .pending_attaches
+            .retain(|(_, (route, _))| self.agent.sessions.contains_key(&route.session));
         let tops = self.tops_of(job);
         if let Some(refusal) = self.refuse_attach(session, job, &tops) {
             return self.notify(session, Notice::AttachRefused(job, refusal));
         }
         let route = self.welcome(session);
         if self.saved.running_mut(job).is_none() {
-            return self.mark_job(job, (route, passive));
+            self.agent.pending_attaches.push((job, (route, passive)));
+            return self.begin_saved_attaches(job);
         }
         // Until the marker is saved, the job's next owner would run it unmarked, and so run a paused task again.
         let is_whole = tops.iter().filter_map(|task| self.owned[task].debug.marker()).any(|it| !it.passive)
-            || self.agent.unsaved_attaches.iter().any(|(its_job, (_, passive))| *its_job == job && !passive);
+            || self.agent.pending_attaches.iter().any(|(its_job, (_, passive))| *its_job == job && !passive);
         self.save_marker(job.0, Some((route, passive && !is_whole)));
-        self.agent.unsaved_attaches.push((job, (route, passive)));
+        self.agent.pending_attaches.push((job, (route, passive)));
     }
 
     /// The top-level task may have ended while the refs in its result are still awaited.
@@ -48,14 +52,33 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn begin_saved_attaches(&mut self, job: JobId) {
         let saved: Vec<_> =
-            self.agent.unsaved_attaches.extract_if(.., |(its_job, _)| *its_job == job).collect();
+            self.agent.pending_attaches.extract_if(.., |(its_job, _)| *its_job == job).collect();
         for (_, (route, passive)) in saved {
-            if self.subscribe(route) {
+            if !self.subscribe(route) {
+                self.save_marker(job.0, None);
+            } else if passive {
                 self.mark_job(job, (route, passive));
             } else {
-                self.save_marker(job.0, None);
+                // The session may have given up meanwhile, and debugging a task cannot be undone.
+                self.agent.pending_attaches.push((job, (route, passive)));
+                self.notify(route.session, Notice::Reserved(job));
             }
         }
+    }
+
+    pub(super) fn confirm_attach(&mut self, session: PeerId, job: JobId, is_wanted: bool) {
+        let reserved = self.agent.pending_attaches.extract_if(.., |(its_job, (route, passive))| {
+            (route.session, *its_job, *passive) == (session, job, false)
+        });
+        let Some((_, marker)) = reserved.last() else { return };
+        if is_wanted && self.subscribe(marker.0) {
+            return self.mark_job(job, marker);
+        }
+        let tops = self.tops_of(job);
+        let marked =
+            tops.iter().find_map(|task| self.owned[task].debug.marker()).map(|it| (it.route, it.passive));
+        let coming = self.agent.pending_attaches.iter().find(|it| it.0 == job).map(|it| it.1);
+        self.save_marker(job.0, marked.or(coming));
     }
 
     fn refuse_attach(&mut self, session: PeerId, job: JobId, tops: &[TaskId]) -> Option<Refusal> {
@@ -68,7 +91,7 @@ impl<H: Host> Runtime<H> {
         {
             return Some(Refusal::Forbidden { user });
         }
-        let mut unsaved = self.agent.unsaved_attaches.iter().filter(|(its_job, _)| *its_job == job);
+        let mut unsaved = self.agent.pending_attaches.iter().filter(|(its_job, _)| *its_job == job);
         match unsaved.find(|(_, (route, _))| route.session != session) {
             _ if tops.is_empty() => Some(Refusal::Finished),
             Some((_, (route, _))) => Some(self.taken_by(route.session)),

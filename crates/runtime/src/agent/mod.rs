@@ -73,8 +73,8 @@ pub struct Agent {
     recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
-    /// Attaches that begin once the control group has their marker.
-    unsaved_attaches: Vec<(JobId, attach::SavedMarker)>,
+    /// Attaches that wait for the control group to save their marker, or for the session to confirm them.
+    pending_attaches: Vec<(JobId, attach::SavedMarker)>,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
     /// The jobs that were swept for lately.
@@ -134,6 +134,7 @@ impl<H: Host> Runtime<H> {
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),
             Command::Attach { job, passive } => self.attach(session, job, passive),
+            Command::Confirm { job, is_wanted } => self.confirm_attach(session, job, is_wanted),
             Command::Leave(job) => self.leave_job(session, job),
             Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
             Command::Urge { step, follows, round } => {

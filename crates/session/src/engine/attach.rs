@@ -17,14 +17,23 @@ pub(super) struct Coverage {
     /// A peer that the session asked itself has no task.
     due: BTreeSet<(PeerId, Option<TaskId>)>,
     seen: BTreeSet<(PeerId, Option<TaskId>)>,
+    /// Until the owner has reserved the job, any report is of another attach.
+    pub is_early: bool,
 }
 
 impl Coverage {
     pub fn new(asked: impl IntoIterator<Item = PeerId>) -> Self {
-        Self { due: asked.into_iter().map(|peer| (peer, None)).collect(), seen: BTreeSet::new() }
+        Self {
+            due: asked.into_iter().map(|peer| (peer, None)).collect(),
+            seen: BTreeSet::new(),
+            is_early: false,
+        }
     }
 
     pub fn add<'a>(&mut self, from: PeerId, task: Option<TaskId>, next: impl IntoIterator<Item = &'a Due>) {
+        if self.is_early {
+            return;
+        }
         self.due.remove(&(from, task));
         self.seen.insert((from, task));
         let next = next.into_iter().map(|&(peer, task)| (peer, Some(task)));
@@ -109,11 +118,16 @@ impl Engine {
             }
             Ok(owner) => {
                 engine.command(owner, Command::Attach { job, passive });
-                let expect = Expect::Attached(job, Coverage::new([owner]));
+                engine.attaching.extend((!passive).then_some(job));
+                let expect = Expect::Attached(job, Coverage { is_early: !passive, ..Coverage::new([owner]) });
                 engine.gather([owner], expect, ACK_WITHIN, move |engine, gathered| {
                     let sought = Sought { top: top_in(&gathered), ..sought };
                     let has_gaps = has_gaps(&gathered);
-                    match engine.judge_attach(job, owner, gathered) {
+                    let judged = engine.judge_attach(job, owner, passive, gathered);
+                    if !passive {
+                        engine.end_attaching(job, owner, judged.is_ok());
+                    }
+                    match judged {
                         Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
                             then(engine, Ok(Begun { sought, at_owner: Err(ended), has_gaps }))
                         }
@@ -168,13 +182,29 @@ impl Engine {
         });
     }
 
-    fn judge_attach(&self, job: JobId, owner: PeerId, mut gathered: Gathered) -> Result<()> {
-        let is_owners = |heard: &Heard| matches!(heard, Heard::Notice(Notice::Attached { task: None, .. }));
+    fn end_attaching(&mut self, job: JobId, owner: PeerId, has_succeeded: bool) {
+        if let Some(index) = self.attaching.iter().position(|it| *it == job) {
+            self.attaching.swap_remove(index);
+        }
+        if !has_succeeded && !self.attaching.contains(&job) {
+            self.command(owner, Command::Confirm { job, is_wanted: false });
+        }
+    }
+
+    fn judge_attach(&self, job: JobId, owner: PeerId, passive: bool, mut gathered: Gathered) -> Result<()> {
+        let is_owners = |heard: &Heard| match heard {
+            Heard::Notice(Notice::Attached { task: None, .. }) => passive,
+            Heard::Notice(Notice::Reserved(_)) => !passive,
+            _ => false,
+        };
         let has_reported = gathered.answers.iter().any(|(_, heard)| is_owners(heard));
         match gathered.answers.pop() {
             Some((_, Heard::Notice(Notice::AttachRefused(_, refusal)))) => Err(refused(job, refusal)),
             // A hop that never reported is on a lost machine, and its retry carries the marker.
             _ if has_reported => Ok(()),
+            _ if !owner.is_guest() && gathered.lost.is_empty() => Err(Error::MachineLost(format!(
+                "the control group, which must record an attach to job {job}, does not answer"
+            ))),
             _ => Err(Error::MachineLost(format!(
                 "{}, which owns job {job}, does not answer",
                 self.peers.title(owner)

@@ -75,6 +75,10 @@ impl Expect {
                 coverage.add(from, *task, next);
                 Bearing::Partial
             }
+            (Self::Attached(asked, coverage), Heard::Notice(Notice::Reserved(job))) if job == asked => {
+                coverage.is_early = false;
+                Bearing::Partial
+            }
             (Self::Attached(asked, _), Heard::Notice(Notice::Top(who))) if who.task == asked.0 => {
                 Bearing::Partial
             }

@@ -59,6 +59,8 @@ pub struct Engine {
     waiters: waiters::Waiters,
     retries: retries::Retries,
     attached: BTreeSet<JobId>,
+    /// The job of each whole attach that waits for its owner.
+    attaching: Vec<JobId>,
     sweeps: sweeps::Sweeps,
 }
 
@@ -84,6 +86,7 @@ impl Engine {
             waiters: waiters::Waiters::default(),
             retries: retries::Retries::default(),
             attached: BTreeSet::new(),
+            attaching: Vec::new(),
             sweeps: sweeps::Sweeps::default(),
         }
     }
@@ -238,6 +241,11 @@ impl Engine {
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {
                 self.matches.note_hop(from, job, task);
+                self.hear(from, Heard::Notice(notice));
+            }
+            Notice::Reserved(job) => {
+                let is_wanted = self.attaching.contains(&job) && self.ending.is_none();
+                self.command(from, Command::Confirm { job, is_wanted });
                 self.hear(from, Heard::Notice(notice));
             }
             Notice::Top(ref top) => {

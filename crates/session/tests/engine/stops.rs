@@ -76,6 +76,7 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
     let call = bench.ask(Request::Attach(JOB));
     let [top, child, grandchild] = [1, 2, 3].map(|number| who(number, N1).task);
     bench.tell(N2, Notice::Attached { job: JOB, task: Some(child), next: vec![(N3, grandchild)] });
+    bench.tell(client, Notice::Reserved(JOB));
     bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N1, top)] });
     bench.tell(N1, Notice::Attached { job: JOB, task: Some(top), next: vec![(N2, child)] });
     assert!(bench.reply(call).is_none());
@@ -104,6 +105,7 @@ fn an_attach_does_not_wait_for_a_hop_on_a_lost_machine() {
     let client = JOB.client().unwrap();
     bench.tell(client, Notice::Subscribe);
     bench.ask(Request::Attach(JOB));
+    bench.tell(client, Notice::Reserved(JOB));
     bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N1, who(1, N1).task)] });
     let is_sweep = |(_, command): &(_, Command)| matches!(command, Command::Sweep { .. });
     assert!(!bench.sent().iter().any(is_sweep));
@@ -235,4 +237,17 @@ fn an_attach_fails_unless_the_jobs_owner_reports() {
     bench.tell(N1, Notice::Attached { job: JOB, task: Some(JOB.0), next: Vec::new() });
     bench.pass(4 * SECOND);
     assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
+
+#[test]
+fn an_attach_that_has_raised_is_not_confirmed() {
+    let mut bench = Bench::new();
+    let client = JOB.client().unwrap();
+    bench.tell(client, Notice::Subscribe);
+    let call = bench.ask(Request::Attach(JOB));
+    bench.quiet(client, true);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+    bench.sent();
+    bench.tell(client, Notice::Reserved(JOB));
+    assert!(matches!(bench.sent()[..], [(_, Command::Confirm { is_wanted: false, .. })]));
 }

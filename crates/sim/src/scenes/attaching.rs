@@ -55,7 +55,18 @@ fn no_task_is_marked_until_the_next_owner_would_know_of_the_session() {
         scene.has_sent(|it| matches!(it, Debug::Notice(Notice::AttachRefused(_, Refusal::Taken { .. }))))
     );
     scene.store_answers();
+    scene.command(SESSION, Command::Confirm { job: JOB, is_wanted: true });
     assert!(scene.has_marked());
+}
+
+#[test]
+fn an_attach_that_the_session_has_given_up_leaves_nothing() {
+    let mut scene = Scene::new();
+    scene.command(SESSION, Command::Attach { job: JOB, passive: false });
+    scene.store_answers();
+    scene.command(SESSION, Command::Confirm { job: JOB, is_wanted: false });
+    assert!(!scene.has_marked());
+    assert!(matches!(scene.0.host.asked.last(), Some(JobRequest::Mark(JOB, None))));
 }
 
 #[test]
