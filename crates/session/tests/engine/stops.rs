@@ -75,8 +75,8 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
     bench.tell(client, Notice::Subscribe);
     let call = bench.ask(Request::Attach(JOB));
     let [top, child, grandchild] = [1, 2, 3].map(|number| who(number, N1).task);
-    bench.tell(N2, Notice::Attached { job: JOB, task: Some(child), next: vec![(N3, grandchild)] });
     bench.tell(client, Notice::Reserved(JOB));
+    bench.tell(N2, Notice::Attached { job: JOB, task: Some(child), next: vec![(N3, grandchild)] });
     bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N1, top)] });
     bench.tell(N1, Notice::Attached { job: JOB, task: Some(top), next: vec![(N2, child)] });
     assert!(bench.reply(call).is_none());
