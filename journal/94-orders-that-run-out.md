@@ -54,6 +54,7 @@ its tracer has answered a question, which is behind any `Resumed`. Asking only t
 ## What I got wrong
 
 - A step from a stop that a cancelled step had already spent was overdue, got no renewal and never ended: 2 of 100,000 seeds. It now fails.
+  One seed in a later million found the other order, where the thread leaves between the question and the renewal.
 - At first every such error waited out the second, even when the step's own machine was well and its target long lost. The simulation
   showed it in 1 of a million seeds. Such a machine now gives the order back in one round trip (e3bf2e4).
 - A renewal first lasted a second too, so no step could ever get through a round trip longer than that. It now lasts three, and a link that is

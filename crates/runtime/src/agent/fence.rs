@@ -136,7 +136,10 @@ impl<H: Host> Runtime<H> {
                 }
                 self.move_thread(session, stop, motion, step);
             }
-            Release::Armed(step) => self.tell_armed(session, step, true),
+            Release::Armed(step) => {
+                let may_move = self.permits(session).is_some_and(|permits| permits.has(step));
+                self.tell_armed(session, step, may_move);
+            }
             Release::Discard(ticket) => self.discard(session, ticket),
             Release::Lost | Release::LostElsewhere => {
                 self.end_session(session);

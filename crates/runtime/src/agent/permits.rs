@@ -33,6 +33,10 @@ impl Permits {
         self.0.get(&step).is_some_and(|permit| permit.by <= clock)
     }
 
+    pub fn has(&self, step: StepId) -> bool {
+        self.0.contains_key(&step)
+    }
+
     /// True if the session has yet to be asked.
     pub fn ask(&mut self, step: StepId) -> bool {
         self.0.get_mut(&step).is_some_and(|permit| !std::mem::replace(&mut permit.has_asked, true))
@@ -72,8 +76,9 @@ impl<H: Host> Runtime<H> {
     pub(super) fn take_renewal(&mut self, session: PeerId, step: StepId, by: Duration) {
         if let Some(permit) = self.permits(session).and_then(|permits| permits.0.get_mut(&step)) {
             (permit.by, permit.has_asked) = (by, false);
-            self.open_fence(session);
         }
+        // With no permit, the thread has left meanwhile, and the order has to be refused.
+        self.open_fence(session);
     }
 
     pub(super) fn tell_time(&mut self, session: PeerId) {

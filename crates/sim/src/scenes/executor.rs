@@ -166,6 +166,32 @@ fn a_session_is_told_the_time_each_minute_while_it_holds_a_thread() {
 }
 
 #[test]
+fn an_overdue_move_is_answered_though_its_thread_has_left_by_the_renewal() {
+    let (mut scene, step) = (Scene::new(), StepId(1));
+    let (worker, stop) = scene.pause_a_task();
+    scene.command(Command::Move { stop, motion: Motion::Next, step, by: Some(Duration::ZERO) });
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    scene.returns(worker, stop.ticket);
+    scene.command(Command::Renew { step, by: SECOND });
+    assert!(scene.notices().any(|notice| matches!(notice, Notice::Progress(_, Progress::Failed(..)))));
+}
+
+#[test]
+fn a_follow_whose_tracer_speaks_after_it_was_disarmed_does_not_move_the_thread() {
+    let (mut scene, step) = (Scene::new(), StepId(1));
+    let (worker, stop) = scene.pause_a_task();
+    scene.command(Command::Move { stop, motion: Motion::Follow(None), step, by: Some(SECOND) });
+    scene.command(Command::Disarm(step));
+    scene.tracer_says(worker, FromTracer::Follow { ticket: stop.ticket, step, object: None });
+    scene.orders();
+    let token = Token { route: SessionRoute { session: SESSION, via: NODE }, step };
+    let armed = Debug::Agent(AgentMessage::Armed { token, refusal: None });
+    scene.node.on_message(CLIENT, Message::Debug(Box::new(armed)));
+    let is_refusal = |order: &ToTracer| matches!(order, ToTracer::Armed { success: false, .. });
+    assert!(matches!(&scene.orders()[..], [ToWorker::Debug(order)] if is_refusal(order)));
+}
+
+#[test]
 fn a_follow_that_is_armed_after_its_move_has_run_out_leaves_the_thread_paused() {
     let (mut scene, step) = (Scene::new(), StepId(1));
     let (worker, stop) = scene.pause_a_task();
