@@ -19,12 +19,11 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from faultrun import outside, record, verdict
+from faultrun import outside, record, schedule, verdict
 from faultrun.conductor import Conductor
 from faultrun.history import History
 from faultrun.machines import Machines, can_make_namespaces
 from faultrun.relay import Links
-from faultrun.schedule import draw_episodes, with_crashes, with_flaky_machines, with_the_leader
 from faultrun.users import LIGHT, SATURATING
 
 SHOWN_OF_A_RULE = 5
@@ -80,6 +79,7 @@ def parse() -> argparse.Namespace:
     links.add_argument("--loss", type=float, default=0, metavar="PERCENT", help="each way")
     links.add_argument("--reorder", type=float, default=0, metavar="PERCENT", help="held 10 ms")
     links.add_argument("--flaky", action="store_true", help="half the faults are heavy loss")
+    links.add_argument("--resets", action="store_true", help="reset connections between faults")
     other = parser.add_argument_group("a cluster that someone else runs and harms")
     other.add_argument("--cluster", type=Path, help="only record its use, in --dir")
     other.add_argument("--seconds", type=float, default=120)
@@ -104,20 +104,22 @@ def main() -> bool:
     routed = not options.loopback and can_make_namespaces()
     links = Links(options.delay, options.jitter, options.loss, options.reorder)
     degraded = links != Links() or options.flaky
-    if degraded and not routed:
+    if (degraded or options.resets) and not routed:
         sys.exit("slow and lossy links need network namespaces, and so root and iproute2")
     if options.play:
         (seed,) = options.seeds
         machines = Machines(options.play, options.nodes, routed)
-        episodes = draw_episodes(seed, options.episodes, machines.names, routed)
+        episodes = schedule.draw_episodes(seed, options.episodes, machines.names, routed)
         if degraded:
             machines.network.degrade(links, options.flaky, seed)
         if options.flaky:
-            episodes = with_flaky_machines(seed, episodes, machines.names)
+            episodes = schedule.with_flaky_machines(seed, episodes, machines.names)
         if options.leader:
-            episodes = with_the_leader(seed, episodes, routed)
+            episodes = schedule.with_the_leader(seed, episodes, routed)
         if options.crashes:
-            episodes = with_crashes(seed, episodes, machines.names)
+            episodes = schedule.with_crashes(seed, episodes, machines.names)
+        if options.resets:
+            episodes = schedule.with_resets(seed, episodes, machines.names)
         load = SATURATING if options.saturate else LIGHT
         Conductor(machines, seed).play(episodes, options.engineers, load)
         return True

@@ -317,6 +317,7 @@ DOCTORINGS = {
         lambda d: expire(d, frozen_for=8),
         death_by_stall,
         drop_breakpoints,
+        lambda d: (d.fault("reset", d.pause.node), d.report_loss(d.pause.node)),
     ],
     "a_paused_task_stands_still_and_is_not_copied": [
         lambda d: d.task_row(d.during, mark="line"),

@@ -114,6 +114,9 @@ class Conductor:
             machines.signal(names, signal.SIGKILL)
             return lambda: [self._restart(name, fault.disk) for name in names]
         name = DESK if fault.whom == "engineer" else name
+        if fault.how == "reset":
+            machines.network.reset(name)
+            return lambda: None
         if fault.how == "flaky":
             machines.network.flake("add", name)
             return lambda: machines.network.flake("del", name)

@@ -69,7 +69,7 @@ class History:
     def harms(self, begun: float, ended: float, nodes: Collection[str] | None = None) -> list[Row]:
         """Faults of these nodes, or of any, from their start until the cluster was whole again.
 
-        A stall is no harm.
+        A stall is no harm, and nor is a reset of connections.
         """
         return [
             fault
@@ -87,7 +87,8 @@ class History:
         ]
 
     def _overlapping(self, begun: float, ended: float) -> list[Row]:
-        return [f for f in self.faults if f.begun <= ended and begun <= f.at and f.how != "stall"]
+        faults = (fault for fault in self.faults if fault.how not in ("stall", "reset"))
+        return [fault for fault in faults if fault.begun <= ended and begun <= fault.at]
 
     def visit(self, label: str) -> Row:
         """The call that opened the session of a debugged job."""

@@ -135,6 +135,11 @@ class Routed:
         ways = (f"{way} {self._hosts[name]}" for way in ("from", "to"))
         self._ip([], *(f"rule {verb} priority 20 {way} lookup 20" for way in ways))
 
+    def reset(self, name: str) -> None:
+        """Resets every connection of one machine, as a firewall that restarts does."""
+        command = [*self.enter(name), "ss", "--kill", "--tcp", "state", "established"]
+        subprocess.run(command, check=True, capture_output=True)
+
     def resending(self) -> bool:
         """Whether any connection has timed out and is waiting to send again."""
         tables = (Path(f"/proc/{it.pid}/net/tcp").read_text() for it in self._holders.values())

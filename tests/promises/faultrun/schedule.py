@@ -72,6 +72,14 @@ def with_crashes(seed: int, episodes: list[Episode], nodes: list[str]) -> list[E
     return [episode for pair in zip(crashes, episodes, strict=True) for episode in pair]
 
 
+def with_resets(seed: int, episodes: list[Episode], nodes: list[str]) -> list[Episode]:
+    """Before each episode, resets the connections of a node or of the engineers' machine."""
+    draw = random.Random(seed)
+    whom = [*nodes, "leader", "gateway", "engineer"]
+    resets = (Episode((Fault("reset", draw.choice(whom)),), 0) for _ in episodes)
+    return [episode for pair in zip(resets, episodes, strict=True) for episode in pair]
+
+
 def with_flaky_machines(seed: int, episodes: list[Episode], nodes: list[str]) -> list[Episode]:
     """In every other episode, one machine loses many of its packets in place of the fault."""
     draw = random.Random(seed)
