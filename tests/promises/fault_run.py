@@ -43,6 +43,8 @@ def report(folder: Path, faults: Path | None = None) -> bool:
             f"  relay {device}: {last.packets} packets, {last.lost or 0} lost,"
             f" {last.reordered or 0} reordered, at most {late:.2f} s late"
         )
+    if tails := [fault.at - fault.undone for fault in history.faults if fault.how == "flaky"]:
+        print(f"  flaky machines took up to {max(tails):.1f} s to recover")
     print("  faults:", dict(Counter(fault.how for fault in history.faults)))
     print("  calls:", dict(Counter(call.op for call in history.calls)))
     print("  errors:", dict(Counter(call.error for call in history.calls if call.error)))

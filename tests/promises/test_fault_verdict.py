@@ -347,6 +347,10 @@ DOCTORINGS = {
         lambda d: time_out_in_a_retry(d, "mute", after=2.5),
         lambda d: time_out_in_a_retry(d, "mute", lasts=1.5),
         lambda d: time_out_in_a_retry(d, "crash"),
+        lambda d: (
+            time_out_in_a_retry(d, "flaky"),
+            d.add("timeout", d.during + 1.5, role="client"),
+        ),
         lambda d: time_out_on_links(d, 1, lost=0),
         lambda d: time_out_on_links(d, 1, device="flaky"),
         lambda d: time_out_behind_a_dead_owner(d, after=0.1),

@@ -315,7 +315,10 @@ def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
     faults = history.harms(*span, history.machines(pause.label, "route", "leg"))
     # A caller that is retried has yet to hear of the pause.
     for start in history.restarts(pause.label):
-        if start.role in ("route", "leg") and pause.begun < start.at < timeout.at:
+        if (start.task, start.attempt) == (
+            timeout.task,
+            timeout.attempt,
+        ) and pause.begun < start.at:
             harms = history.harms(start.at, start.at, [start.node])
             faults += [f for f in harms if f.how not in KILLS and start.at < f.undone]
     if timeout.role == "client":
