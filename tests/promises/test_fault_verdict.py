@@ -161,16 +161,20 @@ def time_out_behind_a_dead_owner(d, after):
     d.add("timeout", d.during, role="client")
 
 
-def time_out_on_links(d, after, device="links", lost=1):
+def lose_packets(d, device="links", lost=1):
     d.add("relay", d.during, device=device, lost=lost)
+
+
+def time_out_on_links(d, after, **links):
+    lose_packets(d, **links)
     d.add("timeout", d.pause.begun + after, role="client")
 
 
-def time_out_in_a_retry(d, how, **when):
+def time_out_in_a_retry(d, how, takes=1.5, **when):
     d.fault("kill", "n0")
     d.fault(how, "n3", **when)
     d.task_row(d.during, role="route", mark="start", task="the retry", node="n3")
-    d.task_row(d.during + 1.5, role="route", mark="timeout", task="the retry", node="n3")
+    d.task_row(d.during + takes, role="route", mark="timeout", task="the retry", node="n3")
 
 
 def restart_after_killing(d, node):
@@ -347,6 +351,9 @@ DOCTORINGS = {
         lambda d: time_out_in_a_retry(d, "mute", after=2.5),
         lambda d: time_out_in_a_retry(d, "mute", lasts=1.5),
         lambda d: time_out_in_a_retry(d, "crash"),
+        lambda d: (lose_packets(d), time_out_in_a_retry(d, "crash", takes=3)),
+        lambda d: (time_out_on_links(d, 3, lost=0), d.fault("freeze", "n5", after=0.3)),
+        lambda d: (time_out_on_links(d, 3), d.fault("freeze", "n5", after=0.6)),
         lambda d: (
             time_out_in_a_retry(d, "flaky"),
             d.add("timeout", d.during + 1.5, role="client"),
@@ -415,6 +422,8 @@ ALLOWED = [
     lambda d: time_out_behind_a_dead_owner(d, after=-0.5),
     lambda d: time_out_on_links(d, 1),
     lambda d: time_out_in_a_retry(d, "flaky"),
+    lambda d: (lose_packets(d), time_out_in_a_retry(d, "crash")),
+    lambda d: (time_out_on_links(d, 3), d.fault("freeze", "n5", after=0.3)),
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after_killing(d, "n0"),
     lambda d: cancel(d, told=True, ends_get=False),

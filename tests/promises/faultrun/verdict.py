@@ -311,14 +311,17 @@ def a_paused_task_stands_still_and_is_not_copied(history):
 
 def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
     """Whether a fault kept news of the pause from a caller. It would keep the result away too."""
-    span = pause.begun - RESEND, pause.begun
+    span = pause.begun - RESEND, pause.begun + (IN_FLIGHT if history.lossy else 0)
     faults = history.harms(*span, history.machines(pause.label, "route", "leg"))
+    faults = [fault for fault in faults if fault.begun < pause.begun or fault.how not in KILLS]
     # A caller that is retried has yet to hear of the pause.
     for start in history.restarts(pause.label):
         if (start.task, start.attempt) == (
             timeout.task,
             timeout.attempt,
         ) and pause.begun < start.at:
+            if history.lossy and timeout.at < start.at + RESEND:
+                return True
             harms = history.harms(start.at, start.at, [start.node])
             faults += [f for f in harms if f.how not in KILLS and start.at < f.undone]
     if timeout.role == "client":
@@ -328,7 +331,7 @@ def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
         # But the gateway may have owned its saved job, which then has no way to it for a moment.
         events = history.of("event", pause.label)
         if any("owned the saved job was lost" in (event.detail or "") for event in events):
-            kills = [f for f in gateways if f.how == "kill"]
+            kills = [f for f in gateways if f.how == "kill" and f.begun < pause.begun]
             if any(timeout.at < fault.struck + SILENCE for fault in kills):
                 return True
     return any(timeout.at < fault.at + RESEND for fault in faults)
@@ -354,11 +357,10 @@ def _awaits_arguments(history: History, pause: Pause, timeout: Row) -> bool:
 
 @rule
 def callers_of_a_paused_task_wait(history):
-    # A lost packet holds up news of a pause as it would the result. A timer that is never held
-    # fires again after that.
-    lossy = any(row.device == "links" and row.lost for row in history.rows["relay"])
+    # A lost packet holds up news of a pause as it would the result, and the stop is shown without
+    # waiting long for it. A timer that is never held fires again after that.
     for pause in history.pauses:
-        begun = pause.begun + (RESEND if lossy else IN_FLIGHT)
+        begun = pause.begun + (RESEND if history.lossy else IN_FLIGHT)
         until = _safe_until(history, pause)
         for row in history.of("timeout", pause.label) + history.of("task", pause.label):
             fired = "timeout" in (row.kind, row.mark) and begun < row.at < until
