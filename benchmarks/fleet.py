@@ -86,7 +86,8 @@ def lose_paused(args: argparse.Namespace) -> Result:
         _stop_at(session, probe, probes.in_quote(probe.order, 0))
         while not told and time.time() < args.at + PATIENCE_S:
             time.sleep(0.01)
-            told = next((it.detail for it in session.events() if it.kind == "machine_lost"), None)
+            losses = (it for it in session.events() if it.kind == "machine_lost")
+            told = next((it.detail for it in losses if it.node == args.node), None)
         after_s = time.time() - args.at
     return _verdict(probe, told, after_s)
 

@@ -10,6 +10,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -46,20 +47,24 @@ class Fault(NamedTuple):
     """Empty for the leader."""
 
 
-def phases(story: float = 50) -> Iterator[Phase]:
+def phases(story: float = 50, sessions: int = 60) -> Iterator[Phase]:
+    debugged = f"--sessions {sessions}"
     yield Phase("cold", 6, "--sessions 0", story)
     yield Phase("cold-plain", 2, "--sessions 0", story, "plain")
-    for turn in "abc":
-        yield Phase(f"sessions-{turn}", 25, "--sessions 60", story)
-        yield Phase(f"undebugged-{turn}", 25, "--undebugged", story)
-        yield Phase(f"plain-{turn}", 12, "--sessions 0", story, "plain")
-        yield Phase(f"alone-{turn}", 12, "--sessions 0", story)
+    # Each side leads in turn, as a phase leaves warm links and workers to the next.
+    for turn, order in zip("abc", (1, -1, 1), strict=True):
+        alone = Phase(f"alone-{turn}", 10, "--sessions 0", story)
+        yield from (alone, alone._replace(name=f"plain-{turn}", build="plain"))[::order]
+    for turn, order in zip("abc", (1, -1, 1), strict=True):
+        yield from (
+            Phase(f"undebugged-{turn}", 20, f"{debugged} --undebugged", story),
+            Phase(f"sessions-{turn}", 20, debugged, story),
+        )[::order]
     yield Phase("closed", 8, "--sessions 0")
-    for percent in (50, 70):
-        yield Phase(f"busy-{percent}", 25, "--sessions 60", percent / 100)
-    yield Phase("outages", 76, "--sessions 60 --outside-faults", story)
+    yield Phase("busy", 25, debugged, 0.7)
+    yield Phase("outages", 76, f"{debugged} --outside-faults", story)
     yield Phase("loss", 36, "--sessions 0 --outside-faults", 0.7)
-    for rate in (400, 550, 700, 850, 1000):
+    for rate in (500, 750, 1000, 1250, 1500):
         yield Phase(f"short-{rate}", 8, "--sessions 0 --size short", rate)
 
 
@@ -82,7 +87,7 @@ def faults(phase: str, nodes: int) -> list[Fault]:
 def timetable(args: argparse.Namespace) -> Iterator[tuple[Phase, float]]:
     """Each phase, and when its measured time opens."""
     clock = args.at
-    for phase in phases(args.rate):
+    for phase in phases(args.rate, args.sessions):
         if any(fnmatch(phase.name, pattern) for pattern in args.phases):
             yield phase, clock + LEAD_S + WARM_UP_S
             clock += LEAD_S + WARM_UP_S + phase.seconds + DRAIN_S
@@ -140,6 +145,8 @@ class Server(Machine):
         leads = not fault.nodes and self.metrics("debugger").get("control_leader")
         if not leads and self.args.index not in fault.nodes:
             return pid
+        if leads:
+            (self.args.out / "led").touch()
         sleep_until(opens + fault.second)
         record: dict[str, Any] = {"how": fault.how, "names": [self.name], "begun": time.time()}
         os.killpg(pid, signal.SIGKILL if fault.how == "kill" else signal.SIGSTOP)
@@ -222,13 +229,17 @@ class Loader(Machine):
             running.append(self.python(phase.build, f"{phase.name}.json", *bench, *options))
             measuring = running[-1]
             running += self.drills(shard, phase, opens)
-            with contextlib.suppress(subprocess.TimeoutExpired):
+            try:
                 measuring.wait(opens + phase.seconds + DRAIN_S + 2 - time.time())
+            except subprocess.TimeoutExpired:
+                (args.out / f"{phase.name}.overran").touch()
             if shard == 0:
                 status = ["-m", "hopstep", "status", "--json"]
                 running.append(self.python("debugger", f"{phase.name}.status", *status))
         for process in running:
             process.wait()
+        if (args.history / "record.jsonl").exists():
+            shutil.make_archive(str(args.out / "history"), "xztar", args.history)
 
 
 def parse() -> argparse.Namespace:
@@ -247,6 +258,7 @@ def parse() -> argparse.Namespace:
     add("--join-s", type=float, default=20, help="how long before that the nodes start")
     add("--linger-s", type=float, default=30, help="how long they stay after the last phase")
     add("--rate", type=float, default=50, help="the story's tasks a second for each node")
+    add("--sessions", type=int, default=60)
     add("--pause-s", type=float, default=PAUSE_S)
     add("--phases", nargs="+", default=["*"], help="only those that match these patterns")
     add("--steps-per-ms", type=int, default=6030)

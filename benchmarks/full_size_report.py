@@ -1,16 +1,20 @@
 """Adds up a run of `full_size.py`, whose machines' records are anywhere below FOLDER.
 
-It writes `report.json` and `faults.json` there. The second is for the history checker.
+It writes `report.json` there, and has the history checker judge the outages. It exits with 1
+if an answer or a landing was wrong, a promise was broken, or a part of the record is missing.
 """
 
 import json
+import shutil
 import statistics
+import subprocess
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from full_size import phases
+from full_size import FAULT_RUN, phases
 
 from hopstep.kestrel.bench.report import merge
 
@@ -21,7 +25,7 @@ def documents(folder: Path, name: str) -> list[Any]:
 
 
 def machines(readings: list[Any]) -> dict[str, float]:
-    """A node that was restarted during the phase is left out."""
+    """A node that was restarted during the phase, or too busy to answer, is left out."""
     whole = [
         (old, new)
         for old, new in readings
@@ -37,9 +41,12 @@ def machines(readings: list[Any]) -> dict[str, float]:
 
     busy = 1 - total("idle_ticks") / total("ticks")
     return {
+        "read": len(whole),
         "busy": round(busy, 3),
         "busiest": max(busy_share(*pair) for pair in whole),
-        "busiest_voter": max(busy_share(old, new) for old, new in whole if new["control_voter"]),
+        "busiest_voter": max(
+            (busy_share(old, new) for old, new in whole if new["control_voter"]), default=1
+        ),
         "us_a_task": round(busy * total("ticks") * 10_000 / total("tasks_finished")),
         "batches_a_task": round(total("batches_sent") / total("tasks_finished"), 2),
         "detours": round(total("detours")),
@@ -54,29 +61,29 @@ def line(name: str, run: dict[str, Any]) -> str:
         return f"{spread['p50_ms']:.0f}/{spread['p99_ms']:.1f}" if spread["count"] else "-"
 
     steps = " ".join(f"{step} {times(it)}" for step, it in run["commands"].items() if it["count"])
-    whole = len(run["shards"]) == run["plan"]["shards"]
-    notes = [*run["problems"][:3], *([] if whole else ["SHARDS ARE MISSING"])]
-    figures = " ".join(f"{key}={value}" for key, value in run.get("load", {}).items())
+    notes = run["problems"][:3]
+    figures = " ".join(f"{key}={value}" for key, value in run["load"].items())
     return f"{name}: {run['tasks_per_s']:.0f}/s job {times(run['job'])} {steps} {figures} {notes}"
 
 
-def main() -> None:
-    folder, readings = Path(sys.argv[1]), defaultdict(list)
+def measured(folder: Path) -> dict[str, Any]:
+    """Every phase that the machines played. One that no shard reported is None."""
+    readings = defaultdict(list)
     for name, *pair in documents(folder, "readings"):
         readings[name].append(pair)
-    report: dict[str, Any] = {}
-    for phase in phases():
-        if shards := documents(folder, f"{phase.name}.json"):
-            run = report[phase.name] = merge(shards)
-            if readings[phase.name]:
-                run["load"] = machines(readings[phase.name])
-                spent_us = run["tally"]["counts"].get("node_cpu_us", 0)
-                run["load"]["own_us"] = round(spent_us / max(1, run["tally"]["counts"]["tasks"]))
-            print(line(phase.name, run))
-    for drill in ("pause", "lose-paused", "lose-target"):
-        report[drill] = documents(folder, f"{drill}.json")
-        print(f"{drill}: {report[drill]}")
-    faults = documents(folder, "faults")
+    runs: dict[str, Any] = {}
+    for name in (phase.name for phase in phases() if phase.name in readings):
+        shards = documents(folder, f"{name}.json")
+        run = runs[name] = merge(shards) if shards else None
+        if run:
+            counts = run["tally"]["counts"]
+            own_us = round(counts.get("node_cpu_us", 0) / max(1, counts.get("tasks", 0)))
+            overran = len(list(folder.rglob(f"{name}.overran")))
+            run["load"] = machines(readings[name]) | {"own_us": own_us, "overran": overran}
+    return runs
+
+
+def wrongly_evicted(folder: Path, faults: list[Any]) -> Iterator[str]:
     harmed = [fault["names"][0] for fault in faults]
     for file in sorted(folder.rglob("*.status"), key=lambda file: file.name):
         nodes = json.loads(file.read_text() or '{"nodes": []}')["nodes"]
@@ -86,10 +93,43 @@ def main() -> None:
             if node["incarnation"] - (node["state"] == "up") > harmed.count(node["name"])
         ]
         if wronged or not nodes:
-            print(f"{file.name}: {len(nodes)} nodes; evicted unharmed: {wronged}")
+            yield f"{file.name}: {len(nodes)} nodes; evicted unharmed: {wronged}"
+
+
+def history_holds(folder: Path, faults: list[Any]) -> bool:
+    archive = next(folder.rglob("history.tar.xz"), None)
+    if archive is None:
+        return False
+    shutil.unpack_archive(archive, folder / "history")
     (folder / "faults.json").write_text(json.dumps(faults))
-    (folder / "report.json").write_text(json.dumps(report))
+    judge = ["--judge", str(folder / "history"), "--faults", str(folder / "faults.json")]
+    sys.stdout.flush()
+    return subprocess.call([sys.executable, FAULT_RUN, *judge]) == 0
+
+
+def main() -> int:
+    folder = Path(sys.argv[1])
+    runs, faults = measured(folder), documents(folder, "faults")
+    failed = list(wrongly_evicted(folder, faults))
+    for name, run in runs.items():
+        print(line(name, run) if run else f"{name}: no shard reported")
+        if not (run and run["correct"] and len(run["shards"]) == run["plan"]["shards"]):
+            failed.append(name)
+    drills = ["pause", *["lose-paused", "lose-target"] * ("outages" in runs)]
+    for drill in drills:
+        runs[drill] = documents(folder, f"{drill}.json")
+        print(f"{drill}: {runs[drill]}")
+        if not runs[drill] or runs[drill][0]["problems"]:
+            failed.append(drill)
+    (folder / "report.json").write_text(json.dumps(runs))
+    if "outages" in runs:
+        if not any(folder.rglob("led")):
+            failed.append("no leader was killed")
+        if not history_holds(folder, faults):
+            failed.append("the history")
+    print(f"FAILED: {failed}" if failed else "Every check passed.")
+    return int(bool(failed))
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())
