@@ -19,7 +19,7 @@ use crate::{Config, Control, DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, serve
 /// This many reach the first voter by TCP and TLS. All other links are in memory, as a process has only so many files.
 const WITH_SOCKETS: usize = 9000;
 const JOINING_AT_ONCE: usize = 64;
-const BEAT_EVERY: Duration = Duration::from_millis(500);
+const BEAT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct StandIn {

@@ -130,6 +130,7 @@ impl Life {
                     hopstep_net::Error::Refused { .. } => {
                         io::Error::new(io::ErrorKind::PermissionDenied, why)
                     }
+                    hopstep_net::Error::Unreachable { ref source, .. } => io::Error::new(source.kind(), why),
                     _ => io::Error::other(why),
                 })?;
             Connection::Remote(stream.into())

@@ -17,6 +17,9 @@ use crate::error::Error;
 use crate::frame::{self, MAX_FRAME_BYTES, malformed};
 
 pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+/// A stream must be back soon after a cut, and TCP retries ever more rarely. Giving up at this stage wastes
+/// nothing of the far side's, while giving up on a handshake makes a crowd larger.
+const REACH_WITHIN: Duration = Duration::from_millis(2500);
 const MAX_HELLO_BYTES: usize = 1024;
 /// By itself, rustls asks the kernel for only 4 KiB at a time.
 const READ_BYTES: usize = 32 << 10;
@@ -58,7 +61,9 @@ pub(crate) async fn connect<W: DeserializeOwned>(
 ) -> Result<(Socket, W), Error> {
     let attempt = async {
         let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
-        let tcp = buffered(TcpStream::connect(&address).await?)?;
+        let reach_within = if matches!(hello, Hello::Stream) { REACH_WITHIN } else { HANDSHAKE_WITHIN };
+        let reached = tokio::time::timeout(reach_within, TcpStream::connect(&address)).await;
+        let tcp = buffered(reached.map_err(|_| io::ErrorKind::HostUnreachable)??)?;
         let mut socket = TlsConnector::from(credential.client.clone()).connect(name, tcp).await?.into();
         write(&mut socket, &(wire::VERSION, hello)).await?;
         let answer = postcard::from_bytes(&read(&mut socket, MAX_FRAME_BYTES).await?).map_err(malformed)?;

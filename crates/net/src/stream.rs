@@ -13,7 +13,8 @@ use crate::handshake::{self, Hello, Socket};
 
 const READ_BYTES: usize = 1024;
 
-/// Opens a raw stream to a node. It gives up after 10 s.
+/// Opens a raw stream to a node. It gives up after 2.5 s on a port that is silent, and with `TimedOut` after 10 s
+/// on a node that is slow.
 pub async fn dial(address: &str, credential: &Credential) -> Result<Stream, Error> {
     let (socket, ()) = handshake::connect(address.to_owned(), credential.clone(), Hello::Stream).await?;
     Ok(Stream::new(socket))

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::lease::{LEASE, boot_time};
 use crate::command::SeatId;
@@ -12,7 +12,21 @@ use crate::life::Life;
 use crate::links::Links;
 use crate::wire::{Backoff, Beat, Pulse, Service, within};
 
-const BEAT_EVERY: Duration = Duration::from_millis(500);
+/// Up to 800 nodes, a voter gets at most this many beats a second. Each can cost it 0.3 ms between machines.
+const BEATS_PER_S: u32 = 800;
+const BEAT_EVERY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
+/// A new or restarted voter is dialled by every node, and this is the time that it gets for each.
+const DIAL_SPACING: Duration = Duration::from_millis(3);
+
+fn beat_every(nodes: usize) -> Duration {
+    (Duration::from_secs(nodes as u64) / BEATS_PER_S).clamp(BEAT_EVERY.0, BEAT_EVERY.1)
+}
+
+/// A random wait that spreads the cluster's calls on one voter, while the others give this node its lease.
+fn leeway(life: &Life) -> Duration {
+    let nodes = if life.lease.is_held() { life.roster.borrow().records.len() } else { 0 };
+    (DIAL_SPACING * nodes as u32).min(LEASE).mul_f64(rand::random())
+}
 
 pub async fn keep_links(life: Arc<Life>) {
     let (mut links, mut changes) = (Links::default(), life.roster.subscribe());
@@ -28,6 +42,7 @@ pub async fn keep_links(life: Arc<Life>) {
 async fn keep_link(life: Arc<Life>, seat: SeatId) {
     let mut backoff = Backoff::default();
     while !life.lease.has_ended() {
+        sleep(leeway(&life)).await;
         if let Err(why) = beat(&life, seat, &mut backoff).await {
             tracing::trace!("the heartbeat link to {seat:x} ended: {why}");
         }
@@ -40,10 +55,11 @@ async fn keep_link(life: Arc<Life>, seat: SeatId) {
 async fn beat(life: &Arc<Life>, seat: SeatId, backoff: &mut Backoff) -> io::Result<()> {
     let me = &life.config.me;
     let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
-    let mut connection = within(LEASE, life.dial_replica(seat, service)).await?;
+    let mut connection = life.dial_replica(seat, service).await?;
     let mut guests = life.guests.subscribe();
     let mut guests_changed = true;
     let (mut unanswered, mut due) = (None, Instant::now());
+    let interval = || beat_every(life.roster.borrow().records.len());
     loop {
         tokio::select! {
             // After a stall of this node's own, what has arrived counts before the timer does.
@@ -54,9 +70,12 @@ async fn beat(life: &Arc<Life>, seat: SeatId, backoff: &mut Backoff) -> io::Resu
                 Pulse::Ack { vouches: true } => {
                     life.lease.record(&life.roster.borrow().seating, seat, unanswered.take());
                     *backoff = Backoff::default();
-                    due = Instant::now() + BEAT_EVERY;
+                    due = Instant::now() + interval();
                 }
-                Pulse::Ack { vouches: false } => (unanswered, due) = (None, Instant::now() + backoff.next_pause()),
+                Pulse::Ack { vouches: false } => {
+                    let pause = (backoff.next_pause() + leeway(life)).min(interval());
+                    (unanswered, due) = (None, Instant::now() + pause);
+                }
             },
             _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),
             () = sleep_until(due) => {

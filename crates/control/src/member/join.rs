@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::life::Life;
@@ -23,10 +23,11 @@ const STAGGER: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A refusal is final once it has lasted this long. A killed rival has fallen silent by then.
 const REFUSED_FOR: Duration = Duration::from_secs(2);
-const LONGEST_JITTER: Duration = Duration::from_secs(2);
+/// The most that is added to a pause: after any answer, and after many timeouts in a row.
+const JITTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
 const SEEK_EVERY: Duration = Duration::from_secs(2);
 
-/// When several contacts name one leader, it is asked once at a time.
+/// When several contacts lead to one leader, it is asked once at a time.
 type Turns = Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>;
 
 /// `None` if this node has never joined.
@@ -65,9 +66,16 @@ pub async fn join(life: &Arc<Life>, contacts: Vec<String>) -> Result<(), Error> 
 
 async fn keep_asking(life: &Arc<Life>, address: &str, turns: &Turns) -> Result<(), Error> {
     let (mut backoff, mut refused_since) = (Backoff::default(), None);
+    let mut jitter = Duration::ZERO;
     loop {
         let asked_at = Instant::now();
-        let refusal = match ask(life, address, turns).await {
+        let answer = ask(life, address, turns).await;
+        // A slow answer means a crowd, which asking again at once would keep going.
+        jitter = match &answer {
+            Err(why) if why.kind() == io::ErrorKind::TimedOut => (2 * jitter).clamp(JITTER.0, JITTER.1),
+            _ => asked_at.elapsed().min(JITTER.0),
+        };
+        let refusal = match answer {
             Ok(Welcome::Joined { floor, roster }) if life.post.set_floor(life, floor) => {
                 life.note_leader(floor.vote);
                 life.learn(*roster);
@@ -92,24 +100,21 @@ async fn keep_asking(life: &Arc<Life>, address: &str, turns: &Turns) -> Result<(
             Some(_) => {}
             None => refused_since = None,
         }
-        // A slow answer means a crowd, which asking again at once would keep going.
-        sleep(backoff.next_pause() + asked_at.elapsed().min(LONGEST_JITTER).mul_f64(rand::random())).await;
+        sleep(backoff.next_pause() + jitter.mul_f64(rand::random())).await;
     }
 }
 
 async fn ask(life: &Arc<Life>, contact: &str, turns: &Turns) -> io::Result<Welcome> {
-    let ask_at =
-        async |address: &str| life.dial(address, Purpose::Join(life.config.me.clone())).await?.recv().await;
-    let leader = match within(HOLD_JOIN_FOR + ANSWER_WITHIN, ask_at(contact)).await? {
-        Welcome::AskAt(leader) => leader,
-        welcome => return Ok(welcome),
+    let ask_at = async |address: &str| {
+        let turn = turns.lock().entry(address.to_owned()).or_default().clone();
+        let _turn = timeout(ANSWER_WITHIN, turn.lock()).await?;
+        let mut connection = life.dial(address, Purpose::Join(life.config.me.clone())).await?;
+        within(HOLD_JOIN_FOR + ANSWER_WITHIN, connection.recv()).await
     };
-    let turn = turns.lock().entry(leader.clone()).or_default().clone();
-    within(ANSWER_WITHIN, async {
-        let _turn = turn.lock().await;
-        ask_at(&leader).await
-    })
-    .await
+    match ask_at(contact).await? {
+        Welcome::AskAt(leader) => ask_at(&leader).await,
+        welcome => Ok(welcome),
+    }
 }
 
 /// Lets this node come back even when all the nodes on its join list have gone.

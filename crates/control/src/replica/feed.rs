@@ -11,8 +11,8 @@ use super::Replica;
 use crate::wire::{Beat, Connection, Pulse, within};
 
 /// After a push to one node, the next waits this long for each node of the cluster.
-/// So the leader writes at most 4,000 a second, however many join at once.
-const PUSH_SPACING: Duration = Duration::from_micros(250);
+/// So the leader writes at most 1,000 a second, however many join at once.
+const PUSH_SPACING: Duration = Duration::from_millis(1);
 
 impl Replica {
     /// The leader pushes changes. The others send them only to a node whose beat shows it to be behind.

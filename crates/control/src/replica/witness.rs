@@ -19,7 +19,8 @@ const ISOLATED_AFTER: Duration = Duration::from_millis(2500);
 /// Extra time for a new node's first beat, as hundreds may be shaking hands at once.
 const FIRST_BEAT_GRACE: Duration = Duration::from_secs(5);
 const KNOCK_EVERY: Duration = Duration::from_secs(1);
-const RECENTLY: Duration = Duration::from_secs(1);
+/// Longer than the time between any two beats.
+const RECENTLY: Duration = Duration::from_millis(1400);
 
 /// Times are on the witness's own clock.
 #[derive(Default)]

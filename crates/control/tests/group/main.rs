@@ -1,5 +1,6 @@
 //! The control group through its public API.
 
+mod crowds;
 mod disks;
 mod figures;
 mod jobs;

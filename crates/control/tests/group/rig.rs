@@ -58,6 +58,8 @@ pub struct Rig {
     pub retention: Duration,
     pub store_limit_bytes: u64,
     pub addresses: Vec<String>,
+    /// Where the others are told to find a node, if not where it listens.
+    pub advertised: HashMap<usize, String>,
     credential: Credential,
     folder: TempDir,
 }
@@ -74,6 +76,7 @@ impl Rig {
             retention: DEFAULT_RETENTION,
             store_limit_bytes: DEFAULT_STORE_LIMIT_BYTES,
             addresses: ports.iter().map(|port| port.local_addr().unwrap().to_string()).collect(),
+            advertised: HashMap::new(),
             credential: Authority::create().unwrap().issue(&identity).unwrap(),
             folder: TempDir::new().unwrap(),
         }
@@ -116,13 +119,15 @@ impl Rig {
                 name: name.into(),
                 peer,
                 incarnation: 0,
-                address,
+                address: self.advertised.get(&index).cloned().unwrap_or(address),
                 slots: 1,
                 pid: 1,
                 data_dir,
                 up: true,
             },
-            join: self.addresses.iter().take(5).cloned().collect(),
+            join: (self.addresses.iter().enumerate().take(5))
+                .map(|(index, address)| self.advertised.get(&index).unwrap_or(address).clone())
+                .collect(),
             found,
             retention: self.retention,
             store_limit_bytes: self.store_limit_bytes,

@@ -1,0 +1,45 @@
+//! A voter that a crowd makes slow must not be made slower by callers that give up and call again.
+
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use std::{io, thread};
+
+use crate::rig::Rig;
+
+/// Takes each call at once and starts to pass it on after `delay`. Gives its address and its count of calls.
+fn queue_before(address: String, delay: Duration) -> (String, Arc<AtomicUsize>) {
+    let (door, calls) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(AtomicUsize::new(0)));
+    let outside = (door.local_addr().unwrap().to_string(), calls.clone());
+    let pass = |mut from: &TcpStream, mut to: &TcpStream| {
+        drop((io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
+    };
+    thread::spawn(move || {
+        for caller in door.incoming().flatten() {
+            calls.fetch_add(1, Ordering::Relaxed);
+            let address = address.clone();
+            thread::spawn(move || {
+                thread::sleep(delay);
+                let Ok(voter) = TcpStream::connect(address) else { return };
+                thread::scope(|scope| {
+                    scope.spawn(|| pass(&caller, &voter));
+                    pass(&voter, &caller);
+                });
+            });
+        }
+    });
+    outside
+}
+
+#[test]
+fn a_node_waits_for_a_slow_handshake() {
+    let mut rig = Rig::new(2);
+    let (address, calls) = queue_before(rig.addresses[0].clone(), Duration::from_secs(3));
+    rig.advertised.insert(0, address);
+    rig.start_all();
+    rig.until(|rig| rig.nodes[&1].control.has_lease());
+    assert!(!rig.nodes[&1].evicted);
+    // The join, the heartbeat, and those that seek news or orders meanwhile.
+    assert!(calls.load(Ordering::Relaxed) <= 5, "{calls:?}");
+}
