@@ -48,6 +48,11 @@ impl Backbone {
         contact.filter(|contact| *contact != node)
     }
 
+    pub fn are_mates(&self, one: PeerId, other: PeerId) -> bool {
+        let groups = self.contacts.len().max(1);
+        group_of(one, groups) == group_of(other, groups)
+    }
+
     /// Those that have a link both to us and to `node`: our whole group if it is in that, and otherwise our
     /// contact in its group and its contact in ours.
     pub fn between(&self, me: PeerId, node: PeerId) -> Vec<PeerId> {

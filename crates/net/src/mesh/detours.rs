@@ -5,6 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::PeerId;
 use rand::seq::IteratorRandom;
 
+use super::allowance::BURST;
 use super::{Detour, Mesh, is_sound};
 use crate::frame::{Frame, Packet, Place, Signal};
 use crate::link::{LinkId, Links};
@@ -13,9 +14,6 @@ use crate::peers::PROBE_EVERY;
 
 /// A relay through which no echo returns for this long is replaced.
 const CHANGE_RELAY_AFTER: Duration = Duration::from_millis(700);
-/// Detours open links no faster than this, after a burst. Or slow connections would cause ever more of them.
-const DETOUR_DIAL_EVERY: Duration = Duration::from_millis(125);
-const DETOUR_DIAL_BURST: u32 = 32;
 
 impl Mesh {
     /// Begins, checks or ends the detour of a path that is in trouble.
@@ -86,11 +84,10 @@ impl Mesh {
         members: &Members,
     ) -> Option<LinkId> {
         let best = self.paths.get(&node).and_then(|path| path.best(links));
-        let until = self.detour_dials_until.max(links.now) + DETOUR_DIAL_EVERY;
-        if best.is_some() || until - links.now > DETOUR_DIAL_BURST * DETOUR_DIAL_EVERY {
+        if best.is_some() || !self.detour_dials.take(BURST, links.now) {
             return best;
         }
-        self.link_to(node, links, members).inspect(|_| self.detour_dials_until = until)
+        self.link_to(node, links, members)
     }
 
     /// `node` cannot reach us directly, so our own packets had better take the same way back.

@@ -1,21 +1,23 @@
 //! Carries packets between nodes: on a link that opens on demand, or through a third node while that is cut.
 //! In a large cluster the backbone carries them until that link is open, and a guest's trickle opens none.
 
+mod allowance;
 mod detours;
+mod warm;
 
 use std::io;
 use std::time::Duration;
 
 use hopstep_protocol::{Member, PeerId};
-use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
+use self::allowance::Allowance;
 use crate::backbone::Backbone;
 use crate::credential::Credential;
 use crate::error::Error;
 use crate::frame::{Frame, Packet};
 use crate::handshake::Hello;
-use crate::link::{Link, LinkId, Links};
+use crate::link::{LinkId, Links};
 use crate::members::Members;
 
 /// A link whose frames have no receipt for this long is routed around.
@@ -25,12 +27,6 @@ const REDIAL_STALLED_AFTER: Duration = Duration::from_secs(5);
 const REDIAL_FAILED_AFTER: Duration = Duration::from_millis(500);
 /// Overlay networks and NATs may forget a path after half a minute, so no link stays idle for that long.
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(25);
-const KEEP_WARM_AFTER: Duration = Duration::from_secs(20);
-/// The backbone follows the membership this much later, so that a crowd of joins rebuilds it only once.
-const REBUILD_AFTER: Duration = Duration::from_secs(3);
-const BACKBONE_DIALS_PER_TICK: usize = 2;
-/// Guests get a link of their own to a node once they send it this much within `FORGET_AFTER`.
-const TRICKLE_BYTES: usize = 64 << 10;
 /// A detour that carries nothing for this long is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 
@@ -71,8 +67,9 @@ pub(crate) struct Mesh {
     /// The bytes that have gone towards each node by the backbone, and since when they are counted.
     trickled: FxHashMap<PeerId, usize>,
     trickled_since: Duration,
-    /// When the dials that detours have made are all paid for.
-    detour_dials_until: Duration,
+    detour_dials: Allowance,
+    /// For links to nodes that the backbone leads to.
+    direct_dials: Allowance,
 }
 
 impl Path {
@@ -119,12 +116,13 @@ impl Mesh {
             rebuild_at: None,
             trickled: FxHashMap::default(),
             trickled_since: Duration::ZERO,
-            detour_dials_until: Duration::ZERO,
+            detour_dials: Allowance::default(),
+            direct_dials: Allowance::default(),
         }
     }
 
     pub fn on_member(&mut self, member: &Member, links: &mut Links) {
-        self.rebuild_at.get_or_insert(links.now + REBUILD_AFTER);
+        self.plan_rebuild(links.now);
         if !member.up {
             for (link, _) in self.paths.remove(&member.peer).into_iter().flat_map(|path| path.links) {
                 self.close(link, links);
@@ -142,12 +140,10 @@ impl Mesh {
         if members.address(node).is_none() && !self.paths.contains_key(&node) {
             return true;
         }
-        if let Some(link) = self.warm_way_to(node, links).filter(|_| !packet.detoured) {
-            let trickled = self.trickled.entry(node).or_default();
-            *trickled += body.len();
-            if *trickled > TRICKLE_BYTES || packet.from.peer == self.me && packet.to.peer == node {
-                self.link_to(node, links, members);
-            }
+        if !packet.detoured
+            && let Some(link) = self.warm_way_to(node, links, members)
+        {
+            self.note_trickle(&packet, body.len(), links, members);
             links.send(link, &Frame::Packet(packet), body);
             return true;
         }
@@ -169,14 +165,6 @@ impl Mesh {
             links.send(link, &Frame::Packet(packet), body);
         }
         !gone
-    }
-
-    /// The backbone's link towards a node that has no open link here. Its far end mends the rest of the way.
-    fn warm_way_to(&self, node: PeerId, links: &Links) -> Option<LinkId> {
-        let contact = self.backbone.towards(node)?;
-        let best = |node| self.paths.get(&node)?.best(links);
-        let is_linked = best(node).and_then(|id| links.get(id)).is_some_and(Link::is_open);
-        if is_linked { None } else { best(contact).filter(|id| is_sound(links, *id)) }
     }
 
     fn link_to(&mut self, node: PeerId, links: &mut Links, members: &Members) -> Option<LinkId> {
@@ -250,31 +238,5 @@ impl Mesh {
             self.mend(node, links, members);
         }
         self.tend_backbone(links, members);
-    }
-
-    fn tend_backbone(&mut self, links: &mut Links, members: &Members) {
-        let now = links.now;
-        if self.rebuild_at.take_if(|at| now >= *at).is_some() {
-            let live: Vec<_> = members.iter().filter(|it| it.up).map(|it| it.peer).collect();
-            self.backbone = Backbone::new(self.me, &live);
-        }
-        if now - self.trickled_since >= FORGET_AFTER {
-            self.trickled.clear();
-            self.trickled_since = now;
-        }
-        let mut missing = Vec::new();
-        for node in self.backbone.nodes().filter(|node| members.address(*node).is_some()) {
-            match self.paths.get(&node).map(|path| path.best(links)) {
-                Some(Some(id)) if links.get(id).is_some_and(|it| now - it.used >= KEEP_WARM_AFTER) => {
-                    links.ping(id);
-                }
-                // A path with no link has failed lately, and is tried again once that is forgotten.
-                Some(_) => {}
-                None => missing.push(node),
-            }
-        }
-        for node in missing.into_iter().sample(&mut rand::rng(), BACKBONE_DIALS_PER_TICK) {
-            self.link_to(node, links, members).inspect(|id| links.ping(*id));
-        }
     }
 }

@@ -124,6 +124,28 @@ async fn slow_connections_set_off_no_storm_of_dials() {
 }
 
 #[tokio::test]
+async fn a_guest_that_speaks_to_every_node_through_a_new_or_slow_gateway_has_few_dialled() {
+    let (world, nodes) = World::behind_proxies([1].map(PeerId::node)).await;
+    let cold = Proxy::to(String::new()).await;
+    cold.set(Flow::Cold);
+    let others = || (2..800).map(PeerId::node);
+    let member = world.members[0].clone();
+    let unreached = |peer| Member {
+        name: format!("unreached {peer}"),
+        peer,
+        address: cold.address.clone(),
+        ..member.clone()
+    };
+    introduce(&nodes, &others().map(unreached).collect::<Vec<_>>()).await;
+    let guest = world.guest("ada", "n0").await;
+    others().for_each(|node| guest.send(node, 0..1));
+    sleep(Duration::from_secs(4)).await;
+    // The backbone, and twice 32 at once and 8 a second. A slow host may take longer than the sleep.
+    let links = nodes[0].ask(|net| net.counters().links).await;
+    assert!((56..=56 + 2 * (32 + 8 * 8)).contains(&links), "{links}");
+}
+
+#[tokio::test]
 async fn one_silent_node_among_many_does_not_move_a_client() {
     let (world, mut nodes) = World::start::<16>(&[]).await;
     let mut guest = world.guest("ada", "n0").await;
