@@ -23,7 +23,7 @@ impl<H: Host> Runtime<H> {
             Some(attempt.spec.job) == job && !attempt.given_up && **ticket != Ticket::CLIENT
         });
         let rows = running.map(|(ticket, _)| self.attempt_row(*ticket)).chain(owned).take(MAX_ROWS).collect();
-        self.notify(asker, Notice::Tasks(id, rows));
+        self.answer_broadcast(asker, Notice::Tasks(id, rows));
     }
 
     fn row(&self, spec: &Spec, attempt: u32, state: TaskState, since: Duration) -> TaskRow {

@@ -52,7 +52,7 @@ impl<H: Host> Runtime<H> {
             self.cancel_alarm(Alarm::Sought(job));
             self.set_alarm(Alarm::Sought(job), SOUGHT_FOR);
         }
-        self.notify(session, Notice::Swept(id, swept));
+        self.answer_broadcast(session, Notice::Swept(id, swept));
     }
 
     fn mark_strays(&mut self, strays: Vec<TaskId>, route: SessionRoute, sought: &Sought) -> Vec<Due> {

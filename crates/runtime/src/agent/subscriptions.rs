@@ -61,9 +61,18 @@ impl<H: Host> Runtime<H> {
             return false;
         }
         self.learn_route(route);
+        self.host.set_idle(route.session, false);
         self.agent.sessions.insert(route.session, Subscription::default());
         self.notify(route.session, Notice::Subscribe);
         true
+    }
+
+    /// For a question that went to every node. They must not all go on pinging the session.
+    pub(super) fn answer_broadcast(&mut self, session: PeerId, answer: Notice) {
+        if !self.agent.sessions.contains_key(&session) {
+            self.host.set_idle(session, true);
+        }
+        self.notify(session, answer);
     }
 
     /// For a session that speaks to us itself.
