@@ -48,6 +48,9 @@ crossed each gave way to the other, and neither was ever repaid.
 
 A loan now says whether its owner has the title, a copy or nothing, and a node gives way only to a better one than its own.
 
+The next million showed a second fault that fits (11379563 at b275191). A task returned such a copy to a parent on the same node, which inherited it from itself and kept that loan for as long as reads were claimed elsewhere.
+Which of the two the old seed met is not known.
+
 ## What is left
 
 - A task on the maker's own machine can read the value and hand its result to a third machine, while the heir has not had the value. If the maker then dies, the two disagree.

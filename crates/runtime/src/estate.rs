@@ -151,7 +151,8 @@ impl<H: Host> Runtime<H> {
             Some(from)
         } else {
             (object.owner, object.standing, object.asked) = (me, Standing::Title, Some(from));
-            object.lender.replace(from)
+            // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
+            if from == me { Some(me) } else { object.lender.replace(from) }
         };
         if let Some(spare) = spare {
             self.send(spare, Message::Repay(id));
