@@ -113,10 +113,10 @@ impl World {
             self.input(me, Input::Quiet(other, false));
         }
         if !self.peers[&me].is_evicted {
-            self.cx.oracle.note_lost_channel(me, other);
             self.cx.oracle.note_severed(other);
             if !self.peers[&other].is_dead() && !self.peers[&other].is_evicted {
                 self.cx.oracle.note_severed(me);
+                self.cx.oracle.note_lost_channel(me, other);
             }
         }
         self.input(me, Input::Lost(other));
