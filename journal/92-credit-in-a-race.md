@@ -7,7 +7,7 @@ that it had last been told. The [fault run](55-independent-check.md) found a slo
 set-up, in 1 try of 8. With a function that is slow to load, the freeze can be aimed, and it then happened on the first try.
 
 The first guess was that this was about freezes. It is about a pace saying that timers must stop, which is not the same as time
-being lost. Reading the code with that in mind gave more cases. The first five have tests in `test_races.py`, which all failed on 0.2.0. The last two were found by reading, and have no test of their own.
+being lost. Reading the code with that in mind gave more cases. The first five have tests in `test_races.py`, which all failed on 0.2.0. The sixth has a scene, and the last has no test of its own.
 
 | what was credited | needs a fault |
 |---|---|

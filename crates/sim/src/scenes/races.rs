@@ -8,7 +8,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Member, Mint, Outcome, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Member, Mint, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
@@ -23,6 +23,8 @@ const QUICK: usize = 1;
 struct Scene {
     client: Runtime<SimHost>,
     tasks: [TaskId; 2],
+    node: PeerId,
+    attempt: u32,
 }
 
 impl Scene {
@@ -41,7 +43,7 @@ impl Scene {
         let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: true };
         client.on_worker(WorkerId::CLIENT, FromWorker::Wait { waiting, count: 1 });
         client.settle();
-        Self { client, tasks }
+        Self { client, tasks, node: NODE, attempt: 1 }
     }
 
     fn at(&mut self, seconds: u32) -> &mut Self {
@@ -51,7 +53,7 @@ impl Scene {
     }
 
     fn hear(&mut self, message: Message) {
-        self.client.on_message(NODE, message);
+        self.client.on_message(self.node, message);
         self.client.settle();
     }
 
@@ -61,12 +63,17 @@ impl Scene {
 
     fn goes(&mut self, racer: usize, pace: Pace, lag: Duration) {
         let (task, hold) = (self.tasks[racer], Hold { below: pace, result: pace });
-        self.hear_agent(AgentMessage::Hold { task, attempt: 1, hold, lag });
+        self.hear_agent(AgentMessage::Hold { task, attempt: self.attempt, hold, lag });
     }
 
     fn returns(&mut self, racer: usize) {
         let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(Vec::new(), false))].into());
-        self.hear(Message::Done { task: self.tasks[racer], attempt: 1, verdict, estate: Default::default() });
+        self.hear(Message::Done {
+            task: self.tasks[racer],
+            attempt: self.attempt,
+            verdict,
+            estate: Default::default(),
+        });
     }
 
     /// The quick task is paused from the start, and the slow one is done after two seconds.
@@ -92,6 +99,18 @@ impl Scene {
         Message::Debug(Box::new(Debug::Command(Command::GoFirst { request, asked_at })))
     }
 
+    fn retry_elsewhere(&mut self) {
+        (self.node, self.attempt) = (PeerId::node(2), 2);
+        self.client.on_member(&Member { name: "other".into(), peer: self.node, slots: 2, ..the_node() });
+        self.client.on_member(&Member { up: false, ..the_node() });
+        self.client.settle();
+        for task in self.tasks {
+            let retry = Debug::Command(Command::Retry(task, 1));
+            self.client.on_message(SESSION, Message::Debug(Box::new(retry)));
+        }
+        self.client.settle();
+    }
+
     fn winner(&self) -> Option<usize> {
         self.client.host.told.iter().find_map(|(_, message)| match message {
             ToWorker::Reply { reply: Reply::Ready(ready), .. } => Some(ready[0] as usize),
@@ -109,6 +128,19 @@ fn late_word_of_the_end_of_set_up_is_no_head_start() {
     scene.returns(SLOW);
     assert_eq!(scene.winner(), None);
     scene.at(9).goes(QUICK, Pace::Normal, SECOND * 8);
+    scene.returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn a_death_during_set_up_is_no_head_start() {
+    let mut scene = Scene::new();
+    scene.goes(SLOW, Pace::Stopped, Duration::ZERO);
+    scene.at(3).retry_elsewhere();
+    scene.goes(SLOW, Pace::Normal, Duration::ZERO);
+    scene.goes(QUICK, Pace::Paused, Duration::ZERO);
+    scene.at(5).returns(SLOW);
+    scene.at(9).goes(QUICK, Pace::Normal, SECOND * 6);
     scene.returns(QUICK);
     assert_eq!(scene.winner(), Some(QUICK));
 }
