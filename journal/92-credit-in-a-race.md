@@ -30,7 +30,7 @@ Only the last was built.
 | Set-up earns nothing | A cold worker takes longer than a 50 ms task. It mends one row. |
 | A cap on what set-up earns | A slow import, or a session that is slow to send its breakpoints, is really the debugger's cost. |
 | No credit while the peer is quiet | Quiet is noticed after a second, and a frozen waiter notices nothing. |
-| Timestamps on holds | Needs clocks that agree, and misses the three rows with no fault. |
+| Timestamps on holds, alone | Misses the three rows with no fault. They came back [later](#a-regression-and-what-the-old-sum-had-hidden). |
 | **Measure lag where the attempt runs, and send the figure with each change of pace** | Chosen. Only differences between one sender's figures are used. |
 
 The sum stands in between two words, and the last word comes before the value. The design is in dd3e6d4.
@@ -39,6 +39,21 @@ While a node sets up or traces an attempt, it wakes every 50 ms, and a gap earns
 The second wrong guess was that a pending result can only delay a wait, so that its figure need be right only at the end. Correcting the reader of a
 late result as its wait closed left both tests of that failing: the rival had been declared the winner by then. Too much credit delays a wait, but too little
 decides it. So whoever waits for a late result is taken to be as late, until the result comes (283798d).
+
+## A regression, and what the old sum had hidden
+
+The fault run then found the opposite fault. A quick task is resumed, and the *waiter's* machine freezes for 2 s. The result waits in its socket,
+and those seconds were now charged to it, though with no pause it would have come before the freeze. The old sum had been right here by luck, if the freeze came
+first (0 of 6 tries wrong, against 4 of 6), and wrong if it came 10 ms after the resume (6 of 6, before and after).
+
+| fix | result |
+|---|---|
+| Each report carries the sender's clock. The promptest one sets the offset, and any later one's delay is credited until the next. The last goes with the verdict. | Mended the freeze before the resume. After it, still 6 of 6 wrong: on waking, the wait's alarm rang before the socket was read. |
+| **That, and a result that is over 100 ms late loses only on its source's word** | 0 of 12 wrong. It costs such a wait one round trip, and up to 15 s if no answer comes. |
+
+Seed 40237381 at 58dc468 showed one more: a catch that let a task go also cleared its wait for another session's breakpoints, as the two shared a flag.
+
+## Two figures
 
 **Timeouts keep the old sum.** Too much credit loses a race, but too little makes a `get` time out because of a pause. So a result has both
 figures, and each is used where its error is harmless.
@@ -63,5 +78,6 @@ The two differ only in why they end, which no tracer can see. Of the two errors,
 
 - A cold worker's loading of the function counts as set-up, though a production worker might have been cold too.
 - A worker that is frozen alone, on a live node, looks like slow set-up.
+- A freeze of the racing task's own machine, while it runs, is charged to it, even if only the pause exposed it to that.
 - A borrower knows only of the lag that a result gained after it asked for that.
 - An attempt has one clock, so with several threads its lag is that of the last wait to end.

@@ -87,6 +87,28 @@ def test_late_word_of_a_resume_is_no_head_start(s, cluster):
     assert result(ref) == "quick"
 
 
+@hopstep.remote
+def races_briefly():
+    return winner(on("n2").remote(1.0, "slow"), on("n3").remote(0.2, "quick"))
+
+
+@pytest.mark.parametrize("freezes", ["before", "after"])
+def test_a_result_that_a_pause_sent_into_a_freeze_keeps_its_place(s, cluster, freezes):
+    s.break_at(at("nap"), "x == 'quick'")
+    ref = launch(s, races_briefly.options(node="n1"))
+    stop = s.wait(PATIENCE)
+    time.sleep(1.5)
+    if freezes == "before":
+        cluster.freeze("n1")
+    stop.resume()
+    if freezes == "after":
+        time.sleep(0.05)
+        cluster.freeze("n1")
+    time.sleep(FREEZE)
+    cluster.thaw("n1")
+    assert result(ref) == "quick"
+
+
 @hopstep.remote(num_cpus=0)
 def gets_both(refs=None):
     return hopstep.get(refs or [on("n3").remote(0.05, "paused"), on("n3").remote(2.5, "long")])

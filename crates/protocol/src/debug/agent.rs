@@ -32,6 +32,14 @@ pub struct Hold {
     pub result: Pace,
 }
 
+/// The time that the debugger has cost an attempt or a result so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LagReport {
+    pub lost: Duration,
+    /// By the sender's clock. Only the differences between its reports mean anything.
+    pub taken_at: Duration,
+}
+
 /// A step, anywhere in the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
@@ -73,8 +81,7 @@ pub enum AgentMessage {
         task: TaskId,
         attempt: u32,
         hold: Hold,
-        /// The time that the debugger has cost the attempt so far.
-        lag: Duration,
+        lag: LagReport,
     },
     /// From the owner of a task whose parent has ended, to a node that runs ancestors of it: its `Hold::below`.
     Below {
@@ -109,11 +116,16 @@ pub enum AgentMessage {
     Pace {
         object: ObjectId,
         pace: Pace,
-        /// The time that the debugger has cost the result so far, if the sender keeps count.
-        lag: Option<Duration>,
+        /// If the sender keeps count.
+        lag: Option<LagReport>,
     },
     /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
     AskPace(JobId),
+    /// To a pending result's executor, if there is a `task`, or else to its lender. Answered by `Hold` or `Pace`.
+    AskLag {
+        object: ObjectId,
+        task: Option<TaskId>,
+    },
     /// Owner to executor, in case the marker got there after the session had gone.
     Ended(PeerId),
     /// Towards the owner of the task behind a ref.

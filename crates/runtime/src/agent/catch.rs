@@ -75,7 +75,7 @@ impl<H: Host> Runtime<H> {
         attempt.state = AttemptState::Preparing(1);
         let (job, task) = (attempt.spec.job, attempt.spec.call.task);
         self.change_attempt(ticket, |state| {
-            (state.caught_by, state.setting_up) = (Some(session), true);
+            state.caught_by = Some(session);
             state.matched.push((session, catch));
         });
         if !self
@@ -144,7 +144,7 @@ impl<H: Host> Runtime<H> {
     fn let_caught_go(&mut self, ticket: Ticket) {
         self.cancel_alarm(Alarm::Untaken(ticket));
         if self.attempt_state(ticket).is_some_and(|state| state.caught_by.is_some()) {
-            self.change_attempt(ticket, |state| (state.caught_by, state.setting_up) = (None, false));
+            self.change_attempt(ticket, |state| state.caught_by = None);
             self.prerequisite_ready(ticket);
         }
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Pace};
+use hopstep_protocol::debug::{AgentMessage, LagReport, Pace};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 
 use super::Alarm;
@@ -44,9 +44,9 @@ impl<H: Host> Runtime<H> {
         self.agent.unsettled.push_back(Timed::Attempt(ticket));
     }
 
-    /// An attempt can end in the turn that would have told of its last change.
+    /// The last word goes with the verdict, so that the owner can tell how long that took to come.
     pub(super) fn report_last_lag(&mut self, ticket: Ticket) {
-        if self.attempt_state(ticket).is_some_and(|it| it.unreported || it.hold.result != Pace::Normal) {
+        if self.attempt_state(ticket).is_some_and(|it| it.unreported || it.lag.is_of_note(self.now)) {
             self.report_hold(ticket);
         }
     }
@@ -84,13 +84,13 @@ impl<H: Host> Runtime<H> {
                         lag.exact(now).max(least).min(now.saturating_sub(earliest.max(launched))),
                         now,
                     );
-                    lag.hear(source, Duration::ZERO, now);
+                    lag.begin_at(source, now);
                 }
             });
         }
     }
 
-    pub(super) fn hear_executors_lag(&mut self, from: PeerId, task: TaskId, attempt: u32, theirs: Duration) {
+    pub(super) fn hear_executors_lag(&mut self, from: PeerId, task: TaskId, attempt: u32, theirs: LagReport) {
         self.track_executor(task);
         let now = self.now;
         for id in self.owned[&task].spec.call.results() {
@@ -98,7 +98,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, theirs: Duration) {
+    pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, theirs: LagReport) {
         let task = self.objects.get(&id).and_then(|object| self.owned.get(&object.task?));
         if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {
             let now = self.now;
@@ -111,6 +111,23 @@ impl<H: Host> Runtime<H> {
         self.track_executor(task);
         for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
             self.correct_lag(id, |lag| lag.adopt(by));
+        }
+    }
+
+    pub(super) fn ask_for_lag(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        if let Some((peer, attempt)) = object.debug.watch_mut().lag.ask(self.now) {
+            let task = object.task.filter(|_| attempt > 0);
+            self.tell_agent(peer, AgentMessage::AskLag { object: id, task });
+        }
+    }
+
+    /// If the result has left, it is ahead of any answer.
+    pub(super) fn answer_for_lag(&mut self, asker: PeerId, id: ObjectId, task: Option<TaskId>) {
+        match task.map(|task| self.tickets.get(&(asker, task)).copied()) {
+            Some(Some(ticket)) => self.change_attempt(ticket, |state| state.unreported = true),
+            None if self.is_pending(id) => self.tell_pace(asker, id, self.object_pace(id)),
+            _ => {}
         }
     }
 
@@ -168,7 +185,7 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn tell_pace(&mut self, peer: PeerId, id: ObjectId, pace: Pace) {
         let watch = self.objects.get(&id).and_then(|object| object.debug.watch.as_ref());
-        let lag = watch.map(|watch| watch.lag.exact(self.now));
+        let lag = watch.map(|watch| LagReport { lost: watch.lag.exact(self.now), taken_at: self.now });
         self.tell_agent(peer, AgentMessage::Pace { object: id, pace, lag });
     }
 }

@@ -4,9 +4,7 @@
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
 //! have fired with no debugger too.
 
-use std::time::Duration;
-
-use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
+use hopstep_protocol::debug::{AgentMessage, Hold, LagReport, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use crate::objects::{Object, Waiter};
@@ -57,7 +55,8 @@ impl<H: Host> Runtime<H> {
         };
         let Some(state) = &mut attempt.debug.0 else { return };
         let paused = pace_if(!state.pauses.is_empty() || state.replaying, Pace::Paused);
-        let own = paused.max(pace_if(state.setting_up || state.cancelled, Pace::Stopped)).max(state.tracing);
+        let is_kept_back = state.setting_up || state.caught_by.is_some() || state.cancelled;
+        let own = paused.max(pace_if(is_kept_back, Pace::Stopped)).max(state.tracing);
         // A sleep goes on through a pause, so the result falls behind only once that is over.
         let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1 && !state.replaying;
         let awaited = state.waits.slowest().max(state.launching);
@@ -77,7 +76,11 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn report_hold(&mut self, ticket: Ticket) {
         let Some(state) = self.attempt_state(ticket).filter(|_| ticket != Ticket::CLIENT) else { return };
-        let (attempt, hold, lag) = (&self.attempts[&ticket], state.hold, state.lag.at(self.now));
+        let (attempt, hold, lag) = (
+            &self.attempts[&ticket],
+            state.hold,
+            LagReport { lost: state.lag.at(self.now), taken_at: self.now },
+        );
         let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
         for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {
             self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold, lag });
@@ -96,7 +99,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold, lag: Duration) {
+    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold, lag: LagReport) {
         if self
             .owned
             .get(&task)
@@ -181,7 +184,7 @@ impl<H: Host> Runtime<H> {
         self.agent.unsettled.push_back(Timed::Task(task));
     }
 
-    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<Duration>) {
+    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<LagReport>) {
         // Only the peer that is to send a value speaks for it. An adoption may have given the ref another source.
         let has_other_source = |object: &Object| object.task.is_none() && object.asked != Some(from);
         if JobId::with_result(id).is_none() && self.objects.get(&id).is_some_and(has_other_source) {
@@ -236,12 +239,13 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_resolved(&mut self, id: ObjectId, waiters: &[Waiter]) {
         let old = self.object_pace(id);
         let Some(watch) = self.objects.get_mut(&id).map(|object| object.debug.watch_mut()) else { return };
+        let was_late = watch.lag.is_of_note(self.now);
         watch.lag.set_pace(Pace::Normal, self.now);
         watch.resolved_at = Some(self.now);
         if let Some(token) = watch.token {
             self.report_waiting(token, None, "a reader of the result, which is ready".into());
         }
-        if old != Pace::Normal {
+        if was_late {
             self.tell_borrowers_lag(id, waiters);
         }
         for &waiter in waiters.iter().filter(|waiter| waiter.peer().is_none()) {

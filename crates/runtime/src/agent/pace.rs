@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::debug::Pace;
+use hopstep_protocol::debug::{LagReport, Pace};
+use hopstep_protocol::limits::GRACE;
 
 use crate::timers::{Alarm, Timers};
 
@@ -68,6 +69,12 @@ struct Anchor {
     ours: Duration,
     /// An adopted attempt's is not known before its first word.
     theirs: Option<Duration>,
+    /// When the word that came soonest was sent, by the source's clock, and when it came, by ours.
+    promptest: Option<(Duration, Duration)>,
+    /// With no debugger, the result would still have been pending at this time.
+    pending_at: Duration,
+    /// When the source was asked for a newer word.
+    asked_at: Option<Duration>,
 }
 
 /// How far something has fallen behind where it would be with no debugger.
@@ -118,6 +125,10 @@ impl Lag {
         *self = Self { pace, since: now, before: self.at(now), lapses: None, ..*self };
     }
 
+    pub fn is_of_note(&self, now: Duration) -> bool {
+        self.pace != Pace::Normal || !self.at(now).is_zero()
+    }
+
     pub fn lapse_at(&mut self, end: Duration) {
         self.lapses = Some(end);
     }
@@ -130,14 +141,44 @@ impl Lag {
         self.anchor.map(|anchor| anchor.source)
     }
 
+    /// It is sent to an executor, whose count starts now.
+    pub fn begin_at(&mut self, source: Source, now: Duration) {
+        let (ours, theirs) = (self.exact(now), Some(Duration::ZERO));
+        let pending_at = now.saturating_sub(ours);
+        self.anchor = Some(Anchor { source, ours, theirs, promptest: None, pending_at, asked_at: None });
+    }
+
     /// It has gained what its source has since that last spoke, however long either word took to come.
-    pub fn hear(&mut self, source: Source, theirs: Duration, now: Duration) {
+    ///
+    /// A word that was held up tells of an earlier moment, so until the next, that delay counts too. The value
+    /// comes with the last word, and may have met a fault on its way only because a pause made it late.
+    pub fn hear(&mut self, source: Source, LagReport { lost, taken_at }: LagReport, now: Duration) {
         let last = self.anchor.filter(|last| last.source == source);
         let ours = last.map_or(self.exact(now), |last| {
-            last.ours.saturating_add(theirs).saturating_sub(last.theirs.unwrap_or(theirs))
+            last.ours.saturating_add(lost).saturating_sub(last.theirs.unwrap_or(lost))
         });
-        self.set_exact(ours, now);
-        self.anchor = Some(Anchor { source, ours, theirs: Some(theirs) });
+        let (sent, came) = last.and_then(|last| last.promptest).unwrap_or((taken_at, now));
+        let delay = now.saturating_sub(came).saturating_sub(taken_at.saturating_sub(sent));
+        let promptest = Some(if delay.is_zero() { (taken_at, now) } else { (sent, came) });
+        self.set_exact(ours.saturating_add(delay), now);
+        let pending_at = now.saturating_sub(self.exact(now));
+        self.anchor =
+            Some(Anchor { source, ours, theirs: Some(lost), promptest, pending_at, asked_at: None });
+    }
+
+    /// Whether its source has yet to say that it would still have been pending at `time`.
+    pub fn may_have_come_by(&self, time: Duration, now: Duration) -> bool {
+        self.anchor.is_some_and(|last| {
+            last.pending_at.saturating_add(self.head_start) < time
+                && last.asked_at.is_none_or(|asked_at| now < asked_at.saturating_add(GRACE))
+        })
+    }
+
+    /// The peer to ask for a newer word, unless it has been asked.
+    pub fn ask(&mut self, now: Duration) -> Option<Source> {
+        let last = self.anchor.as_mut().filter(|last| last.asked_at.is_none())?;
+        last.asked_at = Some(now);
+        Some(last.source)
     }
 
     pub fn adopt(&mut self, head_start: Duration) {

@@ -199,6 +199,10 @@ impl<H: Host> Runtime<H> {
         order.sort_unstable();
         order.truncate(count as usize);
         let Some(fastest) = order.iter().filter_map(|(.., pending)| *pending).min() else {
+            let last = order.last().map(|(time, ..)| *time).filter(|_| !state.urged);
+            if last.is_some_and(|last| self.awaits_word_on_losers(key, last)) {
+                return false;
+            }
             let mut ready: Vec<_> = order.into_iter().map(|(_, _, index, _)| index).collect();
             ready.sort_unstable();
             self.reply(key, Reply::Ready(ready));
@@ -208,5 +212,22 @@ impl<H: Host> Runtime<H> {
             self.set_alarm(Alarm::Order(key), LOOK_AGAIN);
         }
         false
+    }
+
+    /// A result that the debugger made late may be stuck behind a fault that it would have missed. So it loses to
+    /// one that came at `time` only on its source's word, and not by our clock alone.
+    fn awaits_word_on_losers(&mut self, key: u64, time: Duration) -> bool {
+        let is_in_doubt = |id: &ObjectId| {
+            let watch = self.objects.get(id).and_then(|object| object.debug.watch.as_ref());
+            self.is_pending(*id)
+                && self.exact_lag(*id) > TOLERANCE
+                && watch.is_some_and(|watch| watch.lag.may_have_come_by(time, self.now))
+        };
+        let doubtful: Vec<_> = self.requests[&key].objects.iter().copied().filter(is_in_doubt).collect();
+        if !doubtful.is_empty() {
+            self.set_alarm(Alarm::Order(key), LOOK_AGAIN);
+        }
+        doubtful.iter().for_each(|id| self.ask_for_lag(*id));
+        !doubtful.is_empty()
     }
 }

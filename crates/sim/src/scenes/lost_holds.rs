@@ -1,7 +1,5 @@
 //! A client that waits for a held result, whose source is lost or replaced.
 
-use std::time::Duration;
-
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Command, Config, Debug, Hold, LaunchDebug, Notice, Pace, SessionRoute, Survivor,
 };
@@ -48,7 +46,11 @@ fn get_times_out(last_word: Pace, has_paused_descendant: bool) -> bool {
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
     get(&mut client, task.result(0));
     let hold = Hold { below: last_word, result: last_word };
-    hear(&mut client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt: 1, hold, lag: Duration::ZERO }));
+    hear(
+        &mut client,
+        NODE,
+        Debug::Agent(AgentMessage::Hold { task, attempt: 1, hold, lag: Default::default() }),
+    );
 
     client.on_peer_lost(NODE);
     client.settle();

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Hold, LaunchDebug, Notice, Pace, Round, SessionRoute, StepId,
-    Token,
+    AgentMessage, Command, Debug, FromTracer, Hold, LagReport, LaunchDebug, Notice, Pace, Round,
+    SessionRoute, StepId, Token,
 };
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -25,6 +25,7 @@ struct Scene {
     tasks: [TaskId; 2],
     node: PeerId,
     attempt: u32,
+    now: Duration,
 }
 
 impl Scene {
@@ -43,11 +44,12 @@ impl Scene {
         let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: true };
         client.on_worker(WorkerId::CLIENT, FromWorker::Wait { waiting, count: 1 });
         client.settle();
-        Self { client, tasks, node: NODE, attempt: 1 }
+        Self { client, tasks, node: NODE, attempt: 1, now: Duration::ZERO }
     }
 
     fn at(&mut self, seconds: u32) -> &mut Self {
-        self.client.set_time(SECOND * seconds);
+        self.now = SECOND * seconds;
+        self.client.set_time(self.now);
         self.client.settle();
         self
     }
@@ -61,7 +63,12 @@ impl Scene {
         self.hear(Message::Debug(Box::new(Debug::Agent(message))));
     }
 
-    fn goes(&mut self, racer: usize, pace: Pace, lag: Duration) {
+    fn goes(&mut self, racer: usize, pace: Pace, lost: Duration) {
+        self.went(racer, pace, lost, self.now);
+    }
+
+    fn went(&mut self, racer: usize, pace: Pace, lost: Duration, taken_at: Duration) {
+        let lag = LagReport { lost, taken_at };
         let (task, hold) = (self.tasks[racer], Hold { below: pace, result: pace });
         self.hear_agent(AgentMessage::Hold { task, attempt: self.attempt, hold, lag });
     }
@@ -124,7 +131,8 @@ fn late_word_of_the_end_of_set_up_is_no_head_start() {
     let mut scene = Scene::new();
     scene.goes(SLOW, Pace::Stopped, Duration::ZERO);
     scene.at(1).goes(QUICK, Pace::Paused, Duration::ZERO);
-    scene.at(2).goes(SLOW, Pace::Normal, SECOND / 50);
+    scene.at(2).went(SLOW, Pace::Normal, SECOND / 50, SECOND / 50);
+    scene.goes(SLOW, Pace::Normal, SECOND / 50);
     scene.returns(SLOW);
     assert_eq!(scene.winner(), None);
     scene.at(9).goes(QUICK, Pace::Normal, SECOND * 8);
@@ -148,11 +156,28 @@ fn a_death_during_set_up_is_no_head_start() {
 #[test]
 fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
     let mut scene = Scene::new();
-    scene.at(2).goes(QUICK, Pace::Paused, Duration::ZERO);
+    scene.at(2).went(QUICK, Pace::Paused, Duration::ZERO, Duration::ZERO);
     scene.at(3).returns(SLOW);
     scene.at(9).goes(QUICK, Pace::Normal, SECOND * 9);
     scene.at(11).returns(QUICK);
     assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn a_result_that_a_pause_sent_into_a_freeze_keeps_its_place() {
+    let mut scene = Scene::stuck();
+    scene.at(9).went(QUICK, Pace::Normal, SECOND * 5, SECOND * 6);
+    scene.returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn a_resumed_task_loses_on_its_executors_word_and_not_by_its_silence() {
+    let mut scene = Scene::stuck();
+    scene.at(5).goes(QUICK, Pace::Normal, SECOND * 5);
+    assert_eq!(scene.at(8).winner(), None);
+    scene.goes(QUICK, Pace::Normal, SECOND * 5);
+    assert_eq!(scene.at(9).winner(), Some(SLOW));
 }
 
 #[test]
