@@ -41,8 +41,8 @@ class SlowToLoad:
 
 
 @hopstep.remote
-def races_through_a_freeze(loading, gate):
-    name = SlowToLoad(loading, gate)
+def races_through_a_freeze(loading, loaded, gate):
+    name = SlowToLoad(loading, loaded)
 
     @hopstep.remote(node="n2", num_cpus=0)
     def slow():
@@ -56,12 +56,14 @@ def races_through_a_freeze(loading, gate):
 
 def test_a_freeze_during_set_up_is_no_head_start(s, cluster, gate, tmp_path):
     s.break_at(at("nap"))
-    loading = tmp_path / "loading"
-    ref = launch(s, races_through_a_freeze.options(node="n1"), loading, gate)
+    loading, loaded = tmp_path / "loading", tmp_path / "loaded"
+    ref = launch(s, races_through_a_freeze.options(node="n1"), loading, loaded, gate)
     eventually(loading.exists)
     cluster.freeze("n2")
     gate.touch()
     time.sleep(FREEZE)
+    # Not sooner: a signal takes a moment to stop every thread, and set-up must not end first.
+    loaded.touch()
     cluster.thaw("n2")
     stop = s.wait(PATIENCE)
     time.sleep(2.0)
