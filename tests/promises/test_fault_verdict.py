@@ -177,6 +177,11 @@ def time_out_in_a_retry(d, how, takes=1.5, **when):
     d.task_row(d.during + takes, role="route", mark="timeout", task="the retry", node="n3")
 
 
+def lose_a_link(d, cut):
+    d.fault("cut", cut)
+    d.fail("detach", "MachineLost", "machine n1 has stopped answering machine n4; the step was")
+
+
 def restart_after_killing(d, node):
     d.fault("kill", node)
     d.task_row(d.during, role="route", mark="start", task="the retry")
@@ -321,6 +326,7 @@ DOCTORINGS = {
         lambda d: expire(d, frozen_for=8),
         death_by_stall,
         drop_breakpoints,
+        lambda d: lose_a_link(d, cut="n0"),
         lambda d: (d.fault("reset", d.pause.node), d.report_loss(d.pause.node)),
     ],
     "a_paused_task_stands_still_and_is_not_copied": [
@@ -421,6 +427,7 @@ ALLOWED = [
     lambda d: time_out_above(d, "add"),
     lambda d: time_out_behind_a_dead_owner(d, after=-0.5),
     lambda d: time_out_on_links(d, 1),
+    lambda d: lose_a_link(d, cut="n4"),
     lambda d: time_out_in_a_retry(d, "flaky"),
     lambda d: (lose_packets(d), time_out_in_a_retry(d, "crash")),
     lambda d: (time_out_on_links(d, 3), d.fault("freeze", "n5", after=0.3)),

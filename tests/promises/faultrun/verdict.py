@@ -31,7 +31,8 @@ READS = ("get", "result", "audit", "bequeath")
 KILLS = ("kill", "crash")
 CAUGHT = ("caught", "rate1")
 """The mode and role of the tasks that a catch matches."""
-NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering)")
+NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering(?: machine ([\w.-]*\w))?)")
+"""The machine that a report blames, and the one that it fell silent to, if that is named."""
 
 RULES: dict[str, Callable[[History], Iterator[object]]] = {}
 
@@ -243,7 +244,8 @@ def a_failed_command_moves_nothing_later(history):
 
 def _has_a_cause(history: History, label: str, at: float, text: str) -> bool:
     """Whether the machine that a report names was harmed, or if it names none, any of the job's."""
-    visit, named = history.visit(label), NAMED.findall(text)
+    visit = history.visit(label)
+    named = [name for names in NAMED.findall(text) for name in names if name]
     if not named:
         return bool(history.troubles(label, at))
     # To a debugger that is cut off, or whose every gateway is, no machine answers.
