@@ -1,16 +1,20 @@
 """A paused task outlives its callers, and is never run twice."""
 
 import os
+import shutil
 import signal
+import subprocess
+import sys
 import time
 
+import debuggees
 import pytest
 from debuggees import await_file, gated, gated_noted, note, noted, notes, relay
-from debugging import assert_no_stop, at, event, kinds, line, result
+from debugging import assert_no_stop, at, event, kinds, line, result, running_task
 
 import hopstep
 from hopstep.debug import MachineLost, Session, StillWaiting
-from support import PATIENCE, eventually, launch, stop_in
+from support import PATIENCE, environment, eventually, launch, stop_in
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
 
@@ -279,3 +283,39 @@ def test_a_caught_task_is_adopted_through_a_node_that_is_new_to_the_session(clus
         stop.resume()
         assert result(ref) == 8
         assert notes(log) == ["began", "ended"]
+
+
+CLIENT = """
+    import sys
+    from pathlib import Path
+
+    from debuggees import gated_noted
+
+    import hopstep
+
+    hopstep.init(sys.argv[1])
+    print(hopstep.get(gated_noted.remote(Path(sys.argv[2]), Path(sys.argv[3]), 4)))
+"""
+
+
+def test_a_paused_task_outlives_its_clients_long_absence(s, cluster, gate, log, write_script):
+    script = write_script(CLIENT)
+    shutil.copy(debuggees.__file__, script.parent)
+    command = [sys.executable, script, cluster.file, gate, log]
+    with subprocess.Popen(command, env=environment(), stdout=subprocess.PIPE, text=True) as client:
+        try:
+            s.attach(running_task(s, "gated_noted").job_id)
+            s.break_at(f"debuggees.py:{line('gated_noted')}")
+            gate.touch()
+            stop = s.wait(PATIENCE)
+            client.send_signal(signal.SIGSTOP)
+            # Past the 15 s after which the node ends its channel.
+            time.sleep(18)
+            client.send_signal(signal.SIGCONT)
+            assert event(s, "adopted").task_id == stop.task_id
+            stop.resume()
+            assert client.communicate(timeout=PATIENCE)[0] == "8\n"
+        finally:
+            client.kill()
+    assert notes(log) == ["began", "ended"]
+    assert "machine_lost" not in kinds(s)

@@ -239,7 +239,9 @@ impl<H: Host> Runtime<H> {
         self.strays_lost_peer(peer);
         self.agent.kept.values_mut().for_each(|kept| kept.undelivered |= kept.owner == peer);
         if self.agent.sessions.contains_key(&peer) {
-            self.pass_fence(peer, fence::Release::Lost);
+            if !self.calls_session_again(peer) {
+                self.pass_fence(peer, fence::Release::Lost);
+            }
         } else if !self.peers.is_gone(peer) {
             for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
                 self.notify(session, Notice::LostTouch(peer));
