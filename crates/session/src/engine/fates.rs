@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use hopstep_protocol::TaskId;
 use hopstep_protocol::debug::{AttemptAt, Fate, Who};
+use hopstep_protocol::{PeerId, TaskId};
 
 type Name = (TaskId, u32);
 
@@ -14,6 +14,8 @@ type Name = (TaskId, u32);
 pub(super) struct Fates {
     /// Each attempt that an owner has replaced, and how many reports came before.
     failures: BTreeMap<Name, (Fate, u64)>,
+    /// Where those ran, if the owner knew.
+    nodes: BTreeMap<Name, PeerId>,
     reports: u64,
     adoptions: BTreeMap<AttemptAt, Adoption>,
 }
@@ -36,7 +38,8 @@ impl Fates {
         self.failures.range((task, 0)..=(task, u32::MAX)).next_back().map(|((_, attempt), _)| *attempt)
     }
 
-    pub fn note_failure(&mut self, name: Name, fate: Fate) {
+    pub fn note_failure(&mut self, name: Name, fate: Fate, on: Option<PeerId>) {
+        self.nodes.extend(on.map(|on| (name, on)));
         // The attempt that was lost had been sent to take over the one before it.
         let before = self.failures.get_mut(&(name.0, name.1.saturating_sub(1)));
         if let Some((earlier @ Fate::Ownerless, _)) = before.filter(|_| fate == Fate::Lost) {
@@ -44,6 +47,23 @@ impl Fates {
         }
         self.failures.insert(name, (fate, self.reports));
         self.reports += 1;
+    }
+
+    /// An attach has found this to be its job's top-level attempt.
+    ///
+    /// A saved job's next owner counts only its takeovers. So it does not know of earlier retries, and if it runs the
+    /// job unmarked, it can use a number again.
+    pub fn note_top(&mut self, top: &Who) {
+        let name = (top.task, top.attempt);
+        match self.last_failed(top.task) {
+            None if top.attempt > 1 => self.note_failure((top.task, top.attempt - 1), Fate::Ended, None),
+            Some(last)
+                if self.of(top).is_some() && self.nodes.get(&name).is_some_and(|on| *on != top.at.peer) =>
+            {
+                self.note_adoption(top.at, (top.task, last.saturating_add(1)));
+            }
+            _ => {}
+        }
     }
 
     pub fn note_adoption(&mut self, at: AttemptAt, name: Name) {

@@ -249,7 +249,7 @@ impl Engine {
                 self.hear(from, Heard::Notice(notice));
             }
             Notice::Top(ref top) => {
-                self.retries.note_earlier_attempts(top);
+                self.retries.note_top(top);
                 self.hear(from, Heard::Notice(notice));
             }
             Notice::Configured(_)

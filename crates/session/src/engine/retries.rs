@@ -53,11 +53,8 @@ pub(super) struct Retries {
 }
 
 impl Retries {
-    /// A saved job's next owner counts only its takeovers, and not the retries from before an attach.
-    pub fn note_earlier_attempts(&mut self, top: &Who) {
-        if top.attempt > 1 && self.fates.last_failed(top.task).is_none() {
-            self.fates.note_failure((top.task, top.attempt - 1), Fate::Ended);
-        }
+    pub fn note_top(&mut self, top: &Who) {
+        self.fates.note_top(top);
     }
 
     pub fn note_change(&mut self) {
@@ -166,7 +163,8 @@ impl Engine {
         // A new owner has not heard of its predecessor's retries.
         let known = self.retries.fates.last_failed(task).filter(|_| fate == Fate::Ownerless);
         let attempt = known.map_or(attempt, |last| attempt.max(last.saturating_add(1)));
-        self.retries.fates.note_failure((task, attempt), fate);
+        self.retries.fates.note_failure((task, attempt), fate, on);
+        let last = self.retries.fates.last_failed(task).unwrap_or(attempt);
         self.retries.retried.insert(place);
         let lost_on = on.filter(|_| fate == Fate::Lost);
         lost_on.into_iter().for_each(|peer| self.end_lost_attempts(peer, why));
@@ -190,7 +188,7 @@ impl Engine {
         let assured = lost_on.and_then(|on| self.retries.assured_until.get(&on)).copied();
         let allow = move |engine: &mut Self| {
             let left = assured.unwrap_or_default().saturating_sub(engine.now);
-            engine.after(left, move |engine| engine.command(owner, Command::Retry(task, attempt)));
+            engine.after(left, move |engine| engine.command(owner, Command::Retry(task, last)));
         };
         if is_news || has_survivors { self.push_config(allow) } else { allow(self) }
     }

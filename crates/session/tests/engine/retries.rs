@@ -287,3 +287,17 @@ fn an_adopted_task_stays_on_offer_for_as_long_as_it_runs() {
     let Some((_, Command::Configure(config))) = bench.sent().pop() else { panic!("the nodes are told") };
     assert!(config.offers.iter().all(|(_, at)| *at != child.at));
 }
+
+#[test]
+fn an_attach_shows_stops_in_a_job_whose_new_owner_used_a_number_again() {
+    let (mut bench, top) = (Bench::new(), who(1, N1));
+    for attempt in 1..=3 {
+        bench.tell(N3, ended(&Who { attempt, ..top.clone() }));
+    }
+    let again = Who { attempt: 2, at: who(1, N2).at, ..top };
+    bench.tell(N2, Notice::Top(again.clone()));
+    bench.stop_at(&[again.clone(), who(2, N3)]);
+    bench.tell(N3, ended(&again));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(matches!(bench.sent().pop(), Some((N3, Command::Retry(_, 3)))));
+}
