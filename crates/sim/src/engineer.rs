@@ -160,7 +160,10 @@ impl Engineer {
                 Output::Update(update) => self.see(&update, turn, cx),
                 Output::Send(to, Message::Debug(ref debug)) => {
                     if let Debug::Command(Command::Move { stop, .. }) = **debug {
-                        self.hits.remove(&(to, stop)).into_iter().for_each(|run| cx.oracle.note_let_go(run));
+                        self.hits
+                            .remove(&(to, stop))
+                            .into_iter()
+                            .for_each(|run| cx.oracle.note_let_go(self.me, run));
                     }
                     turn.outputs.push(output);
                 }

@@ -133,9 +133,12 @@ impl Oracle {
         }
     }
 
-    pub fn note_let_go(&mut self, run: RunId) {
+    pub fn note_let_go(&mut self, session: PeerId, run: RunId) {
         self.count("stops let go in replaced work");
-        self.pauses.let_go.insert(run);
+        // An ancestor whose node had lost the session ran on undebugged, which is reported.
+        if self.ancestry(run).all(|launch| self.lost_touch(session, self.runs[launch.by].peer).is_none()) {
+            self.pauses.let_go.insert(run);
+        }
     }
 
     /// A run counts for certain if it and all above it ran to their ends, and no other run of them did.
