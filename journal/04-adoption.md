@@ -41,7 +41,8 @@ of retry it is.
 An adoption can outlive its reason. When a saved job's owner and its paused task's machine were evicted together, the session had
 dropped the survivor before it heard that the top task was adopted, and it learnt an adopted attempt's place only from a survivor. So it took
 all below for replaced work, and the retry ran past its breakpoint in 4 of 24 tries. The notice now carries the place (bad3ea9): 0 of 48.
-The [outside check](55-independent-check.md) found this, and several million simulated seeds had not. A stop that overtakes the notice is still let go.
+The [outside check](55-independent-check.md) found this, and several million simulated seeds had not. A stop that overtook the notice was still let go, until
+[offers](90-offers.md) replaced the matching that is described here.
 
 ## Limits
 

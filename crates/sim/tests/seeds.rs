@@ -1,6 +1,9 @@
 //! A fixed set of seeds. `hopstep-sim replay SEED` shows any that fails.
 
+use hopstep_sim::FIRST_STORM;
+
 const SEEDS: u64 = 1500;
+const STORMS: u64 = 500;
 /// Each of these once broke a promise that no seed below 100,000 did.
 const RARE_SEEDS: [u64; 5] = [100_631, 115_047, 169_103, 169_725, 195_132];
 
@@ -23,6 +26,13 @@ fn the_promises_hold() {
     ] {
         assert!(report.counts.get(what) >= Some(&20), "too few {what}: {:#?}", report.counts);
     }
+}
+
+#[test]
+fn the_promises_hold_in_storms() {
+    let report = hopstep_sim::run_all(FIRST_STORM..FIRST_STORM + STORMS);
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    assert!(report.counts.get("paused tasks adopted") >= Some(&200), "{:#?}", report.counts);
 }
 
 #[test]
