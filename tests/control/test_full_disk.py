@@ -6,20 +6,22 @@ import sys
 import pytest
 
 SCRIPT = """
-    import contextlib, os, pathlib, hopstep
+    import contextlib, os, pathlib, time, hopstep
     hopstep.init(num_cpus=1)
-    before = hopstep.submit(lambda: "before")
+    before = hopstep.submit(lambda: "before", key="before")
     before.result(timeout=30)
     ballast = pathlib.Path(os.environ["TMPDIR"], "ballast")
     try:
         ballast.write_bytes(bytes(64 << 20))
     except OSError:
         pass
+    time.sleep(1)  # The store looks whether a checkpoint is due.
     try:
         hopstep.submit(lambda: "refused")
     except hopstep.exceptions.RefusedError as error:
         print(error)
-    print(before.result(timeout=30), hopstep.get(hopstep.remote(lambda: "plain").remote()))
+    again = hopstep.submit(lambda: "again", key="before")  # Only an open store can answer.
+    print(again.result(timeout=30), hopstep.get(hopstep.remote(lambda: "plain").remote()))
     ballast.unlink()
     while True:  # The leader learns of free space a moment later.
         with contextlib.suppress(hopstep.exceptions.RefusedError):

@@ -11,11 +11,11 @@ use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::Event;
 use crate::command::{Request, SeatId, Work, size_of};
 use crate::life::Life;
-use crate::store::Pending;
+use crate::store::{JOB_RESERVE_BYTES, Pending, free_bytes_in, full_disk};
 use crate::wire::{Answer, Backoff, Connection, Order, Receipt, Service, within};
+use crate::{Event, STORE};
 
 /// A batch holds about this much, or a single larger request.
 const BATCH_BYTES: u64 = 1 << 20;
@@ -204,6 +204,8 @@ impl Outbox {
     }
 
     fn refuse_saves(&mut self, life: &Life, why: &str) {
+        let free = free_bytes_in(&life.path(STORE)).filter(|free| *free < JOB_RESERVE_BYTES);
+        let why = free.map_or_else(|| why.to_owned(), full_disk);
         self.queue.retain(|request| {
             let is_save = matches!(request, JobRequest::Save(_));
             if is_save {

@@ -8,13 +8,15 @@ use tokio::time::sleep;
 
 use super::Replica;
 use crate::command::Command;
-use crate::store::blocking;
+use crate::store::{DISK_PER_BYTE, blocking};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// The state is synced after this much log, or after a sixteenth of the free disk if that is less.
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 const CHECKPOINT_ENTRIES: u64 = 20_000;
+/// What a checkpoint writes besides rows: branch pages, and redb's map of free pages.
+const CHECKPOINT_SLACK_BYTES: u64 = 1 << 20;
 /// The leader keeps the log of this many checkpoints for a replica that is catching up.
 const MOST_CHECKPOINTS_KEPT: usize = 32;
 
@@ -33,7 +35,11 @@ impl Replica {
             let is_due = bytes - bytes_at_last > CHECKPOINT_BYTES.min(self.store.free_bytes() / 16)
                 || applied.next_index() > snapshot.next_index() + CHECKPOINT_ENTRIES;
             // An error from Raft means that it has stopped, which ends this task too.
-            if is_due && applied > snapshot && self.raft.trigger().snapshot().await.is_ok() {
+            if is_due
+                && applied > snapshot
+                && self.has_room_for_checkpoint().await
+                && self.raft.trigger().snapshot().await.is_ok()
+            {
                 bytes_at_last = bytes;
             }
             checkpoints.extend(snapshot.index().filter(|index| checkpoints.back() < Some(index)));
@@ -44,6 +50,13 @@ impl Replica {
                 let _ = self.raft.trigger().purge_log(index).await;
             }
         }
+    }
+
+    /// A write that fails stops the replica, and a checkpoint can wait.
+    async fn has_room_for_checkpoint(&self) -> bool {
+        let machine = self.store.machine.clone();
+        let unwritten = blocking(move || Ok(machine.unwritten_bytes())).await;
+        unwritten.is_ok_and(|bytes| bytes * DISK_PER_BYTE + CHECKPOINT_SLACK_BYTES <= self.store.free_bytes())
     }
 
     fn is_still_needed(&self, index: u64) -> bool {

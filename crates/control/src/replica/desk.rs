@@ -11,15 +11,11 @@ use super::Replica;
 use super::compaction::unix_ms;
 use crate::command::{Command, Effect, Request, SeatId, Vote, Work, is_majority, size_of};
 use crate::roster::Roster;
-use crate::store::{Fallible, Lookup, Pending, blocking};
+use crate::store::{DISK_PER_BYTE, Fallible, JOB_RESERVE_BYTES, Lookup, Pending, blocking, full_disk};
 use crate::wire::{Answer, Connection, Floor, Order, Receipt, Service, Welcome};
 
 /// A receipt holds about this much, or a single larger result.
 const RECEIPT_BYTES: u64 = 8 << 20;
-/// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
-const DISK_PER_BYTE: u64 = 4;
-/// The free disk that a new job must leave, for the results of the jobs before it.
-const JOB_RESERVE_BYTES: u64 = 16 << 20;
 /// The free disk that a result must leave, for membership.
 const RESULT_RESERVE_BYTES: u64 = 2 << 20;
 
@@ -143,9 +139,7 @@ impl Replica {
                 Request::Save(_) if used + total > limit => Plan::Refuse(format!(
                     "the store of saved jobs is full: it holds {used} of {limit} bytes, and the job needs {size}"
                 )),
-                Request::Save(_) if left < JOB_RESERVE_BYTES => {
-                    Plan::Refuse(format!("the disk of saved jobs is full: {free} bytes are free"))
-                }
+                Request::Save(_) if left < JOB_RESERVE_BYTES => Plan::Refuse(full_disk(free)),
                 Request::Save(_) => Plan::Save,
                 Request::Finish(..) | Request::Mark(..) if left < RESULT_RESERVE_BYTES => {
                     Plan::Answer(Answer::Later)

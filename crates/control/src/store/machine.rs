@@ -79,6 +79,11 @@ impl Machine {
         !self.head.lock().departed.is_empty()
     }
 
+    /// What the next checkpoint has to write. Call it off the control thread.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.rows.read().unwritten_bytes() as u64
+    }
+
     /// It may wait for the disk, so call it off the control thread.
     pub fn lookup(&self) -> Lookup<'_> {
         Lookup(self.rows.read())

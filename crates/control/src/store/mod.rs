@@ -26,6 +26,11 @@ use serde::de::DeserializeOwned;
 /// The version of the stored format. A release opens every earlier one.
 pub const FORMAT: u32 = 1;
 
+/// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
+pub const DISK_PER_BYTE: u64 = 4;
+/// The free disk that a new job must leave, for the results of the jobs before it.
+pub const JOB_RESERVE_BYTES: u64 = 16 << 20;
+
 const LOG_FILE: &str = "log.redb";
 const STATE_FILE: &str = "state.redb";
 const LOG_CACHE_BYTES: usize = 8 << 20;
@@ -94,13 +99,21 @@ impl Store {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        rustix::fs::statvfs(&self.folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        free_bytes_in(&self.folder).unwrap_or(0)
     }
 
     fn file_id(&self) -> io::Result<FileId> {
         let metadata = fs::metadata(self.folder.join(LOG_FILE))?;
         Ok((metadata.ino(), metadata.created().ok()))
     }
+}
+
+pub fn free_bytes_in(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+pub fn full_disk(free: u64) -> String {
+    format!("the disk of saved jobs is full: {free} bytes are free")
 }
 
 /// An inode, and its birth time where the file system keeps one.

@@ -105,6 +105,10 @@ impl Rows {
         Ok(buffered.map_or(written, |value| value.map(|value| value.len())).unwrap_or(0))
     }
 
+    pub fn unwritten_bytes(&self) -> usize {
+        self.buffer.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |value| value.len())).sum()
+    }
+
     pub fn is_full(&self) -> bool {
         self.buffered_bytes > BUFFER_BYTES
     }
