@@ -16,7 +16,9 @@ const HEARD_WITHIN: Duration = Duration::from_secs(1);
 pub struct Pauses {
     /// Every script that has ever paused or matched a catch.
     pub touched: BTreeSet<ScriptId>,
+    /// The runs that are paused, and when each run last paused.
     paused: BTreeSet<RunId>,
+    paused_at: BTreeMap<RunId, Duration>,
     /// The jobs of which a session was told that another has a part.
     split: BTreeSet<TaskId>,
     /// The jobs that an attach has reached, asked for or not, and when a session has heard of a retry.
@@ -70,6 +72,7 @@ impl Oracle {
         run.refs = refs.to_vec();
         self.pauses.touched.insert(run.script);
         self.pauses.paused.insert(id);
+        self.pauses.paused_at.insert(id, self.now);
     }
 
     pub fn note_resumed(&mut self, run: RunId) {
@@ -272,7 +275,9 @@ impl Oracle {
     pub(super) fn check_stops(&mut self) {
         for (id, run) in self.runs.iter().enumerate() {
             let silent = self.silent_since.get(&run.peer).zip(run.shown);
-            if silent.is_some_and(|(since, (session, _))| self.is_overdue(session, *since)) {
+            // A machine that only hears nothing can pause a task, and say so, long after it fell silent.
+            let paused_at = || self.pauses.paused_at.get(&id).copied().unwrap_or_default();
+            if silent.is_some_and(|(since, (session, _))| self.is_overdue(session, paused_at().max(*since))) {
                 return self.broken("a lost machine is reported within 5 s", self.name(id));
             }
         }
