@@ -26,6 +26,8 @@ pub const SEATS: usize = 256;
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// How long a session's word lets a node without a lease move paused threads. No retry follows it sooner.
 pub const ASSURANCE: Duration = Duration::from_secs(1);
+/// How long a session still gives that word once it has begun to end.
+pub const VOUCHES_AFTER_END: Duration = Duration::from_secs(1);
 /// How long a session's order to move a thread holds, unless it is renewed. No `MachineLost` for it comes sooner.
 pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
 /// A channel that is silent for this long ends. So does a silent session, and its tasks resume.

@@ -4,6 +4,8 @@
 //! session answers a question that was asked after the wake. Ending a paused attempt counts as moving it, as the
 //! interrupt runs its `except` and `finally` blocks.
 //!
+//! A session holds back a retry for as long as its word lasts. Once it has ended, the task's owner does.
+//!
 //! A session's silence ends it only on a node with a lease. Any other may itself be the one that is cut off, and
 //! would run a live session's work in production's processes.
 
@@ -11,14 +13,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
-use hopstep_protocol::limits::ASSURANCE;
-use hopstep_protocol::{PeerId, Ticket};
+use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
+use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::permits::Permits;
 use crate::{Host, Runtime};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// How long after a session's end a thread can move on its word.
+pub const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
 
 /// Whatever can let a paused thread run.
 pub enum Release {
@@ -93,6 +97,20 @@ impl<H: Host> Runtime<H> {
             fence.sure_until = asked_at + ASSURANCE;
             self.open_fence(session);
         }
+    }
+
+    /// Whether a retry has to wait, as a session that has ended may not have known of the eviction.
+    pub(super) fn waits_out_last_word(&mut self, task: TaskId) -> bool {
+        let state = self.owned.get_mut(&task).and_then(|owned| owned.debug.state.as_mut());
+        let Some(state) = state.filter(|state| state.was_evicted) else { return false };
+        let left = state.vouched_until.saturating_sub(self.now);
+        if left.is_zero() {
+            state.was_evicted = false;
+        } else {
+            self.change_task(task, |state| state.asking = true);
+            self.set_alarm(Alarm::LastWord(task), left);
+        }
+        !left.is_zero()
     }
 
     pub(super) fn open_fence(&mut self, session: PeerId) {

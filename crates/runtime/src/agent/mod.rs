@@ -44,7 +44,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 pub use retries::Clearance;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
@@ -92,6 +92,7 @@ impl Agent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Alarm {
     Fence(PeerId),
+    LastWord(TaskId),
     Clock(PeerId),
     Order(u64),
     Awake(Ticket),
@@ -219,6 +220,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),
+            Alarm::LastWord(task) => self.open_gates(task, |state| state.asking = false),
             Alarm::Clock(session) => self.tell_time_if_paused(session),
             Alarm::Show(id) => self.show(id),
             Alarm::Order(request) => _ = self.try_finish(request),

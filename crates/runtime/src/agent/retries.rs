@@ -62,6 +62,8 @@ impl<H: Host> Runtime<H> {
         } else {
             format!("task {task} raised an exception")
         };
+        let was_evicted = mishap == Mishap::MachineLost && on.is_some_and(|on| self.peers.is_gone(on));
+        owned.debug.state.iter_mut().for_each(|state| state.was_evicted = was_evicted);
         let Some(marker) = owned.debug.marker_mut() else { return };
         (marker.step, marker.adopt, marker.after_loss) = (None, None, loss);
         let session = marker.route.session;
@@ -140,7 +142,7 @@ impl<H: Host> Runtime<H> {
     #[cold]
     fn find_clearance(&mut self, task: TaskId) -> Clearance {
         let Some(state) = &self.owned[&task].debug.state else { return Clearance::Go };
-        if state.held || state.asking {
+        if state.held || state.asking || self.waits_out_last_word(task) {
             return Clearance::Wait;
         }
         let Some(session) = self.owned[&task].debug.session() else {

@@ -97,6 +97,10 @@ pub struct TaskRecord {
     pub held: bool,
     /// The session has yet to allow its retry.
     pub asking: bool,
+    /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
+    pub was_evicted: bool,
+    /// Until when the word of a session that has ended may still move that attempt.
+    pub vouched_until: Duration,
     /// Its executor's last word. It outlasts a lost attempt, until the next one has spoken.
     pub reported: Hold,
     pub arguments: Tally,

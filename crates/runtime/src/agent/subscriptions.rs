@@ -7,7 +7,7 @@ use hopstep_protocol::debug::{AgentMessage, Answer, Config, Notice, Pace, Sessio
 use hopstep_protocol::{JobId, PeerId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::fence::{Fence, Release};
+use super::fence::{Fence, LAST_WORD, Release};
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
@@ -265,11 +265,11 @@ impl<H: Host> Runtime<H> {
     }
 
     fn unmark_tasks(&mut self, session: PeerId) {
-        let mut executors = Vec::new();
+        let (mut executors, vouched_until) = (Vec::new(), self.now + LAST_WORD);
         for task in self.tasks_where(|owned| owned.debug.session() == Some(session)) {
             executors.extend(self.owned[&task].peer());
             self.save_marker(task, None);
-            self.change_task(task, |state| state.marker = None);
+            self.change_task(task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
             self.open_gates(task, |state| (state.held, state.asking) = (false, false));
         }
         executors.sort_unstable();

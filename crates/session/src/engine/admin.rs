@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use hopstep_protocol::debug::{Admin, Command, Debug};
+use hopstep_protocol::limits::VOUCHES_AFTER_END;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
 
@@ -21,7 +22,7 @@ impl Engine {
         if self.ending.is_some() {
             return;
         }
-        self.ending = Some(why.clone());
+        (self.ending, self.vouches_until) = (Some(why.clone()), self.now + VOUCHES_AFTER_END);
         self.catches.clear();
         self.matches = Default::default();
         let mut peers = &self.peers.subscribers | &self.catches.holders;

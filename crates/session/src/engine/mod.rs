@@ -45,6 +45,8 @@ pub struct Engine {
     serial: u64,
     /// Why the session is ending, once it is.
     ending: Option<String>,
+    /// After its end, owners hold back retries only for a time.
+    vouches_until: Duration,
     outputs: VecDeque<Output>,
     events: VecDeque<Event>,
     errands: Vec<Errand>,
@@ -72,6 +74,7 @@ impl Engine {
             now: Duration::ZERO,
             serial: me.0 << 24 >> 1,
             ending: None,
+            vouches_until: Duration::MAX,
             outputs: VecDeque::new(),
             events: VecDeque::new(),
             errands: Vec::new(),
@@ -219,7 +222,7 @@ impl Engine {
                 self.event(EventKind::CancelWaits, Some(who.task), Some(who.node), detail);
             }
             // Any attempt of this peer's that was replaced has been discarded, earlier on the same channel.
-            Notice::Unsure(serial) if !self.peers.is_evicted(from) => {
+            Notice::Unsure(serial) if !self.peers.is_evicted(from) && self.now < self.vouches_until => {
                 self.retries.assured_until.insert(from, self.now + ASSURANCE);
                 self.command(from, Command::Sure(serial));
             }

@@ -144,6 +144,16 @@ fn a_node_that_subscribes_during_the_detach_is_told_of_the_end() {
 }
 
 #[test]
+fn a_session_that_ended_a_second_ago_gives_no_word_to_move() {
+    let mut bench = Bench::new();
+    bench.engine.detach();
+    bench.pass(SECOND);
+    bench.sent();
+    bench.tell(N2, Notice::Unsure(1));
+    assert!(bench.sent().is_empty());
+}
+
+#[test]
 fn a_resting_node_gets_no_edits_until_it_subscribes_again() {
     let mut bench = Bench::new();
     bench.tell(N2, Notice::Resting);

@@ -2,6 +2,7 @@
 
 mod attaching;
 mod executor;
+mod last_word;
 mod loans;
 mod lost_holds;
 mod owner;
