@@ -279,6 +279,8 @@ impl World {
         let (Some(runtime), cx) = (self.peers.get_mut(&me).and_then(Peer::runtime), &mut self.cx) else {
             return;
         };
+        // These were decided before the node had read what its workers have said since its last turn.
+        post_orders(me, &mut runtime.host, cx);
         for id in runtime.host.workers.keys().copied().collect::<Vec<_>>() {
             let Some(worker) = runtime.host.workers.get_mut(&id) else { continue };
             let is_dead = worker.is_dead;
@@ -293,10 +295,7 @@ impl World {
             }
         }
         runtime.settle();
-        for (id, message) in std::mem::take(&mut runtime.host.told) {
-            trace!(cx, "{me} -> w{} {}", id.0, trace::to_worker(&message));
-            runtime.host.workers.get_mut(&id).into_iter().for_each(|worker| worker.post(message.clone(), cx));
-        }
+        post_orders(me, &mut runtime.host, cx);
         runtime.host.workers.values().for_each(|worker| worker.schedule(cx));
         runtime.next_wake().into_iter().for_each(|at| cx.schedule(Event::Turn(me), at));
         let (sent, asked) = (std::mem::take(&mut runtime.host.sent), std::mem::take(&mut runtime.host.asked));
@@ -399,5 +398,12 @@ impl World {
             }
         }
         self.cx.oracle.check_completions();
+    }
+}
+
+fn post_orders(me: PeerId, host: &mut SimHost, cx: &mut Context) {
+    for (id, message) in std::mem::take(&mut host.told) {
+        trace!(cx, "{me} -> w{} {}", id.0, trace::to_worker(&message));
+        host.workers.get_mut(&id).into_iter().for_each(|worker| worker.post(message.clone(), cx));
     }
 }

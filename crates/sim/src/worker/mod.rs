@@ -93,13 +93,22 @@ impl Worker {
             self.stops_ordered_by(order).into_iter().for_each(|(run, stop)| cx.oracle.check_order(run, stop));
         }
         // An interrupt wakes a paused thread too, which then runs its `except` and `finally` blocks.
-        if let ToWorker::Interrupt(ticket) = message {
+        if let ToWorker::Interrupt(ticket) = message
+            && !self.has_paused_unheard(ticket)
+        {
             let woken = self.threads.iter().filter(|it| it.ticket == ticket && it.trace.is_paused());
             woken.for_each(|thread| cx.oracle.check_fence(thread.run));
         }
         let is_starting = matches!(message, ToWorker::Setup { .. });
         let at = if is_starting { cx.within(Duration::from_millis(5)) } else { cx.arrival() };
         self.inbox.push_back((at, message));
+    }
+
+    /// Until its node has read of the pause, a thread is a running one to everybody.
+    fn has_paused_unheard(&self, ticket: Ticket) -> bool {
+        // A step that comes to a paused thread says it again, and a session may hold such a stop.
+        let is_news = |it: &FromTracer| matches!(it, FromTracer::Paused(it) if it.stop.ticket == ticket && it.step.is_none());
+        self.process.output.iter().any(|said| matches!(said, FromWorker::Debug(it) if is_news(it)))
     }
 
     pub fn bury(self, cx: &mut Context) {
