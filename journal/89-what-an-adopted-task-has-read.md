@@ -37,6 +37,7 @@ An old ref takes the retry's value only once it is known to be lost. It used to 
 - "A ref is the attempt's own if the attempt is its maker." A lost ref's copy has no maker, so a child that returns it makes it the parent's. Two seeds in 400,000 passed the audit that way. The attempt now
   keeps the set of refs that it was given.
 - "A ref has one maker on a node." An adopted task can answer two owners on one node. The real one then passed its heirlooms up as mere loans, and the client lost them.
+- "Equal ids need no audit." In storm seed 1000601120 a channel was lost, a doomed retry adopted the task and gave its ref a value, and then the first owner took it back. A ref that has had an alias is now always compared.
 
 ## A special case that went
 
@@ -46,3 +47,6 @@ A lost ref used to stay pending for as long as anything on its node was paused, 
 
 An old ref inside a `put` or a pending call that the task returns is compared, not renamed. If it has no value yet and its owner lives, the task runs again. Exceptions all count as equal, as their
 text names tasks and machines.
+
+A ref counts as lost when only the channel to its owner is. While the adopted task holds it, any other task on that node reads the retry's value under the old id, and is not audited for it. Storm seed 1000231085
+has one ref read as two values after a lost channel and an adoption. No seed has shown this reach an answer. A loan from the real owner should replace the alias.

@@ -73,6 +73,11 @@ fn group(read: impl IntoIterator<Item = (ObjectId, Reading)>) -> FxHashMap<Objec
     by_ref
 }
 
+/// An attempt can come back to its first owner, after a lost channel has given its refs another adopter's values.
+fn may_differ(old: ObjectId, new: ObjectId, aliases: &[(ObjectId, ObjectId)]) -> bool {
+    old != new || aliases.iter().any(|(aliased, _)| *aliased == old)
+}
+
 fn rename_refs(verdict: &mut Verdict, successors: &FxHashMap<ObjectId, ObjectId>) {
     let outcomes = match verdict {
         Verdict::Returned(outcomes) => &mut outcomes[..],
@@ -219,7 +224,7 @@ impl<H: Host> Runtime<H> {
         let call = &owned.spec.call;
         let in_values = call.deps.iter().filter_map(|id| self.outcome(*id)).flat_map(Outcome::refs);
         let pairs = zip(readings.given, call.args.refs.iter().chain(in_values).copied());
-        let unchecked: Vec<_> = pairs.filter(|(old, new)| old != new).collect();
+        let unchecked: Vec<_> = pairs.filter(|&(old, new)| may_differ(old, new, &readings.aliases)).collect();
         if !unchecked.is_empty() {
             let by_ref = group(readings.read.iter().cloned().chain(readings.returned));
             let ((checked, successors), aliases) = (Default::default(), readings.aliases);
@@ -258,7 +263,8 @@ impl<H: Host> Runtime<H> {
         let mut is_sound = true;
         while let Some((old, new)) = audit.unchecked.pop().filter(|_| is_sound) {
             audit.successors.insert(old, new);
-            let Some(readings) = audit.readings.get_mut(&old).filter(|_| old != new) else { continue };
+            let is_doubted = may_differ(old, new, &audit.aliases);
+            let Some(readings) = audit.readings.get_mut(&old).filter(|_| is_doubted) else { continue };
             if audit.aliases.contains(&(old, new)) {
                 readings.retain(|reading| *reading != Reading::Unknown);
             }
