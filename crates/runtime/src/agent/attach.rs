@@ -162,6 +162,7 @@ impl<H: Host> Runtime<H> {
     fn mark_running_attempt(&mut self, ticket: Ticket, marker: Marker) -> Vec<Due> {
         let debug = &self.attempts[&ticket].debug;
         if debug.session().is_some_and(|other| other != marker.route.session) {
+            self.change_attempt(ticket, |state| state.next_marker = Some(marker));
             return Vec::new();
         }
         let (was_active, is_paused) = (debug.lane().is_some(), debug.is_paused());
@@ -183,6 +184,26 @@ impl<H: Host> Runtime<H> {
         let Some(marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
         let children = self.attempts[&ticket].children.clone();
         children.into_iter().filter_map(|child| self.mark_running_task(child, marker.clone())).collect()
+    }
+
+    /// A job's owner can hear of one session's end, and give the job to the next, before this node does.
+    pub(super) fn resume_attaches(&mut self) {
+        for ticket in self.attempts_where(|state| state.marker.is_none() && state.next_marker.is_some()) {
+            let mut next = None;
+            self.change_attempt(ticket, |state| next = state.next_marker.take());
+            if let Some(marker) = next.filter(|it| self.is_working(ticket) && self.subscribe(it.route)) {
+                self.mark_running_attempt(ticket, marker);
+            }
+        }
+    }
+
+    /// Another session that has a part of the job here, which this one's attach has come to.
+    pub(super) fn rival_for(&self, session: PeerId, job: JobId) -> Option<Refusal> {
+        let is_awaited = |it: &Marker| it.route.session == session;
+        let tickets = self.attempts_where(|state| state.next_marker.as_ref().is_some_and(is_awaited));
+        let mut attempts =
+            tickets.iter().map(|ticket| &self.attempts[ticket]).filter(|it| it.spec.job == job);
+        attempts.find_map(|attempt| attempt.debug.session()).map(|other| self.taken_by(other))
     }
 
     /// Records a saved job's session with the job, for whichever node owns it next.

@@ -49,11 +49,15 @@ impl<H: Host> Runtime<H> {
             // From an heir.
             return self.leave_task(session, task);
         };
+        if self.attempt_state(ticket).is_some_and(|state| is_passive(state.next_marker.as_ref(), session)) {
+            self.change_attempt(ticket, |state| state.next_marker = None);
+        }
         let attempt = &self.attempts[&ticket];
         if is_passive(attempt.debug.marker(), session) && !attempt.debug.is_protected() {
             let children = attempt.children.clone();
             self.unmark_attempt(ticket);
             children.into_iter().for_each(|child| self.leave_task(session, child));
+            self.resume_attaches();
         }
     }
 }

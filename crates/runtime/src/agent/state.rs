@@ -146,6 +146,8 @@ pub struct AttemptDebug(pub(super) Option<Box<AttemptRecord>>);
 pub struct AttemptRecord {
     _counted: Arc<()>,
     pub marker: Option<Marker>,
+    /// What an attach brought while another session still had the attempt.
+    pub next_marker: Option<Marker>,
     /// It was marked once, so its waits keep their order after a detach too.
     pub ordered: bool,
     /// Its worker's tracer knows of it.

@@ -28,9 +28,11 @@ pub struct Told {
 
 impl<H: Host> Runtime<H> {
     /// A stray, or one that was a stray as the attach came by, and whose ref has been returned to this node since.
-    fn was_passed_by(&self, owned: &Owned) -> bool {
+    fn was_passed_by(&self, owned: &Owned, session: PeerId) -> bool {
         let reach = |marker: Option<&Marker>| marker.map(|marker| !marker.passive);
         match owned.launcher.and_then(|launcher| self.attempts.get(&launcher)).filter(|it| !it.given_up) {
+            // The attach goes on from there when the other session ends, and gives the task its true place.
+            Some(parent) if parent.debug.session().is_some_and(|other| other != session) => false,
             Some(parent) => reach(owned.debug.marker()) < reach(parent.debug.marker()),
             None => owned.spec.depth > 0,
         }
@@ -43,11 +45,13 @@ impl<H: Host> Runtime<H> {
             let job = sought.job;
             let is_whole = |(earlier, it): &(SessionRoute, Sought)| earlier.session == session && !it.passive;
             sought.passive &= !self.agent.sought.get(&job).is_some_and(is_whole);
-            let strays = self.tasks_where(|owned| owned.spec.job == job && self.was_passed_by(owned));
+            let strays =
+                self.tasks_where(|owned| owned.spec.job == job && self.was_passed_by(owned, session));
             if !strays.is_empty() {
                 let taken = self.taken_by_another(session, &strays);
                 swept.push((job, taken.map_or_else(|| Ok(self.mark_strays(strays, route, &sought)), Err)));
             }
+            swept.extend(self.rival_for(session, job).map(|taken| (job, Err(taken))));
             self.agent.sought.insert(job, (route, sought));
             self.cancel_alarm(Alarm::Sought(job));
             self.set_alarm(Alarm::Sought(job), SOUGHT_FOR);

@@ -242,6 +242,7 @@ impl<H: Host> Runtime<H> {
         for worker in self.lane_mut(Some(session)).workers.clone() {
             self.drain(worker);
         }
+        self.resume_attaches();
     }
 
     pub(super) fn unmark_attempt(&mut self, ticket: Ticket) {

@@ -377,3 +377,32 @@ fn a_maker_that_now_only_borrows_a_ref_does_not_keep_its_heir_waiting() {
         "{sent:?}"
     );
 }
+
+#[test]
+fn an_attach_that_comes_before_the_last_sessions_end_goes_on_after_it() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    let (next, task) = (PeerId::guest(0xe2), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+    let marker = Marker::new(SessionRoute { session: next, via: NODE });
+    let mark = AgentMessage::Mark { job: JobId(task), task, marker };
+    scene.node.on_message(CLIENT, Message::Debug(Box::new(Debug::Agent(mark))));
+    scene.node.host.has_lease = true;
+    scene.command(Command::End);
+    let traces = |(to, message): &(WorkerId, ToWorker)| {
+        let ToWorker::Debug(message) = message else { return false };
+        matches!(**message, ToTracer::Trace { ticket, session } if (*to, ticket, session) == (worker, stop.ticket, next))
+    };
+    assert!(scene.node.host.told.iter().any(traces));
+}
+
+#[test]
+fn a_node_says_which_offers_are_over_before_it_acknowledges_them() {
+    let mut scene = Scene::new();
+    let (_, stop) = scene.pause_a_task();
+    let offer = |ticket| (Default::default(), hopstep_protocol::debug::AttemptAt { peer: NODE, ticket });
+    let offers = vec![offer(stop.ticket), offer(Ticket(999))];
+    scene.command(Command::Configure(Config { version: 2, offers, ..Config::default() }));
+    let over =
+        scene.notices().filter_map(|it| if let Notice::Over(ticket) = it { Some(*ticket) } else { None });
+    assert_eq!(over.collect::<Vec<_>>(), [Ticket(999)]);
+}
