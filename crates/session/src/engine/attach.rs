@@ -170,15 +170,20 @@ impl Engine {
     }
 
     /// For a job that a `follow` has led into. `then` learns whether the session may not have it.
-    pub(super) fn attach_unasked(&mut self, job: JobId, then: impl FnOnce(&mut Self, bool) + Send + 'static) {
+    pub(super) fn attach_unasked(
+        &mut self,
+        job: JobId,
+        then: impl FnOnce(&mut Self, Option<Error>) + Send + 'static,
+    ) {
         self.attach(job, move |engine, attached| {
-            let is_refused =
-                matches!(attached, Err(Error::Taken(_) | Error::Forbidden(_) | Error::TaskFinished(_)));
-            if let Some(error) = attached.err().filter(|error| !matches!(error, Error::TaskFinished(_))) {
+            let error = attached.err();
+            if let Some(error) =
+                error.as_ref().filter(|it| !matches!(it, Error::TaskFinished(_) | Error::Taken(_)))
+            {
                 let detail = format!("the rest of job {job} is not debugged: {error}");
                 engine.event(EventKind::BreakpointsDropped, Some(job.0), None, detail);
             }
-            then(engine, is_refused);
+            then(engine, error);
         });
     }
 

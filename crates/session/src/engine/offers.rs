@@ -91,12 +91,8 @@ impl Offers {
         self.all.remove(&at);
     }
 
-    /// Whether the attempt is still there, for all that is known, and a retry may yet want it.
+    /// Whether the attempt is still there, for all that is known, and a retry or the user may yet want it.
     pub fn is_open(&self, at: AttemptAt) -> bool {
-        self.all.get(&at).is_some_and(|it| !it.is_over && !it.is_unwanted)
-    }
-
-    pub fn has_paused(&self, at: AttemptAt) -> bool {
-        self.all.get(&at).is_some_and(|offer| offer.standing > Standing::Above)
+        self.all.get(&at).is_some_and(|it| !it.is_over && (!it.is_unwanted || it.standing > Standing::Above))
     }
 }

@@ -63,7 +63,7 @@ impl Retries {
 
     pub fn note_held(&mut self, stop: &Arc<Stop>) {
         self.changed = true;
-        self.survivors.add_below(stop, |at| self.offers.is_open(at) || self.offers.has_paused(at));
+        self.survivors.add_below(stop, |at| self.offers.is_open(at));
     }
 
     pub fn note_resumed(&mut self, stop: &Arc<Stop>, now: Duration) {
@@ -92,14 +92,13 @@ impl Retries {
 impl Engine {
     /// The attempt nearest to the stop that a retry has replaced, taken over, or may take over, decides.
     pub(super) fn judge(&self, stop: &Stop) -> Worth {
-        let Retries { fates, offers, .. } = &self.retries;
+        let fates = &self.retries.fates;
         if self.retries.is_lost(&stop.raw.who) {
             return Worth::Stale;
         }
         stop.chain().fold(Worth::Counts, |above, who| match fates.of(who) {
             Some(Fate::Ended) => Worth::Stale,
             None if fates.is_adopted(who.at) || above == Worth::Counts => Worth::Counts,
-            _ if offers.has_paused(who.at) && self.may_have_work(who.at.peer) => Worth::Counts,
             _ if self.is_to_be_adopted(who.at) && who.at == stop.at() => Worth::Counts,
             None if above != Worth::Stale => above,
             _ if self.is_to_be_adopted(who.at) => Worth::HangsOn(who.at),

@@ -75,9 +75,9 @@ impl Step {
         }
     }
 
-    /// The stop that it began at, unless it has gone on to follow a result.
+    /// The stop that it began at.
     pub fn origin(&self) -> Option<&Arc<Stop>> {
-        self.from.as_ref().filter(|_| self.followed.is_none()).map(|(stop, _)| stop)
+        self.from.as_ref().map(|(stop, _)| stop)
     }
 
     pub fn fails_at(&self) -> Option<Duration> {

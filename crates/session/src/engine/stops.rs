@@ -201,8 +201,11 @@ impl Engine {
             return self.show(key, landing);
         }
         let late = landing.clone();
-        self.attach_unasked(job, move |engine, is_refused| {
-            if is_refused { engine.show(key, landing) } else { engine.show_if_reached(key, landing) }
+        self.attach_unasked(job, move |engine, error| match error {
+            // Its ancestors' retries ask the other session, which would know nothing of this pause.
+            Some(Error::Taken(why)) => engine.give_back(key, Error::TaskFinished, why),
+            Some(Error::Forbidden(_) | Error::TaskFinished(_)) => engine.show(key, landing),
+            _ => engine.show_if_reached(key, landing),
         });
         self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show_if_reached(key, late));
     }
@@ -216,11 +219,24 @@ impl Engine {
         if !stop.raw.unattached || self.stops.lost.contains_key(&key) {
             return self.show(key, landing);
         }
-        self.stops.held.remove(&key);
-        self.let_go(stop.at().peer, stop.raw.paused.stop);
         let why = format!("a task that launched {stop} is out of reach, so it runs on");
+        self.give_back(key, Error::MachineLost, why);
+    }
+
+    /// Lets a stop go that has not been shown.
+    fn give_back(&mut self, key: StopKey, error: fn(String) -> Error, why: String) {
+        let is_unseen = |held: &&Held| !held.shown;
+        let Some(stop) = self.stops.held.get(&key).filter(is_unseen).map(|it| it.stop.clone()) else {
+            return;
+        };
+        self.stops.held.remove(&key);
+        self.retries.note_change();
+        self.let_go(stop.at().peer, stop.raw.paused.stop);
+        if self.stops.lost.contains_key(&key) {
+            return;
+        }
         match stop.step {
-            Some(step) => self.report_failure(step, stop.from, Error::MachineLost(why)),
+            Some(step) => self.report_failure(step, stop.from, error(why)),
             None => self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why),
         }
     }

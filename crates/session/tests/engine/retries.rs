@@ -1,6 +1,6 @@
 use hopstep_protocol::debug::*;
 use hopstep_protocol::{PeerId, Ticket};
-use hopstep_session::{Error, EventKind, Request};
+use hopstep_session::{Error, EventKind, Reply, Request};
 
 use crate::bench::*;
 
@@ -84,7 +84,9 @@ fn a_new_stop_below_a_replaced_attempt_runs_on_unless_it_is_below_a_survivor() {
     bench.tell(N3, paused(&[top.clone(), parent.clone(), sibling.clone()], 1, Reason::Hardcoded, None));
     assert!(matches!(bench.sent()[..], [(N3, Command::Move { motion: Motion::Continue, .. })]));
     assert!(bench.collect().is_none());
-    bench.stop_at(&[top, parent, child, who(5, N1)]);
+    bench.tell(N1, paused(&[top, parent, child, who(5, N1)], 1, Reason::Hardcoded, None));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(_)))));
 }
 
 #[test]
@@ -300,4 +302,33 @@ fn an_attach_shows_stops_in_a_job_whose_new_owner_used_a_number_again() {
     bench.tell(N3, ended(&again));
     bench.acknowledge(&[N1, N2, N3]);
     assert!(matches!(bench.sent().pop(), Some((N3, Command::Retry(_, 3)))));
+}
+
+#[test]
+fn a_stop_below_a_task_that_once_paused_and_is_over_runs_on() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone()]);
+    bench.tell(N2, Notice::Resumed(StopId { ticket: parent.at.ticket, serial: 1 }));
+    bench.tell(N3, ended(&top));
+    bench.tell(N2, Notice::Over(parent.at.ticket));
+    bench.tell(N3, paused(&[top, parent, child], 1, Reason::Hardcoded, None));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(bench.collect().is_none());
+}
+
+#[test]
+fn a_step_does_not_land_in_a_job_whose_retries_ask_another_session() {
+    let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
+    bench.tell(client, Notice::Subscribe);
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let (call, step) = bench.step(&stop, Motion::Follow(None));
+    let Notice::Paused(mut landing) = paused(&[who(2, N2)], 1, Reason::Follow, Some(step)) else {
+        unreachable!()
+    };
+    landing.unattached = true;
+    bench.tell(N2, Notice::Paused(landing));
+    let taken = Refusal::Taken { session: PeerId::guest(6), user: "bo".into() };
+    bench.tell(client, Notice::AttachRefused(JOB, taken));
+    assert!(matches!(bench.reply(call), Some(Err(Error::TaskFinished(why))) if why.contains("bo")));
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (N2, Command::Move { .. }))));
 }
