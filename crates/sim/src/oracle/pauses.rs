@@ -25,7 +25,9 @@ pub struct Pauses {
     reached: BTreeSet<TaskId>,
     retries: Vec<Duration>,
     /// Runs that came to a breakpoint, and were told to run on unseen.
-    let_go: BTreeSet<RunId>,
+    let_go: BTreeSet<(RunId, PeerId)>,
+    /// The sessions that have reported a peer to have lost touch with them.
+    dropped: BTreeSet<PeerId>,
     pub completed: BTreeSet<RunId>,
     /// Every node that each saved job has been assigned to.
     owners: BTreeSet<(JobId, PeerId)>,
@@ -129,6 +131,9 @@ impl Oracle {
                 EventKind::BreakpointsDropped if event.detail.contains("is being debugged by") => {
                     self.pauses.split.extend(event.task)
                 }
+                EventKind::BreakpointsDropped if event.detail.contains("lost touch with the session") => {
+                    self.pauses.dropped.insert(session);
+                }
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}
             },
@@ -138,21 +143,26 @@ impl Oracle {
 
     pub fn note_let_go(&mut self, session: PeerId, run: RunId) {
         self.count("stops let go in replaced work");
-        // An ancestor whose node had lost the session ran on undebugged, which is reported.
-        if self.ancestry(run).all(|launch| self.lost_touch(session, self.runs[launch.by].peer).is_none()) {
-            self.pauses.let_go.insert(run);
-        }
+        self.pauses.let_go.insert((run, session));
     }
 
-    /// A run counts for certain if it and all above it ran to their ends, and no other run of them did.
+    /// A run counts for certain if each above it got the next one's result, and they are the only runs to end.
     pub(super) fn check_passed_stops(&mut self) {
         let is_the_only_one = |id: RunId| {
             let alike = |other: &&RunId| self.runs[**other].script == self.runs[id].script;
             self.pauses.completed.iter().filter(alike).eq([&id])
         };
-        let has_counted =
-            |run: &&RunId| self.ancestry(**run).map(|launch| launch.by).chain([**run]).all(is_the_only_one);
-        if let Some(&run) = self.pauses.let_go.iter().find(has_counted) {
+        let is_got =
+            |it: &Launch| is_the_only_one(it.by) && self.plan.gets(self.runs[it.by].script, it.script);
+        // An ancestor whose node has lost the session runs on undebugged, which has to be reported.
+        let was_dropped = |run, session| {
+            let mut nodes = self.ancestry(run).map(|launch| self.runs[launch.by].peer);
+            self.pauses.dropped.contains(&session) && nodes.any(|it| self.lost_touch(session, it).is_some())
+        };
+        let has_counted = |&&(run, session): &&(RunId, PeerId)| {
+            is_the_only_one(run) && self.ancestry(run).all(is_got) && !was_dropped(run, session)
+        };
+        if let Some(&(run, _)) = self.pauses.let_go.iter().find(has_counted) {
             self.broken("no breakpoint is passed in work that counts", self.name(run));
         }
     }
