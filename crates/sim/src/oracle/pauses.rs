@@ -223,6 +223,7 @@ impl Oracle {
         let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
         let started = self.runs[run].started.at;
         let attached = self.runs[run].task.and_then(|(job, _)| self.pauses.attached.get(&job));
+        let attached = attached.filter(|(session, _)| Some(*session) == self.runs[run].seen_by);
         let since = attached.map_or(self.now, |(_, at)| started.max(*at));
         is_from_the_start
             || self.runs[run].task.is_some_and(|(job, _)| self.pauses.reached.contains(&job.0))
