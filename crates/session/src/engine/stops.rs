@@ -203,7 +203,9 @@ impl Engine {
         let late = landing.clone();
         self.attach_unasked(job, move |engine, error| match error {
             // Its ancestors' retries ask the other session, which would know nothing of this pause.
-            Some(Error::Taken(why)) => engine.give_back(key, Error::TaskFinished, why),
+            Some(Error::Taken(why)) => {
+                engine.give_back(key, Error::TaskFinished, format!("{why}, so the task runs on"))
+            }
             Some(Error::Forbidden(_) | Error::TaskFinished(_)) => engine.show(key, landing),
             _ => engine.show_if_reached(key, landing),
         });
