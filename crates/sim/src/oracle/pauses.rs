@@ -160,7 +160,11 @@ impl Oracle {
             self.pauses.dropped.contains(&session) && nodes.any(|it| self.lost_touch(session, it).is_some())
         };
         let has_counted = |&&(run, session): &&(RunId, PeerId)| {
-            is_the_only_one(run) && self.ancestry(run).all(is_got) && !was_dropped(run, session)
+            let is_anothers = self.runs[run].task.is_some_and(|(_, task)| self.pauses.split.contains(&task));
+            !is_anothers
+                && is_the_only_one(run)
+                && self.ancestry(run).all(is_got)
+                && !was_dropped(run, session)
         };
         if let Some(&(run, _)) = self.pauses.let_go.iter().find(has_counted) {
             self.broken("no breakpoint is passed in work that counts", self.name(run));
