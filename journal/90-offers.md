@@ -36,6 +36,7 @@ that overtook the notice, and also every stop between the retry and the adoption
 The first fix showed any stop below a live offer. That gave one twin in 200,000 storms: the offer ended just after the stop, and its rerun launched the task before the
 node knew of it. Showing the stop only once the nodes have acknowledged its offer would have satisfied the check, and left the twin. So the session also looks again at that
 moment (fbaa786). If an offer above the stop is still there, an earlier launch went to that, and a later one sees the new offer. If not, the stop is let go.
+Stops below a task that had itself paused were exempt at first, and gave the same twin (a3cce5a).
 
 A new check, that no breakpoint is passed in work that counts, then found four mistakes:
 
