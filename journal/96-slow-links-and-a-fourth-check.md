@@ -1,0 +1,111 @@
+# Slow links, and a fourth check from outside
+
+This is a model-made check. Its author read the promises, the interface, `docs/`, entries [55](55-independent-check.md) and
+[56](56-what-a-fault-excuses.md) and the tests' shared fixtures, and none of the product's source. The product was being fixed meanwhile.
+A second model reviewed the changes of rule, and had three of them narrowed.
+
+## Slow and lossy links
+
+No run had ever delayed or lost a packet on a link that works. The host's kernel has no netem.
+
+| way | verdict |
+|---|---|
+| `tbf`, which the kernel has | It limits the rate and nothing else. One probe used it |
+| A TCP proxy | Not built. It cannot lose a packet, and so hides TCP's backing off, which turned out to matter most |
+| A TUN device in the run's router, and a relay in Python | Chosen. It carries about 2 million packets in a run, and was at most 0.09 s late at load averages of up to 197 |
+
+Delay and reordering needed no change of rule. Loss did. At 2% and a round trip of 100 ms, one link stood still for 1.5 s with no fault.
+Whatever must be *right* is judged as before. What must be *prompt* gets the allowances in [the manual](../docs/promises.md#slow-and-lossy-links).
+
+A *flaky* machine loses 30% of its packets. It has no one moment of failure, and its links stay silent for up to 5 s after the loss has ended.
+So that fault ends when `/proc/net/tcp` shows no connection backing off, and the report prints how long that took.
+
+## Callers, copies and older work
+
+Two rules blamed tasks that an earlier attempt had launched. A child cannot be told its parent's attempt in an argument, as unequal arguments
+prevent an adoption. So each parent records the ids of its children, and the verdict follows those rows upwards. Work below an *earlier* attempt of the
+paused task or of an ancestor is neither a caller nor a copy. That also replaced a wider excuse, for any task at all on a machine that had just woken.
+
+## Would the check see the known faults?
+
+| fault | seen by | before its fix | after |
+|---|---|---|---|
+| Tasks read two values of one ref | a new story, in which a paused task holds its parent's ref; `a_ref_never_changes` | in all 6 runs that had the story, 1 to 6 times | never |
+| The same, over a lost channel | a second reader of each returned ref | **never**: no fault of the run ends a channel between live nodes at the right moment | never |
+| A failed command moves its task later (finding 25) | the new rule `a_failed_command_moves_nothing_later` | 5 times in 4 runs | never |
+| A catch skips a match without a word | `no_stop_is_missed`, which now wants a word for each match | 3 times in 4 runs | never |
+| A freeze during set-up decides a race (finding 24) | a probe. The rule would see it, but no run hit the moment | 2 of 120 | 0 of 240 |
+| Timeouts fire on a parent that overload blocks | a probe only, as it takes 512 MiB of arguments | 3 of 3 | 0 of 3 |
+
+## Runs
+
+Each had 34 episodes, 20 engineers and six nodes, on a shared 32-core host. Seeds 401 and 402 used a development build. A sleeping thread woke at most
+0.07 s late. Links are given as delay, jitter, loss and reordering. The outcome is by the rules of the time, and up to seed 410 leaves out the two values of a ref.
+
+| seed | build | options | outcome |
+|---|---|---|---|
+| 401 | ba3d97a | 25 ms, 10 ms, 0, 1% | a skipped catch |
+| 402 | ba3d97a | `--crashes --leader` | clean |
+| 403 | ba3d97a | 5 ms, 5 ms, 1%, 2% | two skipped catches |
+| 404 | ba3d97a | `--flaky` | clean |
+| 405 | cb296d1 | `--crashes --saturate` | clean |
+| 406 | cb296d1 | 40 ms, 20 ms, 2%, 2%, `--leader` | the audit ran out of time (a) |
+| 407 | ee2e255 | 25 ms, 10 ms, 1%, 1%, `--flaky` | findings 31 to 33; b, c and d |
+| 408 | ee2e255 | `--leader --crashes` | finding 30, twice |
+| 409 | 283798d | 40 ms, 20 ms, 2%, 2%, `--crashes` | e and f |
+| 410 | 283798d | `--flaky --leader --saturate` | finding 30; g, and a client's timeout behind it |
+| 411 | 69786ce | `--leader --crashes` | clean |
+| 412 | 69786ce | 25 ms, 10 ms, 1%, 1%, `--flaky` | f |
+| 413 | 69786ce | `--resets` | h |
+| 414 | b3638c3 | 25 ms, 10 ms, 1%, 1% | clean |
+| 415 | b3638c3 | `--resets --crashes --saturate` | clean |
+| 416 | 00cf29c | `--leader --crashes` | clean |
+| 417 | 00cf29c | 25 ms, 10 ms, 1%, 1%, `--flaky` | `callers_of_a_paused_task_wait`, once |
+| 418 | 00cf29c | 40 ms, 20 ms, 2%, 2% | finding 34, and `errors_are_explicit_and_have_a_cause`, once |
+| 419 | 00cf29c | `--flaky --saturate` | clean |
+
+No rule was changed after seed 413. In this model's reading two of the last three cases blame too much. In 417 the caller's machine went deaf 0.6 s into
+a pause, behind a link that was standing still, and the rule allows 0.5 s. In 418 the slow links used up an ancestor's 2 s timeout between pauses, so
+`follow` rightly found no reader, and the rule wants a fault for that.
+
+No landing was wrong, and no saved result was lost or changed. The only wrong answers were the three races of finding 30.
+
+## Findings
+
+| | what happened | outcome |
+|---|---|---|
+| 28 | `job.result(timeout=0)` never returned a finished job's result, however often a client asked | fixed in 55c548b |
+| 29 | Of two sessions that caught one function, the second got fewer than its three tasks out of 40, in 6 of 12 tries | fixed in 90470ed; then 0 of 6 |
+| 30 | A pause decided a race if the waiting task's machine was silent for 2 s around the resume. The slow task won 10 of 12 tries, and 6 of 12 in 0.2.0 | fixed in 86c9aba; then 0 of 12 |
+| 31 | With a flaky leader, an `attach` raised `MachineLost` for a healthy machine, and then took effect | b3638c3 is meant to stop the late effect. It was seen once, and has no script |
+| 32 | With a flaky machine, a step took up to 7.5 s | **a limit** |
+| 33 | A saved job's reader timed out 5.5 s after its owner died with the paused task's parent | **not explained**. Three direct tries missed it. 0a5d47b closed a gap nearby, and it has not come back |
+| 34 | On the worst links, an `attach` to a saved job returned 6.7 s after two machines were lost | **open**. It was seen once, and has no script |
+
+These probes found nothing: 100 MB values crossing links of 40 Mbit/s while tasks at both ends were stepped (no eviction, and no step over 0.5 s); six sessions
+attaching at once, 60 times; `hits=` and `temporary=` under 60 hits at once; polling refs with `timeout=0`; and `into` and `follow` with no majority of voters.
+
+Three tasks with 3 s timeouts were paused for an hour on ba3d97a, while a parent's machine was killed and the gateway frozen. All three still answered an
+expression, and each ran once. The script then failed on a mistake of its own, so it did not show whether their callers' timeouts had held.
+
+## Where the check itself was wrong
+
+Each change has doctored records on both sides of its line. Most of them excuse more, and were made after seeing the record that broke the rule. So only later
+seeds count as evidence for them.
+
+| | it blamed | now |
+|---|---|---|
+| a | An audit that was still reading when its minute ended | More reads are in flight |
+| b | A missed stop in a job that had stopped waiting for its attach | Excused if the attach returned after that |
+| c | Timeouts behind a flaky machine whose connections were still backing off | That time is part of the fault |
+| d | A reader's timeout while its saved job had no owner as the pause began | Excused for 3 s from the kill |
+| e | The retry of a task whose worker was killed while its stop was on the way | Excused if the kill came after the attempt's start |
+| f | Timeouts that fired while a lost packet held up news of the pause. The stop had been shown 0.3 to 0.5 s after the task started, without that news | 2 s, in runs with steady loss only |
+| g | A retried caller that started on a flaky machine | Excused for that attempt alone |
+| h | "n0 has stopped answering n3", when n3 was the one that had been cut off | A fault of either is a cause. The event's `node` is still the healthy one |
+
+The first form of (f) also excused a *kill* in the pause's first half second, and so hid finding 33. Judging the old records again showed that.
+
+## Not checked
+
+Speed and the two 3% figures; a real power cut; credentials; steady loss of over 2%; a fault run on links of limited rate.
