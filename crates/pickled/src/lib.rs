@@ -8,6 +8,10 @@ mod read;
 mod show;
 mod value;
 
+use std::collections::HashSet;
+
+use value::{Kind, Value};
+
 /// The most opcodes that are read, and the most values that a digest visits.
 pub const MAX_STEPS: usize = 1 << 20;
 /// The deepest nesting that a digest follows.
@@ -20,6 +24,21 @@ pub const MAX_DEPTH: usize = 256;
 pub fn digest(pickle: &[u8], rename: &dyn Fn(&[u8; 16]) -> Option<[u8; 16]>) -> [u8; 32] {
     let of_value = read::read(pickle).and_then(|graph| digest::digest(&graph, rename));
     of_value.unwrap_or_else(|| blake3::derive_key("hopstep: a pickle that was not read", pickle))
+}
+
+/// The modules that unpickling would import, in order: those of its names, and those that cloudpickle has captured.
+pub fn modules(pickle: &[u8]) -> Vec<String> {
+    let Some(graph) = read::read(pickle) else { return Vec::new() };
+    let module_of = |value: &Value| match value {
+        Value::Global { module, .. } => graph.str(*module),
+        Value::Object(call) if graph.global(call.maker)? == (b"cloudpickle.cloudpickle", b"subimport") => {
+            graph.str(*graph.items(call.args, Kind::Tuple)?.first()?)
+        }
+        _ => None,
+    };
+    let mut seen = HashSet::new();
+    let names = graph.values.iter().filter_map(module_of).filter(|name| seen.insert(*name));
+    names.map(|name| String::from_utf8_lossy(name).into_owned()).collect()
 }
 
 /// The value much as `repr` would show it, in at most `width` characters.

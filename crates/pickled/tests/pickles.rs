@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use hopstep_pickled::{MAX_DEPTH, MAX_STEPS, arguments, digest, summary};
+use hopstep_pickled::{MAX_DEPTH, MAX_STEPS, arguments, digest, modules, summary};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -42,6 +42,12 @@ fn pickles(protocol: u8, sources: &[&str]) -> Vec<Vec<u8>> {
 
 fn plain(pickle: &[u8]) -> [u8; 32] {
     digest(pickle, &|_| None)
+}
+
+#[test]
+fn the_modules_of_a_pickle_come_once_and_in_order() {
+    let pickle = &pickles(5, &["[decimal.Decimal(1), c.deque(), 'sys', c.Counter]"])[0];
+    assert_eq!(modules(pickle), ["decimal", "collections"]);
 }
 
 #[test]

@@ -39,6 +39,9 @@ pub enum ToWorker {
     DropValues,
     /// For a client only.
     Print(Printed),
+    /// Only straight after `Setup`: import these modules before any task starts, or else exit.
+    #[cfg(feature = "debugger")]
+    Import(Vec<String>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::ToTracer>),
 }

@@ -122,6 +122,10 @@ impl<H: Host> Runtime<H> {
                 }
                 return;
             };
+            #[cfg(feature = "debugger")]
+            if lane > 0 {
+                self.end_spares_unfit_for(ticket);
+            }
             let usage = self.usage(lane);
             let attempt = &self.attempts[&ticket];
             let must_claim = reads_marked_result(attempt);

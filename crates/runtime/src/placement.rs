@@ -72,6 +72,9 @@ impl<H: Host> Runtime<H> {
         let choice = self.required_node(&owned.spec);
         #[cfg(feature = "debugger")]
         let choice = match self.clear_for_dispatch(task) {
+            crate::agent::Clearance::Go if matches!(choice, Choice::NoRoom) && !self.agent.is_dormant() => {
+                self.choose_haunt(task).map_or(choice, Choice::Node)
+            }
             crate::agent::Clearance::Go => choice,
             crate::agent::Clearance::Adopt(node) => Choice::Node(node),
             crate::agent::Clearance::Wait => return,

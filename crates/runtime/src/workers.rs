@@ -43,6 +43,8 @@ pub struct Worker {
     pub paused: Vec<Ticket>,
     /// It takes no more work, and ends with its last attempt.
     pub draining: bool,
+    /// It was forked ahead of its first task, which is not to blame for what it imported meanwhile.
+    pub was_spare: bool,
     killed: bool,
     exited: bool,
     /// How many runnable attempts it may have.
@@ -127,10 +129,16 @@ impl<H: Host> Runtime<H> {
             let oldest = empty.min_by_key(|id| self.workers[id].idle_since);
             oldest.into_iter().for_each(|id| self.kill(id));
         }
+        let id = self.fork_worker(code);
+        self.lanes[lane].workers.push(id);
+        id
+    }
+
+    pub(crate) fn fork_worker(&mut self, code: BlobId) -> WorkerId {
         self.last_worker += 1;
         let id = WorkerId(self.last_worker);
-        self.workers.insert(id, Worker { code: Some(code), window: 4, ..Worker::default() });
-        self.lanes[lane].workers.push(id);
+        self.workers
+            .insert(id, Worker { code: Some(code), window: 4, idle_since: self.now, ..Worker::default() });
         self.host.start_worker(id);
         if let Some(code) = self.blobs.get(code).cloned() {
             self.host
@@ -306,7 +314,7 @@ impl<H: Host> Runtime<H> {
     pub fn on_worker_exit(&mut self, id: WorkerId, how: &str) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
         (worker.exited, worker.draining) = (true, true);
-        let by_us = worker.killed;
+        let (by_us, was_spare) = (worker.killed, worker.was_spare);
         self.leave_lane(id);
         self.balance.note_input();
         self.debugger_lost_worker(id);
@@ -317,7 +325,10 @@ impl<H: Host> Runtime<H> {
             tickets.iter().all(|ticket| matches!(self.attempts[ticket].state, AttemptState::Offered { .. }));
         let culprit = self.host.running(id).filter(|running| tickets.contains(running));
         let culprit = culprit
-            .or(tickets.first().copied().filter(|_| first_offer || tickets.len() == 1))
+            .or(tickets
+                .first()
+                .copied()
+                .filter(|_| if first_offer { !was_spare } else { tickets.len() == 1 }))
             .filter(|_| !by_us);
         for ticket in tickets {
             if culprit == Some(ticket) {

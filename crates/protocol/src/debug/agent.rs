@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Marker, Readings, Reason, SessionRoute, StepId};
 use crate::peer::Loan;
-use crate::{JobId, ObjectId, PeerId, TaskId, Ticket};
+use crate::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket};
 
 /// How fast the timers that depend on a task run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +72,13 @@ pub struct ReaderSearch {
     pub peers: Vec<PeerId>,
     /// The receiver's index.
     pub next: u32,
+}
+
+/// What a debug worker can load before its task is known.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spare {
+    pub code: BlobId,
+    pub modules: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -197,6 +204,11 @@ pub enum AgentMessage {
         task: TaskId,
         attempt: u32,
         readings: Readings,
+    },
+    /// The session's next step may land on the receiver: subscribe, and have a debug worker ready.
+    Prepare {
+        route: SessionRoute,
+        spare: Spare,
     },
     /// After an adoption: borrow these refs from me, as their old owner is gone.
     Relend {

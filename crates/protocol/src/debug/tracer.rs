@@ -79,6 +79,8 @@ pub enum FromTracer {
         session: PeerId,
         version: u64,
     },
+    /// Answers `ToWorker::Import`.
+    Imported,
     /// The attempt gives up its slot, and timers stop, until `Resumed`.
     Paused(Paused),
     Resumed(StopId),

@@ -150,9 +150,14 @@ pub fn of_this_thread() -> Option<Arc<Attempt>> {
 }
 
 pub fn required() -> PyResult<Arc<Attempt>> {
-    of_this_thread().ok_or_else(|| {
-        PyRuntimeError::new_err("this thread belongs to no task: start it from a task, with threading.Thread")
-    })
+    of_this_thread()
+        .ok_or_else(|| no_task("this thread belongs to no task: start it from a task, with threading.Thread"))
+}
+
+fn no_task(why: &'static str) -> PyErr {
+    #[cfg(feature = "debugger")]
+    super::spare::give_up_if_importing();
+    PyRuntimeError::new_err(why)
 }
 
 pub fn is_side_thread() -> bool {
@@ -258,7 +263,7 @@ impl TaskContext {
 pub fn current(py: Python<'_>) -> PyResult<TaskContext> {
     static NODE: PyOnceLock<Py<PyString>> = PyOnceLock::new();
     let (Some(attempt), Some(worker)) = (of_this_thread(), Worker::get()) else {
-        return Err(PyRuntimeError::new_err("current() works only inside a task"));
+        return Err(no_task("current() works only inside a task"));
     };
     let node = NODE.get_or_init(py, || PyString::new(py, &worker.node).unbind()).clone_ref(py);
     Ok(TaskContext { task: attempt.task, job: attempt.job, node, attempt: attempt.number })

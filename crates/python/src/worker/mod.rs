@@ -6,6 +6,8 @@ pub mod leash;
 pub mod output;
 mod pace;
 mod slot;
+#[cfg(feature = "debugger")]
+mod spare;
 mod task;
 
 use std::io;
@@ -239,7 +241,16 @@ impl Worker {
 
     /// Starts a pool thread.
     fn spawn(&'static self, first: Option<Box<task::Started>>) {
+        self.spawn_after(first, |_| {});
+    }
+
+    fn spawn_after(
+        &'static self,
+        first: Option<Box<task::Started>>,
+        begin: impl FnOnce(Python<'_>) + Send + 'static,
+    ) {
         let pool_thread = move |py: Python<'_>| {
+            begin(py);
             let me = Inbox::new();
             let mut started = first;
             loop {
@@ -275,6 +286,8 @@ impl Worker {
                 ToWorker::Functions(blob) => drop(incoming.groups.insert(blob.id, Functions::new(blob))),
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
                 ToWorker::Interrupt(ticket) => Python::attach(|py| self.interrupt(py, ticket)),
+                #[cfg(feature = "debugger")]
+                ToWorker::Import(modules) => self.import_ahead(modules),
                 #[cfg(feature = "debugger")]
                 ToWorker::Debug(message) => Python::attach(|py| crate::debug::handle(py, self, *message)),
                 ToWorker::Setup { .. } | ToWorker::DropValues | ToWorker::Print(_) => {}

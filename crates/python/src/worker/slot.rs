@@ -150,6 +150,17 @@ impl Schedule {
         }
     }
 
+    /// No task starts until `free_slot`.
+    #[cfg(feature = "debugger")]
+    pub fn keep_slot(&mut self, by: Ticket) {
+        self.unblocked.push(by);
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn free_slot(&mut self, by: Ticket) {
+        self.unblocked.retain(|other| *other != by);
+    }
+
     pub fn await_reply(&mut self, request: RequestId, by: Ticket, slot: Slot, asker: Asker) {
         let Some(live) = self.live.get_mut(&by) else { return self.tell(asker, Wake::Over) };
         live.requests.push(request);

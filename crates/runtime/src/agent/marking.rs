@@ -91,6 +91,7 @@ impl<H: Host> Runtime<H> {
     #[cold]
     pub(crate) fn marked_task_sent(&mut self, task: TaskId, node: PeerId) {
         self.change_task(task, |_| {});
+        self.note_haunt_taken(task, node);
         for id in self.owned[&task].spec.call.results() {
             self.objects.entry(id).and_modify(|object| object.debug.watch_mut().made_on = Some(node));
         }
@@ -157,6 +158,9 @@ impl<H: Host> Runtime<H> {
             Some(subscription) => {
                 subscription.waiting.push(ticket);
                 self.change_attempt(ticket, |state| state.setting_up = true);
+                if !passive {
+                    self.fork_ahead_for(session, ticket);
+                }
             }
             None => self.prerequisite_ready(ticket),
         }
@@ -178,6 +182,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debug_offer(&mut self, worker: WorkerId, ticket: Ticket) -> Option<Box<OfferDebug>> {
         let Some(session) = self.attempts[&ticket].debug.lane() else { return self.catches_to_test(ticket) };
         self.introduce(session, worker);
+        self.prepare_if_it_may_stop(session, ticket);
         let cold = !self.is_warm_for(ticket);
         let mut stop = None;
         self.change_attempt(ticket, |state| {

@@ -14,6 +14,7 @@ mod credit;
 mod fence;
 mod follow;
 mod halt;
+mod haunts;
 mod holds;
 mod job_steps;
 mod leave;
@@ -27,6 +28,7 @@ mod race;
 mod recall;
 mod retries;
 mod showing;
+mod spares;
 mod state;
 mod stops;
 mod strays;
@@ -69,6 +71,8 @@ pub struct Agent {
     coming_jobs: FxHashMap<JobId, Halt>,
     /// The function groups that each worker has loaded for marked tasks.
     warm: FxHashMap<WorkerId, FxHashSet<BlobId>>,
+    /// The spares that are still importing these modules.
+    importing: FxHashMap<WorkerId, Vec<String>>,
     claims: FxHashMap<u64, claims::Claim>,
     recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,
@@ -104,6 +108,7 @@ pub enum Alarm {
     Catches(PeerId),
     Untaken(Ticket),
     Sought(JobId),
+    Prepare(Ticket),
 }
 
 impl<H: Host> Runtime<H> {
@@ -184,6 +189,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Read { task, attempt, readings } => {
                 self.take_readings(from, task, attempt, readings)
             }
+            AgentMessage::Prepare { route, spare } => self.expect_step(from, route, spare),
             AgentMessage::Relend { task, loans } => self.take_relent(from, task, loans),
             AgentMessage::Describe { id, object, route } => self.describe(route, id, object),
         }
@@ -194,6 +200,7 @@ impl<H: Host> Runtime<H> {
         match message {
             FromTracer::Enlist(route) => self.enlist(route),
             FromTracer::Configured { session, version } => self.note_configured(session, worker, version),
+            FromTracer::Imported => _ = self.agent.importing.remove(&worker),
             FromTracer::Paused(paused) => self.note_paused(worker, paused),
             FromTracer::Resumed(stop) => self.note_resumed(stop),
             FromTracer::Free { ticket, chosen } => self.free_launches(ticket, chosen),
@@ -231,6 +238,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Stranded(object) => self.give_up_on_adoption(object),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
             Alarm::Untaken(ticket) => self.give_up_on_taker(ticket),
+            Alarm::Prepare(ticket) => self.prepare_next_step(ticket),
             Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
         }
     }

@@ -32,6 +32,7 @@ impl<H: Host> Runtime<H> {
         // Its session may have ended since, and another may have marked it as passive.
         if self.is_working(ticket) && self.attempts[&ticket].debug.lane().is_some() {
             self.show_when_held(paused);
+            self.prepare_after_stop(ticket);
         } else {
             self.tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
         }

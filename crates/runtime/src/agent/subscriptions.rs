@@ -24,8 +24,11 @@ pub struct Subscription {
     is_resting: bool,
     /// Until the session has heard of that, what it sends is of no use.
     rest_unheard: bool,
-    /// When one of its tasks was last offered to a worker.
-    used_at: Option<Duration>,
+    /// When one of its tasks was last offered to a worker, or was announced.
+    pub used_at: Option<Duration>,
+    /// Until when one of its steps is likely to land here.
+    pub expected_until: Duration,
+    pub haunts: super::haunts::Haunts,
     /// Attempts that must not start before the config is here.
     pub waiting: Vec<Ticket>,
     /// The tracers that know the session, and the version that each has confirmed.
@@ -192,6 +195,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_lost_worker(&mut self, worker: WorkerId) {
         self.agent.arming.retain(|_, from| *from != worker);
         self.agent.warm.remove(&worker);
+        self.agent.importing.remove(&worker);
         for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
             let Some(subscription) = self.agent.sessions.get_mut(&session) else { continue };
             let unanswered: Vec<_> =

@@ -22,7 +22,8 @@ impl<H: Host> Runtime<H> {
         let vacant = theirs.filter(|(_, id)| self.workers[id].is_vacant_for(attempt.spec.call.code));
         // Other tasks start a process sooner, so that a step need not. It is one more vacancy afterwards.
         let all: usize = self.lanes[1..].iter().map(|lane| lane.workers.len()).sum();
-        if !attempt.debug.is_awaited() && vacant.clone().count() <= MOST_RESERVED.min(all / RESERVE_ONE_IN) {
+        let reserve = MOST_RESERVED.min(all / RESERVE_ONE_IN).max(self.expected_steps());
+        if !attempt.debug.is_awaited() && vacant.clone().count() <= reserve {
             return None;
         }
         // The latest is the warmest, and any surplus grows old enough to be reaped.
