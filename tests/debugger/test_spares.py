@@ -118,3 +118,12 @@ def test_a_sessions_tasks_keep_to_one_node_until_they_overlap(session, log):
     assert len({result(launch(session, where)) for _ in range(8)}) == 1
     result([launch(session, meet, log, 6) for _ in range(6)])
     assert len(set(notes(log))) == 6
+
+
+def test_a_spare_that_another_task_takes_is_replaced(session, make_tasks, log):
+    tasks = make_tasks("DEFAULT")
+    _, stop = stop_in(session, at("launch", tasks), tasks.parent)
+    await_imports(log, 2)
+    launch(session, meet.options(node=stop.node), log.with_name("meeting"), 2)
+    ready = await_imports(log, 3)
+    assert stop.into().eval("PID") == ready[2]

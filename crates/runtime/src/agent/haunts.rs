@@ -21,7 +21,7 @@ const TOO_BUSY: u64 = 4 * FULL;
 /// Tasks that may stop renew the wish for a spare this often. Each stop does too.
 const RENEW_AFTER: Duration = Duration::from_secs(10);
 /// A stop is shown, and its locals are read, before a fork competes for the core.
-const AFTER_STOP: Duration = Duration::from_millis(30);
+pub const AFTER_STOP: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub struct Haunts {

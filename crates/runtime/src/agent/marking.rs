@@ -183,6 +183,7 @@ impl<H: Host> Runtime<H> {
         let Some(session) = self.attempts[&ticket].debug.lane() else { return self.catches_to_test(ticket) };
         self.introduce(session, worker);
         self.prepare_if_it_may_stop(session, ticket);
+        self.note_worker_taken(session, ticket);
         let cold = !self.is_warm_for(ticket);
         let mut stop = None;
         self.change_attempt(ticket, |state| {

@@ -109,6 +109,7 @@ pub enum Alarm {
     Untaken(Ticket),
     Sought(JobId),
     Prepare(Ticket),
+    Spares(BlobId),
 }
 
 impl<H: Host> Runtime<H> {
@@ -238,6 +239,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Stranded(object) => self.give_up_on_adoption(object),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
             Alarm::Untaken(ticket) => self.give_up_on_taker(ticket),
+            Alarm::Spares(code) => self.top_up_spares(code),
             Alarm::Prepare(ticket) => self.prepare_next_step(ticket),
             Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
         }

@@ -7,6 +7,8 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{BlobId, Call, PeerId, Ticket, WorkerId};
 
+use super::Alarm;
+use super::haunts::AFTER_STOP;
 use crate::{Host, Runtime};
 
 /// For this long after a `Prepare`, other tasks leave a worker empty for the session's step.
@@ -15,6 +17,14 @@ const EXPECTED_FOR: Duration = Duration::from_secs(30);
 const MOST_EXPECTED: usize = 2;
 /// The node's own thread reads a function's pickle for its modules.
 const MOST_READ_BYTES: usize = 64 << 10;
+
+/// A step that is likely to land here.
+pub struct ExpectedStep {
+    until: Duration,
+    spare: Spare,
+    /// The attempt that the last one came with. The next can have its worker afterwards.
+    came_with: Option<Ticket>,
+}
 
 impl<H: Host> Runtime<H> {
     pub(super) fn modules_of(&self, call: &Call) -> Vec<String> {
@@ -27,20 +37,48 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let Some(subscription) = self.agent.sessions.get_mut(&route.session) else { return };
-        (subscription.used_at, subscription.expected_until) = (Some(self.now), self.now + EXPECTED_FOR);
-        let (vacant, now) = (self.vacant_workers(spare.code), self.now);
-        if self.blobs.get(spare.code).is_none() {
+        let (code, now) = (spare.code, self.now);
+        subscription.used_at = Some(now);
+        subscription.expected = Some(ExpectedStep { until: now + EXPECTED_FOR, spare, came_with: None });
+        if self.blobs.get(code).is_none() {
             // The next stop asks again.
-            self.send(from, Message::NeedBlob(spare.code));
-        } else if vacant.len() < self.expected_steps() {
-            self.fork_spare(route.session, spare);
-        } else if let Some(warmest) = vacant.into_iter().max_by_key(|id| self.workers[id].idle_since) {
+            return self.send(from, Message::NeedBlob(code));
+        }
+        if let Some(warmest) =
+            self.vacant_workers(code).into_iter().max_by_key(|id| self.workers[id].idle_since)
+        {
             self.workers.entry(warmest).and_modify(|worker| worker.idle_since = now);
+        }
+        self.top_up_spares(code);
+    }
+
+    pub(super) fn expected_steps(&self, code: BlobId) -> impl Iterator<Item = (PeerId, &Spare)> {
+        let expected = self.agent.sessions.iter().filter_map(move |(session, subscription)| {
+            let ExpectedStep { until, spare, came_with } = subscription.expected.as_ref()?;
+            let is_here = came_with.is_some_and(|ticket| self.attempts.contains_key(&ticket));
+            (self.now < *until && spare.code == code && !is_here).then_some((*session, spare))
+        });
+        expected.take(MOST_EXPECTED)
+    }
+
+    /// If the worker was there for another step, it is replaced.
+    pub(super) fn note_worker_taken(&mut self, session: PeerId, ticket: Ticket) {
+        let attempt = &self.attempts[&ticket];
+        let expected = self.agent.sessions.get_mut(&session).and_then(|it| it.expected.as_mut());
+        if let Some(expected) = expected.filter(|_| attempt.debug.is_awaited()) {
+            expected.came_with = Some(ticket);
+        }
+        let code = attempt.spec.call.code;
+        if self.expected_steps(code).next().is_some() {
+            self.set_alarm(Alarm::Spares(code), AFTER_STOP);
         }
     }
 
-    pub(super) fn expected_steps(&self) -> usize {
-        self.agent.sessions.values().filter(|it| self.now < it.expected_until).take(MOST_EXPECTED).count()
+    pub(super) fn top_up_spares(&mut self, code: BlobId) {
+        let unserved = self.expected_steps(code).nth(self.vacant_workers(code).len());
+        if let Some((session, spare)) = unserved.filter(|_| self.blobs.get(code).is_some()) {
+            self.fork_spare(session, spare.clone());
+        }
     }
 
     /// An attempt's worker starts while the breakpoints are on their way.

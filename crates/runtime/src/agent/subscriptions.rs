@@ -26,8 +26,7 @@ pub struct Subscription {
     rest_unheard: bool,
     /// When one of its tasks was last offered to a worker, or was announced.
     pub used_at: Option<Duration>,
-    /// Until when one of its steps is likely to land here.
-    pub expected_until: Duration,
+    pub expected: Option<super::spares::ExpectedStep>,
     pub haunts: super::haunts::Haunts,
     /// Attempts that must not start before the config is here.
     pub waiting: Vec<Ticket>,

@@ -22,7 +22,8 @@ impl<H: Host> Runtime<H> {
         let vacant = theirs.filter(|(_, id)| self.workers[id].is_vacant_for(attempt.spec.call.code));
         // Other tasks start a process sooner, so that a step need not. It is one more vacancy afterwards.
         let all: usize = self.lanes[1..].iter().map(|lane| lane.workers.len()).sum();
-        let reserve = MOST_RESERVED.min(all / RESERVE_ONE_IN).max(self.expected_steps());
+        let reserve =
+            MOST_RESERVED.min(all / RESERVE_ONE_IN).max(self.expected_steps(attempt.spec.call.code).count());
         if !attempt.debug.is_awaited() && vacant.clone().count() <= reserve {
             return None;
         }
