@@ -70,11 +70,14 @@ def test_the_end_of_a_session_leaves_a_worker_that_it_handed_on(sessions):
 
 def test_the_last_empty_worker_of_a_busy_node_is_kept_for_a_step(sessions):
     first, second = sessions
-    _, parent = stop_in(second, at("launches", __file__), launches)
-    stops = [stop_in(first, at("process", __file__), process) for _ in range(5)]
+    # A spread task's spare would be on another node, so here there is only the reserve.
+    spread = {"scheduling_strategy": "SPREAD"}
+    spread_process = process.options(**spread)
+    _, parent = stop_in(second, at("launches", __file__), launches.options(**spread))
+    stops = [stop_in(first, at("process", __file__), spread_process) for _ in range(5)]
     ref, stop = stops.pop()
     stop.resume()
     kept = result(ref)
-    _, plain = stop_in(second, at("process", __file__), process)
+    _, plain = stop_in(second, at("process", __file__), spread_process)
     assert int(plain.eval("pid")) != kept
     assert int(parent.into().next().eval("pid")) == kept
