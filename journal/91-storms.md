@@ -23,7 +23,7 @@ The aim was a twin in every thousand seeds. It was missed by far: storms gave 5 
 ## The excuses hid more than the generator did
 
 A model-made review pointed out that one lost channel, of the session to any node, excused every twin for the rest of the seed. Storms reset channels all the time, so most of them
-checked nothing. With the excuse held to the peers of the paused task's own line (a8665c8), the code that had just passed 300,000 storms had 11 twins in 200,000. The new check on passed breakpoints
+checked nothing. With the excuse held to the peers of the paused task's own line (a8665c8), the code that had just passed 300,000 storms gave 11 reports of a twin in 200,000. Two of the four that were read were real. The new check on passed breakpoints
 found four more mistakes in its first 100,000. Both led to [the second look](90-offers.md#which-new-stops-count).
 
 The first form of that check blamed 502 of 100,000 storms. Most that were read were doomed work that nobody redid, as nobody wanted it. It now blames a run only if each task above it

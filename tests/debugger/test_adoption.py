@@ -319,3 +319,30 @@ def test_a_paused_task_outlives_its_clients_long_absence(s, cluster, gate, log, 
             client.kill()
     assert notes(log) == ["began", "ended"]
     assert "machine_lost" not in kinds(s)
+
+
+@hopstep.remote
+def has_two_children(gate, log):
+    first = noted.options(node="n3").remote(log, 1)
+    return sum(hopstep.get([first, gated_noted.options(node="n3").remote(gate, log, 2)]))
+
+
+@hopstep.remote
+def relaunches_late(relaunch, gate, log):
+    if hopstep.current().attempt > 1:
+        await_file(relaunch)
+    return hopstep.get(has_two_children.options(node="n2").remote(gate, log))
+
+
+def test_a_breakpoint_stops_work_that_is_yet_to_be_adopted(s, cluster, gate, log, tmp_path):
+    relaunch = tmp_path / "relaunch"
+    s.break_at(at("gated_noted"))
+    ref, _ = stop_in(s, at("noted"), relaunches_late.options(node="n1"), relaunch, gate, log)
+    cluster.kill("n1")
+    event(s, "retrying")
+    gate.touch()
+    assert s.wait(PATIENCE).function == "gated_noted"
+    relaunch.touch()
+    event(s, "adopted")
+    s.resume_all()
+    assert (result(ref), notes(log).count("began")) == (6, 2)
