@@ -131,7 +131,9 @@ impl<H: Host> Runtime<H> {
 
     /// They go together, or an heir could get one result and make another that it was computed from.
     pub(crate) fn release_heirlooms_of(&mut self, heir: PeerId) {
-        if self.unclaimed.get(&heir).is_some_and(|kept| kept.iter().any(|id| self.is_pending(*id))) {
+        // One that was lost and is now borrowed again may stay pending for ever.
+        let is_coming = |id| self.objects.get(id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
+        if self.unclaimed.get(&heir).is_some_and(|kept| kept.iter().any(is_coming)) {
             self.timers.set(Alarm::Unclaimed(heir), self.now + HEIR_PATIENCE);
         } else if let Some(kept) = self.unclaimed.remove(&heir) {
             self.release_all(kept);
