@@ -188,6 +188,39 @@ def test_returned_refs_outlive_the_node_that_made_them(make_cluster, tmp_path):
     assert hopstep.get(refs) == ["put", "finished", "pending"]
 
 
+def test_so_does_a_ref_inside_one_that_the_callers_node_had_borrowed(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, node="n0")
+
+    @hopstep.remote(node="n2")
+    def boxer():
+        eventually((tmp_path / "returned").exists)
+        return [hopstep.put("inner")]
+
+    @hopstep.remote(node="n1")
+    def borrower(refs):
+        hopstep.wait(refs, timeout=0.2)
+        (tmp_path / "asked").touch()
+        hopstep.get(refs)
+
+    @hopstep.remote(node="n2")
+    def maker():
+        box = boxer.remote()
+        borrower.remote([box])
+        eventually((tmp_path / "asked").exists)
+        return [box]
+
+    @hopstep.remote(node="n1")
+    def caller():
+        [box] = hopstep.get(maker.remote())
+        (tmp_path / "returned").touch()
+        return hopstep.get(box)
+
+    [inner] = hopstep.get(caller.remote())
+    cluster.kill("n2")
+    eventually(lambda: "n2" not in hopstep.nodes())
+    assert hopstep.get(inner) == "inner"
+
+
 def test_a_client_moves_on_when_its_node_is_lost(make_cluster, tmp_path):
     cluster = make_cluster(nodes=3, node="n1")
     kept = hopstep.put("kept")

@@ -8,7 +8,7 @@ use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Standing}
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
-use crate::objects::{Waiter, is_lost};
+use crate::objects::{Object, Waiter, is_lost};
 use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
 
@@ -98,6 +98,8 @@ impl<H: Host> Runtime<H> {
                     debug: (owned.debug.marker().cloned().map(Box::new), self.object_pace(id)),
                 };
                 if heir != self.me {
+                    // A borrower's copy would come first, with the refs inside it only lent.
+                    self.stop_waiting(id, Waiter::Borrower(heir));
                     self.wait_for(id, Waiter::Heir(heir));
                     self.objects.entry(id).and_modify(|object| object.has_heirs = true);
                 }
@@ -109,7 +111,13 @@ impl<H: Host> Runtime<H> {
 
     /// Takes over an estate on behalf of `maker`, the attempt that launched the task that it comes from.
     pub(crate) fn inherit(&mut self, from: PeerId, maker: Option<Ticket>, estate: Estate) {
-        estate.loans.into_iter().for_each(|loan| self.borrow(from, loan));
+        for loan in estate.loans {
+            self.borrow(from, loan);
+            // A ref can overtake the value that would have brought its title. No retry mends a client's refs.
+            if self.me.is_guest() {
+                self.fetch(loan.object, None);
+            }
+        }
         // Heirlooms refer to each other, so all must exist before any is filled in.
         let mut new = estate.heirlooms;
         new.retain(|heirloom| {
@@ -157,10 +165,28 @@ impl<H: Host> Runtime<H> {
         if let Some(spare) = spare {
             self.send(spare, Message::Repay(id));
         }
-        if let Some(task) = task.filter(|_| known && !kept) {
-            self.change_launcher(task, maker);
+        if known && !kept {
+            task.into_iter().for_each(|task| self.change_launcher(task, maker));
+            self.retitle_contents(id, maker);
         }
         !known
+    }
+
+    /// A ref that comes back as pending may have a value here by now, and the refs inside that go with it.
+    fn retitle_contents(&mut self, id: ObjectId, maker: Option<Ticket>) {
+        let mut unvisited = self.outcome(id).map(|outcome| outcome.refs().to_vec()).unwrap_or_default();
+        while let Some(id) = unvisited.pop() {
+            let is_left = |it: &Object| {
+                it.owner == self.me && it.maker != maker && it.maker.is_some_and(|old| !self.is_working(old))
+            };
+            let Some(object) = self.objects.get(&id).filter(|it| is_left(it)) else { continue };
+            let task = object.task;
+            unvisited.extend(object.outcome.iter().flat_map(Outcome::refs));
+            unvisited
+                .extend(task.and_then(|it| self.owned.get(&it)).iter().flat_map(|it| it.spec.call.refs()));
+            self.objects.entry(id).and_modify(|object| object.maker = maker);
+            task.into_iter().for_each(|task| self.change_launcher(task, maker));
+        }
     }
 
     fn fill_heirloom(&mut self, from: PeerId, maker: Option<Ticket>, id: ObjectId, state: HeirloomState) {
