@@ -16,7 +16,7 @@ use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
 pub struct Config {
     pub version: u64,
     pub breakpoints: Breakpoints,
-    /// A launch at one of these places adopts the first attempt there whose node is live.
+    /// A launch at one of these places adopts the first attempt there whose node is not evicted.
     pub offers: Vec<(Place, AttemptAt)>,
     pub survivors: Vec<Survivor>,
     /// The places of caught tasks that may run again. A passive marker at one of them is passive no more.

@@ -155,7 +155,9 @@ impl<H: Host> Runtime<H> {
         }
         let place = self.owned[&task].debug.marker().map(|marker| marker.place);
         let mut offers = self.offers(session).iter();
-        let old = offers.find(|(its, at)| Some(*its) == place && self.peers.live.contains_key(&at.peer));
+        // News that the offer's node has joined may not be here yet.
+        let old = offers
+            .find(|(its, at)| Some(*its) == place && !at.peer.is_guest() && !self.peers.is_gone(at.peer));
         let Some(&(_, at)) = old else { return Clearance::Go };
         self.change_task(task, |state| {
             state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket))

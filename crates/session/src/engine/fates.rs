@@ -17,6 +17,8 @@ pub(super) struct Fates {
     /// Where those ran, if the owner knew.
     nodes: BTreeMap<Name, PeerId>,
     reports: u64,
+    /// The most takeovers that an owner of each saved job has counted.
+    takeovers: BTreeMap<TaskId, u32>,
     adoptions: BTreeMap<AttemptAt, Adoption>,
 }
 
@@ -64,6 +66,13 @@ impl Fates {
             }
             _ => {}
         }
+    }
+
+    /// False for word from an owner whose successor has already spoken.
+    pub fn note_takeover(&mut self, task: TaskId, count: u32) -> bool {
+        let most = self.takeovers.entry(task).or_default();
+        *most = count.max(*most);
+        *most == count
     }
 
     pub fn note_adoption(&mut self, at: AttemptAt, name: Name) {

@@ -154,8 +154,11 @@ impl Engine {
 
     pub(super) fn on_retrying(&mut self, owner: PeerId, failure: &Failure) {
         let Failure { task, place, attempt, fate, on, ref why } = *failure;
+        if (fate, on) == (Fate::Ownerless, None) && !self.retries.fates.note_takeover(task, attempt) {
+            return;
+        }
         let fate = match fate {
-            Fate::CutOff if on.is_some_and(|on| self.has_in_hand(on, task)) => Fate::Ownerless,
+            Fate::CutOff if on.is_some_and(|on| self.can_be_taken_back(on, task)) => Fate::Ownerless,
             Fate::CutOff => Fate::Lost,
             fate => fate,
         };
@@ -192,14 +195,16 @@ impl Engine {
         if is_news || has_survivors { self.push_config(allow) } else { allow(self) }
     }
 
-    /// Whether the task is paused on a machine that still answers, so that its owner should try to take it back.
+    /// Whether the task is paused or above a stop, on a machine that still answers, so that its owner is to take it back.
     ///
     /// That is tried once. If the owner still cannot get through, the task has to run elsewhere.
-    fn has_in_hand(&self, on: PeerId, task: TaskId) -> bool {
+    fn can_be_taken_back(&self, on: PeerId, task: TaskId) -> bool {
         let fates = &self.retries.fates;
-        let mut in_hand = self.steps.values().filter_map(Step::origin).chain(self.stops.held());
         let is_it = |who: &Who| who.at.peer == on && fates.is_known_as(who, task) && fates.of(who).is_none();
-        !self.peers.is_lost(on) && in_hand.any(|stop| is_it(&stop.raw.who))
+        let leads_through_it = |(stop, standing): &(Arc<Stop>, Standing)| {
+            stop.chain().any(|who| is_it(who) && (who.at != stop.at() || *standing == Standing::InHand))
+        };
+        !self.peers.is_lost(on) && self.guarded_stops().iter().any(leads_through_it)
     }
 
     /// A stop on an attempt that was given up for lost must never move, even if its machine is still there.

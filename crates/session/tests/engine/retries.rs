@@ -332,3 +332,22 @@ fn a_step_does_not_land_in_a_job_whose_retries_ask_another_session() {
     assert!(matches!(bench.reply(call), Some(Err(Error::TaskFinished(why))) if why.contains("bo")));
     assert!(bench.sent().iter().any(|sent| matches!(sent, (N2, Command::Move { .. }))));
 }
+
+#[test]
+fn late_word_from_a_jobs_earlier_owner_does_not_replace_its_successors_attempt() {
+    let (mut bench, top) = (Bench::new(), who(1, N1));
+    for (owner, failed) in [(N3, 2), (N2, 1)] {
+        let (task, place, why) = (top.task, top.place, String::new());
+        bench.tell(owner, Notice::Retrying { task, place, failed, on: None, fate: Fate::Ownerless, why });
+    }
+    bench.stop_at(&[Who { attempt: 3, ..top }]);
+}
+
+#[test]
+fn a_task_that_its_owner_is_about_to_take_back_is_not_discarded_when_it_stops() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top.clone(), parent.clone(), child]);
+    let (task, place, on) = (parent.task, parent.place, Some(N2));
+    bench.tell(N1, Notice::Retrying { task, place, failed: 1, on, fate: Fate::CutOff, why: String::new() });
+    bench.stop_at(&[top, parent]);
+}

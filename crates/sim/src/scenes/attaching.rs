@@ -1,6 +1,6 @@
 //! The owner of a saved job that sessions attach to.
 
-use hopstep_protocol::debug::{AgentMessage, Command, Debug, Notice, Refusal};
+use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Config, Debug, Notice, Refusal};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
 use hopstep_protocol::{JobId, Member, PeerId, TaskId};
@@ -77,4 +77,27 @@ fn a_job_that_is_left_before_the_store_answers_keeps_no_marker() {
     scene.store_answers();
     assert!(!scene.has_marked());
     assert!(matches!(scene.0.host.asked.last(), Some(JobRequest::Mark(JOB, None))));
+}
+
+#[test]
+fn a_retry_goes_to_an_offer_on_a_node_that_its_owner_has_yet_to_hear_of() {
+    let mut scene = Scene::new();
+    scene.command(SESSION, Command::Attach { job: JOB, passive: false });
+    scene.store_answers();
+    scene.command(SESSION, Command::Confirm { job: JOB, is_wanted: true });
+    scene.0.on_member(&Member { peer: PeerId::node(2), up: false, ..the_node() });
+    let place = scene.0.host.sent.iter().find_map(|(_, message)| match message {
+        Message::Debug(debug) => match &**debug {
+            Debug::Notice(Notice::Retrying { place, .. }) => Some(*place),
+            _ => None,
+        },
+        _ => None,
+    });
+    let at = AttemptAt { peer: PeerId::node(3), ticket: hopstep_protocol::Ticket(7) };
+    let offers = vec![(place.expect("the owner has asked"), at)];
+    scene.command(SESSION, Command::Configure(Config { version: 1, offers, ..Config::default() }));
+    scene.command(SESSION, Command::Retry(JOB.0, 1));
+    assert!(
+        scene.0.host.sent.iter().any(|(to, message)| *to == at.peer && matches!(message, Message::Run(_)))
+    );
 }
