@@ -143,7 +143,7 @@ impl Guest {
             Frame::Reply(request) if self.requests.remove(&request).is_some() => {
                 shared.peers.emit(Event::Reply { request, body });
             }
-            Frame::Reply(_) | Frame::Ping | Frame::ListGuests | Frame::Request(_) => {}
+            Frame::Reply(_) | Frame::Ping | Frame::ListGuests | Frame::Request(_) | Frame::Shortcut(_) => {}
         }
     }
 
@@ -326,6 +326,10 @@ impl Guest {
     pub fn ask_guests(&mut self, shared: &mut Shared) {
         self.wants_guests = true;
         self.send(&Frame::ListGuests, &[], shared);
+    }
+
+    pub fn ask_shortcut(&self, node: PeerId, shared: &mut Shared) {
+        self.send(&Frame::Shortcut(node), &[], shared);
     }
 
     pub fn request(&mut self, body: Bytes, shared: &mut Shared) -> u64 {

@@ -268,6 +268,11 @@ impl Net {
         self.as_guest(Guest::ask_guests);
     }
 
+    /// For a guest: asks its gateway for a link of its own to this node, which saves a hop in a large cluster.
+    pub fn ask_shortcut(&mut self, node: PeerId) {
+        self.as_guest(|guest, shared| guest.ask_shortcut(node, shared));
+    }
+
     /// For a guest: asks its gateway's driver, and the next gateway's if it moves. `Reply` follows.
     pub fn request(&mut self, body: Bytes) -> u64 {
         self.as_guest(|guest, shared| guest.request(body, shared)).unwrap_or_default()

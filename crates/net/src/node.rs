@@ -152,6 +152,7 @@ impl Node {
                 self.pass_on(Packet { from, identity, detoured: false, ..packet }, body, shared);
             }
             Frame::Ping => {}
+            Frame::Shortcut(node) => self.mesh.open_shortcut(node, &mut shared.links, &shared.members),
             Frame::ListGuests => {
                 visit.wants_directory = true;
                 self.next_look_up = shared.links.now + LOOK_UP_EVERY;

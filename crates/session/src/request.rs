@@ -92,6 +92,8 @@ pub enum Output {
     Send(PeerId, Message),
     /// Start or stop probing a peer. `on_peer_quiet` follows if it stops answering.
     Watch(PeerId, bool),
+    /// An engineer is going to wait for answers from this node, so the way to it should be the shortest.
+    Shortcut(PeerId),
     /// Fetch the directory of clients and sessions. `on_guests` follows.
     ListGuests,
     /// Each request gets exactly one, unless it is withdrawn or `Update::Closed` comes first.

@@ -125,7 +125,9 @@ impl State {
                 Output::Update(update) => {
                     self.listeners.retain(|listener| listener.send(update.clone()).is_ok())
                 }
-                Output::Send(..) | Output::Watch(..) | Output::ListGuests => self.outbox.push(output),
+                Output::Send(..) | Output::Watch(..) | Output::Shortcut(_) | Output::ListGuests => {
+                    self.outbox.push(output)
+                }
             }
         }
     }

@@ -167,7 +167,7 @@ impl Engineer {
                     }
                     turn.outputs.push(output);
                 }
-                Output::Send(..) | Output::Watch(..) => turn.outputs.push(output),
+                Output::Send(..) | Output::Watch(..) | Output::Shortcut(_) => turn.outputs.push(output),
             }
         }
     }

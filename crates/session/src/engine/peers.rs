@@ -20,6 +20,8 @@ pub(super) struct Peers {
     evicted: BTreeSet<PeerId>,
     quiet: BTreeSet<PeerId>,
     watched: BTreeSet<PeerId>,
+    /// The needed peers to which the present gateway has been asked for a shortcut.
+    near: BTreeSet<PeerId>,
     /// When this process last woke from a freeze that may have outlasted the grace time.
     thawed: Option<Duration>,
 }
@@ -34,6 +36,7 @@ impl Peers {
             evicted: BTreeSet::new(),
             quiet: BTreeSet::new(),
             watched: BTreeSet::new(),
+            near: BTreeSet::new(),
             thawed: None,
         }
     }
@@ -69,6 +72,7 @@ impl Engine {
     /// The session now connects through this node.
     pub fn on_gateway(&mut self, gateway: PeerId) {
         self.peers.gateway = gateway;
+        self.peers.near.clear();
     }
 
     /// A node has joined, or its life is over.
@@ -159,8 +163,11 @@ impl Engine {
     }
 
     pub(super) fn refresh_watches(&mut self) {
-        let mut wanted = self.peers.quiet.clone();
-        wanted.extend(self.needed_peers());
+        let needed: BTreeSet<_> = self.needed_peers().collect();
+        let newly_needed = needed.difference(&self.peers.near).filter(|peer| !peer.is_guest());
+        self.outputs.extend(newly_needed.copied().map(Output::Shortcut));
+        let mut wanted = &self.peers.quiet | &needed;
+        self.peers.near = needed;
         wanted.extend(self.errands.iter().flat_map(|errand| &errand.waiting));
         wanted.retain(|peer| *peer != self.me && !self.peers.is_evicted(*peer));
         let changed = wanted.symmetric_difference(&self.peers.watched);

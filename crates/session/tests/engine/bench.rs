@@ -17,6 +17,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 
 pub struct Bench {
     pub engine: Engine,
+    pub shortcuts: Vec<PeerId>,
     now: Duration,
     calls: u64,
     sent: Vec<(PeerId, Command)>,
@@ -59,8 +60,14 @@ impl Bench {
     pub fn new() -> Self {
         let identity = Identity { user: "ada".into(), role: Role::Oncall };
         let engine = Engine::new(PeerId::guest(5), identity, N1);
-        let mut bench =
-            Self { engine, now: Duration::ZERO, calls: 0, sent: Vec::new(), replies: BTreeMap::new() };
+        let mut bench = Self {
+            engine,
+            shortcuts: Vec::new(),
+            now: Duration::ZERO,
+            calls: 0,
+            sent: Vec::new(),
+            replies: BTreeMap::new(),
+        };
         for peer in [N1, N2, N3] {
             bench.engine.on_member(&member(peer, true));
             bench.tell(peer, Notice::Subscribe);
@@ -81,6 +88,7 @@ impl Bench {
                 Output::Reply(call, reply) => {
                     assert!(self.replies.insert(call, reply).is_none(), "two replies")
                 }
+                Output::Shortcut(node) => self.shortcuts.push(node),
                 _ => {}
             }
         }

@@ -261,3 +261,15 @@ fn an_attach_that_has_raised_is_not_confirmed() {
     bench.tell(client, Notice::Reserved(JOB));
     assert!(matches!(bench.sent()[..], [(_, Command::Confirm { is_wanted: false, .. })]));
 }
+
+#[test]
+fn each_gateway_is_asked_once_for_a_shortcut_to_a_stop_and_for_none_to_other_subscribers() {
+    let mut bench = Bench::new();
+    bench.ask(Request::StopOnRaise(true));
+    bench.stop_at(&[who(1, N2)]);
+    bench.pass(SECOND);
+    assert_eq!(bench.shortcuts, [N2]);
+    bench.engine.on_gateway(N3);
+    bench.settle();
+    assert_eq!(bench.shortcuts, [N2, N2]);
+}
