@@ -81,6 +81,14 @@ pub struct Spare {
     pub modules: Vec<String>,
 }
 
+/// What a probe is to confirm, in the terms of the node that sent it out.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProbeId {
+    pub ticket: Ticket,
+    /// How often the attempt had stopped timers above it that were running.
+    pub rises: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AgentMessage {
     /// Executor to owner.
@@ -112,13 +120,13 @@ pub enum AgentMessage {
         object: ObjectId,
         round: Round,
     },
-    /// Executor to owner, behind a pause's `Hold`, and so on up. The last node answers `origin` with `Probed`.
+    /// Executor to owner, behind a `Hold`, and so on up while that is news. The last node answers `origin` with `Probed`.
     Probe {
         task: TaskId,
         origin: PeerId,
-        id: u64,
+        id: ProbeId,
     },
-    Probed(u64),
+    Probed(ProbeId),
     /// To those who have asked for the object.
     Pace {
         object: ObjectId,

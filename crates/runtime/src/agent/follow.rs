@@ -102,6 +102,10 @@ impl<H: Host> Runtime<H> {
         }
         self.agent.followed.insert((token.route.session, token.step), objects);
         producer.into_iter().for_each(|task| self.report_producer(task));
+        // The reader is most often the producer's parent, or another of its children.
+        if let Some(parent) = producer.and_then(|task| self.owned.get(&task)?.launcher) {
+            self.linger(parent);
+        }
     }
 
     pub(super) fn borrowers(&self, id: ObjectId) -> Vec<PeerId> {

@@ -25,7 +25,7 @@ fn pace_if(condition: bool, pace: Pace) -> Pace {
     if condition { pace } else { Pace::Normal }
 }
 
-fn stands_still(pace: Pace) -> bool {
+pub(super) fn stands_still(pace: Pace) -> bool {
     pace > Pace::Slow
 }
 
@@ -67,29 +67,15 @@ impl<H: Host> Runtime<H> {
             state.paused_at = Some(self.now);
         }
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
-        let is_news = std::mem::take(&mut state.unreported) || old != hold;
+        let is_owed = std::mem::take(&mut state.unreported);
         self.measure_lag(ticket);
-        if is_news {
-            self.report_hold(ticket);
-        }
-    }
-
-    pub(super) fn report_hold(&mut self, ticket: Ticket) {
-        let Some(state) = self.attempt_state(ticket).filter(|_| ticket != Ticket::CLIENT) else { return };
-        let (attempt, hold, lag) = (
-            &self.attempts[&ticket],
-            state.hold,
-            LagReport { lost: state.lag.at(self.now), taken_at: self.now },
-        );
-        let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
-        for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {
-            self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold, lag });
-        }
+        self.report_if_news(ticket, is_owed);
     }
 
     pub(crate) fn debugger_started(&mut self, ticket: Ticket) {
         if self.attempt_state(ticket).is_some() {
             self.note_warm(ticket);
+            self.linger_if_landing(ticket);
             self.change_attempt(ticket, |state| {
                 // Its timeout has just been set, at the normal pace.
                 state.timer = Default::default();

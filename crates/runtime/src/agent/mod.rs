@@ -26,6 +26,7 @@ mod permits;
 mod places;
 mod race;
 mod recall;
+mod reports;
 mod retries;
 mod showing;
 mod spares;
@@ -60,7 +61,7 @@ pub struct Agent {
     ended: VecDeque<PeerId>,
     /// Whatever may have changed its pace.
     unsettled: VecDeque<holds::Timed>,
-    /// Pauses whose holds are still on their way up, by their probes' ids.
+    /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
     probes: Vec<showing::Probe>,
     /// The objects that each `follow` has armed here.
@@ -101,6 +102,7 @@ pub enum Alarm {
     Order(u64),
     Awake(Ticket),
     Show(u64),
+    Linger(Ticket),
     Cancel(Ticket),
     Orphan(Ticket),
     Kept(Ticket),
@@ -168,7 +170,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::FindReader(search) => self.search_for_reader(search),
             AgentMessage::UrgeHolders { object, round } => self.urge_holders(object, round),
             AgentMessage::Probe { task, origin, id } => self.take_probe(task, origin, id),
-            AgentMessage::Probed(id) => self.show(id),
+            AgentMessage::Probed(id) => self.take_probed(id),
             AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::AskLag { object, task } => self.answer_for_lag(from, object, task),
@@ -231,6 +233,7 @@ impl<H: Host> Runtime<H> {
             Alarm::LastWord(task) => self.open_gates(task, |state| state.asking = false),
             Alarm::Clock(session) => self.tell_time_if_paused(session),
             Alarm::Show(id) => self.show(id),
+            Alarm::Linger(ticket) => self.end_lingering(ticket),
             Alarm::Order(request) => _ = self.try_finish(request),
             Alarm::Awake(ticket) => self.note_awake(ticket),
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),

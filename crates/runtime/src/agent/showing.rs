@@ -2,46 +2,81 @@
 //!
 //! Otherwise a machine that failed just after the engineer saw the stop could take the hold with it, and the
 //! timers above it would run. A probe follows the hold up the tree, and the last node on the way answers.
+//! That is the first whose own hold is known to have passed, which for most steps is the stop's own.
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Notice, Paused, Stopped};
+use hopstep_protocol::debug::{AgentMessage, Notice, Paused, ProbeId, Stopped};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use crate::{Host, Runtime};
 
 /// An ancestor that is silent for this long does not keep a stop from being shown.
-const PROBE_PATIENCE: Duration = Duration::from_millis(250);
+pub(super) const PROBE_PATIENCE: Duration = Duration::from_millis(250);
 
-/// A probe that is to go to this attempt's owner, once the turn's holds have been sent.
-pub struct Probe {
-    through: Option<Ticket>,
-    origin: PeerId,
-    id: u64,
+/// A probe that waits for the turn's holds to be sent.
+pub enum Probe {
+    Own(Ticket),
+    Passing { through: Option<Ticket>, origin: PeerId, id: ProbeId },
 }
 
 impl<H: Host> Runtime<H> {
     pub(super) fn show_when_held(&mut self, paused: Paused) {
         let id = self.next_serial();
-        self.agent.probes.push(Probe { through: Some(paused.stop.ticket), origin: self.me, id });
+        self.probe_above(paused.stop.ticket);
         self.agent.unshown.insert(id, paused);
         self.set_alarm(Alarm::Show(id), PROBE_PATIENCE);
     }
 
-    pub(super) fn take_probe(&mut self, task: TaskId, origin: PeerId, id: u64) {
+    pub(super) fn probe_above(&mut self, ticket: Ticket) {
+        self.agent.probes.push(Probe::Own(ticket));
+    }
+
+    pub(super) fn take_probe(&mut self, task: TaskId, origin: PeerId, id: ProbeId) {
         let through = self.owned.get(&task).and_then(|owned| owned.launcher);
-        self.agent.probes.push(Probe { through, origin, id });
+        self.agent.probes.push(Probe::Passing { through, origin, id });
     }
 
     pub(super) fn pass_probes_on(&mut self) {
-        for Probe { through, origin, id } in std::mem::take(&mut self.agent.probes) {
-            let attempt = through.and_then(|ticket| self.attempts.get(&ticket));
-            let onward = attempt.filter(|it| !it.owner.is_guest() && !self.peers.is_gone(it.owner));
-            match onward.map(|attempt| (attempt.owner, attempt.known_as.0)) {
-                Some((owner, task)) => self.tell_agent(owner, AgentMessage::Probe { task, origin, id }),
-                None => self.tell_agent(origin, AgentMessage::Probed(id)),
+        for probe in std::mem::take(&mut self.agent.probes) {
+            match probe {
+                Probe::Own(ticket) => self.send_probe(ticket),
+                Probe::Passing { through, origin, id } => self.pass_probe(through, origin, id),
             }
+        }
+    }
+
+    fn send_probe(&mut self, ticket: Ticket) {
+        let Some(state) = self.attempts.get_mut(&ticket).and_then(|it| it.debug.0.as_mut()) else { return };
+        let (id, was_probed) = (
+            ProbeId { ticket, rises: state.report.rises },
+            std::mem::replace(&mut state.report.is_probed, true),
+        );
+        if !was_probed || self.next_to_probe(ticket).is_none() {
+            self.pass_probe(Some(ticket), self.me, id);
+        }
+    }
+
+    fn pass_probe(&mut self, through: Option<Ticket>, origin: PeerId, id: ProbeId) {
+        match through.and_then(|ticket| self.next_to_probe(ticket)) {
+            Some((owner, task)) => self.tell_agent(owner, AgentMessage::Probe { task, origin, id }),
+            None => self.tell_agent(origin, AgentMessage::Probed(id)),
+        }
+    }
+
+    /// The attempt's owner and its name for the task, unless there is nothing to find out above it.
+    fn next_to_probe(&self, ticket: Ticket) -> Option<(PeerId, TaskId)> {
+        let attempt = self.attempts.get(&ticket)?;
+        let is_confirmed = self.attempt_state(ticket).is_some_and(|it| it.report.is_confirmed(self.now));
+        let is_last = is_confirmed || attempt.owner.is_guest() || self.peers.is_gone(attempt.owner);
+        (!is_last).then_some((attempt.owner, attempt.known_as.0))
+    }
+
+    pub(super) fn take_probed(&mut self, ProbeId { ticket, rises }: ProbeId) {
+        let state = self.attempts.get_mut(&ticket).and_then(|attempt| attempt.debug.0.as_mut());
+        if state.is_some_and(|state| state.report.confirm(rises)) {
+            self.show_stops_of(ticket);
         }
     }
 
@@ -53,7 +88,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// A later word on a stop must not overtake an earlier one, though its probe may.
+    /// A later word on a stop must not overtake an earlier one.
     pub(super) fn show(&mut self, id: u64) {
         let Some(stop) = self.agent.unshown.get(&id).map(|paused| paused.stop) else { return };
         let due = self.agent.unshown.range(..=id).filter(|(_, paused)| paused.stop == stop);

@@ -12,6 +12,7 @@ use super::audit::{Audit, Ledger};
 use super::holds::Timed;
 use super::pace::{Lag, PacedTimer, Tally};
 use super::places::Places;
+use super::reports::Report;
 use super::strays::Told;
 use crate::room::HeldShare;
 use crate::{Host, Runtime};
@@ -178,6 +179,7 @@ pub struct AttemptRecord {
     /// The pace of the children that have it blocked in a launch.
     pub launching: Pace,
     pub hold: Hold,
+    pub report: Report,
     /// The owner may believe another `Hold`.
     pub unreported: bool,
     pub timer: PacedTimer,

@@ -27,6 +27,7 @@ impl<H: Host> Runtime<H> {
             state.landings.retain(|step| Some(*step) != paused.step);
             (state.entry, state.setting_up) = (None, false);
         });
+        self.end_lingering(ticket);
         // A thread that was paused in a sleep still has the worker's slot.
         self.make_way_for_pause(worker, ticket);
         // Its session may have ended since, and another may have marked it as passive.
@@ -83,6 +84,7 @@ impl<H: Host> Runtime<H> {
             return self.carry_out_abort(stop.ticket);
         }
         if motion != Motion::Continue {
+            self.linger(stop.ticket);
             self.change_attempt(stop.ticket, |state| {
                 (state.step, state.follows_itself, state.awaits_landing) = (Some(step), false, false);
                 state.landings.push(step);
@@ -162,6 +164,7 @@ impl<H: Host> Runtime<H> {
             return verdict;
         }
         self.show_stops_of(ticket);
+        self.end_floors(ticket);
         self.report_last_lag(ticket);
         self.report_untaken(ticket, "it was cancelled, or lost its worker or its parent");
         self.free_launches(ticket, None);

@@ -15,14 +15,14 @@ use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
 use crate::host::SimHost;
 use crate::value::Value;
 
-struct Scene {
-    node: Runtime<SimHost>,
-    owner: PeerId,
+pub struct Scene {
+    pub node: Runtime<SimHost>,
+    pub owner: PeerId,
     tasks: Mint,
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
         let mut node = Runtime::new(settings, SimHost::new(NODE, NODE));
         let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
@@ -32,16 +32,19 @@ impl Scene {
     }
 
     fn send_a_marked_task(&mut self, adopt: Option<Ticket>) {
+        self.send_with(Marker { adopt, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) });
+    }
+
+    pub fn send_with(&mut self, marker: Marker) {
         let task = self.tasks.task(1);
         let spec = Spec { call: call(task), job: JobId(task), depth: 0 }.into();
-        let marker =
-            Some(Box::new(Marker { adopt, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) }));
+        let marker = Some(Box::new(marker));
         let run = Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: Vec::new(), marker };
         self.node.on_message(self.owner, Message::Run(run));
     }
 
     /// Starts a marked task, which pauses at once.
-    fn pause_a_task(&mut self) -> (WorkerId, StopId) {
+    pub fn pause_a_task(&mut self) -> (WorkerId, StopId) {
         self.send_a_marked_task(None);
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
         let (worker, ticket) = self.offered();
@@ -54,7 +57,7 @@ impl Scene {
         (worker, stop)
     }
 
-    fn offered(&self) -> (WorkerId, Ticket) {
+    pub fn offered(&self) -> (WorkerId, Ticket) {
         let offered = self.node.host.told.iter().find_map(|(worker, message)| match message {
             ToWorker::Run(offer) => Some((*worker, offer.ticket)),
             _ => None,
@@ -62,39 +65,39 @@ impl Scene {
         offered.expect("a task is offered")
     }
 
-    fn worker_says(&mut self, worker: WorkerId, message: FromWorker) {
+    pub fn worker_says(&mut self, worker: WorkerId, message: FromWorker) {
         self.node.on_worker(worker, message);
         self.node.settle();
     }
 
-    fn returns(&mut self, worker: WorkerId, ticket: Ticket) {
+    pub fn returns(&mut self, worker: WorkerId, ticket: Ticket) {
         let ending = Ending::Returned([Value::plain(0).pickle(Vec::new(), false)].into_iter().collect());
         self.worker_says(worker, FromWorker::Finished { ticket, ending });
     }
 
-    fn pass(&mut self, until: Duration) {
+    pub fn pass(&mut self, until: Duration) {
         self.node.set_time(until);
         self.node.host.now = until;
         self.node.settle();
     }
 
-    fn command(&mut self, command: Command) {
+    pub fn command(&mut self, command: Command) {
         self.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
         self.node.settle();
     }
 
-    fn tracer_says(&mut self, worker: WorkerId, message: FromTracer) {
+    pub fn tracer_says(&mut self, worker: WorkerId, message: FromTracer) {
         self.worker_says(worker, FromWorker::Debug(Box::new(message)));
     }
 
-    fn debug_messages(&self) -> impl Iterator<Item = &Debug> {
+    pub fn debug_messages(&self) -> impl Iterator<Item = &Debug> {
         let sent = self.node.host.sent.iter();
         sent.filter_map(
             |(_, message)| if let Message::Debug(debug) = message { Some(&**debug) } else { None },
         )
     }
 
-    fn notices(&self) -> impl Iterator<Item = &Notice> {
+    pub fn notices(&self) -> impl Iterator<Item = &Notice> {
         self.debug_messages()
             .filter_map(|it| if let Debug::Notice(notice) = it { Some(notice) } else { None })
     }

@@ -2,6 +2,7 @@
 
 mod attaching;
 mod executor;
+mod landings;
 mod last_word;
 mod loans;
 mod lost_holds;
