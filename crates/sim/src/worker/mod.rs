@@ -106,8 +106,10 @@ impl Worker {
 
     /// Until its node has read of the pause, a thread is a running one to everybody.
     fn has_paused_unheard(&self, ticket: Ticket) -> bool {
+        let stop = self.threads.iter().find(|it| it.ticket == ticket).and_then(|it| it.trace.first_word());
         // A step that comes to a paused thread says it again, and a session may hold such a stop.
-        let is_news = |it: &FromTracer| matches!(it, FromTracer::Paused(it) if it.stop.ticket == ticket && it.step.is_none());
+        let is_news =
+            |it: &FromTracer| matches!(it, FromTracer::Paused(it) if Some((it.stop, it.step)) == stop);
         self.process.output.iter().any(|said| matches!(said, FromWorker::Debug(it) if is_news(it)))
     }
 

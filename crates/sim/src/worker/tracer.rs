@@ -44,6 +44,11 @@ impl Trace {
         self.stop.is_some()
     }
 
+    /// What names the message that first told of its pause.
+    pub fn first_word(&self) -> Option<(StopId, Option<StepId>)> {
+        self.stop.as_ref().map(|paused| (paused.stop, paused.step))
+    }
+
     pub fn step(&self) -> Option<StepId> {
         match self.mode {
             Mode::Run => None,
