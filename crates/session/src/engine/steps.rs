@@ -140,6 +140,8 @@ impl Engine {
             Ok(owner) => engine.ask_about(owner, task.result(0), None, move |engine, row| {
                 match row.ok().flatten().and_then(|row| row.pending) {
                     Some(row) if row.session != Some(engine.me) => {
+                        // An attach outwaits a silent machine, which would take all of the step's time.
+                        engine.depend_on(id, row.at);
                         engine.attach(row.job, move |engine, attached| match attached {
                             Ok(()) => engine.send_pause(id, owner),
                             Err(error) => engine.fail_step(id, error),

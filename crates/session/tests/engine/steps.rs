@@ -234,3 +234,34 @@ fn a_step_towards_a_lost_machine_fails_as_soon_as_its_own_tracer_has_given_it_up
     assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
     assert_eq!(bench.engine.stops().len(), 1);
 }
+
+#[test]
+fn a_pause_fails_with_its_tasks_machine_while_the_attach_still_waits() {
+    let mut bench = Bench::new();
+    let client = JOB.client().unwrap();
+    bench.tell(client, Notice::Subscribe);
+    let call = bench.ask(Request::Pause { task: JOB.0, timeout: None });
+    let Some((_, Command::Describe { id, .. })) = bench.sent().pop() else {
+        panic!("the owner is not asked")
+    };
+    let (adopted_as, parent, function, args, age, waits_for, session) = Default::default();
+    let (task, job, attempt, at, state) = (JOB.0, JOB, 1, Some(N2), TaskState::Sent);
+    let row = TaskRow {
+        task,
+        job,
+        adopted_as,
+        parent,
+        function,
+        args,
+        attempt,
+        at,
+        state,
+        age,
+        waits_for,
+        session,
+    };
+    let row = ObjectRow { pending: Some(row), made_on: None, value: None, failed: false };
+    bench.tell(client, Notice::Object(id, Some(row)));
+    bench.quiet(N2, true);
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
