@@ -237,8 +237,11 @@ impl<H: Host> Runtime<H> {
             return false;
         }
         for id in results {
-            self.objects.entry(id).and_modify(|object| object.asked = None);
-            self.repay_lender(id);
+            // A result that is only borrowed still comes from its owner.
+            if let Some(object) = self.objects.get_mut(&id).filter(|object| object.task == Some(task)) {
+                object.asked = None;
+                self.repay_lender(id);
+            }
         }
         let why = format!("task {task}, or a ref that it needed, was lost on {}", self.peers.name_of(maker));
         self.retry_or_fail(task, Mishap::Bystander, Outcome::Failed(Failure::Crashed, why));

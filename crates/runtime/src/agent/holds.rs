@@ -134,7 +134,12 @@ impl<H: Host> Runtime<H> {
         self.shift_child(launcher, old.below, hold.below);
         self.hold_ancestors(task);
         if old.result != hold.result {
-            results.for_each(|id| self.set_object_pace(id, hold.result));
+            for id in results {
+                // One that was freed and then borrowed again goes at its lender's pace.
+                if self.objects.get(&id).is_some_and(|object| object.task == Some(task)) {
+                    self.set_object_pace(id, hold.result);
+                }
+            }
         }
     }
 

@@ -104,3 +104,27 @@ fn only_the_peer_that_is_to_send_a_value_can_end_its_hold() {
     }
     assert!(!times_out(client));
 }
+
+#[test]
+fn a_task_does_not_speak_for_a_result_that_was_freed_and_borrowed_again() {
+    let (mut client, mut mint) = (a_client(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let (by, task, carrier) = (Ticket::CLIENT, mint.task(1), mint.task(1));
+    let (object, marking) = (task.result(0), Some(SessionRoute { session: SESSION, via: NODE }));
+    for task in [task, carrier] {
+        let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
+        client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
+    }
+    client.on_worker(WorkerId::CLIENT, FromWorker::Release(object));
+    client.settle();
+    let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
+    let loans = vec![Loan { object, owner: NODE, standing: Standing::Title }];
+    let estate = Estate { loans, ..Estate::default() };
+    client.on_message(NODE, Message::Done { task: carrier, attempt: 1, verdict, estate });
+    get(&mut client, object);
+    hear(&mut client, NODE, Debug::Agent(AgentMessage::Pace { object, pace: Pace::Paused, lag: None }));
+    for pace in [Pace::Paused, Pace::Normal] {
+        let (hold, lag) = (Hold { below: pace, result: pace }, Default::default());
+        hear(&mut client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt: 1, hold, lag }));
+    }
+    assert!(!times_out(client));
+}

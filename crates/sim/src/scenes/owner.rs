@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Debug, Pace, Reading, Readings, SessionRoute, StepId, Token};
-use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Resolved, Verdict};
+use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Standing, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Failure, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -26,6 +26,11 @@ impl Scene {
     }
 
     fn with_results(returns: u32) -> Self {
+        Self::with_loans(returns, 0)
+    }
+
+    /// The child's last `lent` results are only lent.
+    fn with_loans(returns: u32, lent: usize) -> Self {
         let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
         let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
         client.on_member(&the_node());
@@ -40,8 +45,11 @@ impl Scene {
         let spec = Spec { call, job: JobId(task), depth: 1 }.into();
         let state =
             HeirloomState::Pending { spec, line: vec![MAKER, NODE], attempt: 1, debug: Default::default() };
-        let heirlooms = refs.iter().map(|&object| Heirloom { object, state: state.clone() }).collect();
-        let estate = Estate { heirlooms, ..Estate::default() };
+        let (inherited, lent) = refs.split_at(refs.len() - lent);
+        let heirlooms = inherited.iter().map(|&object| Heirloom { object, state: state.clone() }).collect();
+        let loans =
+            lent.iter().map(|&object| Loan { object, owner: NODE, standing: Standing::Title }).collect();
+        let estate = Estate { heirlooms, loans, ..Estate::default() };
         let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(refs, false))].into());
         client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
         client.settle();
@@ -242,4 +250,31 @@ fn a_task_for_two_cpus_goes_to_a_neighbour_while_one_is_idle() {
     let mut runs = client.host.sent.iter().filter(|(_, message)| matches!(message, Message::Run(_)));
     let (first, _) = runs.next().expect("the large task is placed");
     assert!(runs.any(|(node, _)| node == first));
+}
+
+#[test]
+fn an_heir_that_runs_a_call_again_still_hears_of_a_result_that_it_only_borrows() {
+    let mut scene = Scene::with_loans(2, 1);
+    let results = [scene.heirloom, scene.heirloom.0.result(1)];
+    scene.heirloom = results[1];
+    scene.get(false);
+    for object in results {
+        let value =
+            Resolved { outcome: Outcome::Failed(Failure::Lost, "ref 1 is lost".into()), arbiter: None };
+        scene.client.on_message(NODE, Message::Value { object, value, estate: Estate::default() });
+    }
+    assert!(matches!(scene.reply_by(Duration::ZERO), Some(Reply::Got(_))));
+}
+
+#[test]
+fn a_client_takes_a_copy_of_a_ref_that_it_is_only_lent() {
+    let mut scene = Scene::new();
+    scene.get(false);
+    let object = Mint::new(MAKER, WorkerId(1)).object();
+    let value =
+        Resolved { outcome: Outcome::Value(Value::plain(0).pickle(vec![object], false)), arbiter: None };
+    let loans = vec![Loan { object, owner: MAKER, standing: Standing::Title }];
+    let estate = Estate { loans, ..Estate::default() };
+    scene.client.on_message(NODE, Message::Value { object: scene.heirloom, value, estate });
+    assert!(scene.client.host.sent.iter().any(|sent| matches!(sent, (MAKER, Message::Fetch(_)))));
 }
