@@ -72,12 +72,13 @@ impl<H: Host> Runtime<H> {
             (Some(place), _) => {
                 self.change_task(task, |state| state.marker.iter_mut().for_each(|it| it.place = place))
             }
-            (None, Some(wanted)) => {
+            // The session gives each launch one place, and would refuse for ever.
+            (None, Some(wanted)) if config.likenesses.iter().all(|it| it.given_to != Some(own)) => {
                 self.notify(session, Notice::Resembles { task, own, wanted });
                 self.change_task(task, |state| state.asking = true);
                 return true;
             }
-            (None, None) => {}
+            (None, _) => {}
         }
         false
     }

@@ -8,6 +8,7 @@ mod loans;
 mod lost_holds;
 mod owner;
 mod races;
+mod returned;
 
 use std::time::Duration;
 

@@ -1,0 +1,182 @@
+//! A node whose task has ended, and left a child running elsewhere.
+
+use hopstep_protocol::debug::{
+    AgentMessage, AttemptAt, Command, Config, Debug, Hop, Likeness, Marker, Notice, Place, SessionRoute, Who,
+};
+use hopstep_protocol::peer::{
+    Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
+};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker};
+use hopstep_protocol::{
+    Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
+};
+use hopstep_runtime::{Runtime, Settings};
+
+use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
+use crate::host::SimHost;
+use crate::value::Value;
+
+/// It owns the node's tasks, and runs their children.
+const OTHER: PeerId = PeerId::node(2);
+
+type Running = (WorkerId, Ticket);
+
+struct Scene {
+    node: Runtime<SimHost>,
+    mint: Mint,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
+        let mut node = Runtime::new(settings, SimHost::new(NODE, NODE));
+        node.on_member(&the_node());
+        node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+        let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
+        node.on_message(CLIENT, Message::Blob(code));
+        Self { node, mint: Mint::new(CLIENT, WorkerId::CLIENT) }
+    }
+
+    fn hear(&mut self, message: Message) {
+        self.node.on_message(OTHER, message);
+        self.node.settle();
+    }
+
+    fn configure(&mut self, config: Config) {
+        self.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Configure(config)))));
+        self.node.settle();
+    }
+
+    fn send(&mut self, loans: Vec<Loan>, marker: Option<Marker>) {
+        let (task, marker) = (self.mint.task(1), marker.map(Box::new));
+        let spec = Spec { call: call(task), job: JobId(task), depth: 2 }.into();
+        self.hear(Message::Run(Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans, marker }));
+    }
+
+    fn start(&mut self) -> Running {
+        let offered = self.node.host.told.drain(..).find_map(|(worker, message)| match message {
+            ToWorker::Run(offer) => Some((worker, offer.ticket)),
+            _ => None,
+        });
+        self.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
+        offered.expect("a task is offered")
+    }
+
+    fn launch(&mut self, (worker, by): Running, deps: Vec<ObjectId>) -> TaskId {
+        let task = self.mint.task(1);
+        let mut call = Call { deps, ..call(task) };
+        call.options.node = Some("other".into());
+        self.node.on_worker(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+        self.node.settle();
+        task
+    }
+
+    fn returns(&mut self, (worker, ticket): Running, refs: Vec<ObjectId>) {
+        let ending = Ending::Returned([Value::plain(0).pickle(refs, false)].into_iter().collect());
+        self.node.on_worker(worker, FromWorker::Finished { ticket, ending });
+        self.node.settle();
+    }
+
+    fn child_returns(&mut self, task: TaskId, object: ObjectId, state: HeirloomState) {
+        let verdict = Verdict::Returned([boxed(vec![object])].into());
+        let estate = Estate { heirlooms: vec![Heirloom { object, state }], ..Estate::default() };
+        self.hear(Message::Done { task, attempt: 1, verdict, estate });
+    }
+
+    fn last_estate(&self) -> &Estate {
+        let mut sent = self.node.host.sent.iter().rev();
+        let last =
+            sent.find_map(|it| if let Message::Done { estate, .. } = &it.1 { Some(estate) } else { None });
+        last.expect("a task has ended")
+    }
+
+    fn notices(&mut self) -> Vec<Notice> {
+        let notice = |(_, message)| match message {
+            Message::Debug(debug) => {
+                if let Debug::Notice(notice) = *debug {
+                    Some(notice)
+                } else {
+                    None
+                }
+            }
+            _ => None,
+        };
+        self.node.host.sent.drain(..).filter_map(notice).collect()
+    }
+}
+
+fn boxed(refs: Vec<ObjectId>) -> Outcome {
+    Outcome::Value(Value::plain(0).pickle(refs, false))
+}
+
+#[test]
+fn a_ref_that_comes_back_takes_the_refs_in_its_value_along() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let maker = scene.start();
+    let child = scene.launch(maker, Vec::new());
+    scene.returns(maker, vec![child.result(0)]);
+    let pending = scene.last_estate().heirlooms[0].state.clone();
+    let (inner, value) = (scene.mint.object(), Resolved { outcome: boxed(Vec::new()), arbiter: None });
+    scene.child_returns(child, inner, HeirloomState::Ready(value));
+
+    scene.send(Vec::new(), None);
+    let heir = scene.start();
+    let carrier = scene.launch(heir, Vec::new());
+    scene.child_returns(carrier, child.result(0), pending);
+    scene.returns(heir, vec![inner]);
+    assert!(matches!(&scene.last_estate().heirlooms[..], [it] if it.object == inner));
+}
+
+#[test]
+fn a_lost_heirs_ref_is_let_go_though_it_has_been_borrowed_again() {
+    let mut scene = Scene::new();
+    let loan = |object| vec![Loan { object, owner: OTHER, standing: Standing::Title }];
+    let argument = scene.mint.object();
+    scene.send(loan(argument), None);
+    let maker = scene.start();
+    let result = scene.launch(maker, vec![argument]).result(0);
+    scene.returns(maker, vec![result]);
+    scene.node.on_peer_lost(OTHER);
+    scene.node.settle();
+
+    scene.send(loan(result), None);
+    let borrower = scene.start();
+    scene.returns(borrower, Vec::new());
+    scene.node.on_worker_exit(borrower.0, "killed");
+    scene.node.set_time(61 * SECOND);
+    scene.node.settle();
+    assert_eq!(scene.node.stats().objects, 0);
+}
+
+#[test]
+fn a_launch_that_has_been_given_a_place_asks_for_no_second() {
+    let mut scene = Scene::new();
+    let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
+    let (at, task) = (AttemptAt { peer: OTHER, ticket: Ticket(9) }, scene.mint.task(1));
+    let who = Who { at, task, attempt: 1, place: marker.place, node: String::new(), function: String::new() };
+    let marker = Marker { lineage: vec![Hop { who, frames: Vec::new() }.into()], ..marker };
+    scene.send(Vec::new(), Some(marker.clone()));
+    scene.configure(Config { version: 1, ..Config::default() });
+    let parent = scene.start();
+    let stray = scene.launch(parent, Vec::new());
+    scene.returns(parent, Vec::new());
+    let mark = AgentMessage::Mark { job: JobId(stray), task: stray, marker: marker.clone() };
+    scene.hear(Message::Debug(Box::new(Debug::Agent(mark))));
+    let unplaced = |notice| if let Notice::Unplaced(likeness) = notice { Some(likeness) } else { None };
+    let free = scene.notices().into_iter().find_map(unplaced).expect("the stray has a likeness");
+    let free = Likeness { place: Place([1; 16]), ..free };
+
+    scene.configure(Config { version: 2, likenesses: vec![free.clone()], ..Config::default() });
+    scene.send(Vec::new(), Some(marker));
+    let retry = scene.start();
+    let task = scene.launch(retry, Vec::new());
+    let asker = |notice| if let Notice::Resembles { own, .. } = notice { Some(own) } else { None };
+    let own = scene.notices().into_iter().find_map(asker).expect("the launch asks for a place");
+    let unlike =
+        Likeness { place: Place([2; 16]), call: Place([3; 16]), given_to: Some(own), ..free.clone() };
+    scene.configure(Config { version: 3, likenesses: vec![free, unlike], ..Config::default() });
+    scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Retry(task, 0)))));
+    scene.node.settle();
+    assert!(scene.node.host.sent.iter().any(|sent| matches!(sent, (OTHER, Message::Run(_)))));
+}
