@@ -196,6 +196,8 @@ pub enum Notice {
     CancelWaits(Who),
     /// The sender has no lease, and moves no thread until it gets one or `Sure`.
     Unsure(u64),
+    /// The nodes that were evicted lately. It goes before a `Retrying`, which may outrun the session's own news.
+    Evicted(Vec<PeerId>),
     /// An `Urge` has come to an ordered wait, which gives way on `GoFirst`. The time is by the sender's clock.
     Stuck {
         step: StepId,

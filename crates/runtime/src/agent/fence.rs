@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
-use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
+use hopstep_protocol::limits::{ASSURANCE, GRACE, VOUCHES_AFTER_END};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
@@ -96,6 +96,21 @@ impl<H: Host> Runtime<H> {
         if let Some((_, asked_at)) = fence.asked.take_if(|(asked, _)| *asked == nonce) {
             fence.sure_until = asked_at + ASSURANCE;
             self.open_fence(session);
+        }
+    }
+
+    pub(super) fn note_eviction(&mut self, peer: PeerId) {
+        let evictions = &mut self.agent.evictions;
+        while evictions.pop_front_if(|(at, _)| *at + GRACE < self.now).is_some() {}
+        evictions.extend(self.peers.is_gone(peer).then_some((self.now, peer)));
+    }
+
+    /// The session must not vouch for them once it has allowed a retry. An heir does not know where the attempt ran.
+    pub(super) fn tell_evictions(&mut self, session: PeerId) {
+        let latest = self.agent.evictions.iter().filter(|(at, _)| self.now <= *at + GRACE);
+        let latest: Vec<_> = latest.map(|(_, peer)| *peer).collect();
+        if !latest.is_empty() {
+            self.notify(session, Notice::Evicted(latest));
         }
     }
 

@@ -59,6 +59,8 @@ pub struct Agent {
     sessions: FxHashMap<PeerId, subscriptions::Subscription>,
     /// The latest sessions to end, so that a stale marker waits for nothing.
     ended: VecDeque<PeerId>,
+    /// When each of the latest evictions was heard of, oldest first.
+    evictions: VecDeque<(std::time::Duration, PeerId)>,
     /// Whatever may have changed its pace.
     unsettled: VecDeque<holds::Timed>,
     /// Pauses whose holds are still on their way up, oldest first.
@@ -249,6 +251,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn debugger_lost_peer(&mut self, peer: PeerId) {
+        self.note_eviction(peer);
         self.claims_lost_peer(peer);
         self.recalls_lost_peer(peer);
         self.strays_lost_peer(peer);

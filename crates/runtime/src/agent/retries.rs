@@ -91,10 +91,9 @@ impl<H: Host> Runtime<H> {
         why: String,
     ) {
         let Some(marker) = self.owned[&task].debug.marker() else { return };
-        self.notify(
-            marker.route.session,
-            Notice::Retrying { task, place: marker.place, failed, on, fate, why },
-        );
+        let (session, place) = (marker.route.session, marker.place);
+        self.tell_evictions(session);
+        self.notify(session, Notice::Retrying { task, place, failed, on, fate, why });
         self.change_task(task, |state| state.asking = true);
     }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use hopstep_protocol::debug::{Admin, Command, Debug};
-use hopstep_protocol::limits::VOUCHES_AFTER_END;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
 
@@ -22,7 +21,8 @@ impl Engine {
         if self.ending.is_some() {
             return;
         }
-        (self.ending, self.vouches_until) = (Some(why.clone()), self.now + VOUCHES_AFTER_END);
+        self.ending = Some(why.clone());
+        self.vouching.note_end(self.now);
         self.catches.clear();
         self.matches = Default::default();
         let mut peers = &self.peers.subscribers | &self.catches.holders;

@@ -23,13 +23,13 @@ mod steps;
 mod stops;
 mod survivors;
 mod sweeps;
+mod vouching;
 mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AttemptAt, Command, Debug, Notice, SessionRoute, StepId};
-use hopstep_protocol::limits::ASSURANCE;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, Identity, JobId, PeerId, TaskId};
 
@@ -45,8 +45,7 @@ pub struct Engine {
     serial: u64,
     /// Why the session is ending, once it is.
     ending: Option<String>,
-    /// After its end, owners hold back retries only for a time.
-    vouches_until: Duration,
+    vouching: vouching::Vouching,
     outputs: VecDeque<Output>,
     events: VecDeque<Event>,
     errands: Vec<Errand>,
@@ -74,7 +73,7 @@ impl Engine {
             now: Duration::ZERO,
             serial: me.0 << 24 >> 1,
             ending: None,
-            vouches_until: Duration::MAX,
+            vouching: vouching::Vouching::default(),
             outputs: VecDeque::new(),
             events: VecDeque::new(),
             errands: Vec::new(),
@@ -221,15 +220,12 @@ impl Engine {
                 let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);
                 self.event(EventKind::CancelWaits, Some(who.task), Some(who.node), detail);
             }
-            // Any attempt of this peer's that was replaced has been discarded, earlier on the same channel.
-            Notice::Unsure(serial) if !self.peers.is_evicted(from) && self.now < self.vouches_until => {
-                self.retries.assured_until.insert(from, self.now + ASSURANCE);
-                self.command(from, Command::Sure(serial));
-            }
+            Notice::Unsure(serial) => self.on_unsure(from, serial),
+            Notice::Evicted(nodes) => self.vouching.note_evicted(nodes),
             Notice::Stuck { step, request, asked_at } if self.steps.contains_key(&step) => {
                 self.command(from, Command::GoFirst { request, asked_at });
             }
-            Notice::Unsure(_) | Notice::Stuck { .. } => {}
+            Notice::Stuck { .. } => {}
             Notice::Clock(reading) => self.permits.note_clock(from, reading, self.now),
             Notice::Overdue(step) => self.on_overdue(from, step),
             Notice::Matched { ticket, catch, job, task } => {

@@ -131,6 +131,9 @@ impl Engine {
         // A watch ends with its channel.
         self.peers.watched.remove(&peer);
         let had_work = self.peers.subscribers.remove(&peer) & !self.peers.resting.remove(&peer);
+        if had_work && !self.peers.is_evicted(peer) {
+            self.vouching.note_bypass();
+        }
         if had_work && !self.peers.is_evicted(peer) && self.ending.is_none() {
             self.probe([peer], move |engine, gathered| {
                 if !gathered.answers.is_empty() {

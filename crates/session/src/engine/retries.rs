@@ -1,6 +1,6 @@
 //! Retries of marked work. The session approves each, as only it knows every pause below the failed attempt.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,8 +44,6 @@ pub(super) struct Retries {
     survivors: Survivors,
     /// What the subscribers were last told of those two.
     pub published: (Vec<(Place, AttemptAt)>, Vec<Survivor>),
-    /// Until when each peer may move paused threads on the session's word.
-    pub assured_until: BTreeMap<PeerId, Duration>,
     /// Stops that have resumed, and when, oldest first.
     lately: VecDeque<(Duration, Arc<Stop>)>,
     /// What is published may be out of date.
@@ -187,9 +185,9 @@ impl Engine {
         if let Some(evicted) = on.filter(|_| failure.fate == Fate::Lost) {
             self.retries.offers.note_all_over(evicted);
         }
-        let assured = lost_on.and_then(|on| self.retries.assured_until.get(&on)).copied();
+        let assured = self.vouching.runs_out(lost_on);
         let allow = move |engine: &mut Self| {
-            let left = assured.unwrap_or_default().saturating_sub(engine.now);
+            let left = assured.saturating_sub(engine.now);
             engine.after(left, move |engine| engine.command(owner, Command::Retry(task, last)));
         };
         if is_news || has_survivors { self.push_config(allow) } else { allow(self) }

@@ -351,3 +351,29 @@ fn a_task_that_its_owner_is_about_to_take_back_is_not_discarded_when_it_stops() 
     bench.tell(N1, Notice::Retrying { task, place, failed: 1, on, fate: Fate::CutOff, why: String::new() });
     bench.stop_at(&[top, parent]);
 }
+
+#[test]
+fn an_owners_news_of_an_eviction_ends_the_sessions_word_before_a_retry() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.tell(N3, Notice::Unsure(1));
+    bench.sent();
+    bench.tell(N1, Notice::Evicted(vec![N3]));
+    let Who { task, place, .. } = chain[2];
+    let (on, fate, why) = (Some(N2), Fate::Ownerless, String::new());
+    bench.tell(N1, Notice::Retrying { task, place, failed: 1, on, fate, why });
+    bench.tell(N3, Notice::Unsure(2));
+    assert!(bench.sent().is_empty());
+    bench.pass(SECOND);
+    assert!(matches!(bench.sent()[..], [(N1, Command::Retry(..))]));
+}
+
+#[test]
+fn a_session_that_an_owner_has_lost_waits_for_the_news_before_it_gives_its_word() {
+    let mut bench = Bench::new();
+    bench.engine.on_peer_lost(N1);
+    [N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Unsure(1)));
+    bench.engine.on_member(&member(N3, false));
+    bench.sent().into_iter().for_each(|(_, command)| assert!(!matches!(command, Command::Sure(_))));
+    bench.pass(SECOND / 4);
+    assert!(matches!(bench.sent()[..], [(N2, Command::Sure(1))]));
+}
