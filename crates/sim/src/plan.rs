@@ -130,13 +130,13 @@ impl Plan {
         })
     }
 
-    /// Whether the script waits for a result of `other`, and for nothing with it that can fail first.
+    /// Whether the script waits for a result of `other` that it does not cancel, and for nothing with it that can fail first.
     pub fn gets(&self, id: ScriptId, other: ScriptId) -> bool {
         let script = &self.scripts[id];
         script.lines.iter().flatten().any(|op| {
             let Op::Get { vars, .. } = op else { return false };
             let things = || vars.iter().map(|var| &self.things[script.vars[*var]]);
-            things().any(|it| it.maker == other)
+            things().any(|it| it.maker == other && it.fate != Fate::Unsure)
                 && things().all(|it| it.maker == other || it.fate == Fate::Value)
         })
     }

@@ -28,6 +28,8 @@ pub struct Pauses {
     let_go: BTreeSet<(RunId, PeerId)>,
     /// The sessions that have reported a peer to have lost touch with them.
     dropped: BTreeSet<PeerId>,
+    /// The tasks of which a session has said that they run on, as an ancestor is out of reach.
+    given_back: BTreeSet<TaskId>,
     pub completed: BTreeSet<RunId>,
     /// Every node that each saved job has been assigned to.
     owners: BTreeSet<(JobId, PeerId)>,
@@ -134,6 +136,9 @@ impl Oracle {
                 EventKind::BreakpointsDropped if event.detail.contains("lost touch with the session") => {
                     self.pauses.dropped.insert(session);
                 }
+                EventKind::BreakpointsDropped if event.detail.ends_with("so it runs on") => {
+                    self.pauses.given_back.extend(event.task)
+                }
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}
             },
@@ -160,8 +165,9 @@ impl Oracle {
             self.pauses.dropped.contains(&session) && nodes.any(|it| self.lost_touch(session, it).is_some())
         };
         let has_counted = |&&(run, session): &&(RunId, PeerId)| {
-            let is_anothers = self.runs[run].task.is_some_and(|(_, task)| self.pauses.split.contains(&task));
-            !is_anothers
+            let is_named = |task| self.pauses.split.contains(&task) || self.pauses.given_back.contains(&task);
+            let is_reported = self.runs[run].task.is_some_and(|(_, task)| is_named(task));
+            !is_reported
                 && is_the_only_one(run)
                 && self.ancestry(run).all(is_got)
                 && !was_dropped(run, session)
