@@ -12,6 +12,7 @@ use hopstep_protocol::debug::{AgentMessage, Notice, Pace, ReaderSearch, Round, S
 use hopstep_protocol::limits::ASSURANCE;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
+use super::state::AttemptRecord;
 use crate::executor::Attempt;
 use crate::owner::OwnedState;
 use crate::requests::{Goal, Request};
@@ -34,7 +35,9 @@ impl<H: Host> Runtime<H> {
             }
             return;
         }
-        for ticket in self.attempts_where(|state| state.is_marked_by(session) && state.step == Some(step)) {
+        // A step from elsewhere stops an attempt where it is, so no wait of that attempt is in its way.
+        let takes_it = |state: &AttemptRecord| state.step == Some(step) && !state.awaits_landing;
+        for ticket in self.attempts_where(|state| state.is_marked_by(session) && takes_it(state)) {
             self.urge_attempt(ticket, round);
         }
         for task in self.tasks_where(|owned| owned.debug.token().is_some_and(|token| token.step == step)) {

@@ -1,6 +1,7 @@
 //! Rare orders of events that a seed once found, played to one runtime by hand, as seeds drift with the code.
 
 mod attaching;
+mod children;
 mod executor;
 mod landings;
 mod last_word;
@@ -8,7 +9,6 @@ mod loans;
 mod lost_holds;
 mod owner;
 mod races;
-mod returned;
 
 use std::time::Duration;
 

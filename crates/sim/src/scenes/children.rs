@@ -1,12 +1,13 @@
-//! A node whose task has ended, and left a child running elsewhere.
+//! A node whose tasks have children that run elsewhere.
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Command, Config, Debug, Hop, Likeness, Marker, Notice, Place, SessionRoute, Who,
+    AgentMessage, AttemptAt, Command, Config, Debug, Halt, Hold, Hop, Likeness, Marker, Notice, Pace, Place,
+    Reason, SessionRoute, StepId, Token, Who,
 };
 use hopstep_protocol::peer::{
     Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
 };
-use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
 use hopstep_protocol::{
     Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
 };
@@ -179,4 +180,29 @@ fn a_launch_that_has_been_given_a_place_asks_for_no_second() {
     scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Retry(task, 0)))));
     scene.node.settle();
     assert!(scene.node.host.sent.iter().any(|sent| matches!(sent, (OTHER, Message::Run(_)))));
+}
+
+#[test]
+fn a_pause_that_is_slow_to_land_decides_no_race_of_its_task() {
+    let (mut scene, route) = (Scene::new(), SessionRoute { session: SESSION, via: NODE });
+    scene.send(Vec::new(), Some(Marker::new(route)));
+    scene.configure(Config { version: 1, ..Config::default() });
+    let judge @ (worker, by) = scene.start();
+    let [slow, quick] = [(); 2].map(|()| scene.launch(judge, Vec::new()));
+    let objects = vec![slow.result(0), quick.result(0)];
+    let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
+    scene.node.on_worker(worker, FromWorker::Wait { waiting, count: 1 });
+    let agent = |message| Message::Debug(Box::new(Debug::Agent(message)));
+    let hold = Hold { below: Pace::Paused, result: Pace::Paused };
+    scene.hear(agent(AgentMessage::Hold { task: quick, attempt: 1, hold, lag: Default::default() }));
+    scene.node.set_time(2 * SECOND);
+    let (verdict, estate) = (Verdict::Returned([boxed(Vec::new())].into()), Estate::default());
+    scene.hear(Message::Done { task: slow, attempt: 1, verdict, estate });
+
+    let (task, step) = (Mint::new(CLIENT, WorkerId::CLIENT).task(1), StepId(1));
+    let halt = Halt { token: Token { route, step }, reason: Reason::Pause, origin: None };
+    scene.hear(agent(AgentMessage::HaltAttempt { task, halt }));
+    let urge = Command::Urge { step, follows: false, round: 1 };
+    scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(urge))));
+    assert!(!scene.notices().iter().any(|notice| matches!(notice, Notice::Stuck { .. })));
 }
