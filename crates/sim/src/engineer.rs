@@ -159,7 +159,10 @@ impl Engineer {
                 }
                 Output::Update(update) => self.see(&update, turn, cx),
                 Output::Send(to, Message::Debug(ref debug)) => {
-                    if let Debug::Command(Command::Move { stop, .. }) = **debug {
+                    if let Debug::Command(Command::Move { stop, step, by, .. }) = **debug {
+                        if by.is_none() {
+                            cx.oracle.note_release(self.me, to, step);
+                        }
                         self.hits
                             .remove(&(to, stop))
                             .into_iter()

@@ -98,6 +98,7 @@ pub struct Oracle {
     sessions: BTreeMap<PeerId, bool>,
     pauses: pauses::Pauses,
     moves: moves::Moves,
+    releases: BTreeSet<StepId>,
     steps: BTreeMap<StepId, steps::Step>,
 }
 

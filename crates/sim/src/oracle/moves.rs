@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::debug::StopId;
+use hopstep_protocol::debug::{StepId, StopId};
 use hopstep_session::{Request, Stop, StopKey};
 
 use super::{Oracle, RunId};
@@ -59,9 +59,17 @@ impl Oracle {
         }
     }
 
+    /// A session lets go of a pause that it does not show. The end of a channel frees the node's threads anyway.
+    pub fn note_release(&mut self, session: PeerId, node: PeerId, step: StepId) {
+        if self.lost_touch(session, node).is_some() {
+            self.releases.insert(step);
+        }
+    }
+
     /// The agent is passing an order on to a paused thread's tracer.
-    pub fn check_order(&mut self, run: RunId, stop: StopId) {
-        if self.moves.get(&(run, stop)).is_some_and(|shown| shown.is_barred) {
+    pub fn check_order(&mut self, run: RunId, stop: StopId, step: Option<StepId>) {
+        let is_release = step.is_some_and(|step| self.releases.contains(&step));
+        if !is_release && self.moves.get(&(run, stop)).is_some_and(|shown| shown.is_barred) {
             self.broken("an order that raised MachineLost moves nothing later", self.name(run));
         }
     }

@@ -185,7 +185,7 @@ impl Oracle {
         self.pauses.lost_channels.extend([((one, other), self.now), ((other, one), self.now)]);
     }
 
-    fn lost_touch(&self, one: PeerId, other: PeerId) -> Option<Duration> {
+    pub(super) fn lost_touch(&self, one: PeerId, other: PeerId) -> Option<Duration> {
         self.pauses.lost_channels.get(&(one, other)).copied()
     }
 

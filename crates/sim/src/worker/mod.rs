@@ -90,7 +90,10 @@ impl Worker {
             let unseen =
                 matches!(**order, ToTracer::Move { motion: Motion::Continue, step, .. } if step.0 == 0);
             moved.filter(|_| !unseen).for_each(|thread| cx.oracle.check_fence(thread.run));
-            self.stops_ordered_by(order).into_iter().for_each(|(run, stop)| cx.oracle.check_order(run, stop));
+            let step = if let ToTracer::Move { step, .. } = **order { Some(step) } else { None };
+            for (run, stop) in self.stops_ordered_by(order) {
+                cx.oracle.check_order(run, stop, step);
+            }
         }
         // An interrupt wakes a paused thread too, which then runs its `except` and `finally` blocks.
         if let ToWorker::Interrupt(ticket) = message
