@@ -23,8 +23,6 @@ pub(crate) enum Frame {
     Guests(Vec<Guest>),
     Request(u64),
     Reply(u64),
-    /// From a guest: someone is going to wait for its exchanges with this node, however small they are.
-    Shortcut(PeerId),
 }
 
 impl Frame {

@@ -18,6 +18,7 @@ use crate::link::{Input, LinkId};
 use crate::node::LOOK_UP_EVERY;
 use crate::peers::CHECK_AFTER;
 use crate::shared::Shared;
+use crate::shortcuts::Shortcuts;
 
 /// A gateway that leaves a frame unanswered for this long is no longer relied on to judge other peers.
 const DOUBT_AFTER: Duration = Duration::from_millis(500);
@@ -48,9 +49,11 @@ struct Search {
 pub(crate) struct Guest {
     pub me: PeerId,
     credential: Credential,
-    hello: Hello,
+    nonce: u64,
+    kind: GuestKind,
     listed: Vec<NodeAddress>,
     link: Option<LinkId>,
+    shortcuts: Shortcuts,
     /// Of the gateway, as it was dialled.
     address: String,
     steady_since: Duration,
@@ -71,9 +74,11 @@ impl Guest {
         Self {
             me: guest_id(&credential.holder, nonce),
             credential,
-            hello: Hello::Guest { nonce, kind },
+            nonce,
+            kind,
             listed,
             link: None,
+            shortcuts: Shortcuts::default(),
             address: String::new(),
             steady_since: Duration::ZERO,
             search: None,
@@ -118,6 +123,9 @@ impl Guest {
     }
 
     pub fn on_input(&mut self, link: LinkId, input: Input, shared: &mut Shared) {
+        if let Some(node) = self.shortcuts.far_end(link) {
+            return self.shortcuts.on_input(node, input, shared);
+        }
         match input {
             Input::Frame(frame, body) if self.link == Some(link) => self.on_frame(frame, body, shared),
             Input::Closed(_) if self.link == Some(link) => self.leave(shared),
@@ -143,7 +151,7 @@ impl Guest {
             Frame::Reply(request) if self.requests.remove(&request).is_some() => {
                 shared.peers.emit(Event::Reply { request, body });
             }
-            Frame::Reply(_) | Frame::Ping | Frame::ListGuests | Frame::Request(_) | Frame::Shortcut(_) => {}
+            Frame::Reply(_) | Frame::Ping | Frame::ListGuests | Frame::Request(_) => {}
         }
     }
 
@@ -256,7 +264,8 @@ impl Guest {
             }
             search.candidates.retain(|address| search.dials.values().all(|dialled| dialled != address));
             if let Some(address) = search.candidates.pop_front() {
-                search.dials.insert(shared.links.dial(&address, &self.credential, self.hello), address);
+                let hello = Hello::Guest { nonce: self.nonce, kind: self.kind };
+                search.dials.insert(shared.links.dial(&address, &self.credential, hello), address);
             }
             search.next_dial = now + STAGGER;
         }
@@ -294,6 +303,7 @@ impl Guest {
         if self.stopped {
             return false;
         }
+        self.shortcuts.on_tick(shared);
         match waited {
             Some(waited) if waited >= LEAVE_AFTER => self.begin_search(false, shared),
             Some(_) if self.search.as_ref().is_some_and(|search| !search.optional) => {
@@ -317,19 +327,22 @@ impl Guest {
 
     pub fn transmit(&self, Shared { links, peers, .. }: &mut Shared) {
         peers.transmit(|packet, body| {
-            if let Some(link) = self.link {
+            if let Some(link) = self.shortcuts.link_for(packet.to.peer, body, links).or(self.link) {
                 links.send(link, &Frame::Packet(packet), body);
             }
         });
     }
 
+    pub fn open_shortcut(&mut self, node: PeerId, shared: &mut Shared) {
+        if !self.stopped {
+            let hello = Hello::Shortcut { nonce: self.nonce, kind: self.kind };
+            self.shortcuts.open(node, &self.credential, hello, shared);
+        }
+    }
+
     pub fn ask_guests(&mut self, shared: &mut Shared) {
         self.wants_guests = true;
         self.send(&Frame::ListGuests, &[], shared);
-    }
-
-    pub fn ask_shortcut(&self, node: PeerId, shared: &mut Shared) {
-        self.send(&Frame::Shortcut(node), &[], shared);
     }
 
     pub fn request(&mut self, body: Bytes, shared: &mut Shared) -> u64 {

@@ -30,7 +30,15 @@ pub(crate) type Socket = TlsStream<BufReader<TcpStream>>;
 pub(crate) enum Hello {
     Stream,
     Node(PeerId),
-    Guest { nonce: u64, kind: GuestKind },
+    Guest {
+        nonce: u64,
+        kind: GuestKind,
+    },
+    /// From a guest that has another gateway.
+    Shortcut {
+        nonce: u64,
+        kind: GuestKind,
+    },
 }
 
 /// The answer to a hello is a `Result` of these two. A stream's welcome is `()`.
@@ -100,7 +108,7 @@ pub(crate) async fn accept(tcp: TcpStream, credential: &Credential) -> io::Resul
     let why = if version == wire::VERSION {
         let hello = postcard::from_bytes(rest).map_err(malformed)?;
         match holder.require_node() {
-            Err(error) if !matches!(hello, Hello::Guest { .. }) => error.to_string(),
+            Err(error) if !matches!(hello, Hello::Guest { .. } | Hello::Shortcut { .. }) => error.to_string(),
             _ => return Ok(Accepted { socket, holder, hello }),
         }
     } else {

@@ -21,7 +21,8 @@
 //!
 //! From the bottom up: a `link` is one TLS connection. The `mesh` carries packets between nodes over links,
 //! and may lose or reorder them. A `channel` makes that reliable from end to end, and `peers` keeps every
-//! channel's life and timers. A `node` relays for its guests, and a `guest` keeps itself connected.
+//! channel's life and timers. A `node` relays for its guests, and a `guest` keeps itself connected, and may
+//! open `shortcuts`.
 
 mod backbone;
 mod channel;
@@ -42,6 +43,7 @@ mod net;
 mod node;
 mod peers;
 mod shared;
+mod shortcuts;
 mod stream;
 
 pub use cluster::{Cluster, NodeAddress};

@@ -268,9 +268,9 @@ impl Net {
         self.as_guest(Guest::ask_guests);
     }
 
-    /// For a guest: asks its gateway for a link of its own to this node, which saves a hop in a large cluster.
-    pub fn ask_shortcut(&mut self, node: PeerId) {
-        self.as_guest(|guest, shared| guest.ask_shortcut(node, shared));
+    /// For a guest: tries for a link of its own to this node, which lasts while that is watched, and a while more.
+    pub fn open_shortcut(&mut self, node: PeerId) {
+        self.as_guest(|guest, shared| guest.open_shortcut(node, shared));
     }
 
     /// For a guest: asks its gateway's driver, and the next gateway's if it moves. `Reply` follows.

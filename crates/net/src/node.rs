@@ -18,6 +18,7 @@ use crate::listener::Listener;
 use crate::members::Members;
 use crate::mesh::Mesh;
 use crate::shared::Shared;
+use crate::shortcuts::can_carry;
 
 /// How soon the directory is asked for again, while it is needed.
 pub(crate) const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
@@ -27,6 +28,7 @@ struct Visit {
     guest: Guest,
     holder: Holder,
     wants_directory: bool,
+    is_shortcut: bool,
 }
 
 pub(crate) struct Node {
@@ -37,6 +39,8 @@ pub(crate) struct Node {
     visits: FxHashMap<LinkId, Visit>,
     /// The link that each guest last spoke on. A guest dials several nodes, and speaks to only one.
     guests: FxHashMap<PeerId, LinkId>,
+    /// The latest shortcut of each guest that has one to this node.
+    shortcuts: FxHashMap<PeerId, LinkId>,
     /// Links that stay until the given time, so that their refusal is written.
     refused: Vec<(LinkId, Duration)>,
     revoked: HashSet<String>,
@@ -54,6 +58,7 @@ impl Node {
             listener,
             visits: FxHashMap::default(),
             guests: FxHashMap::default(),
+            shortcuts: FxHashMap::default(),
             refused: Vec::new(),
             revoked: HashSet::new(),
             next_look_up: Duration::ZERO,
@@ -87,16 +92,19 @@ impl Node {
             Hello::Node(node) => {
                 self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)
             }
-            Hello::Guest { .. } if self.is_revoked(&holder) => {
+            Hello::Guest { .. } | Hello::Shortcut { .. } if self.is_revoked(&holder) => {
                 tracing::info!("turned away a revoked credential of {}", holder.identity.user);
                 let link = shared.links.accept(socket, &Err(Refusal::Revoked))?;
                 self.refused.push((link, shared.links.now + REFUSED_LINGER));
             }
-            Hello::Guest { nonce, kind } => {
-                let link = shared.links.accept(socket, &welcome(shared.members.iter().cloned().collect()))?;
+            Hello::Guest { nonce, kind } | Hello::Shortcut { nonce, kind } => {
+                let is_shortcut = matches!(hello, Hello::Shortcut { .. });
+                let members = if is_shortcut { Vec::new() } else { shared.members.iter().cloned().collect() };
+                let link = shared.links.accept(socket, &welcome(members))?;
                 let (peer, identity) = (guest_id(&holder, nonce), holder.identity.clone());
                 let guest = Guest { peer, gateway: self.me, identity, kind };
-                self.visits.insert(link, Visit { guest, holder, wants_directory: false });
+                self.visits.insert(link, Visit { guest, holder, wants_directory: false, is_shortcut });
+                self.shortcuts.extend(is_shortcut.then_some((peer, link)));
             }
             Hello::Stream => {}
         }
@@ -138,6 +146,9 @@ impl Node {
     fn on_guest_frame(&mut self, link: LinkId, frame: Frame, body: Bytes, shared: &mut Shared) {
         let Some(visit) = self.visits.get_mut(&link) else { return };
         let Guest { peer, identity, .. } = &visit.guest;
+        if visit.is_shortcut {
+            return on_shortcut_frame(&visit.guest, frame, body, shared);
+        }
         if self.guests.insert(*peer, link).is_none() {
             shared.peers.emit(Event::GuestsChanged);
         }
@@ -152,7 +163,6 @@ impl Node {
                 self.pass_on(Packet { from, identity, detoured: false, ..packet }, body, shared);
             }
             Frame::Ping => {}
-            Frame::Shortcut(node) => self.mesh.open_shortcut(node, &mut shared.links, &shared.members),
             Frame::ListGuests => {
                 visit.wants_directory = true;
                 self.next_look_up = shared.links.now + LOOK_UP_EVERY;
@@ -193,6 +203,8 @@ impl Node {
         let is_ping = matches!(packet.signal, Signal::Segment(segment) if segment.ping);
         if to.peer == self.me {
             self.arrived.push((packet, Bytes::copy_from_slice(body)));
+        } else if let Some(link) = self.shortcut_for(&packet, body, links) {
+            links.send(link, &Frame::Packet(packet), body);
         } else if to.node == self.me {
             if let Some(link) = self.guests.get(&to.peer) {
                 links.send(*link, &Frame::Packet(packet), body);
@@ -200,6 +212,11 @@ impl Node {
         } else if !self.mesh.send(links, members, packet, body) && is_ping && to.peer == to.node {
             self.route(Packet::new(Place::node(self.me), from, Signal::Gone(to.node)), &[], links, members);
         }
+    }
+
+    fn shortcut_for(&self, packet: &Packet, body: &[u8], links: &Links) -> Option<LinkId> {
+        let link = *self.shortcuts.get(&packet.to.peer)?;
+        (packet.from.peer == self.me && can_carry(links, link, body)).then_some(link)
     }
 
     pub fn transmit(&mut self, Shared { links, peers, members }: &mut Shared) {
@@ -216,6 +233,7 @@ impl Node {
 
     fn close(&mut self, link: LinkId, shared: &mut Shared) {
         self.mesh.close(link, &mut shared.links);
+        self.shortcuts.retain(|_, shortcut| *shortcut != link);
         if let Some(visit) = self.visits.remove(&link)
             && self.guests.get(&visit.guest.peer) == Some(&link)
         {
@@ -259,7 +277,7 @@ impl Node {
     pub fn set_member(&mut self, member: &Member, shared: &mut Shared) {
         shared.update_member(member, |shared, news| {
             let frame = Frame::Member(news.clone());
-            for link in self.visits.keys() {
+            for (link, _) in self.visits.iter().filter(|(_, visit)| !visit.is_shortcut) {
                 shared.links.send(*link, &frame, &[]);
             }
             self.mesh.on_member(news, &mut shared.links);
@@ -294,5 +312,17 @@ impl Node {
         if let Some(link) = self.guests.get(&asker.guest) {
             links.send(*link, &Frame::Reply(asker.request), body);
         }
+    }
+}
+
+/// Nothing is relayed from a shortcut. The guest is believed on where its gateway is, as only it could lose by a lie.
+fn on_shortcut_frame(guest: &Guest, frame: Frame, body: Bytes, shared: &mut Shared) {
+    if let Frame::Packet(packet @ Packet { signal: Signal::Segment(segment), .. }) = frame
+        && packet.to.peer == shared.peers.here.peer
+        && !packet.from.node.is_guest()
+    {
+        let from = Place { peer: guest.peer, node: packet.from.node };
+        let identity = segment.introduce.then(|| guest.identity.clone());
+        shared.peers.on_packet(Packet { from, identity, ..packet }, body);
     }
 }

@@ -69,7 +69,7 @@ async fn run(mut net: Net, shared: &Shared) {
             match output {
                 Output::Send(to, message) => net.queue(to, &message),
                 Output::Watch(peer, on) => net.watch(peer, on),
-                Output::Shortcut(node) => net.ask_shortcut(node),
+                Output::Shortcut(node) => net.open_shortcut(node),
                 Output::ListGuests => net.ask_guests(),
                 Output::Reply(..) | Output::Update(_) => {}
             }

@@ -92,7 +92,7 @@ pub enum Output {
     Send(PeerId, Message),
     /// Start or stop probing a peer. `on_peer_quiet` follows if it stops answering.
     Watch(PeerId, bool),
-    /// An engineer is going to wait for answers from this node, so the way to it should be the shortest.
+    /// An engineer may soon wait for answers from this node, so it is worth a link of its own.
     Shortcut(PeerId),
     /// Fetch the directory of clients and sessions. `on_guests` follows.
     ListGuests,

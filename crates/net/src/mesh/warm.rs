@@ -71,16 +71,8 @@ impl Mesh {
         let is_own = packet.from.peer == self.me && packet.to.peer == node;
         let trickled = self.trickled.entry(node).or_default();
         *trickled += if is_own { bytes.max(OWN_PACKET_BYTES) } else { bytes };
-        if *trickled > TRICKLE_BYTES {
-            self.open_shortcut(node, links, members);
-        }
-    }
-
-    /// Dials a node that the backbone leads to. The backbone serves until the link is open, or if it never is.
-    pub fn open_shortcut(&mut self, node: PeerId, links: &mut Links, members: &Members) {
         // Half of the allowance is kept for the nodes behind a contact that has failed.
-        if self.backbone.towards(node).is_some()
-            && members.address(node).is_some()
+        if *trickled > TRICKLE_BYTES
             && self.paths.get(&node).is_none_or(|path| path.links.is_empty())
             && self.direct_dials.take(BURST / 2, links.now)
         {

@@ -136,6 +136,10 @@ impl Peers {
         self.table.get(&to).map_or(0, |peer| peer.channel.backlog())
     }
 
+    pub fn is_watched(&self, peer: PeerId) -> bool {
+        self.table.get(&peer).is_some_and(|it| it.watched_since.is_some())
+    }
+
     pub fn is_gone(&self, peer: PeerId) -> bool {
         self.ended.get(&peer) == Some(&FOR_GOOD)
     }

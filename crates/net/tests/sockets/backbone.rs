@@ -63,24 +63,6 @@ async fn a_trickle_takes_the_backbone_and_a_flood_gets_its_own_link() {
 }
 
 #[tokio::test]
-async fn a_shortcut_carries_a_trickle_both_ways() {
-    let [_gateway, mate, contact, mut far, mut guest] = large_cluster().await;
-    let node = far.id;
-    guest.tell(move |net| net.ask_shortcut(node));
-    let trickle = async {
-        loop {
-            sleep(Duration::from_millis(300)).await;
-            let before = [relayed(&contact).await, relayed(&mate).await];
-            exchange(&mut guest, &mut far, 0..1).await;
-            if [relayed(&contact).await, relayed(&mate).await] == before {
-                break;
-            }
-        }
-    };
-    timeout(PATIENCE, trickle).await.unwrap();
-}
-
-#[tokio::test]
 async fn a_frozen_contact_casts_no_suspicion_on_the_node_behind_it() {
     let [_gateway, _mate, contact, mut far, mut guest] = large_cluster().await;
     let watched = far.id;

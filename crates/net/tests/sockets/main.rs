@@ -6,5 +6,6 @@ mod crowd;
 mod guests;
 mod nodes;
 mod proxy;
+mod shortcuts;
 mod watching;
 mod world;

@@ -20,7 +20,7 @@ pub(super) struct Peers {
     evicted: BTreeSet<PeerId>,
     quiet: BTreeSet<PeerId>,
     watched: BTreeSet<PeerId>,
-    /// The needed peers to which the present gateway has been asked for a shortcut.
+    /// The needed peers to which a shortcut has been asked for, since the last change of gateway.
     near: BTreeSet<PeerId>,
     /// When this process last woke from a freeze that may have outlasted the grace time.
     thawed: Option<Duration>,
@@ -167,14 +167,17 @@ impl Engine {
 
     pub(super) fn refresh_watches(&mut self) {
         let needed: BTreeSet<_> = self.needed_peers().collect();
-        let newly_needed = needed.difference(&self.peers.near).filter(|peer| !peer.is_guest());
-        self.outputs.extend(newly_needed.copied().map(Output::Shortcut));
         let mut wanted = &self.peers.quiet | &needed;
-        self.peers.near = needed;
         wanted.extend(self.errands.iter().flat_map(|errand| &errand.waiting));
         wanted.retain(|peer| *peer != self.me && !self.peers.is_evicted(*peer));
         let changed = wanted.symmetric_difference(&self.peers.watched);
         self.outputs.extend(changed.map(|peer| Output::Watch(*peer, wanted.contains(peer))));
         self.peers.watched = wanted;
+        (&needed - &self.peers.near).into_iter().for_each(|peer| self.ask_shortcut(peer));
+        self.peers.near = needed;
+    }
+
+    pub(super) fn ask_shortcut(&mut self, peer: PeerId) {
+        self.outputs.extend((!peer.is_guest()).then_some(Output::Shortcut(peer)));
     }
 }

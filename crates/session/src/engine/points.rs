@@ -120,6 +120,7 @@ impl Engine {
     }
 
     pub(super) fn on_subscribe(&mut self, from: PeerId) {
+        self.ask_shortcut(from);
         if !self.peers.is_evicted(from) {
             self.peers.subscribers.insert(from);
             self.peers.resting.remove(&from);

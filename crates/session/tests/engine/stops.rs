@@ -263,9 +263,9 @@ fn an_attach_that_has_raised_is_not_confirmed() {
 }
 
 #[test]
-fn each_gateway_is_asked_once_for_a_shortcut_to_a_stop_and_for_none_to_other_subscribers() {
+fn a_shortcut_is_asked_for_when_a_node_subscribes_and_again_when_it_has_a_stop() {
     let mut bench = Bench::new();
-    bench.ask(Request::StopOnRaise(true));
+    assert_eq!(std::mem::take(&mut bench.shortcuts), [N1, N2, N3]);
     bench.stop_at(&[who(1, N2)]);
     bench.pass(SECOND);
     assert_eq!(bench.shortcuts, [N2]);

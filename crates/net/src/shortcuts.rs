@@ -1,0 +1,102 @@
+//! Shortcuts: a guest's own links to a few nodes besides its gateway. A round trip is two crossings, not four or six.
+//!
+//! They carry only data, and only while their receipts are prompt. Pings and their answers go by the gateway, and
+//! show a gap if a shortcut has lost anything. So a guest that can reach only its gateway loses nothing but speed.
+
+use std::time::Duration;
+
+use hopstep_protocol::PeerId;
+use rustc_hash::FxHashMap;
+
+use crate::credential::Credential;
+use crate::frame::Frame;
+use crate::handshake::Hello;
+use crate::link::{Input, LinkId, Links};
+use crate::peers::PROBE_EVERY;
+use crate::shared::Shared;
+
+const MAX_SHORTCUTS: usize = 16;
+/// A shortcut outlasts the watch on its node by this long, as the next step may well come back there.
+const KEEP_FOR: Duration = Duration::from_secs(60);
+/// Well within the time after which a node drops a silent guest's link.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(5);
+
+struct Shortcut {
+    /// `None` once it has failed. It is not tried again until it is forgotten.
+    link: Option<LinkId>,
+    wanted: Duration,
+}
+
+/// The guest's side.
+#[derive(Default)]
+pub(crate) struct Shortcuts(FxHashMap<PeerId, Shortcut>);
+
+/// For both sides. Whatever a ping has found missing is sent again by the gateway.
+pub(crate) fn can_carry(links: &Links, link: LinkId, body: &[u8]) -> bool {
+    !body.is_empty()
+        && links.get(link).is_some_and(|it| it.is_open() && it.waited(links.now) < Some(PROBE_EVERY))
+}
+
+impl Shortcuts {
+    pub fn open(&mut self, node: PeerId, credential: &Credential, hello: Hello, shared: &mut Shared) {
+        if node == shared.peers.here.node || self.0.contains_key(&node) || !self.make_room(node, shared) {
+            return;
+        }
+        if let Some(address) = shared.members.address(node) {
+            let link = Some(shared.links.dial(address, credential, hello));
+            self.0.insert(node, Shortcut { link, wanted: shared.links.now });
+        }
+    }
+
+    /// Only a watched node takes another's place, so that a job on every node does not have them all dialled.
+    fn make_room(&mut self, node: PeerId, shared: &mut Shared) -> bool {
+        if self.0.len() >= MAX_SHORTCUTS {
+            if !shared.peers.is_watched(node) {
+                return false;
+            }
+            let unwatched = self.0.iter().filter(|(node, _)| !shared.peers.is_watched(**node));
+            let Some((&oldest, _)) = unwatched.min_by_key(|(_, it)| it.wanted) else { return false };
+            self.0.remove(&oldest).and_then(|it| it.link).inspect(|link| shared.links.close(*link));
+        }
+        true
+    }
+
+    pub fn link_for(&self, to: PeerId, body: &[u8], links: &Links) -> Option<LinkId> {
+        self.0.get(&to)?.link.filter(|link| can_carry(links, *link, body))
+    }
+
+    pub fn far_end(&self, link: LinkId) -> Option<PeerId> {
+        self.0.iter().find(|(_, it)| it.link == Some(link)).map(|(node, _)| *node)
+    }
+
+    pub fn on_input(&mut self, node: PeerId, input: Input, shared: &mut Shared) {
+        match input {
+            Input::Frame(Frame::Packet(packet), body) => shared.peers.on_packet(packet, body),
+            Input::Frame(..) => {}
+            Input::Opened(welcome) if welcome.node == node => {}
+            Input::Opened(_) | Input::Failed(_) | Input::Closed(_) => {
+                self.0.get_mut(&node).and_then(|it| it.link.take()).inspect(|link| shared.links.close(*link));
+            }
+        }
+    }
+
+    pub fn on_tick(&mut self, Shared { links, peers, .. }: &mut Shared) {
+        let now = links.now;
+        self.0.retain(|node, shortcut| {
+            if peers.is_watched(*node) && shortcut.link.is_some() {
+                shortcut.wanted = now;
+            }
+            let is_kept = now - shortcut.wanted < KEEP_FOR && !peers.is_gone(*node);
+            let Some((id, link)) = shortcut.link.and_then(|id| Some((id, links.get(id)?))) else {
+                return is_kept;
+            };
+            if !is_kept || link.waited(now) >= Some(KEEP_ALIVE_AFTER) {
+                links.close(id);
+                shortcut.link = None;
+            } else if link.is_open() && now - link.answered >= KEEP_ALIVE_AFTER {
+                links.ping(id);
+            }
+            is_kept
+        });
+    }
+}
