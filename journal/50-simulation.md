@@ -166,18 +166,32 @@ Each row is a million seeds that no fix had been made on, which take 3 to 8 minu
 | 5,000,000 | 25e1b70 | 5 |
 | 6,000,000 | 7dbe840 | 5 |
 | 8,000,000 | afc5cd8 | 2 |
+| 20,000,000 | 1d5f2e8 | 3 |
+| 21,000,000 | 2b9df6f | 5 |
+| 22,000,000 | af72d0f | 1 |
 
-**No fresh million has passed.** The aim was one that did. Each of the later rounds mended most of its five, and the next found five others, mostly where several
-ancestors of one paused task are retried at once. The session matches those attempts by place and by node, with a case for each order that has been seen. That design, more than any one
-case, is what is left to mend.
+**No fresh million has passed.** The aim was one that did. Up to afc5cd8, each round mended most of its five, and the next found five others, mostly where several
+ancestors of one paused task are retried at once. The session matched those attempts by place and by node, with a case for each order that had been seen. [Offers](90-offers.md)
+replaced that design, and the last three millions have no twin, under narrower excuses and with more rules. [Storms](91-storms.md) broke a promise in 11 of 600,000
+at 1d5f2e8, and in none of 400,000 at af72d0f. By the earlier rate that would be about seven, but it is one run.
 
-The last million hold 19.7 million tasks, 245 million messages, 685,122 faults, 3.4 million stops and 74,271 adoptions. These are open:
+The last million hold 19.7 million tasks, 268 million messages, 686,063 faults, 3.4 million stops and 85,570 adoptions. These were open when it ran:
+
+| seed | rule | what is known |
+|---|---|---|
+| 22803102 at af72d0f | a step fails only for a reason | With no fault, a ref read as lost. It may be of the next row's kind. |
+| 20024239 at 1d5f2e8, 21024224 at 2b9df6f | with no fault, each task runs once | A task that had outlived its parent lost a ref. In the first, its node's `Borrow` reached the owner after every other loan was repaid. |
+| 20599442 at 1d5f2e8 | answers are right | A client got a crash for a result. |
+| 21976786, 21428983, 21154732 at 2b9df6f | a pause decides no race, and makes no wait time out; an order that raised `MachineLost` moves nothing later | Not read here. |
+| storm 1003226999 at 1d5f2e8 | a paused task is never duplicated | Two replaced attempts had each paused the task. A launch went to the one that had just ended, before word of that came. Trying each offer in turn would mend it. |
+
+The other two failures of those millions were the check's, on passed breakpoints. These were open at afc5cd8:
 
 | seed, at afc5cd8 unless said | rule | what is known |
 |---|---|---|
-| 8073139 | a paused task is never duplicated | Two sessions had attached to one job. One caught a task, whose ancestor then raised and was retried. |
+| 8073139 | a paused task is never duplicated | Two sessions had attached to one job. One caught a task, whose ancestor then raised and was retried. [Two faults of that kind](91-storms.md#two-sessions) are mended. |
 | 8113235 | a pause decides no race | The session left while the racing task's node was frozen, with a `follow` of the slow result on its way there. It seems to have gone first, 15 s later. |
-| 6743490, 6957626 at 65dfb47 | a paused task is never duplicated | Several ancestors were retried close together. The cause was not found. |
+| 6743490, 6957626 at 65dfb47 | a paused task is never duplicated | Several ancestors were retried close together. [A cause](90-offers.md) of that kind is mended. |
 | 6263094 at 65dfb47 | a pause makes no task time out | A lost task's hold outlived it. [Since mended](93-what-else-waits-on-a-pause.md). |
 | 6705213 at 7dbe840 | a step ends within 5 s | A link on the `follow`'s way was cut, with no detour. |
 | 2522990 at 899d679 | nothing leaks | A node kept a loan after an adoption. It was not understood then. A [likely cause](88-one-value-for-a-returned-ref.md#the-leak-of-seed-2522990) is mended. |

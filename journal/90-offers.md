@@ -47,6 +47,9 @@ A new check, that no breakpoint is passed in work that counts, then found four m
 | An attempt was over when it ended, though its result was kept and then adopted. | It is over when that result is dropped or refused. |
 | A saved job ran unmarked under a new owner, which used an attempt's number again. After an attach, all its stops were let go. | The attempt that an attach finds is the current one. |
 
+Later storms found three more (2b9df6f). An owner skipped an offer on a node whose joining it had yet to hear of. A task above a stop was discarded if it paused just before
+its owner took it back. And late word from a saved job's earlier owner marked its successor's attempt as replaced.
+
 ## A lost channel is not a lost machine
 
 An owner took the end of a channel for the loss of the node, and the session discarded the paused task there, on a machine that it could still see. The owner now says which
@@ -57,6 +60,7 @@ with a paused task now subscribes once more before it gives up. The price is tha
 
 ## Limits
 
+- A launch goes to the first offer at its place. If two live there, and the first has just ended, it runs beside the second. That was one of 600,000 storms.
 - A task with `max_retries=0` fails when its owner loses the channel.
 - A node that gives up on the session runs its part of the job undebugged, retries too. That can give a twin, and `breakpoints_dropped` is reported.
 - A stop that is let go at the second look has already counted as a hit.
