@@ -11,6 +11,7 @@ mod group;
 mod inbox;
 mod launch;
 mod link;
+mod memory;
 mod options;
 mod pickle_files;
 mod pickling;
@@ -24,9 +25,6 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
-
-#[global_allocator]
-static ALLOCATOR: hopstep_memory::Allocator = hopstep_memory::Allocator;
 
 /// A module's attribute, looked up once.
 macro_rules! imported {

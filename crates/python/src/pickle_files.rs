@@ -6,6 +6,8 @@ use pyo3::exceptions::PyBufferError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
+use crate::memory;
+
 #[pyclass(module = "hopstep._core")]
 #[derive(Default)]
 pub struct Sink(pub Vec<u8>);
@@ -49,8 +51,8 @@ impl Source {
             return Err(PyBufferError::new_err("readinto needs a writable, contiguous buffer"));
         }
         let (start, count) = (buffer.buf_ptr().cast(), buffer.len_bytes().min(self.0.len()));
-        if count >= hopstep_memory::LARGE_BYTES {
-            hopstep_memory::use_huge_pages(start, count);
+        if count >= memory::LARGE_BYTES {
+            memory::use_huge_pages(start, count);
         }
         // SAFETY: the buffer is writable, holds at least `count` bytes, and is no part of the pickle.
         unsafe { std::ptr::copy_nonoverlapping(self.0.as_ptr(), start, count) };

@@ -40,9 +40,7 @@ pub struct Line<T>(pub T);
 /// How many bytes have ever gone into a ring, and come out of it.
 #[repr(C)]
 pub struct Cursors {
-    pub written: AtomicU64,
-    /// The count at which the writer last went back to the ring's first byte. It changes only while the ring is empty.
-    pub rewound: AtomicU64,
+    pub written: Line<AtomicU64>,
     pub read: Line<AtomicU64>,
 }
 

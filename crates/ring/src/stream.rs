@@ -2,14 +2,14 @@
 
 use std::ptr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use crate::RingError;
 use crate::segment::{Direction, RING_BYTES, Segment};
 
 /// Where `count` bytes at `cursor` start, and how many of them come before the ring wraps.
-fn span(cursor: u64, rewound: u64, count: usize) -> (usize, usize) {
-    let start = (cursor.wrapping_sub(rewound) % RING_BYTES as u64) as usize;
+fn span(cursor: u64, count: usize) -> (usize, usize) {
+    let start = (cursor % RING_BYTES as u64) as usize;
     (start, count.min(RING_BYTES - start))
 }
 
@@ -22,12 +22,11 @@ pub struct Writer {
     segment: Arc<Segment>,
     direction: Direction,
     written: u64,
-    rewound: u64,
 }
 
 impl Writer {
     pub fn new(segment: Arc<Segment>, direction: Direction) -> Self {
-        Self { segment, direction, written: 0, rewound: 0 }
+        Self { segment, direction, written: 0 }
     }
 
     pub fn is_full(&self) -> bool {
@@ -38,14 +37,8 @@ impl Writer {
     /// Publishes as many of `bytes` as fit, and says how many.
     pub fn write(&mut self, bytes: &[u8]) -> Result<usize, RingError> {
         let cursors = self.segment.header().cursors(self.direction);
-        let unread = in_flight(self.written, cursors.read.0.load(SeqCst))?;
-        if unread == 0 {
-            // Going round would drag the whole ring through both sides' caches.
-            self.rewound = self.written;
-            cursors.rewound.store(self.rewound, Relaxed);
-        }
-        let count = bytes.len().min(RING_BYTES - unread);
-        let (start, before_wrap) = span(self.written, self.rewound, count);
+        let count = bytes.len().min(RING_BYTES - in_flight(self.written, cursors.read.0.load(SeqCst))?);
+        let (start, before_wrap) = span(self.written, count);
         let ring = self.segment.ring(self.direction);
         // SAFETY: `span` keeps both copies inside the ring, in bytes that the reader has finished with.
         unsafe {
@@ -53,7 +46,7 @@ impl Writer {
             ptr::copy_nonoverlapping(bytes.as_ptr().add(before_wrap), ring, count - before_wrap);
         }
         self.written += count as u64;
-        cursors.written.store(self.written, SeqCst);
+        cursors.written.0.store(self.written, SeqCst);
         Ok(count)
     }
 }
@@ -70,17 +63,17 @@ impl Reader {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.segment.header().cursors(self.direction).written.load(SeqCst) == self.read
+        self.segment.header().cursors(self.direction).written.0.load(SeqCst) == self.read
     }
 
     /// Moves all published bytes to the end of `into`. False if there were none.
     pub fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, RingError> {
         let cursors = self.segment.header().cursors(self.direction);
-        let count = in_flight(cursors.written.load(SeqCst), self.read)?;
+        let count = in_flight(cursors.written.0.load(SeqCst), self.read)?;
         if count == 0 {
             return Ok(false);
         }
-        let (start, before_wrap) = span(self.read, cursors.rewound.load(Relaxed), count);
+        let (start, before_wrap) = span(self.read, count);
         let ring = self.segment.ring(self.direction);
         into.reserve(count);
         // SAFETY: `span` keeps both copies inside the ring, and they fill the `count` bytes just reserved.
@@ -93,48 +86,5 @@ impl Reader {
         self.read += count as u64;
         cursors.read.0.store(self.read, SeqCst);
         Ok(true)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn ends() -> (Writer, Reader) {
-        let segment = Arc::new(Segment::map(Segment::create().unwrap()).unwrap());
-        (Writer::new(segment.clone(), Direction::Up), Reader::new(segment, Direction::Up))
-    }
-
-    #[test]
-    fn a_reader_that_keeps_up_leaves_the_rest_of_the_ring_untouched() {
-        let ((mut writer, mut reader), mut read) = (ends(), Vec::new());
-        for _ in 0..100 {
-            writer.write(&[7; 1000]).unwrap();
-            reader.read(&mut read).unwrap();
-        }
-        assert_eq!(read, [7; 100_000]);
-        // SAFETY: the byte is inside the ring, and nothing writes meanwhile.
-        assert_eq!(unsafe { *reader.segment.ring(Direction::Up).add(1000) }, 0);
-    }
-
-    #[test]
-    fn bytes_come_in_order_while_the_writer_rewinds_and_wraps() {
-        let ((mut writer, mut reader), mut read) = (ends(), Vec::new());
-        let sent: Vec<u8> = (0..100 * RING_BYTES).map(|index| (index % 251) as u8).collect();
-        let mut rest = &sent[..];
-        std::thread::scope(|scope| {
-            scope.spawn(move || {
-                for size in [1, 700, 30_000, RING_BYTES].into_iter().cycle() {
-                    rest = &rest[writer.write(&rest[..size.min(rest.len())]).unwrap()..];
-                    if rest.is_empty() {
-                        break;
-                    }
-                }
-            });
-            while read.len() < sent.len() {
-                reader.read(&mut read).unwrap();
-            }
-        });
-        assert!(read == sent);
     }
 }

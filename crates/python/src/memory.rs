@@ -1,25 +1,17 @@
-//! The allocator, in front of `malloc`. Small blocks are used again while they are in the cache. Large blocks get
-//! huge pages, as filling fresh memory 4 KiB at a time costs more than the copy.
-
-mod spares;
+//! The allocator. Large blocks get huge pages, as filling fresh memory 4 KiB at a time costs more than the copy.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr;
-
-use spares::{Class, Spares};
 
 const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A block of this size or more is a mapping of its own. glibc reuses smaller ones, which is cheaper still.
 pub const LARGE_BYTES: usize = 16 * HUGE_PAGE_BYTES;
 
-static SPARES: Spares = Spares::new();
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
-pub struct Allocator;
-
-fn class(size: usize, layout: Layout) -> Option<Class> {
-    Class::of(size, layout.align())
-}
+struct Allocator;
 
 fn is_large(size: usize, layout: Layout) -> bool {
     size >= LARGE_BYTES && layout.align() <= PAGE_BYTES
@@ -53,23 +45,16 @@ fn map(size: usize) -> *mut u8 {
     start
 }
 
-// SAFETY: a block's layout alone says whether it is of a class, a mapping or the system allocator's, and each is
-// freed and resized by its own means. Mappings are zeroed and aligned to a page.
+// SAFETY: a block's layout alone says whether it is a mapping or the system allocator's, and each is freed and
+// resized by its own means. Mappings are zeroed and aligned to a page.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if let Some(class) = class(layout.size(), layout) {
-            // SAFETY: `malloc` takes no pointer.
-            return SPARES.take(class).unwrap_or_else(|| unsafe { libc::malloc(class.bytes) }.cast());
-        }
         // SAFETY: the caller's promises are passed on.
         if is_large(layout.size(), layout) { map(layout.size()) } else { unsafe { System.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if let Some(class) = class(layout.size(), layout) {
-            // SAFETY: `calloc` takes no pointer.
-            unsafe { libc::calloc(1, class.bytes) }.cast()
-        } else if is_large(layout.size(), layout) {
+        if is_large(layout.size(), layout) {
             map(layout.size())
         } else {
             // SAFETY: the caller's promises are passed on.
@@ -80,11 +65,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: the caller owns `block`, which was made with this layout.
         unsafe {
-            if let Some(class) = class(layout.size(), layout) {
-                if !SPARES.keep(class, block) {
-                    libc::free(block.cast());
-                }
-            } else if is_large(layout.size(), layout) {
+            if is_large(layout.size(), layout) {
                 libc::munmap(block.cast(), mapped(layout.size()));
             } else {
                 System.dealloc(block, layout);
@@ -93,14 +74,10 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        let (old, new) = (class(layout.size(), layout), class(size, layout));
-        if old.is_some() && old == new {
-            return block;
-        }
         // SAFETY: the caller owns `block`, which was made with this layout, and `size` is valid for its alignment.
         unsafe {
             match (is_large(layout.size(), layout), is_large(size, layout)) {
-                (false, false) if old.or(new).is_none() => System.realloc(block, layout, size),
+                (false, false) => System.realloc(block, layout, size),
                 (true, true) => or_null(libc::mremap(
                     block.cast(),
                     mapped(layout.size()),
