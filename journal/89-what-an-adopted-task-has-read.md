@@ -43,10 +43,49 @@ An old ref takes the retry's value only once it is known to be lost. It used to 
 
 A lost ref used to stay pending for as long as anything on its node was paused, so that a paused `get` would not end its task. That read is put off until the resume anyway. The case is gone, and no seed missed it.
 
+## An alias is not the ref
+
+A ref counts as lost when only the channel to its owner is. The *alias*, the retry's value under the old id, then sits in the node's one table while the real ref lives. It used to pass for the title, so
+any task there read it unaudited.
+
+| option | verdict |
+|---|---|
+| Ask the old owner first, for as long as it is a member | Every adoption after a crash would wait for the eviction, and an heir can still make the ref again beside the alias. Not built. |
+| Keep aliases out of the table, and rename ids for each attempt | Removes the case, but every launch, `put` and result of the task and its descendants would need renaming. Not built. |
+| **Give an alias a standing of its own, below the title** | Chosen. A loan, an heirloom or a saved job's value replaces it, by the rule that loans had already. |
+
+That covers tasks that come later. Of those that held the ref already, a marked one tells its owner that it has read an alias, and is audited under equal ids. An unmarked one of another job, or one that takes the ref as an
+argument, ends as if it had read the lost ref. Only the adopted task may pass an alias on as its own, and the alias never gives way to that heir: the two borrowed from each other in storm 1080203327.
+
+An alias first ranked below a copy, as a copy is at least the real value. But a child that is launched after a detach reports no readings, and its parent's audit assumes that it reads what the parent would. So an alias replaces copies.
+
+## A child that outlives the audit
+
+In seed 75085636 the adopted task returned the ref of a running child, which had read the old value on another node. The audit compared the alias instead, and the client got both values. That child's readings come after
+the verdict. So a ref that a running child had *before* its alias came now counts as unknown, and the task runs again if it returns a call or a `put` that leads to that ref. A child that is launched later is safe, and costs no second run.
+
+## Three ways to lose a ref that was there
+
+None needs a debugger. Each has a scene in `scenes/loans.rs`, as a seed names a run only in the build that found it.
+
+| seed | what happened | fix |
+|---|---|---|
+| 41347338 | A node took over a saved job, one of whose refs it had borrowed as lost. It stored the value but went on lending it as lost, so no executor took it. The job used all its retries in 65 ms, and failed as `Crashed`. | Unsealing gives the title. |
+| 20599442 | An executor had a copy of a value with a lost ref inside. Each retry's loan of the outer ref was known there, and the inner one is lent only with a fetch. | A loan of such a value drops the copy. A client keeps its own. |
+| 20024239 | With no fault at all, an owner passed a ref to its heir and freed it, while a loan that named the old owner was on its way. | An heir that has lent the ref in the old owner's name keeps its own loan from there. |
+
+For the last, a borrower that heard "lost" first asked its lender. That hung in one storm of 200,000 (1080209761), where the lender had since come to borrow from it. Keeping a loan adds no wait, but kept from a node with a mere copy it made a ring of loans (storm 1080441840), so it is kept only from the owner. It does not cover a title that passes
+through a second heir while the loan is still on its way, which costs the borrower's task a retry.
+
 ## What is left
 
 An old ref inside a `put` or a pending call that the task returns is compared, not renamed. If it has no value yet and its owner lives, the task runs again. Exceptions all count as equal, as their
 text names tasks and machines.
 
-A ref counts as lost when only the channel to its owner is. While the adopted task holds it, any other task on that node reads the retry's value under the old id, and is not audited for it. Storm seed 1000231085
-has one ref read as two values after a lost channel and an adoption. No seed has shown this reach an answer. A loan from the real owner should replace the alias.
+After a lost channel and an adoption, an alias can still be read unaudited by an unmarked task of the same job, or by one of another job that has the ref only inside a value. No seed has shown either.
+
+In storm seed 1000231085 the adopted task itself read the alias, while the real owner ran the lost call again for a doomed parent. That read is audited, and no loan came that could have replaced it. The simulation
+still counts such a run as two values of one ref.
+
+The [two cases of a returned ref](88-one-value-for-a-returned-ref.md#what-is-left) stay too. The first closes only if no value is read before its last heir has it. For the second, a maker could keep its heirlooms until
+the heir is evicted, but a client never is, so a laptop that has gone would pin them for ever. Or it could disown them all after the minute, but then the heir reruns a call whose first value a third machine still holds.

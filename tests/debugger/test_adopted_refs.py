@@ -71,3 +71,42 @@ def test_a_parent_and_its_adopted_child_agree_on_a_ref(
     assert mine == theirs
     if not is_random or how == "returned" or (how, lost) == ("after", "machine"):
         assert notes(log) == ["began"]
+
+
+@hopstep.remote(node="n4")
+def unboxes_and_lingers(boxed, has_read, may_end):
+    value = hopstep.get(boxed[0])
+    has_read.touch()
+    await_file(may_end)
+    return value
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def hands_on(boxed, has_read, may_end):
+    running = unboxes_and_lingers.remote(boxed, has_read, may_end)
+    await_file(has_read)
+    return running  # @hands_on
+
+
+@hopstep.remote(node="n1")
+def compares_later(gate, has_read, may_end):
+    drawn = draws.remote(gate, True)
+    running = hopstep.get(hands_on.remote([drawn], has_read, may_end))
+    may_end.touch()
+    return hopstep.get([drawn, running])
+
+
+def test_a_parent_agrees_with_a_grandchild_that_outlives_the_adopted_child(
+    s, cluster, gate, tmp_path
+):
+    gate.touch()
+    point = s.break_at(at("hands_on", __file__))
+    ref = launch(s, compares_later, gate, tmp_path / "has_read", tmp_path / "may_end")
+    stop = s.wait(PATIENCE)
+    point.remove()
+    cluster.kill("n1")
+    event(s, "adopted")
+    stop.resume()
+
+    mine, theirs = result(ref)
+    assert mine == theirs

@@ -38,6 +38,7 @@ impl<H: Host> Runtime<H> {
                 maker.is_some()
                     && object.owner == self.me
                     && (object.maker.is_none() || object.maker == maker || object.is_shared)
+                    && !(object.standing == Standing::Alias && self.is_anothers_alias(id, maker))
             });
             let pending = ours.and_then(|object| self.owned.get(&object.task?));
             if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
@@ -145,9 +146,10 @@ impl<H: Host> Runtime<H> {
     fn take_title(&mut self, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
         let me = self.me;
         let object = self.object_or_new(id, from);
-        let known = object.owner == me && !object.stranded;
+        let stranded = object.stranded || object.standing == Standing::Alias && from != me;
+        let known = object.owner == me && !stranded;
         // Never take it from an attempt that is still running here: it would then not pass it on.
-        let (old_maker, task, stranded) = (object.maker, object.task, object.stranded);
+        let (old_maker, task) = (object.maker, object.task);
         let kept = known && old_maker.is_some_and(|old| self.is_working(old));
         let object = if stranded { self.revive(id, me) } else { self.object_or_new(id, from) };
         if kept {
@@ -158,6 +160,8 @@ impl<H: Host> Runtime<H> {
         let spare = if known {
             Some(from)
         } else {
+            // Those loans named this sender only if it was the owner. One with a mere copy may come to borrow from here.
+            object.was_lent_on &= object.owner == from && object.standing == Standing::Title;
             (object.owner, object.standing, object.asked) = (me, Standing::Title, Some(from));
             // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
             if from == me { Some(me) } else { object.lender.replace(from) }

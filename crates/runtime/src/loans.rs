@@ -5,7 +5,7 @@
 //! depend on a machine in between.
 
 use hopstep_protocol::peer::{Loan, Message, Standing};
-use hopstep_protocol::{ObjectId, PeerId};
+use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
 use crate::objects::lost;
@@ -28,14 +28,21 @@ impl<H: Host> Runtime<H> {
             *self.peers.loans.entry(to).or_default().entry(id).or_default() += 1;
         }
         // A node stands in for a client, which would otherwise have to serve the whole cluster.
-        let owner = self.objects.get(&id).map(|object| object.owner).filter(|owner| !owner.is_guest());
+        let object = self.objects.get_mut(&id).filter(|object| !object.owner.is_guest());
+        let owner = object.map(|object| {
+            object.was_lent_on |= object.owner != self.me;
+            object.owner
+        });
         Loan { object: id, owner: owner.unwrap_or(self.me), standing: self.standing(id) }
     }
 
     fn standing(&self, id: ObjectId) -> Standing {
         match self.objects.get(&id) {
             Some(object) if !object.stranded => object.standing,
-            Some(_) if !self.leads_to_lost_ref([id].into_iter()) => Standing::Copy,
+            Some(object) if !self.leads_to_lost_ref([id].into_iter()) => match object.standing {
+                Standing::Alias => Standing::Alias,
+                _ => Standing::Copy,
+            },
             _ => Standing::Lost,
         }
     }
@@ -43,11 +50,11 @@ impl<H: Host> Runtime<H> {
     /// The object lasts to the end of the turn, and after that for as long as something here holds it.
     pub(crate) fn borrow(&mut self, from: PeerId, Loan { object: id, owner, standing }: Loan) {
         let owner_is_gone = self.peers.is_gone(owner) || owner == self.me;
-        let known = self
-            .objects
-            .get(&id)
-            .is_some_and(|object| !object.stranded || owner_is_gone || standing <= self.standing(id));
-        if known {
+        // An alias's heir may keep its loan from here, and two loans in a ring would never be repaid.
+        let is_from_heir = || self.peers.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
+        let stays = |own| owner_is_gone || standing <= own || own == Standing::Alias && is_from_heir();
+        if self.objects.contains_key(&id) && stays(self.standing(id)) {
+            self.drop_spoilt_copy(id);
             return self.send(from, Message::Repay(id));
         }
         let object = self.revive(id, owner);
@@ -64,6 +71,23 @@ impl<H: Host> Runtime<H> {
         }
         if wanted {
             self.fetch(id, None);
+        }
+    }
+
+    /// The refs inside a value are lent only when it is fetched. If one is lost here, every retry would meet that.
+    fn drop_spoilt_copy(&mut self, id: ObjectId) {
+        let object = &self.objects[&id];
+        let (owner, standing) = (object.owner, object.standing);
+        let inner = object.outcome.as_ref().map_or(&[][..], Outcome::refs);
+        if owner == self.me || self.me.is_guest() || inner.is_empty() {
+            return;
+        }
+        if self.leads_to_lost_ref(inner.iter().copied()) {
+            let object = self.revive(id, owner);
+            object.standing = standing;
+            if !object.waiters.is_empty() {
+                self.fetch(id, None);
+            }
         }
     }
 

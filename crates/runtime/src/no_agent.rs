@@ -112,6 +112,10 @@ impl<H: Host> Runtime<H> {
         takes_spare(ObjectId) -> bool;
     }
 
+    pub(crate) fn is_anothers_alias(&self, _: ObjectId, _: Option<Ticket>) -> bool {
+        false
+    }
+
     pub(crate) fn agent_is_idle(&self) -> bool {
         true
     }

@@ -31,6 +31,8 @@ pub struct Object {
     pub standing: Standing,
     /// It was passed on while it was pending.
     pub has_heirs: bool,
+    /// It was lent from here in another owner's name, and the borrower may have yet to reach that owner.
+    pub was_lent_on: bool,
     /// The attempt here that made it, and that passes it on by returning it.
     pub maker: Option<Ticket>,
     /// An adopted task has returned it to several attempts here, and any of them may pass it on.
@@ -78,6 +80,7 @@ impl Object {
             stranded: false,
             standing: Standing::Title,
             has_heirs: false,
+            was_lent_on: false,
             maker: None,
             is_shared: false,
             task: None,
@@ -122,7 +125,8 @@ impl<H: Host> Runtime<H> {
         }
         let object = self.object_or_new(id, owner);
         (object.owner, object.stranded, object.asked) = (owner, false, None);
-        (object.task, object.standing, object.has_heirs) = (None, Standing::Title, false);
+        (object.task, object.standing) = (None, Standing::Title);
+        (object.has_heirs, object.was_lent_on) = (false, false);
         object
     }
 
@@ -307,8 +311,8 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn take_resolved(&mut self, id: ObjectId, value: Resolved) {
         let Some(object) = self.objects.get_mut(&id) else { return };
         let arbitrated = object.debug.arrive(&value);
-        // An heir has no more need of the old owner, unless reads are claimed there or its own heirs may ask there.
-        let is_needed = (arbitrated || object.has_heirs) && !is_lost(&value.outcome);
+        // An heir has no more need of the old owner, unless reads are claimed there, or its heirs or borrowers may ask there.
+        let is_needed = (arbitrated || object.has_heirs || object.was_lent_on) && !is_lost(&value.outcome);
         let paid_off = object.lender.take_if(|_| object.owner == self.me && !is_needed);
         let task = object.task;
         object.stranded |= (task.is_none() || object.has_heirs) && is_lost(&value.outcome);

@@ -1,5 +1,6 @@
 //! Gathering every value that some refs can reach, so that a saved job or its result stands alone.
 
+use hopstep_protocol::peer::Standing;
 use hopstep_protocol::saved::SavedJob;
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{JobId, ObjectId, Outcome, WorkerId};
@@ -77,7 +78,8 @@ impl<H: Host> Runtime<H> {
     /// Makes gathered values into objects again. They last the turn unless something holds them.
     pub(crate) fn unseal(&mut self, objects: Vec<(ObjectId, Outcome)>) {
         for (id, _) in &objects {
-            if self.object_or_new(*id, self.me).stranded {
+            let object = self.object_or_new(*id, self.me);
+            if object.stranded || object.standing < Standing::Title {
                 self.revive(*id, self.me);
             }
             // It needs no other peer now, and that peer may come to borrow it from here.

@@ -1,17 +1,19 @@
 //! The refs of an adopted task, whose owner was lost. They stay pending, and get the values of the retry's.
+//!
+//! Such an alias lasts only until the real ref is heard of, as its owner may just have been out of touch.
 
 use std::iter::zip;
 
 use hopstep_protocol::debug::{AgentMessage, Pace};
-use hopstep_protocol::peer::{Dep, Loan, Run};
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::peer::{Dep, Loan, Run, Standing, Verdict};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::adoption::ADOPTION_PATIENCE;
 use super::holds::Timed;
 use super::state::AttemptRecord;
 use crate::executor::Attempt;
-use crate::objects::{Waiter, lost};
+use crate::objects::{Object, Waiter, lost};
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
@@ -52,24 +54,67 @@ impl<H: Host> Runtime<H> {
             return false;
         }
         let spare_in = |state: &AttemptRecord| Some(state.ledger.spares.iter().rfind(|it| it.0 == old)?.1);
-        let holders = self.attempts_where(|state| spare_in(state).is_some());
+        let mut holders = self.attempts_where(|state| spare_in(state).is_some());
         let Some(new) = holders.last().and_then(|ticket| spare_in(self.attempt_state(*ticket)?)) else {
             return false;
         };
-        self.revive(old, self.me).debug.handed_out = true;
+        self.end_unaudited_readers(old, self.attempts[&holders[0]].spec.job);
+        holders.retain(|ticket| self.attempts.contains_key(ticket));
+        holders.iter().for_each(|ticket| self.note_if_passed_on(*ticket, old));
+        let alias = self.revive(old, self.me);
+        (alias.standing, alias.debug.handed_out) = (Standing::Alias, true);
         self.repay_lender(old);
         self.hold(new);
         if !self.wait_for(new, Waiter::Alias(old)) {
             self.resolve_alias(old, new);
         }
         for ticket in holders {
-            self.change_attempt(ticket, |state| {
-                state.ledger.spares.retain(|it| *it != (old, new));
-                state.ledger.aliases.push((old, new));
-            });
+            self.change_attempt(ticket, |state| state.ledger.aliases.push((old, new)));
             self.relend(ticket, &[old]);
         }
         true
+    }
+
+    /// A value that comes for a ref that was lent as lost may be an alias's too.
+    pub(super) fn may_be_alias(&self, id: ObjectId) -> bool {
+        self.objects
+            .get(&id)
+            .is_some_and(|object| matches!(object.standing, Standing::Lost | Standing::Alias))
+    }
+
+    /// Only an adopted attempt may pass an alias on as its own. One that has ended cannot be asked.
+    pub(crate) fn is_anothers_alias(&self, old: ObjectId, by: Option<Ticket>) -> bool {
+        let attempt = by.and_then(|by| self.attempts.get(&by));
+        let is_adopted = |state: &AttemptRecord| state.ledger.spares.iter().any(|it| it.0 == old);
+        attempt.is_some_and(|it| !it.debug.0.as_deref().is_some_and(is_adopted))
+    }
+
+    /// No audit covers an argument, or the unmarked work of another job. These end as if they had read the lost ref.
+    fn end_unaudited_readers(&mut self, old: ObjectId, job: JobId) {
+        let waiters = self.objects.get(&old).map(|it| &it.waiters);
+        let is_stranger =
+            |it: &Attempt| it.spec.job != job && it.debug.0.as_ref().is_none_or(|it| !it.ordered);
+        let readers = self.attempts.iter().filter(|(ticket, attempt)| {
+            waiters.is_some_and(|it| it.contains(&Waiter::Attempt(**ticket)))
+                || is_stranger(attempt) && attempt.borrowed.contains(&old)
+        });
+        let mut readers: Vec<_> = readers.map(|(ticket, _)| *ticket).collect();
+        readers.sort_unstable();
+        readers.into_iter().for_each(|ticket| self.give_up(ticket, Some(Verdict::LostRef)));
+    }
+
+    /// Parts an alias from the retry's ref. The spare stays, in case the real ref is lost again.
+    fn end_alias(&mut self, old: ObjectId) {
+        let is_awaited = |object: &Object| object.waiters.contains(&Waiter::Alias(old));
+        if let Some((&new, _)) = self.objects.iter().find(|(_, object)| is_awaited(object)) {
+            self.stop_waiting(new, Waiter::Alias(old));
+            self.release(new);
+        }
+        for ticket in self.attempts_where(|state| state.ledger.aliases.iter().any(|it| it.0 == old)) {
+            self.change_attempt(ticket, |state| {
+                state.ledger.aliases.iter_mut().filter(|it| it.0 == old).for_each(|it| it.1 = old);
+            });
+        }
     }
 
     pub(crate) fn resolve_alias(&mut self, old: ObjectId, new: ObjectId) {
@@ -108,7 +153,14 @@ impl<H: Host> Runtime<H> {
             self.borrow(owner, loan);
         }
         if let Some(&ticket) = self.tickets.get(&(owner, task)) {
-            self.relend(ticket, &loans.iter().map(|loan| loan.object).collect::<Vec<_>>());
+            let objects: Vec<_> = loans.iter().map(|loan| loan.object).collect();
+            let job = self.attempts[&ticket].spec.job;
+            self.relend(ticket, &objects);
+            for id in objects {
+                if self.may_be_alias(id) {
+                    self.end_unaudited_readers(id, job);
+                }
+            }
         }
     }
 
@@ -172,6 +224,9 @@ impl<H: Host> Runtime<H> {
 
     /// Only the old owner knew how the object stood, and whether it had been read.
     pub(crate) fn debugger_revived(&mut self, id: ObjectId) {
+        if self.objects.get(&id).is_some_and(|object| object.standing == Standing::Alias) {
+            self.end_alias(id);
+        }
         self.set_object_pace(id, Pace::Normal);
         self.objects.entry(id).and_modify(|object| object.debug.handed_out |= object.stranded);
     }

@@ -23,9 +23,12 @@ pub struct Ledger {
     /// The refs in its arguments, and those found inside them. Any other is its own, and is adopted with it.
     given: FxHashSet<ObjectId>,
     read: FxHashSet<(ObjectId, Reading)>,
-    /// Each ref in its arguments with an adopter's, until the old one is lost. The pair is then an alias.
+    /// Each ref in its arguments with an adopter's, which stands in if the old one is lost.
     pub spares: Vec<(ObjectId, ObjectId)>,
+    /// The spares that have stood in. A ref is paired with itself if it was read as some other alias.
     pub aliases: Vec<(ObjectId, ObjectId)>,
+    /// Refs that a running child had before their aliases came, so it may have read their old values.
+    passed_on: Vec<ObjectId>,
 }
 
 /// An adopter's side.
@@ -49,6 +52,10 @@ fn reading_of(outcome: Option<&Outcome>) -> Reading {
         Some(outcome) if !is_lost(outcome) => Reading::Error,
         _ => Reading::Unknown,
     }
+}
+
+fn refs_of(reading: &Reading) -> &[ObjectId] {
+    if let Reading::Value { refs, .. } = reading { refs } else { &[] }
 }
 
 impl Ledger {
@@ -132,10 +139,20 @@ impl<H: Host> Runtime<H> {
     pub(super) fn note_readings(&mut self, by: Ticket, objects: &[ObjectId]) {
         let Some(ledger) = self.ledger(Some(by)) else { return };
         let given: Vec<_> = objects.iter().copied().filter(|id| ledger.given.contains(id)).collect();
-        let read = self.read_now(given);
-        if let Some(ledger) = self.ledger(Some(by)) {
-            ledger.enter(read);
+        self.enter_readings(by, self.read_now(given));
+    }
+
+    /// Any attempt on a node can meet an alias there, and not only the one that was adopted.
+    fn enter_readings(&mut self, by: Ticket, read: Vec<(ObjectId, Reading)>) {
+        let doubted = read.iter().filter(|(id, it)| *it != Reading::Unknown && self.may_be_alias(*id));
+        let doubted: Vec<_> = doubted.map(|(id, _)| *id).collect();
+        let Some(ledger) = self.ledger(Some(by)) else { return };
+        for id in doubted {
+            if ledger.aliases.iter().all(|(old, _)| *old != id) {
+                ledger.aliases.push((id, id));
+            }
         }
+        ledger.enter(read);
     }
 
     /// For a task that no longer waits for a ref. True if it has run already, and only its audit was waiting.
@@ -183,8 +200,8 @@ impl<H: Host> Runtime<H> {
     /// What a task has read counts for its launcher or, if that has returned its ref, for the heir's.
     fn pass_readings_up(&mut self, task: TaskId, read: Vec<(ObjectId, Reading)>) {
         let Some(owned) = self.owned.get(&task).filter(|_| !read.is_empty()) else { return };
-        if let Some(ledger) = self.ledger(owned.launcher) {
-            return ledger.enter(read);
+        if let Some(by) = owned.launcher.filter(|by| self.ledger(Some(*by)).is_some()) {
+            return self.enter_readings(by, read);
         }
         let owned = &self.owned[&task];
         let results = owned.spec.call.results().filter_map(|id| self.objects.get(&id));
@@ -198,16 +215,30 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    pub(super) fn note_if_passed_on(&mut self, by: Ticket, old: ObjectId) {
+        let children = self.attempts[&by].children.iter().filter_map(|child| self.owned.get(child));
+        let sent = children.filter(|child| child.peer().is_some());
+        let refs: Vec<_> = sent.flat_map(|child| child.spec.call.refs()).collect();
+        if self.read_through(by, refs.into_iter()).iter().any(|(id, _)| *id == old) {
+            self.change_attempt(by, |state| state.ledger.passed_on.push(old));
+        }
+    }
+
     pub(super) fn close_ledger(&mut self, ticket: Ticket, verdict: Option<&Verdict>) -> Readings {
         let Some(verdict @ (Verdict::Returned(_) | Verdict::Raised { .. })) = verdict else {
             return Readings::default();
         };
         let Some(ledger) = self.ledger(Some(ticket)) else { return Readings::default() };
-        let aliases = ledger.aliases.clone();
+        let (mut aliases, passed_on) = (ledger.aliases.clone(), ledger.passed_on.clone());
         let own: Vec<_> = refs_in(verdict).filter(|id| !ledger.given.contains(id)).collect();
         let (unknown, mut read): (Vec<_>, _) = ledger.read.drain().partition(|it| it.1 == Reading::Unknown);
         read.extend(self.read_through(ticket, unknown.into_iter().map(|(id, _)| id)));
-        let returned = self.read_through(ticket, own.iter().copied());
+        let mut returned = self.read_through(ticket, own.iter().copied());
+        // A child that outlives the attempt says what it has read too late for the audit.
+        for (id, reading) in returned.iter_mut().filter(|(id, _)| passed_on.contains(id)) {
+            *reading = Reading::Unknown;
+            aliases.iter_mut().filter(|it| it.0 == *id).for_each(|it| it.1 = *id);
+        }
         let gives_back = own.len() < refs_in(verdict).count();
         Readings { given: self.attempts[&ticket].given_refs().collect(), read, gives_back, returned, aliases }
     }
@@ -224,7 +255,9 @@ impl<H: Host> Runtime<H> {
         let call = &owned.spec.call;
         let in_values = call.deps.iter().filter_map(|id| self.outcome(*id)).flat_map(Outcome::refs);
         let pairs = zip(readings.given, call.args.refs.iter().chain(in_values).copied());
-        let unchecked: Vec<_> = pairs.filter(|&(old, new)| may_differ(old, new, &readings.aliases)).collect();
+        // An alias can be inside the value of a ref that has none.
+        let unchecked: Vec<_> =
+            pairs.filter(|(old, new)| old != new || !readings.aliases.is_empty()).collect();
         if !unchecked.is_empty() {
             let by_ref = group(readings.read.iter().cloned().chain(readings.returned));
             let ((checked, successors), aliases) = (Default::default(), readings.aliases);
@@ -264,8 +297,14 @@ impl<H: Host> Runtime<H> {
         while let Some((old, new)) = audit.unchecked.pop().filter(|_| is_sound) {
             audit.successors.insert(old, new);
             let is_doubted = may_differ(old, new, &audit.aliases);
-            let Some(readings) = audit.readings.get_mut(&old).filter(|_| is_doubted) else { continue };
-            if audit.aliases.contains(&(old, new)) {
+            let Some(readings) = audit.readings.get_mut(&old) else { continue };
+            if !is_doubted {
+                if audit.checked.insert((old, new)) {
+                    audit.unchecked.extend(readings.iter().flat_map(refs_of).map(|id| (*id, *id)));
+                }
+                continue;
+            }
+            if old != new && audit.aliases.contains(&(old, new)) {
                 readings.retain(|reading| *reading != Reading::Unknown);
             }
             let is_comparable = !readings.contains(&Reading::Unknown);

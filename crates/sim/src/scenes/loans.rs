@@ -1,6 +1,9 @@
-//! A node with a copy of a value whose owner is lost.
+//! A node that has borrowed a ref whose owner is lost, or has moved.
 
-use hopstep_protocol::peer::{Estate, Loan, Message, Resolved, Run, Standing};
+mod aliases;
+
+use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing};
+use hopstep_protocol::saved::{Assigned, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
 use hopstep_protocol::{Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -18,11 +21,16 @@ fn run(mint: &mut Mint, loan: Loan) -> Message {
     Message::Run(Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: vec![loan], marker: None })
 }
 
+fn node() -> Runtime<SimHost> {
+    let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
+    let mut node = Runtime::new(settings, SimHost::new(NODE, NODE));
+    node.on_member(&the_node());
+    node
+}
+
 /// One task there holds the ref.
 fn node_with_a_copy(mint: &mut Mint) -> (Runtime<SimHost>, ObjectId) {
-    let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
-    let (mut node, object) = (Runtime::new(settings, SimHost::new(NODE, NODE)), mint.object());
-    node.on_member(&the_node());
+    let (mut node, object) = (node(), mint.object());
     node.on_message(CLIENT, run(mint, Loan { object, owner: MAKER, standing: Standing::Title }));
     node.on_message(CLIENT, Message::Fetch(object));
     let outcome = Outcome::Value(Value::plain(0).pickle(Vec::new(), false));
@@ -82,4 +90,59 @@ fn two_copies_never_come_to_borrow_from_each_other() {
 #[test]
 fn a_copy_gives_way_to_a_new_owner() {
     assert!(!keeps_its_copy_against(Standing::Title));
+}
+
+#[test]
+fn a_saved_job_has_the_title_to_a_ref_that_its_node_had_borrowed_as_lost() {
+    let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
+    node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+    let object = mint.object();
+    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, standing: Standing::Lost }));
+
+    let mut call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(mint.task(1)) };
+    call.options.node = Some("other".into());
+    let objects = vec![(object, Outcome::Value(Value::plain(1).pickle(Vec::new(), false)))];
+    let job = SavedJob { call, user: String::new(), blobs: Vec::new(), objects, marker: None };
+    node.on_job_assigned(Assigned { job, takeovers: 1 });
+    node.settle();
+    let mut sent = node.host.sent.iter();
+    let loans = sent.find_map(|(_, it)| if let Message::Run(run) = it { Some(&run.loans[..]) } else { None });
+    assert!(matches!(loans, Some([Loan { standing: Standing::Title, .. }])), "{loans:?}");
+}
+
+#[test]
+fn an_heir_keeps_a_ref_at_the_old_owner_that_its_own_loans_have_named() {
+    let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let (outer, object) = (mint.object(), mint.object());
+    for object in [outer, object] {
+        node.on_message(MAKER, run(&mut mint, Loan { object, owner: MAKER, standing: Standing::Title }));
+    }
+    node.on_message(OTHER, Message::Borrow(object));
+    node.on_message(OTHER, Message::Fetch(outer));
+    let resolved =
+        |refs| Resolved { outcome: Outcome::Value(Value::plain(0).pickle(refs, false)), arbiter: None };
+    let heirlooms = vec![Heirloom { object, state: HeirloomState::Ready(resolved(Vec::new())) }];
+    let estate = Estate { heirlooms, ..Estate::default() };
+    node.on_message(MAKER, Message::Value { object: outer, value: resolved(vec![object]), estate });
+    let repaid = node.host.sent.iter().filter(|(_, it)| matches!(it, Message::Repay(id) if *id == object));
+    assert_eq!(repaid.count(), 1, "one of the two loans stays");
+}
+
+#[test]
+fn a_copy_with_a_lost_ref_inside_is_fetched_again_for_a_retry() {
+    let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let (object, inner) = (mint.object(), mint.object());
+    for _ in 0..2 {
+        node.on_message(CLIENT, run(&mut mint, Loan { object, owner: MAKER, standing: Standing::Title }));
+        node.on_message(CLIENT, Message::Fetch(object));
+        assert!(node.host.sent.drain(..).any(|(to, it)| to == MAKER && matches!(it, Message::Fetch(_))));
+        let value =
+            Resolved { outcome: Outcome::Value(Value::plain(0).pickle(vec![inner], false)), arbiter: None };
+        let loans = vec![Loan { object: inner, owner: OTHER, standing: Standing::Title }];
+        node.on_message(
+            MAKER,
+            Message::Value { object, value, estate: Estate { loans, ..Estate::default() } },
+        );
+        node.on_peer_lost(OTHER);
+    }
 }
