@@ -75,5 +75,5 @@ I did not produce this on real processes. There, a session that reaches both end
 
 - A node whose clock stands still, as a paused virtual machine's may, takes a late order for a timely one. Its lease has the same fault.
 - A session that ends frees its tasks' retries at once, though it may have just vouched for a node with no lease. If that node is evicted
-  in the same instant, its paused attempt can resume just after the retry has begun. One seed showed it, 10 ms late. It is older than this change.
+  in the same instant, its paused attempt can resume just after the retry has begun. One seed showed it, 10 ms late. It is older than this change, and [since mended](97-the-last-seeds.md).
 - If the channel ends, the node resumes all of the session's tasks, as it always has.

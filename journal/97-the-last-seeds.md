@@ -1,0 +1,78 @@
+# The seeds that were not twins
+
+## The problem
+
+A few seeds in a million still broke a promise. This entry has those that were not about duplicates of a paused task. Storms found
+most: at d83e5d3, 13 of 760,000 storms failed, and 3 of 1,520,000 ordinary seeds, counting every rule.
+
+## A session's word, and a retry
+
+A node with no lease moves a paused thread on its session's word, so that debugging goes on with no majority of voters. That is safe
+only if no retry starts while the word holds, and no word follows a retry. There were three ways round that.
+
+| order of events | fix |
+|---|---|
+| The session gave its word and detached, which freed the retry at once. | An ended session gives its word for one more second, and owners hold back a retry after an eviction for two (cdb18f0). |
+| The session came back from an outage, allowed an heir's retry, and gave its word before its own news of the eviction came. | An owner names the latest evictions before it asks. The session gives those nodes no word, and waits out any that it has given (3750398). |
+| The owner had lost the session, and retried without asking. | Such a session waits 250 ms for news before each word (3750398). This one is a margin, not a proof. |
+
+Only these were built. The others:
+
+| option | verdict |
+|---|---|
+| A detach needs a lease | Simplest. But with no majority, a clean detach would leave its tasks paused. |
+| End in two rounds, stops first and owners after | One node is often both, and a killed session has no second round. |
+| Ask every subscriber before each word | A round trip to all for each second of stepping, and it waits for the very nodes whose loss took the majority. |
+
+The cost is that a machine which is evicted within two seconds of a detach has its formerly marked tasks retried up to two seconds later, with timers held.
+
+## A ref that reached the client as a loan
+
+This needed no debugger, and no fault until the end. Refs inside a returned ref pass to the caller's owner, so that they outlive their
+machine. In one storm the client had only a loan of one, and lost it with a node 13 s later. A seed fails only if that node then dies, so I
+added a temporary rule: with no fault, a client keeps no loan. It broke in 3 of 30,000 seeds, and showed three causes.
+
+| cause | fix (4608f78) | in 200,000 seeds after it |
+|---|---|---|
+| The heir's node had also borrowed the outer ref. The borrower's copy came first, and the heir's was declined. | An heir stops being a borrower. | 3 |
+| The outer ref came back to an earlier owner, where the refs in its value still belonged to a task that had ended. | They go to the new one. | 1 |
+| A task at an earlier owner returned the inner ref, which overtook the value that brings its title. | A client fetches whatever it is only lent. | |
+
+The third is not closed. If the client drops the outer ref in that instant it keeps a loan, and is safe only once the inner value has come.
+Passing on every ref whose maker has ended would close it, but a pending ref would get two heirs that could each run it again.
+
+## A result that its own node borrows
+
+A node can own a task, free one of its results, and borrow that back. Three places took `call.results()` for the task's own. An heir that ran the call again
+dropped the lender's answer, and the reader hung. The task's pace overwrote the lender's, and a timer ran under a pause (both 41a3cf9). And a
+lost heir's ref was kept for as long as it was pending, which for a borrowed one that nobody reads is for ever.
+
+## The others
+
+| fault | fix |
+|---|---|
+| `pause` of a task on a silent machine took over 5 s to fail, as its attach outwaited that machine first. | The step depends on the machine from the start. |
+| A `pause` that took over 50 ms to land was urged, which let a wait behind its task take the slower result. | A step that stops a task where it is needs no urging. |
+| A launch asked the session for a second made-up place, was refused, and asked again: 778,595 events in one seed. | It does not ask. |
+
+**A flaky test was a real fault.** `test_full_disk.py` once got redb's "No space left". A checkpoint is due after a sixteenth of the free
+disk, so on a disk that something else has filled it is due at once. Its write failed, which stopped the replica and its reads. The test had usually
+freed the disk before the next look, 250 ms later. With a second's wait it failed 4 times of 4. A checkpoint now waits for room.
+
+## Where the checks were wrong
+
+- A lost machine's five seconds counted from its silence, though a deaf machine can pause a task six seconds later.
+- A thread that paused while an interrupt was on its way counted as a paused attempt that moved. No node or session had heard of that pause. Holding
+  back the interrupts of all traced tasks would let an evicted node's running ones go on for longer. My first change missed the landing of a step.
+- After a lost channel, a session's release of a stop that it had forgotten was taken for the order that had raised `MachineLost`.
+
+## What is left
+
+| seed | rule | what is known |
+|---|---|---|
+| 1003222390 at 1d5f2e8 | a pause makes no task time out | After an outage of 24 s a result came later than its `get` would have waited. The `get` rightly times out, but only after the rest of its held timer, and an adopter's timeout runs meanwhile. 1073900964 at 4608f78 looks the same. |
+| 1072515682 at d83e5d3 | a step ends within 5 s | A followed result was read from the store. The link from the saved job's owner to the arbiter was cut, with no detour, and the step does not depend on that owner. |
+| 71635274, 1073309459 at d83e5d3 | a pause decides no race | A live step went first, and the check saw no way from that step to the wait. I did not find out which is wrong. |
+| 21428983 at 2b9df6f | a pause makes no wait time out | In the job of a client that had been killed. Not traced. |
+
+A session that is cut off together with an evicted node cannot tell that from a lost majority, and goes on giving its word.
