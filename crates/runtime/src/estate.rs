@@ -35,9 +35,11 @@ impl<H: Host> Runtime<H> {
                 continue;
             }
             let ours = self.objects.get(&id).filter(|object| {
+                // A pending ref with no maker is a saved job's, and a task's caller could abandon it.
+                let is_anyones = object.maker.is_none() && object.outcome.is_some();
                 maker.is_some()
                     && object.owner == self.me
-                    && (object.maker.is_none() || object.maker == maker || object.is_shared)
+                    && (is_anyones || object.maker == maker || object.is_shared)
                     && !(object.standing == Standing::Alias && self.is_anothers_alias(id, maker))
             });
             let pending = ours.and_then(|object| self.owned.get(&object.task?));

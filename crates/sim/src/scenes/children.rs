@@ -7,6 +7,7 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::peer::{
     Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
 };
+use hopstep_protocol::saved::{Assigned, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
 use hopstep_protocol::{
     Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
@@ -205,4 +206,24 @@ fn a_pause_that_is_slow_to_land_decides_no_race_of_its_task() {
     let urge = Command::Urge { step, follows: false, round: 1 };
     scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(urge))));
     assert!(!scene.notices().iter().any(|notice| matches!(notice, Notice::Stuck { .. })));
+}
+
+#[test]
+fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_abandon_it() {
+    let mut scene = Scene::new();
+    let (top, child) = (TaskId { origin: 1 << 62 | 7, serial: 1 }, Mint::new(OTHER, WorkerId(1)).task(1));
+    let (user, blobs, objects, marker) = Default::default();
+    let mut job = SavedJob { call: call(top), user, blobs, objects, marker };
+    job.call.options.node = Some("other".into());
+    scene.node.on_job_assigned(Assigned { job, takeovers: 0 });
+    scene.node.settle();
+    let (object, spec) = (child.result(0), Spec { call: call(child), job: JobId(top), depth: 1 }.into());
+    let state = HeirloomState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
+    scene.child_returns(top, object, state);
+
+    scene.send(vec![Loan { object, owner: OTHER, standing: Standing::Title }], None);
+    let holder = scene.start();
+    scene.returns(holder, vec![object]);
+    let Estate { loans, heirlooms, .. } = scene.last_estate();
+    assert_eq!((loans.len(), heirlooms.len()), (1, 0));
 }
