@@ -41,6 +41,9 @@ added a temporary rule: with no fault, a client keeps no loan. It broke in 3 of 
 The third is not closed. If the client drops the outer ref in that instant it keeps a loan, and is safe only once the inner value has come.
 Passing on every ref whose maker has ended would close it, but a pending ref would get two heirs that could each run it again.
 
+One later storm showed the opposite: a title given away. A pending ref in a saved job's result has no maker, so any task that held it
+could return it as its own. Its caller's worker then crashed, the ref was abandoned as that caller's child, and the job saved it as lost. Such a ref is now only lent.
+
 ## A result that its own node borrows
 
 A node can own a task, free one of its results, and borrow that back. Three places took `call.results()` for the task's own. An heir that ran the call again
@@ -72,7 +75,8 @@ freed the disk before the next look, 250 ms later. With a second's wait it faile
 |---|---|---|
 | 1003222390 at 1d5f2e8 | a pause makes no task time out | After an outage of 24 s a result came later than its `get` would have waited. The `get` rightly times out, but only after the rest of its held timer, and an adopter's timeout runs meanwhile. 1073900964 at 4608f78 looks the same. |
 | 1072515682 at d83e5d3 | a step ends within 5 s | A followed result was read from the store. The link from the saved job's owner to the arbiter was cut, with no detour, and the step does not depend on that owner. |
-| 71635274, 1073309459 at d83e5d3 | a pause decides no race | A live step went first, and the check saw no way from that step to the wait. I did not find out which is wrong. |
+| 71635274, 1073309459 at d83e5d3; 76219261 at 67864b7 | a pause decides no race | A live step went first, and the check saw no way from that step to the wait. I did not find out which is wrong. |
+| 1075818971 at 67864b7 | an evicted machine's paused attempt never moves | The node released the thread while it had a lease, and froze before the worker had read that. The check still counts it as paused. |
 | 21428983 at 2b9df6f | a pause makes no wait time out | In the job of a client that had been killed. Not traced. |
 
 A session that is cut off together with an evicted node cannot tell that from a lost majority, and goes on giving its word.
