@@ -127,6 +127,8 @@ pub enum AgentMessage {
         id: ProbeId,
     },
     Probed(ProbeId),
+    /// Owner to executor, behind `Run`: one of the task's arguments is followed, so it may be the reader that stops.
+    MayLand(TaskId),
     /// To those who have asked for the object.
     Pace {
         object: ObjectId,

@@ -4,6 +4,7 @@ use hopstep_protocol::debug::{AgentMessage, Progress, StepError, StepId, Token};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
 use super::recall::Asker;
+use super::showing::Probe;
 use crate::objects::Object;
 use crate::{Host, Runtime};
 
@@ -123,6 +124,13 @@ impl<H: Host> Runtime<H> {
     pub(super) fn report_producer(&mut self, task: TaskId) {
         for token in self.tokens_on_results(task) {
             self.report_waiting(token, self.owned[&task].peer(), self.progress_of(task, "finish"));
+        }
+    }
+
+    pub(super) fn warn_reader(&mut self, task: TaskId, node: PeerId) {
+        let is_followed = |id| self.objects.get(id).is_some_and(|object| object.debug.token().is_some());
+        if self.owned[&task].spec.call.deps.iter().any(is_followed) {
+            self.agent.probes.push(Probe::ByReader { task, node });
         }
     }
 

@@ -97,6 +97,7 @@ impl<H: Host> Runtime<H> {
         }
         self.report_child(task);
         self.report_producer(task);
+        self.warn_reader(task, node);
     }
 
     #[cold]

@@ -173,6 +173,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::UrgeHolders { object, round } => self.urge_holders(object, round),
             AgentMessage::Probe { task, origin, id } => self.take_probe(task, origin, id),
             AgentMessage::Probed(id) => self.take_probed(id),
+            AgentMessage::MayLand(task) => self.expect_landing(from, task),
             AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::AskLag { object, task } => self.answer_for_lag(from, object, task),

@@ -1,7 +1,7 @@
 //! What an attempt's owner is told of its hold, and whether that has passed every ancestor's machine.
 //!
 //! A step usually lands within milliseconds. If the hold were dropped for that long, the landing would have to wait
-//! for it to climb the tree again. So the owner hears of it before a landing that is sure, and hears of no gap that
+//! for it to climb the tree again. So the owner hears of it before a landing that is likely, and hears of no gap that
 //! is short. The attempt's own timeout and lag go by its real hold, and the next report corrects the owner's count.
 
 use std::time::Duration;
@@ -73,11 +73,25 @@ impl AttemptRecord {
 impl<H: Host> Runtime<H> {
     /// A step is about to let go of this attempt, or of the child that holds it.
     pub(super) fn linger(&mut self, ticket: Ticket) {
-        if self.attempt_state(ticket).is_some_and(|state| stands_still(state.report.hold.below)) {
-            self.change_attempt(ticket, |state| state.report.floor = Some(state.report.hold));
-            self.cancel_alarm(Alarm::Linger(ticket));
-            self.set_alarm(Alarm::Linger(ticket), LINGER);
+        let reported = self.attempt_state(ticket).map(|state| state.report.hold);
+        if let Some(hold) = reported.filter(|hold| stands_still(hold.below)) {
+            self.set_floor(ticket, hold);
         }
+    }
+
+    /// The probe can make its round while the attempt claims its arguments.
+    pub(super) fn expect_landing(&mut self, owner: PeerId, task: TaskId) {
+        let ticket = self.tickets.get(&(owner, task)).copied();
+        if let Some(ticket) = ticket.filter(|ticket| self.route_of(*ticket).is_some()) {
+            self.set_floor(ticket, Hold { below: Pace::Stopped, result: Pace::Stopped });
+            self.probe_above(ticket);
+        }
+    }
+
+    fn set_floor(&mut self, ticket: Ticket, floor: Hold) {
+        self.change_attempt(ticket, |state| state.report.floor = Some(floor));
+        self.cancel_alarm(Alarm::Linger(ticket));
+        self.set_alarm(Alarm::Linger(ticket), LINGER);
     }
 
     pub(super) fn linger_if_landing(&mut self, ticket: Ticket) {

@@ -18,7 +18,16 @@ pub(super) const PROBE_PATIENCE: Duration = Duration::from_millis(250);
 /// A probe that waits for the turn's holds to be sent.
 pub enum Probe {
     Own(Ticket),
-    Passing { through: Option<Ticket>, origin: PeerId, id: ProbeId },
+    /// One that a task is to send out itself, once it has got to this node.
+    ByReader {
+        task: TaskId,
+        node: PeerId,
+    },
+    Passing {
+        through: Option<Ticket>,
+        origin: PeerId,
+        id: ProbeId,
+    },
 }
 
 impl<H: Host> Runtime<H> {
@@ -42,6 +51,7 @@ impl<H: Host> Runtime<H> {
         for probe in std::mem::take(&mut self.agent.probes) {
             match probe {
                 Probe::Own(ticket) => self.send_probe(ticket),
+                Probe::ByReader { task, node } => self.tell_agent(node, AgentMessage::MayLand(task)),
                 Probe::Passing { through, origin, id } => self.pass_probe(through, origin, id),
             }
         }

@@ -11,7 +11,7 @@ use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Mint, PeerId, WorkerId};
 
 use super::executor::Scene;
-use super::{NODE, SESSION, call};
+use super::{CLIENT, NODE, SESSION, call};
 
 const OWNER: PeerId = PeerId::node(2);
 const STEP: StepId = StepId(1);
@@ -116,6 +116,18 @@ fn the_probe_for_an_into_makes_its_round_before_the_child_starts() {
     scene.land(worker, StopId { ticket, serial: 1 });
     assert_eq!((scene.shown(), scene.probes().len()), (1, 1));
     assert!(scene.reported().iter().all(|pace| *pace >= Pace::Stopped), "{:?}", scene.reported());
+}
+
+#[test]
+fn a_task_that_may_be_a_reader_probes_at_once_and_soon_lets_go_if_it_is_not() {
+    let mut scene = Scene::below_a_node();
+    let (worker, stop) = scene.pause_a_task();
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    scene.node.host.sent.clear();
+    scene.hear(AgentMessage::MayLand(Mint::new(CLIENT, WorkerId::CLIENT).task(1)));
+    assert_eq!((scene.probes().len(), scene.reported()), (1, vec![Pace::Stopped]));
+    scene.pass(50 * MS);
+    assert_eq!(scene.reported(), [Pace::Stopped, Pace::Normal]);
 }
 
 #[test]
