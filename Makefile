@@ -9,7 +9,7 @@ TEST_JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test bench overhead sessions instructions lint format build release tools clean
+.PHONY: help demo test bench overhead sessions instructions layout lint format build release tools clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
@@ -32,6 +32,9 @@ sessions: release ## Compare production beside 60 sessions with the same run und
 
 instructions: tools ## Count their instructions for each task, with Valgrind (options in ARGS)
 	$(BIN)/python benchmarks/instructions.py $(ARGS)
+
+layout: tools ## List anew the functions that the linker puts together, with Valgrind
+	$(BIN)/python benchmarks/layout.py $(ARGS)
 
 lint: tools ## Check formatting, lints and types
 	cargo fmt --all --check
