@@ -93,8 +93,9 @@ impl Mailbox {
     }
 
     pub fn wait_for_room(&self, timeout: Duration) -> bool {
-        self.room.wait_while_for(&mut self.state.lock(), |_| self.is_full(), timeout);
-        !self.is_full()
+        let waited = self.room.wait_while_for(&mut self.state.lock(), |_| self.is_full(), timeout);
+        // Another thread may have taken the room since.
+        !waited.timed_out() || !self.is_full()
     }
 
     pub fn close(&self) {
