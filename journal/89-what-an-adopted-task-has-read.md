@@ -57,6 +57,9 @@ any task there read it unaudited.
 That covers tasks that come later. Of those that held the ref already, a marked one tells its owner that it has read an alias, and is audited under equal ids. An unmarked one of another job, or one that takes the ref as an
 argument, ends as if it had read the lost ref. Only the adopted task may pass an alias on as its own, and the alias never gives way to that heir: the two borrowed from each other in storm 1080203327.
 
+A failed audit costs no retry, and in storm 1080626803 that was a loop: the owner had lost the ref, so its loan never replaced the value, and the task ran thousands of times. Under equal ids
+only the first failure is now free, and the next counts as a lost ref.
+
 An alias first ranked below a copy, as a copy is at least the real value. But a child that is launched after a detach reports no readings, and its parent's audit assumes that it reads what the parent would. So an alias replaces copies.
 
 ## A child that outlives the audit

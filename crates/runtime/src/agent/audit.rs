@@ -5,6 +5,7 @@
 //! its own call, as the task would have, and runs the task again if one differs.
 
 use std::iter::zip;
+use std::mem::replace;
 
 use hopstep_protocol::debug::{AgentMessage, Hold, Reading, Readings};
 use hopstep_protocol::peer::Verdict;
@@ -293,7 +294,7 @@ impl<H: Host> Runtime<H> {
 
     fn resumes_audit(&mut self, task: TaskId) -> bool {
         let Some(mut audit) = self.take_audit(task).filter(|it| it.verdict.is_some()) else { return false };
-        let mut is_sound = true;
+        let (mut is_sound, mut is_same_ref) = (true, false);
         while let Some((old, new)) = audit.unchecked.pop().filter(|_| is_sound) {
             audit.successors.insert(old, new);
             let is_doubted = may_differ(old, new, &audit.aliases);
@@ -316,7 +317,7 @@ impl<H: Host> Runtime<H> {
             }
             if audit.checked.insert((old, new)) {
                 let reading = reading_of(self.outcome(new));
-                is_sound = audit.agrees(old, &reading);
+                (is_sound, is_same_ref) = (audit.agrees(old, &reading), old == new);
                 self.pass_readings_up(task, vec![(new, reading)]);
             }
         }
@@ -326,6 +327,9 @@ impl<H: Host> Runtime<H> {
         if is_sound {
             rename_refs(&mut verdict, &audit.successors);
             self.act_on_verdict(audit.executor, task, verdict);
+        } else if is_same_ref && self.owned.get_mut(&task).is_some_and(|it| replace(&mut it.solo, true)) {
+            // Our loan has not replaced the alias, so a further free attempt would meet it too.
+            self.act_on_verdict(audit.executor, task, Verdict::LostRef);
         } else {
             let why =
                 format!("task {task} was adopted, but its caller's retry gave other values to its refs");

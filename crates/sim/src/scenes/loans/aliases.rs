@@ -267,3 +267,27 @@ fn an_alias_never_comes_to_borrow_from_its_own_heir() {
     scene.send(ADOPTER, scene.old, ADOPTER, None);
     assert!(scene.node.host.sent.iter().any(|(_, it)| matches!(it, Message::Repay(id) if *id == scene.old)));
 }
+
+#[test]
+fn a_task_that_keeps_meeting_an_alias_is_not_retried_for_ever() {
+    let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+    let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+    client.on_member(&the_node());
+    let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
+    let (by, object, task) = (Ticket::CLIENT, mint.object(), mint.task(1));
+    client.on_worker(WorkerId::CLIENT, FromWorker::Put { by, object, value: boxed(Vec::new()) });
+    let mut call = Call { args: boxed(vec![object]), ..call(task) };
+    call.options.max_retries = 1;
+    client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call, debug: None }));
+    for attempt in 1..10 {
+        client.settle();
+        let read = vec![(object, Reading::Value { digest: [0; 32], refs: Vec::new() })];
+        let readings =
+            Readings { given: vec![object], read, aliases: vec![(object, object)], ..Readings::default() };
+        let read = AgentMessage::Read { task, attempt, readings };
+        client.on_message(NODE, Message::Debug(Box::new(Debug::Agent(read))));
+        let verdict = Verdict::Returned([resolved(RETRYS).outcome].into());
+        client.on_message(NODE, Message::Done { task, attempt, verdict, estate: Estate::default() });
+    }
+    assert_eq!(client.host.sent.iter().filter(|(_, it)| matches!(it, Message::Run(_))).count(), 3);
+}
