@@ -88,7 +88,7 @@ text names tasks and machines.
 After a lost channel and an adoption, an alias can still be read unaudited by an unmarked task of the same job, or by one of another job that has the ref only inside a value. No seed has shown either.
 
 In storm seed 1000231085 the adopted task itself read the alias, while the real owner ran the lost call again for a doomed parent. That read is audited, and no loan came that could have replaced it. The simulation
-still counts such a run as two values of one ref.
+still counts such a run as two values of one ref. Storm 1081141588, at ab256da, looks the same.
 
 The [two cases of a returned ref](88-one-value-for-a-returned-ref.md#what-is-left) stay too. The first closes only if no value is read before its last heir has it. For the second, a maker could keep its heirlooms until
 the heir is evicted, but a client never is, so a laptop that has gone would pin them for ever. Or it could disown them all after the minute, but then the heir reruns a call whose first value a third machine still holds.
