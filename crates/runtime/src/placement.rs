@@ -16,6 +16,9 @@ const INLINE_TOTAL_BYTES: usize = 1 << 20;
 /// How long a task waits for a node that it needs to show up, as news of a join takes a moment.
 const JOIN_PATIENCE: Duration = Duration::from_secs(2);
 
+/// Work goes beyond the neighbours only once each of them has a queue.
+const STRANGERS_FROM: u64 = 2 * crate::balance::FULL;
+
 enum Choice {
     Node(PeerId),
     /// Every neighbour's queue is full.
@@ -98,9 +101,21 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn place_bounced(&mut self, task: TaskId, idle: Option<PeerId>) {
         match idle.filter(|idle| self.peers.live.get(idle).is_some_and(|node| !node.quiet)) {
-            Some(idle) => self.dispatch(task, idle),
+            Some(idle) => {
+                let node = self.idle_neighbour_in_place_of(idle).unwrap_or(idle);
+                self.dispatch(task, node);
+            }
             None => self.await_arguments(task),
         }
+    }
+
+    /// A bounce names a neighbour of the executor's. Following them all would link us to hundreds of nodes.
+    fn idle_neighbour_in_place_of(&mut self, idle: PeerId) -> Option<PeerId> {
+        self.peers.choose_neighbours(self.me);
+        let neighbours = Some(&self.peers.neighbours).filter(|it| !it.contains(&idle))?;
+        let loads = neighbours.iter().map(|peer| (self.pressure(*peer), *peer));
+        let (pressure, node) = loads.filter(|(_, peer)| *peer != self.me).min()?;
+        (pressure < STRANGERS_FROM).then_some(node)
     }
 
     /// The node that a task's options ask for. A task that can go anywhere takes its turn in the backlog.
