@@ -49,8 +49,8 @@ impl Backbone {
     }
 
     pub fn are_mates(&self, one: PeerId, other: PeerId) -> bool {
-        let groups = self.contacts.len().max(1);
-        group_of(one, groups) == group_of(other, groups)
+        let groups = self.contacts.len();
+        groups > 0 && group_of(one, groups) == group_of(other, groups)
     }
 
     /// Those that have a link both to us and to `node`: our whole group if it is in that, and otherwise our

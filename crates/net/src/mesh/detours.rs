@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
+use hopstep_protocol::limits::SUSPECT_AFTER;
 use rand::seq::IteratorRandom;
 
 use super::allowance::BURST;
@@ -28,8 +29,9 @@ impl Mesh {
             return;
         }
         let mut detour = path.detour.take();
-        let mut must_echo = detour.as_ref().is_none_or(|it| now - it.echoed >= PROBE_EVERY);
-        if detour.as_ref().is_none_or(|it| now - it.trusted >= CHANGE_RELAY_AFTER)
+        let slowly = if detour.as_ref().is_some_and(|it| now - it.began >= SUSPECT_AFTER) { 2 } else { 1 };
+        let mut must_echo = detour.as_ref().is_none_or(|it| now - it.echoed >= slowly * PROBE_EVERY);
+        if detour.as_ref().is_none_or(|it| now - it.trusted >= slowly * CHANGE_RELAY_AFTER)
             && let Some(relay) = self.choose_relay(node, detour.as_ref().map(|it| it.relay), links, members)
         {
             tracing::debug!("reaching {node} through {relay}");
@@ -66,11 +68,15 @@ impl Mesh {
         };
         let sound = self.far_ends.iter().filter(|(link, _)| is_sound(links, **link)).map(|(_, far)| *far);
         let between = self.backbone.between(self.me, node);
-        let warm_to_the_end = sound.clone().filter(|it| between.contains(it)).filter(eligible).choose(rng);
+        let is_linked = |it: &PeerId| between.contains(it) || self.backbone.are_mates(*it, node);
+        let mut linked: Vec<_> = sound.clone().filter(is_linked).filter(eligible).collect();
+        // Any other relay has to dial the node, which may only be slow, and has dozens of peers doing the same.
+        linked.extend(failed.filter(|it| linked.is_empty() && is_linked(it)));
+        let warm_to_the_end = linked.into_iter().choose(rng);
         let warm = sound.filter(eligible).choose(rng);
         let is_taken = |chance| failed.is_none() || rand::random_bool(chance);
         let any = members.iter().map(|member| member.peer);
-        warm_to_the_end.filter(|_| is_taken(0.5)).or(warm.filter(|_| is_taken(0.75))).or_else(|| {
+        warm_to_the_end.filter(|_| is_taken(0.9)).or(warm.filter(|_| is_taken(0.75))).or_else(|| {
             any.filter(eligible)
                 .filter(|it| !self.paths.get(it).is_some_and(|path| path.is_cut(links)))
                 .choose(rng)
