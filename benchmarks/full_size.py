@@ -127,7 +127,7 @@ class Server(Machine):
     def metrics(self, build: str) -> dict[str, float]:
         """Empty while the node is down."""
         port = PORTS[build] + self.args.index + METRICS_ABOVE
-        server = HTTPConnection("127.0.0.1", port, timeout=1)
+        server = HTTPConnection("127.0.0.1", port, timeout=3)
         with contextlib.suppress(OSError), contextlib.closing(server):
             server.request("GET", "/metrics")
             lines = server.getresponse().read().decode().splitlines()
@@ -141,7 +141,7 @@ class Server(Machine):
 
     def suffer(self, fault: Fault, pid: int, opens: float) -> int:
         """Returns the node's process, which may be a new one."""
-        sleep_until(opens + fault.second - 0.5)
+        sleep_until(opens + fault.second - 3)
         leads = not fault.nodes and self.metrics("debugger").get("control_leader")
         if not leads and self.args.index not in fault.nodes:
             return pid
