@@ -37,7 +37,8 @@ def long_pause(seconds: float, seed: int, may_retry: bool, node: str | None = No
         # The breakpoint stays, so a second run of the quote would stop on it too.
         try:
             again = session.wait(timeout=seconds)
-            tally.problem("failed_drills", f"the paused task ran again, on {again.node}")
+            notices = [f"{it.kind}: {it.detail}" for it in session.events()]
+            tally.problem("failed_drills", f"{stop} was followed by {again}, after {notices}")
             return tally
         except StillWaiting:
             stop.resume()

@@ -11,7 +11,8 @@ from .model import Docket, Price, Work
 
 def forward(docket: Docket) -> Docket:
     """The docket for the running task's children."""
-    return {**docket, "sent_from": hopstep.current().node}
+    # A retry adopts a paused child only by an equal call, so a debugged job names no node.
+    return docket if docket["traced"] else {**docket, "sent_from": hopstep.current().node}
 
 
 def document(cents: int, size: int) -> bytes:
