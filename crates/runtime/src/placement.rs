@@ -115,7 +115,8 @@ impl<H: Host> Runtime<H> {
         let neighbours = Some(&self.peers.neighbours).filter(|it| !it.contains(&idle))?;
         let loads = neighbours.iter().map(|peer| (self.pressure(*peer), *peer));
         let (pressure, node) = loads.filter(|(_, peer)| *peer != self.me).min()?;
-        (pressure < STRANGERS_FROM).then_some(node)
+        let packets_cost_most = self.tempo.longest_run(self.now, self.slots) > 1;
+        (pressure < STRANGERS_FROM || packets_cost_most).then_some(node)
     }
 
     /// The node that a task's options ask for. A task that can go anywhere takes its turn in the backlog.
