@@ -95,3 +95,42 @@ and crashed on one with a missing key.
   600 times alone. The cause is not known. Another test may have taken the dead node's port.
 - `link.rs` held both one connection and the table of them, and `mesh.rs` held detours too. Both are split. No logic in these parts is written
   twice, except that two benchmarks each parse the metrics.
+
+## Checks that changed after d8ecc0c
+
+A model-made check, by a model that wrote none of the changes, of the tests and the simulation up to f93e87f. The oracle's verdicts come from
+reading: no seed was replayed. Commits that only add tests, or remove one with its feature (99e7177, db1cbf0), are left out.
+
+| commit | change | verdict |
+|---|---|---|
+| 2002009 | A lost machine's 5 s count from the pause, if that is later | Sound. No stop can be reported lost before it exists. |
+| d83e5d3, 5ffb7d7 | The fence ignores a pause that its node has not read of | Sound. No session can hold that stop, so it is a running attempt. |
+| 67864b7 | A release after a lost channel is not the order that had failed | Sound, as a developer's order always has a deadline and a release has none. Any earlier loss of the channel counts. |
+| 1d5f2e8 | Only the attach of the session that shows a stop counts | The old check was wrong. As before, an attach by `catch` or `follow` has no time, so any lost ancestor excuses its twin. |
+| 24dec86 | A stop may pass if it is reported to be in another session's job | Sound. The report must name the task. |
+| 26738f4 | A passed stop is blamed only if its result was waited for | The old check was wrong about strays. **The new one is weaker:** it needs a `get` by the parent at every level, so it misses work that is read as an argument, through a returned ref or by `wait`. Its excuse for a lost session is stricter. |
+| af72d0f | Nor in cancelled work, or if the session says that it runs on | The old check was wrong. **The new one is wider than it need be:** the report excuses a stop with no fault at all, and a cancel that comes late leaves a value that is read. |
+| c6b31cf | The full disk test waits a second, and needs an open store | Stricter about the store. **It no longer submits in that first second.** With no wait it passed 6 of 6. |
+| a3cce5a | An engine test acknowledges an edit before it expects its stop | Sound. It expects the same stop. |
+| e7c27a5 | The test of the reserve uses spread tasks | Sound. It asserts the same, and `test_spares.py` covers tasks that stay. |
+
+The three in bold are open. [The promises](../docs/promises.md#slow-and-lossy-links) state both allowances on bad links: 8 s beside a flaky machine, and 2 s for news of a pause.
+
+### Clocks on 800 machines
+
+Two records broke the rules on standing still and on sharing a process, by rows that lay 101 to 202 ms before the resume or detach.
+A child starts after its parent and a row comes before its job's answer, which bounds most of these nodes' offsets to about 10 ms, without
+assuming that a pause holds. Nodes were up to 0.2 s behind the recording machine, and the rules allow 0.1 s.
+
+| record | rows blamed | proven to follow the command | the rest, at the earliest | other rules broken, once corrected |
+|---|---|---|---|---|
+| voters overloaded | 16 | 12 | 3.4 ms before it | four |
+| the later one | 54 | 39 | 8.5 ms before it | none |
+
+"Measure each machine's clock for the outside record" is sound. It shifts a node's rows by the least offset that its readings prove, and widens no
+allowance. With offsets chosen that way from the causal bounds, the later record breaks no rule. The measuring itself was only read. The times of
+faults are not shifted, so they must be given by the recording machine's clock.
+
+Overload does not excuse all of the first record. Sessions reported three voters lost that kept starting tasks and were never evicted. And one race was
+lost after the detach, while the quick task's machine wrote no row for 2.6 s. That fits [a known limit](92-credit-in-a-race.md#what-is-left), which
+a freeze of 2 s showed in 3 tries of 3. An undebugged run would probably have had the right answer.
