@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import hopstep
@@ -13,7 +14,8 @@ from .users import PATIENCE, Users
 
 AUDITORS = 6
 SKEW = 0.1
-"""Seconds by which two machines' clocks may differ."""
+"""Seconds by which two machines' times may differ, once their offsets are taken out."""
+CLOCK_READINGS = 5
 SETTLING = 5.0
 """Seconds after its cure for which a fault still counts, as nobody watched the cluster heal."""
 FOR_GOOD = 6.0
@@ -41,11 +43,27 @@ def play(
         users.kill()
 
 
+def _offset(node: str) -> float:
+    """The least by which the node's clock must be ahead of this one, or behind it."""
+
+    def reading() -> tuple[float, float]:
+        asked = time.time()
+        theirs = hopstep.get(workload.clock.options(node=node).remote(), timeout=PATIENCE)
+        return theirs - time.time(), theirs - asked
+
+    lows, highs = zip(*(reading() for _ in range(CLOCK_READINGS)), strict=True)
+    return min(max(*lows, 0), *highs)
+
+
 def _gather(folder: Path, nodes: list[str]) -> None:
-    """Copies each live node's part of the record to `gathered/`."""
+    """Copies each live node's part of the record to `gathered/`, and measures its clock."""
     (folder / "gathered").mkdir()
     refs = [workload.own_part.options(node=node).remote(str(folder)) for node in nodes]
-    for node, text in hopstep.get(hopstep.wait(refs, num_returns=len(refs), timeout=PATIENCE)[0]):
+    parts = dict(hopstep.get(hopstep.wait(refs, num_returns=len(refs), timeout=PATIENCE)[0]))
+    with ThreadPoolExecutor(16) as threads:
+        offsets = dict(zip(parts, threads.map(_offset, parts), strict=True))
+    (folder / "offsets.json").write_text(json.dumps(offsets))
+    for node, text in parts.items():
         (folder / "gathered" / f"{node}.jsonl").write_text(text)
 
 

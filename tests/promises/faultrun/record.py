@@ -27,9 +27,16 @@ def write(folder: str | Path, kind: str, part: str = "record", **fields: object)
 
 def read(folder: Path, part: str = "*") -> list[Row]:
     """The rows of every part in or below the folder. A part may be there twice, or end torn."""
-    parts = (file.read_text().split("\n")[:-1] for file in folder.rglob(f"{part}.jsonl"))
-    lines = dict.fromkeys(itertools.chain.from_iterable(parts))
-    return sorted((Row(**json.loads(line)) for line in lines), key=lambda row: row.at)
+    clocks = folder / "offsets.json"
+    offsets = json.loads(clocks.read_text()) if clocks.exists() else {}
+    lines = {
+        line: offsets.get(file.stem, 0)
+        for file in folder.rglob(f"{part}.jsonl")
+        for line in file.read_text().split("\n")[:-1]
+    }
+    rows = ((json.loads(line), offset) for line, offset in lines.items())
+    corrected = (Row(**row | {"at": row["at"] - offset}) for row, offset in rows)
+    return sorted(corrected, key=lambda row: row.at)
 
 
 class Caller:

@@ -282,3 +282,8 @@ def race(job):
     fast = runner.options(node=job.nodes[2], num_cpus=0).remote(job, "fast", 0.05)
     note_launches(job, "race", slow, fast)
     return stamped(hopstep.get(hopstep.wait([slow, fast])[0][0]))
+
+
+@task
+def clock():
+    return time.time()
