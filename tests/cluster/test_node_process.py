@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 
@@ -220,3 +221,14 @@ def test_the_documented_systemd_unit_is_valid_and_its_command_serves(machines, t
     command = re.search(r"ExecStart=(.*)", unit.replace("\\\n", " "))[1].split()
     wait_to_hear(machines.run(command), "alpha is serving")
     assert machines.states() == {"alpha": "up"}
+
+
+def test_a_key_that_is_used_again_after_its_retention_gives_the_new_result(machines):
+    wait_to_hear(machines.start("alpha", "--found", "--retention", "1s"), "is serving")
+    hopstep.init(machines.file)
+    slowly = hopstep.remote(lambda value: time.sleep(0.5) or value)
+    polled = hopstep.submit(slowly, "first", key="reused")
+    with pytest.raises(hopstep.exceptions.GetTimeoutError):
+        polled.result(timeout=0)
+    assert hopstep.job(polled.id).result(timeout=30) == "first"
+    eventually(lambda: hopstep.submit(slowly, "second", key="reused").result(30) == "second")

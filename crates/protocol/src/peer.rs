@@ -63,8 +63,8 @@ pub enum Message {
     },
     /// From a guest to any node, which asks the control group.
     JobRequest(JobRequest),
-    /// Answers `JobRequest::Save`.
-    JobSaved(JobId, Result<(), String>),
+    /// Answers `JobRequest::Save`, with whether the job has yet to end.
+    JobSaved(JobId, Result<bool, String>),
     /// To a saved job's owner, which answers when the job is done. Any other node answers at once.
     WatchJob(JobId),
     JobStatus(JobId, JobStatus),

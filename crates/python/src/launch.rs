@@ -212,14 +212,11 @@ impl Job {
         let link = Caller::here(py)?.link;
         link.note(FromWorker::OpenJob(self.id));
         let result = Bound::new(py, ObjectRef::granted(&link, self.id.result()))?;
-        waits::get(&result, timeout).inspect_err(|error| {
-            if error.is_instance_of::<errors::GetTimeoutError>(py) {
-                self.keep(Some(result.clone().unbind()));
-            } else if error.is_instance_of::<errors::ObjectLostError>(py) {
-                // Its key may be submitted again.
-                self.keep(None);
-            }
-        })
+        let outcome = waits::get(&result, timeout);
+        let is_late =
+            outcome.as_ref().is_err_and(|error| error.is_instance_of::<errors::GetTimeoutError>(py));
+        self.keep(is_late.then(|| result.unbind()));
+        outcome
     }
 
     fn __repr__(&self) -> String {

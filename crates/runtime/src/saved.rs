@@ -159,10 +159,15 @@ impl<H: Host> Runtime<H> {
         self.debugger_watching_job(job, node);
     }
 
-    pub(crate) fn take_save_answer(&mut self, job: JobId, saved: Result<(), String>) {
+    pub(crate) fn take_save_answer(&mut self, job: JobId, saved: Result<bool, String>) {
+        // What a poll has kept is then of an earlier job with this key, whose retention is over.
+        if saved == Ok(true) && self.outcome(job.result()).is_some() {
+            self.revive(job.result(), self.me);
+            self.watch_through(job, None);
+        }
         for (worker, request) in self.saved.submitting.remove(&job).map(|it| it.requests).unwrap_or_default()
         {
-            self.answer(worker, request, Reply::Saved(saved.clone()));
+            self.answer(worker, request, Reply::Saved(saved.clone().map(drop)));
         }
     }
 
@@ -315,7 +320,7 @@ impl<H: Host> Runtime<H> {
             let answer = match &status {
                 JobStatus::Unknown if saving => return true,
                 JobStatus::Refused(why) if saving => Message::JobSaved(job, Err(why.clone())),
-                _ if saving => Message::JobSaved(job, Ok(())),
+                _ if saving => Message::JobSaved(job, Ok(matches!(status, JobStatus::Running { .. }))),
                 JobStatus::Refused(_) => return true,
                 _ => Message::JobStatus(job, status.clone()),
             };
