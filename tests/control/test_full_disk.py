@@ -15,7 +15,7 @@ SCRIPT = """
         ballast.write_bytes(bytes(64 << 20))
     except OSError:
         pass
-    time.sleep(1)  # The store looks whether a checkpoint is due.
+    time.sleep(DELAY)
     try:
         hopstep.submit(lambda: "refused")
     except hopstep.exceptions.RefusedError as error:
@@ -30,7 +30,8 @@ SCRIPT = """
 """
 
 
-def test_a_full_disk_refuses_new_jobs_and_nothing_else(write_script, tmp_path):
+@pytest.mark.parametrize("delay", [0, 1], ids=["at once", "once a checkpoint is due"])
+def test_a_full_disk_refuses_new_jobs_and_nothing_else(write_script, tmp_path, delay):
     def on_small_disk(*command):
         mount = 'mount -t tmpfs -o size=64m none "$0" && TMPDIR="$0" exec "$@"'
         words = ["unshare", "-rm", "sh", "-c", mount, tmp_path / "disk", *command]
@@ -39,7 +40,7 @@ def test_a_full_disk_refuses_new_jobs_and_nothing_else(write_script, tmp_path):
     (tmp_path / "disk").mkdir()
     if on_small_disk("true").returncode != 0:
         pytest.skip("this machine allows no user namespace")
-    run = on_small_disk(sys.executable, write_script(SCRIPT))
+    run = on_small_disk(sys.executable, write_script(SCRIPT.replace("DELAY", str(delay))))
     assert run.returncode == 0, run.stderr
     refusal, *results = run.stdout.splitlines()
     assert "disk of saved jobs is full" in refusal
