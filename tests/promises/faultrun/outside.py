@@ -60,11 +60,11 @@ def _gather(folder: Path, nodes: list[str]) -> None:
     (folder / "gathered").mkdir()
     refs = [workload.own_part.options(node=node).remote(str(folder)) for node in nodes]
     parts = dict(hopstep.get(hopstep.wait(refs, num_returns=len(refs), timeout=PATIENCE)[0]))
+    for node, text in parts.items():
+        (folder / "gathered" / f"{node}.jsonl").write_text(text)
     with ThreadPoolExecutor(16) as threads:
         offsets = dict(zip(parts, threads.map(_offset, parts), strict=True))
     (folder / "offsets.json").write_text(json.dumps(offsets))
-    for node, text in parts.items():
-        (folder / "gathered" / f"{node}.jsonl").write_text(text)
 
 
 def faults(file: Path) -> list[Row]:
