@@ -20,9 +20,11 @@ On one node with `--retention 2s`, a job returned `"first"`, and 6 s later its k
 | timed out once, and then got its result | **`"first"`** |
 
 With the default retention it takes a process that keeps such a `Job` for a day. `keep_for_polls` in `runtime/src/saved.rs` holds a result
-for 60 s, which should do the same under a shorter retention. [The manual](../docs/saved-jobs.md#guarantees) states both.
+for 60 s, which should do the same under a shorter retention.
 
-| mend, not built | verdict |
+The first two of these were then built together, with a test.
+
+| mend | verdict |
 |---|---|
 | Drop the ref when a `result` succeeds | One line. It leaves a `Job` that timed out and was never asked again. |
 | A `submit` that is acknowledged forgets the value that its runtime has for that id | Closes it for the process that submits. Another that keeps an old `Job` would still read the old value. |

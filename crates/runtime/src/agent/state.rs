@@ -102,7 +102,7 @@ pub struct TaskRecord {
     pub was_evicted: bool,
     /// Until when the word of a session that has ended may still move that attempt.
     pub vouched_until: Duration,
-    /// Its executor's last word. It outlasts a lost attempt, until the next one has spoken.
+    /// Its executor's last word. It outlasts a lost attempt, until the session approves the retry.
     pub reported: Hold,
     pub arguments: Tally,
     /// What its launcher and its results have been told.
