@@ -74,6 +74,25 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 78 [Small costs in a Python process](78-small-costs-in-a-process.md)
 - 80 [A design review](80-design-review.md)
 - 81 [A second review](81-second-review.md)
+- 82 [A third review](82-third-review.md)
+- 83 [A fourth review](83-fourth-review.md)
 - 85 [The debugger's cost in instructions](85-instruction-counts.md)
 - 86 [Timing a cost of 3%](86-timing-three-percent.md)
 - 87 [Where a task's time goes in 0.2.0](87-where-the-time-goes.md)
+- 88 [One value for a returned ref](88-one-value-for-a-returned-ref.md)
+- 89 [What an adopted task has read](89-what-an-adopted-task-has-read.md)
+- 90 [One rule for twins](90-offers.md)
+- 91 [Storms: aiming the simulation](91-storms.md)
+- 92 [What a race credits](92-credit-in-a-race.md)
+- 93 [What else waits on a pause](93-what-else-waits-on-a-pause.md)
+- 94 [An order to move runs out](94-orders-that-run-out.md)
+- 95 [`catch` and `attach` under faults](95-catch-and-attach-under-faults.md)
+- 96 [Slow links, and a fourth check from outside](96-slow-links-and-a-fourth-check.md)
+- 97 [The seeds that were not twins](97-the-last-seeds.md)
+- 98 [A worker before the step](98-a-worker-before-the-step.md)
+- 99 [The crossings in a step](99-crossings-in-a-step.md)
+- 100 [Where a task's code lies](100-code-layout.md)
+- 101 [Memory on a task's path](101-memory-on-a-tasks-path.md)
+- 102 [A crowd at a slow voter](102-a-crowd-at-a-slow-voter.md)
+- 103 [Links that feed on load](103-links-that-feed-on-load.md)
+- 104 [Eight hundred machines](104-eight-hundred-machines.md)
