@@ -109,3 +109,48 @@ The first form of (f) also excused a *kill* in the pause's first half second, an
 ## Not checked
 
 Speed and the two 3% figures; a real power cut; credentials; steady loss of over 2%; a fault run on links of limited rate.
+
+## The check repeated, after the last fixes
+
+This too is model-made, by a model that wrote none of the product and read none of its source. It ran five runs side by side on a release build, once each.
+One more fix then landed (68a9647), so it ran five new seeds on the build with that fix. The rules were those of 00cf29c, and nothing was rerun.
+The size and the host were as above. The load average reached 67 and then 47, and a sleeping thread woke at most 0.03 s late.
+
+| options | at 8cd202b | at 3d38e0e |
+|---|---|---|
+| none | 421: clean | 431: clean |
+| `--leader --crashes` | 422: clean | 432: **`errors_are_explicit_and_have_a_cause`, twice** |
+| `--resets --saturate` | 423: clean | 433: clean |
+| `--flaky` | 424: clean | 434: clean |
+| 25 ms, 10 ms, 1%, 1% | 425: clean | 435: clean |
+| pauses, and those lost with their machine or worker | 5,739 and 662 | 6,078 and 674 |
+
+No answer or landing was wrong, no saved result was lost or changed, and nothing hung.
+
+Both rows of seed 432 are one incident, an error and its event:
+
+| seconds | |
+|---|---|
+| 0 | n3 goes deaf, and n2 freezes |
+| 2.01 | Both faults are undone. The run finds the cluster whole at 2.03 |
+| 2.54 | A session opens. Its job stops on n4 |
+| 2.72 | It steps `into` a child that is pinned to n3 |
+| 3.14 | The step raises `MachineLost`: "machine n3 has stopped answering machine n4" |
+| 3.15 | The child starts on n3, and does not stop. The job returns the right answer at 3.28 |
+
+The rule looks for a cause from the session's opening, and this fault had ended half a second before. In this model's reading the link from n4 was still silent.
+TCP sends again after about 0.2, 0.6, 1.4 and 3 s, which fits the child's start, and two other sessions heard that n3 answered again only at 3.20 and 3.45.
+The record has no packets, so that is an inference. If it holds, no promise was broken: three seconds of silence count as a loss, and the error was explicit and took 0.42 s.
+But an outage of 2 s can fail a step that is typed 0.7 s after it has ended. The rule stays as it is, and the run counts as broken.
+
+The 70 tests of `tests/promises` passed on both builds. Five probes ran at 3d38e0e only, and found nothing:
+
+| probe | result |
+|---|---|
+| A race whose waiting task is frozen around the resume (finding 30) | the fast task won 12 of 12 |
+| Two sessions catch one function (29) | three tasks each, in 6 of 6 |
+| Polling a saved job with `timeout=0` (28) | the result came in 4 of 4 |
+| Timeouts on a parent that overload blocks | none fired, in 3 |
+| A failed command moves its task later (25) | 0 of 36 |
+
+Finding 34 stays open. The links on which it was seen, with 40 ms and 2% loss, were not run again.
