@@ -1,5 +1,5 @@
 //! Carries packets between nodes: on a link that opens on demand, or through a third node while that is cut.
-//! In a large cluster the backbone carries them until that link is open, and a guest's trickle opens none.
+//! In a large cluster the backbone carries them until that link is open, and a trickle opens none.
 
 mod allowance;
 mod detours;

@@ -123,7 +123,7 @@ pub enum Command {
         request: u64,
         asked_at: Duration,
     },
-    /// Answers `Retrying`, once the subscribers have the survivors. It names the last attempt so far.
+    /// Answers `Retrying`, once the subscribers have the offers. It names the last attempt so far.
     Retry(TaskId, u32),
     /// Answers `Unsure`, unless the session has learned that the sender's attempts were retried.
     Sure(u64),

@@ -127,9 +127,13 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn warn_reader(&mut self, task: TaskId, node: PeerId) {
+    pub(super) fn has_followed_argument(&self, task: TaskId) -> bool {
         let is_followed = |id| self.objects.get(id).is_some_and(|object| object.debug.token().is_some());
-        if self.owned[&task].spec.call.deps.iter().any(is_followed) {
+        self.owned[&task].spec.call.deps.iter().any(is_followed)
+    }
+
+    pub(super) fn warn_reader(&mut self, task: TaskId, node: PeerId) {
+        if self.has_followed_argument(task) {
             self.agent.probes.push(Probe::ByReader { task, node });
         }
     }

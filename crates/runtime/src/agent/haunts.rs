@@ -49,8 +49,7 @@ impl<H: Host> Runtime<H> {
         let owned = &self.owned[&task];
         let marker = owned.debug.marker().filter(|marker| !marker.passive)?;
         let (session, depth, call) = (marker.route.session, owned.spec.depth, &owned.spec.call);
-        let is_followed = |id| self.objects.get(id).is_some_and(|object| object.debug.token().is_some());
-        let is_awaited = marker.step.is_some() || call.deps.iter().any(is_followed);
+        let is_awaited = marker.step.is_some() || self.has_followed_argument(task);
         if !call.options.spread && self.slots > 0 {
             return Some(self.me).filter(|me| is_awaited && self.is_open(*me, depth));
         }

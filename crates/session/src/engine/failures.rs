@@ -13,7 +13,7 @@ impl Engine {
         if step.doom.is_some() && !matches!(error, Error::Cancelled) {
             return;
         }
-        let origin = step.stop().map(|stop| (stop.key, stop.at()));
+        let origin = step.origin().map(|stop| (stop.key, stop.at()));
         if let (Error::MachineLost(_), Some((key, at))) = (&error, origin)
             && let Some(runs_out) = self.permits.withdraw(key, id, self.now)
         {
@@ -51,17 +51,18 @@ impl Engine {
     pub(super) fn fail_steps_needing(&mut self, peer: PeerId, why: &str, report: bool) {
         let needing =
             self.steps.iter().filter(|(_, step)| step.depends.contains(&peer) && step.doom.is_none());
-        let failures: Vec<_> = needing
-            .map(|(id, step)| {
-                (*id, step.task, format!("{why}; the step was waiting for {}", step.waiting_for))
-            })
-            .collect();
-        for (id, task, detail) in failures {
-            if report {
-                self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why.into());
-            }
-            self.fail_step(id, Error::MachineLost(detail));
+        for id in needing.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.fail_for_lack_of(id, peer, why, report);
         }
+    }
+
+    fn fail_for_lack_of(&mut self, id: StepId, peer: PeerId, why: &str, report: bool) {
+        let Some(step) = self.steps.get(&id) else { return };
+        let (task, detail) = (step.task, format!("{why}; the step was waiting for {}", step.waiting_for));
+        if report {
+            self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why.into());
+        }
+        self.fail_step(id, Error::MachineLost(detail));
     }
 
     pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {
@@ -86,14 +87,13 @@ impl Engine {
         };
         let Some(&peer) = unreached.iter().find(|peer| step.depends.contains(peer)) else { return };
         let why = format!("{} has stopped answering {}", self.peers.title(peer), self.peers.title(from));
-        let (task, detail) = (step.task, format!("{why}; the step was waiting for {}", step.waiting_for));
-        self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why);
-        self.fail_step(id, Error::MachineLost(detail));
+        self.fail_for_lack_of(id, peer, &why, true);
     }
 
     pub(super) fn fail_steps_from(&mut self, at: AttemptAt, why: &str) {
-        let needs =
-            |step: &Step| step.stop().is_some_and(|stop| stop.at() == at) && step.depends.contains(&at.peer);
+        let needs = |step: &Step| {
+            step.origin().is_some_and(|stop| stop.at() == at) && step.depends.contains(&at.peer)
+        };
         let ids: Vec<_> = self.steps.iter().filter(|(_, step)| needs(step)).map(|(id, _)| *id).collect();
         for id in ids {
             self.fail_step(id, Error::MachineLost(why.into()));

@@ -4,6 +4,7 @@
 //! and sleeps until more input comes or `next_wake` is due.
 
 mod admin;
+mod admission;
 mod attach;
 mod cancels;
 mod catches;
@@ -13,6 +14,7 @@ mod fates;
 mod inspect;
 mod likeness;
 mod listing;
+mod losses;
 mod matches;
 mod offers;
 mod peers;

@@ -84,12 +84,8 @@ impl Step {
         self.doom.as_ref().map(|_| self.urge_at)
     }
 
-    pub fn stop(&self) -> Option<&Stop> {
-        self.from.as_ref().map(|(stop, _)| &**stop)
-    }
-
     fn view(&self, id: StepId) -> ArmedStep {
-        ArmedStep { id, from: self.stop().map(|stop| stop.key), waiting_for: self.waiting_for.clone() }
+        ArmedStep { id, from: self.origin().map(|stop| stop.key), waiting_for: self.waiting_for.clone() }
     }
 }
 
@@ -187,7 +183,7 @@ impl Engine {
             ids = all().collect();
         }
         let involved: Vec<_> = ids.iter().flat_map(|id| &self.steps[id].involved).copied().collect();
-        let origins = ids.iter().filter_map(|id| Some(self.steps[id].stop()?.at())).collect();
+        let origins = ids.iter().filter_map(|id| Some(self.steps[id].origin()?.at())).collect();
         for id in ids {
             self.fail_step(id, Error::Cancelled);
         }
@@ -268,9 +264,9 @@ impl Engine {
     pub(super) fn claim_landing(&mut self, stop: &mut Stop) -> Option<Landing> {
         let id = stop.step?;
         let step = self.disarm(id, Some(stop))?;
-        stop.from = step.stop().map(|from| from.key);
+        stop.from = step.origin().map(|from| from.key);
         // A task that an earlier `into` left paused can be the plain landing of a step from elsewhere.
-        let is_own = step.stop().is_some_and(|from| from.at() == stop.at());
+        let is_own = step.origin().is_some_and(|from| from.at() == stop.at());
         let ambiguity = match &stop.reason {
             Reason::Ambiguous(candidates) if is_own => {
                 Some((ambiguity(&step, candidates), candidates.clone()))
@@ -282,7 +278,7 @@ impl Engine {
 
     pub(super) fn disarm(&mut self, id: StepId, landing: Option<&Stop>) -> Option<Step> {
         let step = self.steps.remove(&id)?;
-        if let Some(stop) = step.stop() {
+        if let Some(stop) = step.origin() {
             self.stops.call_off(stop.key, id);
         }
         // Disarming frees a step's held launches, and an ambiguous `into` must keep them.

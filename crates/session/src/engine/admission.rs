@@ -1,0 +1,189 @@
+//! Which pauses are shown as stops, and which run on unseen.
+
+use std::sync::Arc;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::debug::{AttemptAt, Command, Motion, Reason, StepId, StopId, Stopped};
+
+use super::Engine;
+use super::retries::Worth;
+use super::steps::Landing;
+use super::stops::Held;
+use crate::limits::{ATTACH_BEFORE_SHOWING, MAX_PAUSED};
+use crate::{Error, EventKind, Stop, StopKey, Update};
+
+impl Engine {
+    pub(super) fn on_paused(&mut self, from: PeerId, mut stopped: Stopped) {
+        if self.peers.is_evicted(from) {
+            return;
+        }
+        let id = stopped.paused.stop;
+        stopped.who.at = AttemptAt { peer: from, ticket: id.ticket };
+        stopped.paused.step.take_if(|step| !self.steps.contains_key(step));
+        let known = self.stops.held().find(|stop| stop.raw.paused.stop == id && stop.at().peer == from);
+        let known = known.map(|stop| stop.key);
+        if known.is_some() || self.stops.leaving.contains(&(from, id)) {
+            return self.land_on_known(known, &stopped);
+        }
+        let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
+            return self.let_go(from, id);
+        };
+        let worth = self.judge(&stop);
+        if worth == Worth::Stale {
+            return self.drop_stale(&stop);
+        }
+        self.note_caught(&stop);
+        if self.is_wanted(&stop) { self.hold(stop, worth) } else { self.let_go(from, id) }
+    }
+
+    fn drop_stale(&mut self, stop: &Stop) {
+        let AttemptAt { peer, ticket } = stop.at();
+        self.miss_caught(peer, Some(stop.task), "a task that launched it was lost, and runs again");
+        if self.retries.is_lost(&stop.raw.who) {
+            self.command(peer, Command::Discard(ticket));
+        } else {
+            // Ending it would cost it a retry, and something that is adopted may yet want its result.
+            self.let_go(peer, stop.raw.paused.stop);
+        }
+        let why = format!("a task that launched {stop} was lost, and runs again from its start");
+        match stop.step {
+            Some(step) if self.steps.contains_key(&step) => self.fail_step(step, Error::MachineLost(why)),
+            Some(step) => self.report_failure(step, stop.from, Error::MachineLost(why)),
+            None => {}
+        }
+    }
+
+    fn is_wanted(&mut self, stop: &Stop) -> bool {
+        let hit = match &stop.reason {
+            Reason::Breakpoint(ids) => self.points.hit(ids),
+            _ => Vec::new(),
+        };
+        let counts = match stop.reason {
+            Reason::Breakpoint(_) => !hit.is_empty(),
+            Reason::Hardcoded | Reason::Caught | Reason::Entry | Reason::Raised(_) => true,
+            // The landing of a step that has ended.
+            Reason::Step | Reason::Into | Reason::Follow | Reason::Pause | Reason::Ambiguous(_) => false,
+        };
+        if stop.step.is_none() && counts && self.stops.held.len() >= MAX_PAUSED {
+            self.points.pass(&hit);
+            self.report_pause_limit(stop);
+            return false;
+        }
+        self.remove_temporary(&hit);
+        counts || stop.step.is_some()
+    }
+
+    fn report_pause_limit(&mut self, stop: &Stop) {
+        self.stops.passed += 1;
+        let passed = self.stops.passed;
+        if passed == 10u64.pow(passed.ilog10()) {
+            let detail =
+                format!("{MAX_PAUSED} tasks are paused, the limit, so further hits run on: {passed} so far");
+            self.event(EventKind::PauseLimit, Some(stop.task), Some(stop.node.clone()), detail);
+        }
+    }
+
+    fn hold(&mut self, mut stop: Stop, worth: Worth) {
+        let (key, job) = (stop.key, stop.job);
+        let unattached = stop.raw.unattached;
+        // The step ends now, so that no other pause can be taken for its landing.
+        let landing = self.claim_landing(&mut stop);
+        self.stops.last_key = key.0;
+        let stop = Arc::new(stop);
+        self.stops.held.insert(key, Held { stop: stop.clone(), moving: None, shown: false });
+        self.retries.note_held(&stop);
+        // Word of it was long on the way, and its machine has been reported silent since.
+        if self.peers.is_lost(stop.at().peer) {
+            self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
+        }
+        if let Worth::HangsOn(above) = worth {
+            return self.vet(&stop, above, move |engine, counts| {
+                if counts || engine.stops.lost.contains_key(&key) {
+                    engine.show(key, landing);
+                } else if let Some(held) = engine.stops.held.remove(&key) {
+                    engine.drop_stale(&held.stop);
+                }
+            });
+        }
+        if !unattached {
+            return self.show(key, landing);
+        }
+        let late = landing.clone();
+        self.attach_unasked(job, move |engine, error| match error {
+            // Its ancestors' retries ask the other session, which would know nothing of this pause.
+            Some(Error::Taken(why)) => {
+                engine.give_back(key, Error::TaskFinished, format!("{why}, so the task runs on"))
+            }
+            Some(Error::Forbidden(_) | Error::TaskFinished(_)) => engine.show(key, landing),
+            _ => engine.show_if_reached(key, landing),
+        });
+        self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show_if_reached(key, late));
+    }
+
+    /// If the attach has not come down to a pause, an ancestor is lost, and its retry could not adopt the task.
+    fn show_if_reached(&mut self, key: StopKey, landing: Option<Landing>) {
+        let Some(stop) = self.stops.held.get(&key).filter(|held| !held.shown).map(|it| it.stop.clone())
+        else {
+            return;
+        };
+        if !stop.raw.unattached || self.stops.lost.contains_key(&key) {
+            return self.show(key, landing);
+        }
+        let why = format!("a task that launched {stop} is out of reach, so it runs on");
+        self.give_back(key, Error::MachineLost, why);
+    }
+
+    /// Lets a stop go that has not been shown.
+    fn give_back(&mut self, key: StopKey, error: fn(String) -> Error, why: String) {
+        let is_unseen = |held: &&Held| !held.shown;
+        let Some(stop) = self.stops.held.get(&key).filter(is_unseen).map(|it| it.stop.clone()) else {
+            return;
+        };
+        self.stops.held.remove(&key);
+        self.retries.note_change();
+        self.let_go(stop.at().peer, stop.raw.paused.stop);
+        if self.stops.lost.contains_key(&key) {
+            return;
+        }
+        match stop.step {
+            Some(step) => self.report_failure(step, stop.from, error(why)),
+            None => self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why),
+        }
+    }
+
+    /// A step has come to a thread that was already paused.
+    fn land_on_known(&mut self, key: Option<StopKey>, Stopped { paused, who, .. }: &Stopped) {
+        let Some(step) = paused.step else { return };
+        let Some(mut stop) = key.and_then(|key| self.stops.usable(key).ok()).map(Arc::unwrap_or_clone) else {
+            // The thread is about to move, so it has to be stopped again behind that.
+            return self.command(who.at.peer, Command::Pause { task: who.task, step });
+        };
+        let key = stop.key;
+        stop.step = Some(step);
+        let landing = self.claim_landing(&mut stop);
+        self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
+        self.waiters.unqueue(key);
+        self.show(key, landing);
+    }
+
+    fn show(&mut self, key: StopKey, landing: Option<Landing>) {
+        let Some(held) = self.stops.held.get_mut(&key).filter(|held| !held.shown) else { return };
+        held.shown = true;
+        let stop = held.stop.clone();
+        if self.stops.lost.contains_key(&key) {
+            return;
+        }
+        self.update(Update::Stopped(stop.clone()));
+        match landing {
+            Some(landing) => self.deliver(landing.step, landing.outcome(stop)),
+            None => self.announce(stop),
+        }
+    }
+
+    /// Resumes a pause that nobody is to see.
+    fn let_go(&mut self, peer: PeerId, stop: StopId) {
+        self.stops.leaving.insert((peer, stop));
+        let step = StepId(self.next_serial());
+        self.command(peer, Command::Move { stop, motion: Motion::Continue, step, by: None });
+    }
+}
