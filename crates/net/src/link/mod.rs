@@ -6,8 +6,9 @@
 mod queue;
 mod table;
 
+use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use hopstep_protocol::wire;
 use queue::Queue;
 pub(crate) use table::Links;
 use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::task::coop::unconstrained;
 
 use crate::channel::{CHUNK_BYTES, WINDOW_BYTES};
 use crate::error::Error;
@@ -74,6 +76,12 @@ pub(crate) struct Link {
     pub used: Duration,
 }
 
+/// Tokio refuses a task its 129th read or write in one poll, and all links share a task. With that many busy,
+/// the first links' reads would leave nothing for the others, or for any write, turn after turn.
+fn poll_freely<T>(waker: &Waker, poll: impl FnMut(&mut Context) -> Poll<T>) -> Poll<T> {
+    pin!(unconstrained(poll_fn(poll))).poll(&mut Context::from_waker(waker))
+}
+
 impl Link {
     pub fn is_open(&self) -> bool {
         matches!(self.state, State::Open(_))
@@ -129,8 +137,7 @@ impl Link {
         if self.blocked {
             return;
         }
-        let cx = &mut Context::from_waker(&self.waker);
-        let mut write_all = || {
+        let write_all = |cx: &mut Context| {
             while self.written < self.outbox.len() {
                 match ready!(Pin::new(&mut *socket).poll_write(cx, &self.outbox[self.written..]))? {
                     0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
@@ -139,7 +146,7 @@ impl Link {
             }
             Pin::new(&mut *socket).poll_flush(cx)
         };
-        match write_all() {
+        match poll_freely(&self.waker, write_all) {
             Poll::Ready(Ok(())) => {}
             Poll::Ready(Err(error)) => {
                 self.broken = Some(error);
@@ -161,16 +168,19 @@ impl Link {
                 self.waker.wake_by_ref();
                 break;
             }
-            let cx = &mut Context::from_waker(&self.waker);
-            let Poll::Ready(bytes) = Pin::new(&mut *socket).poll_fill_buf(cx)? else {
+            let read_some = |cx: &mut Context| {
+                Pin::new(&mut *socket).poll_fill_buf(cx).map_ok(|bytes| {
+                    self.inbox.extend_from_slice(bytes);
+                    bytes.len()
+                })
+            };
+            let Poll::Ready(count) = poll_freely(&self.waker, read_some)? else {
                 // What came before a failed write, such as a goodbye, has now been read.
                 return self.broken.take().map_or(Ok(total), Err);
             };
-            let count = bytes.len();
             if count == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            self.inbox.extend_from_slice(bytes);
             Pin::new(socket).consume(count);
             total += count;
             while let Some(bytes) = frame::take(&mut self.inbox, MAX_FRAME_BYTES)? {
@@ -207,7 +217,7 @@ impl Link {
     /// False if the link has ended.
     fn poll(&mut self, now: Duration, read_bytes: &mut u64, mut input: impl FnMut(Input)) -> bool {
         if let State::Dialing(dial) = &mut self.state {
-            match dial.as_mut().poll(&mut Context::from_waker(&self.waker)) {
+            match poll_freely(&self.waker, |cx| dial.as_mut().poll(cx)) {
                 Poll::Pending => return true,
                 Poll::Ready(Err(error)) => {
                     input(Input::Failed(error));

@@ -2,6 +2,7 @@
 
 mod access;
 mod backbone;
+mod busy;
 mod crowd;
 mod guests;
 mod nodes;

@@ -125,6 +125,11 @@ pub async fn introduce(nodes: &[Peer], members: &[Member]) {
     }
 }
 
+pub fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
+
 pub struct World {
     pub authority: Authority,
     pub members: Vec<Member>,
@@ -157,8 +162,7 @@ impl World {
     /// Every node is known, to nodes and guests alike, only by the address of a proxy: `proxies[&(i, i)]`.
     pub async fn behind_proxies(ids: impl IntoIterator<Item = PeerId>) -> (Self, Vec<Peer>) {
         // Each link takes four sockets here.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+        raise_file_limit();
         let (mut world, []) = Self::start(&[]).await;
         let nodes: Vec<_> = ids.into_iter().map(|id| world.add_node_as(id)).collect();
         for (index, member) in world.members.iter_mut().enumerate() {
