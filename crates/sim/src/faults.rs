@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::{PeerId, WorkerId};
 
 use crate::context::Event;
-use crate::oracle::Run;
+use crate::oracle::{Harm, Run};
 use crate::world::World;
 
 /// A stall that is no death, one that may be, and one that outlasts every channel.
@@ -96,7 +96,6 @@ impl World {
         let Some((node, worker)) = aimed.or(idle) else { return };
         let victim = self.cx.choose(&guests).filter(|_| self.cx.chance(0.15)).map_or(node, |guest| *guest);
         let other = self.cx.choose(guests.iter().chain(&nodes).filter(|other| **other != victim)).copied();
-        self.cx.oracle.note_fault();
         // A crashed worker is retried at once, and a reset channel leaves the old attempts running.
         let kinds = if self.faults.is_storm && self.cx.chance(0.5) { 0..3 } else { 0..14 };
         match (self.cx.choose(kinds).unwrap_or_default(), other) {
@@ -171,6 +170,15 @@ impl World {
 
     fn apply(&mut self, fault: Fault, change: i32) {
         trace!(self.cx, "FAULT: {fault:?} {}", if change > 0 { "begins" } else { "ends" });
+        self.cx.oracle.note_harm(match fault {
+            Fault::Freeze(peer)
+            | Fault::Deafen(peer)
+            | Fault::Mute(peer)
+            | Fault::Isolate(peer)
+            | Fault::CutFromControl(peer) => Harm::Peer(peer),
+            Fault::Cut(from, to) => Harm::Link(from, to),
+            Fault::NoLeader => Harm::Control,
+        });
         let shift = |count: &mut u32| *count = count.saturating_add_signed(change);
         match fault {
             Fault::Freeze(peer) => shift(&mut self.peer(peer).ailments.frozen),

@@ -227,7 +227,8 @@ impl Generator<'_> {
         };
         let function = self.rng.random_range(0..FUNCTIONS.len());
         let completions = completions.filter(|_| certain && !flaky);
-        self.plan.scripts.push(Script { function, job, audience, options, completions, ..Script::default() });
+        let script = Script { function, job, audience, options, completions, ..Script::default() };
+        self.plan.scripts.push(Script { parent: Some(parent.id), ..script });
         Draft { id, depth: parent.depth + 1, live: Vec::new() }
     }
 
@@ -240,6 +241,7 @@ impl Generator<'_> {
         let (id, error) = (draft.id, self.first_error(&dep_things));
         let returns = if !saved && self.maybe(Feature::ManyReturns, 0.3) { 2 } else { 1 };
         self.bind(&mut draft, [nested_things, self.inside(&dep_things)].concat());
+        self.script(id).is_saved = saved;
         self.script(id).deps = dep_things;
         self.script(id).ref_arguments = draft.live.len();
         self.script(id).options.returns = returns;

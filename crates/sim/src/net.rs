@@ -47,7 +47,7 @@ impl World {
     pub fn transmit(&mut self, from: PeerId, messages: Vec<(PeerId, Message)>) {
         let mut batches = std::collections::BTreeMap::new();
         for (to, message) in messages {
-            self.cx.oracle.note_message(&message);
+            self.cx.oracle.note_message(from, to, &message);
             let at = *batches.entry(to).or_insert_with(|| self.cx.arrival());
             self.post(from, to, at, Some(message));
         }

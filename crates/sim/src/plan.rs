@@ -56,6 +56,8 @@ pub struct Script {
     pub function: usize,
     /// The top-level script of its job.
     pub job: ScriptId,
+    pub parent: Option<ScriptId>,
+    pub is_saved: bool,
     pub audience: Audience,
     pub options: Options,
     pub deps: Vec<ThingId>,
@@ -130,26 +132,15 @@ impl Plan {
         })
     }
 
-    /// Whether the script waits for a result of `other` that it does not cancel, and for nothing with it that can fail first.
-    pub fn gets(&self, id: ScriptId, other: ScriptId) -> bool {
-        let script = &self.scripts[id];
-        script.lines.iter().flatten().any(|op| {
-            let Op::Get { vars, .. } = op else { return false };
-            let things = || vars.iter().map(|var| &self.things[script.vars[*var]]);
-            things().any(|it| it.maker == other && it.fate != Fate::Unsure)
-                && things().all(|it| it.maker == other || it.fate == Fate::Value)
-        })
-    }
-
-    /// Whether any of these scripts may wait for `other`, directly or not.
-    pub fn needs(&self, mut scripts: Vec<ScriptId>, other: ScriptId) -> bool {
+    /// These scripts, and all that they may wait for, directly or not.
+    pub fn needed_by(&self, mut scripts: Vec<ScriptId>) -> BTreeSet<ScriptId> {
         let mut seen = BTreeSet::new();
         while let Some(id) = scripts.pop() {
             if seen.insert(id) {
                 scripts.extend(self.makers_for(id));
             }
         }
-        seen.contains(&other)
+        seen
     }
 
     pub fn print(&self) {

@@ -18,6 +18,7 @@ use crate::engineer::Engineer;
 use crate::faults::{Ailments, Faults};
 use crate::host::{SimHost, identity};
 use crate::net::End;
+use crate::oracle::Harm;
 use crate::plan::Plan;
 use crate::trace;
 use crate::worker::Worker;
@@ -157,6 +158,7 @@ impl World {
     }
 
     pub fn add_node(&mut self, peer: PeerId, name: &str, slots: u32, node_index: Option<usize>) {
+        self.cx.oracle.note_node(peer, name);
         let machine = Some(Machine::Runtime(self.runtime_for(peer, name, slots, peer)));
         self.peers.insert(peer, Peer { machine, node_index, ..Peer::default() });
     }
@@ -362,7 +364,7 @@ impl World {
         });
         self.cx.oracle.note_cuts(cuts.collect());
         let silent = self.peers.iter().filter(|(_, peer)| !peer.is_reachable() && !peer.has_left);
-        self.cx.oracle.tick(silent.map(|(id, _)| *id).collect(), self.is_troubled());
+        self.cx.oracle.tick(silent.map(|(id, _)| *id).collect(), self.harms());
         let is_stirred = !self.faults.are_over() || self.peers.values().any(Peer::is_session);
         if is_stirred {
             self.calm_since = now;
@@ -377,17 +379,22 @@ impl World {
             .schedule(Event::Tick, now + if now > self.idle_since + TICK * 320 { TICK * 80 } else { TICK });
     }
 
-    /// Whether a fault may be holding work up, which it stops doing once its machine has been evicted.
-    fn is_troubled(&self) -> bool {
-        let is_ailing = |peer: &Peer| {
-            let is_missed = peer.node_index.is_some() && peer.is_dead() && !peer.is_evicted;
-            let is_cut = !peer.is_reachable()
-                || peer.ailments.no_control > 0
-                || peer.ends.values().any(|end| end.cuts > 0);
-            is_missed || is_cut && !peer.is_dead() && !peer.is_evicted
-        };
+    /// What may be holding work up. A machine stops doing so once it has been evicted.
+    fn harms(&self) -> Vec<Harm> {
+        let mut harms = Vec::from_iter((self.control.outages > 0).then_some(Harm::Control));
         let serves = |peer: &Peer| peer.node_index.is_some() && !peer.is_evicted;
-        self.control.outages > 0 || self.peers.values().any(is_ailing) || !self.peers.values().any(serves)
+        harms.extend((!self.peers.values().any(serves)).then_some(Harm::Cluster));
+        for (id, peer) in self.peers.iter().filter(|(_, peer)| !peer.is_evicted && !peer.has_left) {
+            let is_awaited =
+                |other: &Peer| !other.is_dead() && other.ends.get(id).is_some_and(|end| end.is_open);
+            let is_gone = id.is_guest() && peer.is_dead() && !self.peers.values().any(is_awaited);
+            if !is_gone && (!peer.is_reachable() || peer.ailments.no_control > 0) {
+                harms.push(Harm::Peer(*id));
+            }
+            let cuts = peer.ends.iter().filter(|(_, end)| end.cuts > 0 && !peer.is_dead());
+            harms.extend(cuts.map(|(other, _)| Harm::Link(*other, *id)));
+        }
+        harms
     }
 
     fn check_leftovers(&mut self) {

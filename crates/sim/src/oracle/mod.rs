@@ -1,5 +1,16 @@
 //! What really happened, held against the promises. It sees only what users and workers see.
 
+/// Evaluates to its excuse, and counts how often a rule had one.
+macro_rules! excuse {
+    ($oracle:expr, $cases:literal, $is_excused:expr) => {{
+        let is_excused = $is_excused;
+        $oracle.count(if is_excused { concat!($cases, ": excused") } else { concat!($cases, ": judged") });
+        is_excused
+    }};
+}
+
+mod breakpoints;
+mod harms;
 mod moves;
 mod pauses;
 mod steps;
@@ -15,9 +26,9 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId};
 use hopstep_session::StopKey;
 
+pub use self::harms::Harm;
 use crate::Counts;
-use crate::plan::{Audience, Plan, ScriptId};
-use crate::world::TICK;
+use crate::plan::{Audience, Plan, ScriptId, ThingId};
 
 /// An error or an event that a fault calls for comes within this long.
 const DEADLINE: Duration = Duration::from_secs(5);
@@ -31,7 +42,7 @@ pub struct Run {
     task: Option<(JobId, TaskId)>,
     pub peer: PeerId,
     pub worker: WorkerId,
-    started: Moment,
+    started: Duration,
     /// Its worker or machine was killed.
     crashed: bool,
     traced: Option<PeerId>,
@@ -55,13 +66,6 @@ struct Launch {
     marked_by: Option<PeerId>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Moment {
-    at: Duration,
-    /// For how long faults had held work up by then.
-    troubled: Duration,
-}
-
 #[derive(Default)]
 pub struct Oracle {
     pub now: Duration,
@@ -74,19 +78,22 @@ pub struct Oracle {
     pub runs: Vec<Run>,
     plan: Rc<Plan>,
     live: BTreeSet<RunId>,
-    completions: BTreeMap<ScriptId, u32>,
+    completions: BTreeMap<ScriptId, Vec<RunId>>,
     launches: BTreeMap<TaskId, Launch>,
     first_reads: BTreeMap<ObjectId, Duration>,
     values: values::Values,
     /// The latest task that read something it did not expect.
     surprise: String,
 
-    troubled: Duration,
+    harms: harms::Harms,
     last_trouble: Option<Duration>,
     /// The links that are cut, and when a cut of one of each peer's last began.
     cuts: Vec<[PeerId; 2]>,
     last_cuts: BTreeMap<PeerId, Duration>,
-    last_exception_retry: Option<Duration>,
+    /// The scripts that have raised an exception that is retried.
+    flaked: BTreeSet<ScriptId>,
+    /// The sessions that have marked each script on its way to a node.
+    sent_marked: BTreeSet<(ScriptId, PeerId)>,
     /// Since when each peer has answered nobody, and when each last did not.
     silent_since: BTreeMap<PeerId, Duration>,
     last_silent: BTreeMap<PeerId, Duration>,
@@ -97,6 +104,7 @@ pub struct Oracle {
     /// Each session, and whether it still debugs.
     sessions: BTreeMap<PeerId, bool>,
     pauses: pauses::Pauses,
+    breakpoints: breakpoints::Breakpoints,
     moves: moves::Moves,
     releases: BTreeSet<StepId>,
     steps: BTreeMap<StepId, steps::Step>,
@@ -115,10 +123,6 @@ impl Oracle {
         *self.counts.entry(what).or_default() += 1;
     }
 
-    fn moment(&self) -> Moment {
-        Moment { at: self.now, troubled: self.troubled }
-    }
-
     fn name(&self, run: RunId) -> String {
         format!("run {run} of s{}", self.runs[run].script)
     }
@@ -132,7 +136,7 @@ impl Oracle {
     }
 
     pub fn has_had_retries(&self) -> bool {
-        self.has_had_faults() || self.last_exception_retry.is_some()
+        self.has_had_faults() || !self.flaked.is_empty()
     }
 
     /// Whether any client's thread has yet to end.
@@ -144,11 +148,8 @@ impl Oracle {
         !self.live.is_empty() || self.last_trouble.is_some_and(|at| self.now < at + DEADLINE * 4)
     }
 
-    pub fn tick(&mut self, silent: Vec<PeerId>, is_troubled: bool) {
-        if is_troubled {
-            self.troubled += TICK;
-            self.note_fault();
-        }
+    pub fn tick(&mut self, silent: Vec<PeerId>, harms: Vec<Harm>) {
+        harms.into_iter().for_each(|harm| self.note_harm(harm));
         self.silent_since.retain(|peer, _| silent.contains(peer));
         for peer in silent {
             self.silent_since.entry(peer).or_insert(self.now);
@@ -167,18 +168,14 @@ impl Oracle {
         self.sessions[&session] && self.now > since + DEADLINE
     }
 
-    pub fn note_fault(&mut self) {
-        self.last_trouble = Some(self.now);
-    }
-
     pub fn note_cuts(&mut self, cuts: Vec<[PeerId; 2]>) {
         let new = cuts.iter().filter(|link| !self.cuts.contains(link));
         self.last_cuts.extend(new.flatten().map(|peer| (*peer, self.now)));
         self.cuts = cuts;
     }
 
-    pub fn note_exception_retry(&mut self) {
-        self.last_exception_retry = Some(self.now);
+    pub fn note_exception_retry(&mut self, script: ScriptId) {
+        self.flaked.insert(script);
     }
 
     pub fn note_severed(&mut self, peer: PeerId) {
@@ -187,12 +184,13 @@ impl Oracle {
 
     pub fn note_evicted(&mut self, peer: PeerId) {
         self.evicted.insert(peer);
+        self.note_harm(Harm::Peer(peer));
         self.note_severed(peer);
     }
 
     /// Of one worker, or of a whole peer.
     pub fn note_crash(&mut self, peer: PeerId, worker: Option<WorkerId>) {
-        self.note_fault();
+        self.note_harm(Harm::Peer(peer));
         self.sessions.entry(peer).and_modify(|debugs| *debugs = false);
         for id in self.live.clone() {
             let run = &mut self.runs[id];
@@ -211,8 +209,19 @@ impl Oracle {
         self.sessions.insert(session, false);
     }
 
-    pub fn note_message(&mut self, message: &Message) {
+    pub fn note_message(&mut self, from: PeerId, to: PeerId, message: &Message) {
         self.count("messages");
+        match message {
+            _ if self.checks_only_answers => {}
+            Message::NeedBlob(_) => self.note_supplier(from, to),
+            Message::Run(run) => {
+                if let Some(script) = self.script_of(run.spec.call.task) {
+                    [from, to].into_iter().for_each(|peer| self.note_host(script, peer));
+                    self.sent_marked.extend(run.marker.as_ref().map(|it| (script, it.route.session)));
+                }
+            }
+            _ => {}
+        }
         if let Message::Debug(debug) = message {
             if matches!(**debug, Debug::Notice(Notice::Overdue(_))) && !self.has_had_faults() {
                 self.broken("with no fault, no step takes a second round trip", format!("{debug:?}"));
@@ -235,6 +244,7 @@ impl Oracle {
     }
 
     pub fn note_launch(&mut self, by: RunId, script: ScriptId, task: TaskId, marking: Option<PeerId>) {
+        self.note_host(script, self.runs[by].peer);
         let marked_by = marking.or(self.runs[by].traced);
         self.launches.insert(task, Launch { script, by, at: self.now, marked_by });
     }
@@ -247,8 +257,7 @@ impl Oracle {
         worker: WorkerId,
         session: Option<PeerId>,
     ) -> RunId {
-        let (id, task, started) =
-            (self.runs.len(), spec.map(|spec| (spec.job, spec.call.task)), self.moment());
+        let (id, task, started) = (self.runs.len(), spec.map(|spec| (spec.job, spec.call.task)), self.now);
         let launched = task.and_then(|(_, task)| self.launches.get(&task)).map(|launch| launch.at);
         let wait = timers::Wait::for_arguments(launched.unwrap_or_default());
         let (crashed, traced, shown, seen_by, first_shown, ended, refs) = Default::default();
@@ -268,6 +277,7 @@ impl Oracle {
             wait,
         });
         self.live.insert(id);
+        self.note_host(script, peer);
         self.count(if self.sessions.is_empty() {
             "tasks run with no session"
         } else {
@@ -281,31 +291,52 @@ impl Oracle {
     }
 
     pub fn note_completion(&mut self, run: RunId) {
-        self.pauses.completed.insert(run);
-        *self.completions.entry(self.runs[run].script).or_default() += 1;
+        self.completions.entry(self.runs[run].script).or_default().push(run);
     }
 
     pub fn end_run(&mut self, run: RunId) {
         self.live.remove(&run);
-        (self.runs[run].seen_by, self.runs[run].ended) = (None, Some(self.now));
+        self.note_resumed(run);
+        self.runs[run].ended = Some(self.now);
         self.note_end_for_steps(run);
     }
 
-    pub fn note_read(&mut self, run: RunId, object: ObjectId, outcome: &Outcome, landing: Option<StepId>) {
+    pub fn note_read(
+        &mut self,
+        run: RunId,
+        thing: ThingId,
+        object: ObjectId,
+        outcome: &Outcome,
+        landing: Option<StepId>,
+    ) {
         self.count("reads checked");
         if self.checks_only_answers && landing.is_none() {
             return;
         }
         self.check_value(run, object, outcome);
-        // After a loss, an adoption gives the refs in a task's arguments the values of the retry's.
-        let is_repeated = |launch| self.is_repeated(launch);
-        let may_be_alias =
-            self.has_had_faults() && self.ancestry(run).any(is_repeated) && !self.pauses.touched.is_empty();
+        self.note_use(run, thing, outcome);
+        let may_be_alias = excuse!(self, "reads", self.may_read_an_alias(run));
         self.check_reader(run, object, landing, may_be_alias);
         if !may_be_alias {
             self.first_reads.entry(object).or_insert(self.now);
             self.compare_reads(run, object, outcome);
         }
+    }
+
+    /// After a loss, an adoption gives the refs in a task's arguments the values of the retry's.
+    fn may_read_an_alias(&self, run: RunId) -> bool {
+        let is_adopted = |launch: &Launch| {
+            self.is_repeated(launch)
+                && self.plan.scripts[launch.script].ref_arguments > 0
+                && self.may_be_adopted(launch.script)
+        };
+        self.ancestry(run).any(is_adopted)
+    }
+
+    /// Whether something at or below the script has paused, and something at or above it was harmed.
+    fn may_be_adopted(&self, script: ScriptId) -> bool {
+        self.pauses.touched.keys().any(|paused| self.line_of(*paused).any(|above| above == script))
+            && self.was_harmed(&self.reliance_of_line(script))
     }
 
     /// Whether two peers may each have seen a first read. An heir that loses a channel no longer claims reads at the
@@ -320,7 +351,7 @@ impl Oracle {
         let heirs = self.ancestry(launch.by).map(|above| above.by);
         let mut line = heirs.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
         let was_severed = line.any(|at| *at >= launch.at);
-        let was_adopted = self.has_had_faults() && !self.pauses.touched.is_empty();
+        let was_adopted = self.line_of(launch.script).any(|script| self.may_be_adopted(script));
         (was_severed
             || was_adopted && self.launches.values().filter(|it| it.script == launch.script).count() > 1)
             && passed_on.any(|it| things[*it].maker == launch.script)
@@ -328,6 +359,10 @@ impl Oracle {
 
     fn is_repeated(&self, old: &Launch) -> bool {
         self.launches.values().any(|new| new.script == old.script && new.at > old.at)
+    }
+
+    pub fn may_have_crashed(&self, script: ScriptId) -> bool {
+        self.was_harmed(&self.hosts([script]))
     }
 
     pub fn note_surprise(&mut self, run: RunId, what: &str) {
@@ -347,9 +382,16 @@ impl Oracle {
     pub fn check_completions(&mut self) {
         self.check_passed_stops();
         for (id, script) in self.plan.clone().scripts.iter().enumerate() {
-            let done = self.completions.get(&id).copied().unwrap_or_default();
-            if !self.has_had_faults() && script.completions.is_some_and(|planned| planned != done) {
-                self.broken("with no fault, each task runs once", format!("s{id} ended {done} times"));
+            let Some(planned) = script.completions else { continue };
+            let done = self.completions.get(&id).map_or(0, Vec::len);
+            // A task never runs if an ancestor fails on something that it reads.
+            let on = if done < planned as usize {
+                self.reliance_of(self.line_of(id).collect())
+            } else {
+                self.reliance_of_line(id)
+            };
+            if !excuse!(self, "counts of runs", self.was_harmed(&on)) && done != planned as usize {
+                self.broken("a task that no fault touches runs once", format!("s{id} ended {done} times"));
             }
         }
     }

@@ -40,6 +40,10 @@ impl Oracle {
         self.count("stops that came back");
     }
 
+    pub(super) fn run_shown_as(&self, session: PeerId, key: StopKey) -> Option<RunId> {
+        self.moves.iter().find(|(_, shown)| shown.key == (session, key)).map(|((run, _), _)| *run)
+    }
+
     pub(super) fn note_order(&mut self, session: PeerId, request: &Request) {
         for ((run, _), shown) in self.moves.iter_mut().filter(|(_, shown)| shown.key.0 == session) {
             let is_meant = match request {

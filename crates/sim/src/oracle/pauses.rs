@@ -6,36 +6,30 @@ use std::time::Duration;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 
-use super::{Launch, Oracle, Run, RunId};
+use super::{DEADLINE, Harm, Launch, Oracle, Run, RunId};
 use crate::plan::{Audience, ScriptId};
 
 /// What a session says has reached every tracer by then, however late its messages are.
-const HEARD_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const HEARD_WITHIN: Duration = Duration::from_secs(1);
+
+/// A match of a catch waits this long for its ancestors, at most.
+const MATCH_HELD_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Pauses {
-    /// Every script that has ever paused or matched a catch.
-    pub touched: BTreeSet<ScriptId>,
+    /// Every script that has ever paused or matched a catch, and until when that may have held it.
+    pub touched: BTreeMap<ScriptId, Duration>,
     /// The runs that are paused, and when each run last paused.
     paused: BTreeSet<RunId>,
     paused_at: BTreeMap<RunId, Duration>,
-    /// The jobs of which a session was told that another has a part.
-    split: BTreeSet<TaskId>,
     /// The jobs that an attach has reached, asked for or not, and when a session has heard of a retry.
     reached: BTreeSet<TaskId>,
     retries: Vec<Duration>,
-    /// Runs that came to a breakpoint, and were told to run on unseen.
-    let_go: BTreeSet<(RunId, PeerId)>,
-    /// The sessions that have reported a peer to have lost touch with them.
-    dropped: BTreeSet<PeerId>,
-    /// The tasks of which a session has said that they run on, as an ancestor is out of reach.
-    given_back: BTreeSet<TaskId>,
-    pub completed: BTreeSet<RunId>,
     /// Every node that each saved job has been assigned to.
     owners: BTreeSet<(JobId, PeerId)>,
     /// When the channel between each two peers was last lost, under both orders of the two.
     lost_channels: BTreeMap<(PeerId, PeerId), Duration>,
-    attached: BTreeMap<JobId, (PeerId, Duration)>,
+    pub attached: BTreeMap<JobId, (PeerId, Duration)>,
 }
 
 impl Oracle {
@@ -44,7 +38,7 @@ impl Oracle {
     }
 
     pub fn note_matched(&mut self, script: ScriptId) {
-        self.pauses.touched.insert(script);
+        self.pauses.touched.insert(script, self.now + MATCH_HELD_FOR);
     }
 
     pub fn note_attach_answer(&mut self, session: PeerId, job: JobId, reply: &Result<Reply, Error>) {
@@ -74,14 +68,19 @@ impl Oracle {
     pub fn note_paused(&mut self, id: RunId, refs: &[ObjectId]) {
         let run = &mut self.runs[id];
         run.refs = refs.to_vec();
-        self.pauses.touched.insert(run.script);
+        self.pauses.touched.insert(run.script, Duration::MAX);
         self.pauses.paused.insert(id);
         self.pauses.paused_at.insert(id, self.now);
     }
 
     pub fn note_resumed(&mut self, run: RunId) {
         self.runs[run].seen_by = None;
-        self.pauses.paused.remove(&run);
+        let script = self.runs[run].script;
+        if self.pauses.paused.remove(&run)
+            && self.pauses.paused.iter().all(|it| self.runs[*it].script != script)
+        {
+            self.pauses.touched.insert(script, self.now);
+        }
     }
 
     pub fn note_request(&mut self, session: PeerId, request: &Request) {
@@ -116,28 +115,37 @@ impl Oracle {
                 if let (Some(from), Error::MachineLost(_)) = (from, error) {
                     self.note_lost_order(session, *from);
                 }
-                self.check_step_error(*step, error);
+                self.check_step_error(session, *step, *from, error);
             }
             Update::Event(event) => match event.kind {
                 EventKind::Retrying if event.detail.contains("ran out of") => {
                     self.check_timed_out_task(event.task)
                 }
-                EventKind::MachineLost if !self.has_had_faults() => {
-                    self.broken("no loss is reported without a fault", event.detail.clone());
+                EventKind::MachineLost => {
+                    self.count("losses reported");
+                    let since = self.now.saturating_sub(DEADLINE);
+                    let rightly = self.blames_rightly(session, &event.detail, since);
+                    let line = event
+                        .task
+                        .and_then(|task| self.script_of(task))
+                        .into_iter()
+                        .flat_map(|it| self.line_of(it));
+                    if !rightly.unwrap_or_else(|| self.was_harmed(&self.hosts(line).and([session]))) {
+                        self.broken("only what was harmed is reported lost", event.detail.clone());
+                    }
                 }
-                EventKind::MachineLost => self.count("losses reported"),
                 EventKind::Adopted => self.count("paused tasks adopted"),
                 EventKind::BreakpointsKept => self.pauses.retries.push(self.now),
                 EventKind::Attached => self.pauses.reached.extend(event.task),
                 // Nobody settles whose a job is once its top task has ended, so two sessions can each have a part.
                 EventKind::BreakpointsDropped if event.detail.contains("is being debugged by") => {
-                    self.pauses.split.extend(event.task)
+                    self.breakpoints.split.extend(event.task)
                 }
                 EventKind::BreakpointsDropped if event.detail.contains("lost touch with the session") => {
-                    self.pauses.dropped.insert(session);
+                    self.breakpoints.dropped.insert(session);
                 }
                 EventKind::BreakpointsDropped if event.detail.ends_with("so it runs on") => {
-                    self.pauses.given_back.extend(event.task)
+                    self.breakpoints.given_back.extend(event.task)
                 }
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}
@@ -146,42 +154,13 @@ impl Oracle {
         }
     }
 
-    pub fn note_let_go(&mut self, session: PeerId, run: RunId) {
-        self.count("stops let go in replaced work");
-        self.pauses.let_go.insert((run, session));
-    }
-
-    /// A run counts for certain if each above it got the next one's result, and they are the only runs to end.
-    pub(super) fn check_passed_stops(&mut self) {
-        let is_the_only_one = |id: RunId| {
-            let alike = |other: &&RunId| self.runs[**other].script == self.runs[id].script;
-            self.pauses.completed.iter().filter(alike).eq([&id])
-        };
-        let is_got =
-            |it: &Launch| is_the_only_one(it.by) && self.plan.gets(self.runs[it.by].script, it.script);
-        // An ancestor whose node has lost the session runs on undebugged, which has to be reported.
-        let was_dropped = |run, session| {
-            let mut nodes = self.ancestry(run).map(|launch| self.runs[launch.by].peer);
-            self.pauses.dropped.contains(&session) && nodes.any(|it| self.lost_touch(session, it).is_some())
-        };
-        let has_counted = |&&(run, session): &&(RunId, PeerId)| {
-            let is_named = |task| self.pauses.split.contains(&task) || self.pauses.given_back.contains(&task);
-            let is_reported = self.runs[run].task.is_some_and(|(_, task)| is_named(task));
-            !is_reported
-                && is_the_only_one(run)
-                && self.ancestry(run).all(is_got)
-                && !was_dropped(run, session)
-        };
-        if let Some(&(run, _)) = self.pauses.let_go.iter().find(has_counted) {
-            self.broken("no breakpoint is passed in work that counts", self.name(run));
-        }
-    }
-
     pub fn note_owner(&mut self, job: JobId, node: PeerId) {
+        self.script_of(job.0).into_iter().for_each(|script| self.note_host(script, node));
         self.pauses.owners.insert((job, node));
     }
 
     pub fn note_lost_channel(&mut self, one: PeerId, other: PeerId) {
+        self.note_harm(Harm::Link(one, other));
         self.pauses.lost_channels.extend([((one, other), self.now), ((other, one), self.now)]);
     }
 
@@ -190,19 +169,19 @@ impl Oracle {
     }
 
     /// Whether it is paused before the eyes of a session that its node has not lost touch with.
-    fn is_in_safe_hands(&self, run: &Run) -> bool {
+    fn is_in_safe_hands(&self, id: RunId) -> bool {
+        let run = &self.runs[id];
         let is_sound = |session| {
-            self.sessions[&session] && self.lost_touch(session, run.peer).is_none_or(|at| at < run.started.at)
+            let paused_at = self.pauses.paused_at[&id];
+            self.sessions[&session] && self.lost_touch(session, run.peer).is_none_or(|at| at < paused_at)
         };
-        run.seen_by.is_some_and(is_sound)
-            && (run.shown.is_some() || !self.severed.contains_key(&run.peer))
-            && !self.evicted.contains(&run.peer)
+        run.seen_by.is_some_and(is_sound) && !self.evicted.contains(&run.peer)
     }
 
     pub(super) fn check_copies(&mut self, script: ScriptId) {
         let copies: Vec<_> =
             self.live.iter().copied().filter(|run| self.runs[*run].script == script).collect();
-        let Some(&paused) = copies.iter().find(|run| self.is_in_safe_hands(&self.runs[**run])) else {
+        let Some(&paused) = copies.iter().find(|run| self.is_in_safe_hands(**run)) else {
             return;
         };
         let is_rival = |run: &&RunId| self.replaces(**run, paused);
@@ -231,7 +210,7 @@ impl Oracle {
     /// An attach knows nothing of ancestors that have ended, or of how tasks came by their refs.
     fn has_a_known_place(&self, run: RunId) -> bool {
         let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
-        let started = self.runs[run].started.at;
+        let started = self.runs[run].started;
         let attached = self.runs[run].task.and_then(|(job, _)| self.pauses.attached.get(&job));
         let attached = attached.filter(|(session, _)| Some(*session) == self.runs[run].seen_by);
         let since = attached.map_or(self.now, |(_, at)| started.max(*at));
@@ -258,26 +237,23 @@ impl Oracle {
         // A peer that has given up on the session runs its work as if undebugged, retries and all.
         let Run { task, seen_by, .. } = self.runs[paused];
         let owners = self.pauses.owners.iter().filter(|(job, _)| task.is_some_and(|it| it.0 == *job));
-        let mut peers = [copy, paused]
-            .into_iter()
-            .flat_map(line)
-            .map(|run| self.runs[run].peer)
-            .chain(owners.map(|it| it.1));
-        if peers.any(|peer| seen_by.is_some_and(|session| self.lost_touch(session, peer).is_some())) {
+        let launched = |run: RunId| self.ancestry(run).next().map_or(Duration::ZERO, |launch| launch.at);
+        let runs = [copy, paused].into_iter().flat_map(line).map(|run| (self.runs[run].peer, launched(run)));
+        let has_given_up = |(peer, since)| seen_by.and_then(|it| self.lost_touch(it, peer)) >= Some(since);
+        if runs.chain(owners.map(|it| (it.1, Duration::ZERO))).any(has_given_up) {
             return false;
         }
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
         let shown = self.runs[paused].first_shown.map_or(self.now, |it| it.1);
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
-        let is_informed =
-            self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started.at).contains(at))
-                || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
+        let is_informed = self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started).contains(at))
+            || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
         is_informed && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
     }
 
     /// The run was interrupted, or its worker was killed.
     pub fn cut_short(&mut self, run: RunId) {
-        if self.is_in_safe_hands(&self.runs[run]) {
+        if self.is_in_safe_hands(run) {
             self.broken("a paused task is never ended", self.name(run));
         }
         self.end_run(run);
@@ -287,7 +263,7 @@ impl Oracle {
     pub fn check_fence(&mut self, id: RunId) {
         let run = &self.runs[id];
         let is_retried =
-            self.runs[id + 1..].iter().any(|later| later.task == run.task && later.peer != run.peer);
+            self.runs[id + 1..].iter().any(|later| later.script == run.script && later.peer != run.peer);
         if self.evicted.contains(&run.peer) && is_retried {
             self.broken("an evicted machine's paused attempt never moves", self.name(id));
         }
@@ -298,30 +274,19 @@ impl Oracle {
             let silent = self.silent_since.get(&run.peer).zip(run.shown);
             // A machine that only hears nothing can pause a task, and say so, long after it fell silent.
             let paused_at = || self.pauses.paused_at.get(&id).copied().unwrap_or_default();
-            if silent.is_some_and(|(since, (session, _))| self.is_overdue(session, paused_at().max(*since))) {
+            // A worker's death is a loss too, of which a cut link may hold up the news.
+            let crashed =
+                run.ended.filter(|_| run.crashed).zip(run.shown).is_some_and(|(at, (session, _))| {
+                    let link = self.last_harm(&self.hosts([]).and([session, run.peer]));
+                    self.is_overdue(session, at.max(link.unwrap_or_default()))
+                });
+            if crashed
+                || silent
+                    .is_some_and(|(since, (session, _))| self.is_overdue(session, paused_at().max(*since)))
+            {
                 return self.broken("a lost machine is reported within 5 s", self.name(id));
             }
         }
-        let is_missed = |run: &RunId| self.runs[*run].traced.is_none() && self.is_marked(*run);
-        if let Some(run) = self.live.iter().copied().find(is_missed) {
-            self.broken("all of a debugged job is traced", self.name(run));
-        }
-    }
-
-    fn is_marked(&self, id: RunId) -> bool {
-        let run = &self.runs[id];
-        let Some((job, _)) = run.task else { return false };
-        let (session, since) = match (self.audience(run), self.pauses.attached.get(&job)) {
-            (Audience::Marked(index), _) => (self.sessions.keys().nth(index).copied(), Duration::ZERO),
-            (_, Some((session, at))) if !self.pauses.split.contains(&job.0) => (Some(*session), *at),
-            _ => return false,
-        };
-        // An attach does not reach what a fault has cut off from the job.
-        let is_whole = since.is_zero() || !self.has_had_faults();
-        let is_sound = |session| self.sessions[&session] && !self.severed.contains_key(&session);
-        is_whole
-            && session.is_some_and(is_sound)
-            && !self.severed.contains_key(&run.peer)
-            && self.now > since.max(run.started.at) + HEARD_WITHIN
+        self.check_tracing();
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Reason, StepId};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
-use hopstep_session::{ArmedStep, Error};
+use hopstep_session::{ArmedStep, Error, StopKey};
 
 use super::timers::LATENESS;
 use super::{Launch, Oracle, RunId};
@@ -59,19 +59,28 @@ impl Oracle {
 
     /// Whether a step could be stuck behind a run's race, as its way leads through a task that needs that run.
     pub(super) fn step_goes_first(&self, run: RunId, slow: ObjectId) -> bool {
-        let since = self.runs[run].wait.since.at;
+        let since = self.runs[run].wait.since;
         let mut armed =
             self.steps.values().filter(|step| step.armed_in.is_some() || step.last_armed + LATENESS > since);
         armed.any(|step| {
-            let mut way: Vec<_> = step.through.iter().map(|run| self.runs[*run].script).collect();
-            match &step.goal {
-                Goal::Line => {}
-                Goal::Child { task, .. } => way.extend(self.launches.get(task).map(|launch| launch.script)),
-                Goal::Reader { objects, .. } if objects.contains(&slow) => return true,
-                Goal::Reader { objects, .. } => way.extend(objects.iter().flat_map(|it| self.may_read(*it))),
-            }
-            self.plan.needs(way, self.runs[run].script)
+            matches!(&step.goal, Goal::Reader { objects, .. } if objects.contains(&slow))
+                || self.plan.needed_by(self.way_of(step)).contains(&self.runs[run].script)
         })
+    }
+
+    pub(super) fn is_being_stepped(&self, run: RunId) -> bool {
+        self.steps.values().any(|step| step.armed_in.is_some() && step.through.contains(&run))
+    }
+
+    /// The scripts that a step has moved, or may land in.
+    fn way_of(&self, step: &Step) -> Vec<ScriptId> {
+        let mut way: Vec<_> = step.through.iter().map(|run| self.runs[*run].script).collect();
+        match &step.goal {
+            Goal::Line => {}
+            Goal::Child { task, .. } => way.extend(self.script_of(*task)),
+            Goal::Reader { objects, .. } => way.extend(objects.iter().flat_map(|it| self.may_read(*it))),
+        }
+        way
     }
 
     /// The scripts that have the ref, if it is a task's result. Otherwise all of them.
@@ -128,7 +137,7 @@ impl Oracle {
         landing: Option<StepId>,
         may_be_alias: bool,
     ) {
-        let (asked, earlier) = (self.runs[run].wait.since.at, self.first_reads.get(&object).copied());
+        let (asked, earlier) = (self.runs[run].wait.since, self.first_reads.get(&object).copied());
         let task = self.producer_of(object).and_then(|task| Some((task, self.launches.get(&task)?.script)));
         let follows_it =
             |step: &&Step| matches!(&step.goal, Goal::Reader { objects, .. } if objects.contains(&object));
@@ -192,16 +201,37 @@ impl Oracle {
         });
     }
 
-    pub(super) fn check_step_error(&mut self, id: StepId, error: &Error) {
+    pub(super) fn check_step_error(
+        &mut self,
+        session: PeerId,
+        id: StepId,
+        from: Option<StopKey>,
+        error: &Error,
+    ) {
         self.count("steps that failed");
+        let step = self.steps.get(&id);
         let is_certain = |task| self.plan.scripts[self.launches[task].script].completions == Some(1);
-        let had_to_land = self.steps.get(&id).is_some_and(|step| match &step.goal {
+        let had_to_land = step.is_some_and(|step| match &step.goal {
             Goal::Child { task, fresh: true } => is_certain(task),
             _ => false,
         });
-        let needs_fault = matches!(error, Error::MachineLost(_)) && !self.has_had_retries()
-            || had_to_land && matches!(error, Error::TaskFinished(_));
-        if needs_fault && !self.has_had_faults() {
+        let mut way = step.map(|step| self.way_of(step)).unwrap_or_default();
+        way.extend(from.and_then(|key| self.run_shown_as(session, key)).map(|run| self.runs[run].script));
+        if way.is_empty() {
+            // An order to pause that reached no task.
+            way.extend(0..self.plan.scripts.len());
+        }
+        let was_harmed = self.was_harmed(&self.reliance_of(way.clone()).and([session]));
+        let has_reason = match error {
+            Error::MachineLost(why) => {
+                let was_retried = !self.kin_of(way).is_disjoint(&self.flaked);
+                (was_harmed || was_retried)
+                    && self.blames_rightly(session, why, Duration::ZERO) != Some(false)
+            }
+            Error::TaskFinished(_) => was_harmed || !had_to_land,
+            _ => true,
+        };
+        if !has_reason {
             self.broken("a step fails only for a reason", format!("{id:?}: {error:?}"));
         }
     }

@@ -2,93 +2,122 @@
 
 use std::time::Duration;
 
+use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
-use super::{Moment, Oracle, Run, RunId};
-use crate::plan::{Audience, BRIEF, GENEROUS, LONG_RACER, Op, ScriptId};
+use super::{Oracle, Run, RunId};
+use crate::plan::{Audience, BRIEF, GENEROUS, LONG_RACER, Op, ScriptId, ThingId};
 
 /// What late messages can add to a timeout.
 pub(super) const LATENESS: Duration = Duration::from_secs(1);
 
+const STEP_MAY_LAND: Duration = Duration::from_secs(2);
+/// For how long a lost session's word may still move a thread, which its retry waits out.
+const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
+
 /// A run's latest `get` or `wait`.
 #[derive(Default)]
 pub struct Wait {
-    pub since: Moment,
-    /// While it is unanswered, if it must time out: its timeout, and the script that it waits for.
-    doomed: Option<(Duration, ScriptId)>,
+    pub since: Duration,
+    pub on: Vec<ThingId>,
+    /// While it is unanswered, if it must time out: its timeout.
+    doomed: Option<Duration>,
 }
 
 impl Wait {
     pub fn for_arguments(launched: Duration) -> Self {
-        Self { since: Moment { at: launched, ..Moment::default() }, doomed: None }
+        Self { since: launched, ..Self::default() }
     }
 }
 
 impl Oracle {
-    pub fn note_wait(&mut self, run: RunId, short_timeout: Option<Duration>, on: ScriptId) {
-        self.runs[run].wait =
-            Wait { since: self.moment(), doomed: short_timeout.map(|timeout| (timeout, on)) };
+    pub fn note_wait(&mut self, run: RunId, short_timeout: Option<Duration>, on: Vec<ThingId>) {
+        self.runs[run].wait = Wait { since: self.now, on, doomed: short_timeout };
     }
 
     pub fn note_reply(&mut self, run: RunId) {
         self.runs[run].wait.doomed = None;
+        if !self.checks_only_answers && self.now > self.runs[run].wait.since + GENEROUS {
+            excuse!(self, "waits that outlast a timeout", self.faults_explain_wait(run));
+        }
     }
 
-    /// Whether faults have cost enough time since then for a generous timeout to fire.
-    fn faults_explain(&self, run: RunId, since: Moment) -> bool {
-        self.troubled - since.troubled > GENEROUS / 2 || self.evicted.contains(&self.runs[run].peer)
+    /// Whether faults have cost these scripts enough time since then for a run's generous timeout to fire.
+    fn faults_explain(&self, run: RunId, scripts: Vec<ScriptId>, since: Duration) -> bool {
+        let peer = self.runs[run].peer;
+        self.time_harmed(&self.reliance_of(scripts).and([peer]), since) > GENEROUS / 2
+            || self.evicted.contains(&peer)
+    }
+
+    fn faults_explain_wait(&self, run: RunId) -> bool {
+        // After a pause of its own, a wait is timed from when it would have begun.
+        let Run { started, first_shown, wait, .. } = &self.runs[run];
+        let makers = wait.on.iter().map(|thing| self.plan.things[*thing].maker).collect();
+        self.faults_explain(run, makers, if first_shown.is_some() { *started } else { wait.since })
     }
 
     pub fn check_timed_out_wait(&mut self, run: RunId) {
-        // After a pause of its own, a wait is timed from when it would have begun.
-        let Run { started, first_shown, wait, .. } = &self.runs[run];
-        if !self.faults_explain(run, if first_shown.is_some() { *started } else { wait.since }) {
+        if !self.faults_explain_wait(run) {
             self.broken("a pause makes no wait time out", self.name(run));
         }
     }
 
     pub(super) fn check_timed_out_task(&mut self, task: Option<TaskId>) {
         let Some(id) = self.runs.iter().rposition(|run| run.task.map(|(_, own)| own) == task) else { return };
-        let hangs = matches!(self.plan.scripts[self.runs[id].script].lines[0][0], Op::Hang { .. });
-        if !hangs && !self.faults_explain(id, self.runs[id].started) {
+        let Run { script, started, .. } = self.runs[id];
+        let hangs = matches!(self.plan.scripts[script].lines[0][0], Op::Hang { .. });
+        if !hangs && !self.faults_explain(id, vec![script], started) {
             self.broken("a pause makes no task time out", self.name(id));
         }
     }
 
-    fn marking_session(&self, script: ScriptId) -> Option<PeerId> {
+    pub(super) fn marking_session(&self, script: ScriptId) -> Option<PeerId> {
         let Audience::Marked(index) = self.plan.scripts[script].audience else { return None };
         self.sessions.keys().nth(index).copied()
     }
 
+    /// When a timer on a script was last stopped by a pause of it, or kept from firing by a fault.
+    fn last_held(&self, run: RunId, script: ScriptId) -> Duration {
+        let silent = self.last_silent.get(&self.runs[run].peer);
+        let mut times = vec![silent.copied(), self.pauses.touched.get(&script).copied()];
+        // Setting up for a session that has gone silent counts as the debugger's time, and so does its last word.
+        for &(_, session) in self.sent_marked.iter().filter(|(marked, _)| *marked == script) {
+            let harm = self.last_harm(&self.hosts_and_suppliers([script]).and([session]));
+            times.push(harm.map(|at| at + LAST_WORD));
+        }
+        // A task that is cancelled in the middle of a step waits for it to land.
+        let cancel_waits = if self.is_being_stepped(run) { STEP_MAY_LAND } else { Duration::ZERO };
+        times.into_iter().flatten().max().unwrap_or_default().min(self.now) + cancel_waits
+    }
+
     pub(super) fn check_timers(&mut self) {
-        let is_late = |since: Moment, timeout: Duration, script| {
-            let is_exempt = !timeout.is_zero() && self.pauses.touched.contains(&script);
-            // Setting up for a session that has gone silent counts as the debugger's time.
-            let is_troubled = self.last_trouble.is_some_and(|at| at + GENEROUS > since.at)
-                || self.marking_session(script).is_some_and(|it| self.silent_since.contains_key(&it));
-            !is_exempt && !is_troubled && self.now > since.at + timeout + LATENESS
-        };
-        for &id in &self.live {
+        for id in self.live.clone() {
             let run = &self.runs[id];
             let times_out = self.plan.scripts[run.script].options.timeout == Some(BRIEF);
-            if times_out && is_late(run.started, BRIEF, run.script)
-                || run.wait.doomed.is_some_and(|(timeout, script)| is_late(run.wait.since, timeout, script))
-            {
+            let own = times_out.then_some((run.started, BRIEF, run.script));
+            let wait = run
+                .wait
+                .doomed
+                .map(|timeout| (run.wait.since, timeout, self.plan.things[run.wait.on[0]].maker));
+            let Some((since, timeout, script)) = own.or(wait) else { continue };
+            let since = since.max(match timeout.is_zero() {
+                true => self.last_silent.get(&run.peer).copied().unwrap_or_default(),
+                false => self.last_held(id, script),
+            });
+            if self.now > since + timeout + LATENESS {
                 return self.broken("other timeouts fire as usual", self.name(id));
             }
         }
     }
 
     pub fn check_race(&mut self, run: RunId, slow: ObjectId, fast: ScriptId, fast_won: bool) {
-        if self.pauses.touched.contains(&fast) {
-            self.count("races over a paused task");
-        }
         let Run { started, peer, .. } = self.runs[run];
-        // The short task may wait for its code from a client that has gone.
-        let is_client = |peer: &PeerId| peer.is_guest() && !self.sessions.contains_key(peer);
-        let is_late_by_faults = self.troubled - started.troubled > LONG_RACER / 2
-            || self.evicted.contains(&peer)
-            || self.silent_since.keys().any(is_client);
+        let is_late_by_faults = self.time_harmed(&self.hosts_and_suppliers([fast]), started) > LONG_RACER / 2
+            || self.evicted.contains(&peer);
+        if self.pauses.touched.contains_key(&fast) {
+            self.count("races over a paused task");
+            excuse!(self, "races over a paused task", is_late_by_faults);
+        }
         if fast_won {
         } else if self.step_goes_first(run, slow) {
             self.count("races that a step decided");

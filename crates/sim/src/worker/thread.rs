@@ -139,7 +139,7 @@ impl Turn<'_> {
                 self.process.release(grant.map(|index| self.thread.grants.swap_remove(index)));
             }
             Op::Return(_) | Op::Raise if self.script().flaky && self.thread.attempt == 1 => {
-                self.cx.oracle.note_exception_retry();
+                self.cx.oracle.note_exception_retry(self.thread.script);
                 self.raise(self.thread.script, true);
             }
             Op::Return(values) => {
@@ -211,9 +211,10 @@ impl Turn<'_> {
 
     fn wait(&mut self, vars: &[Var], count: Option<u32>, timeout: Option<Duration>) {
         let (by, objects, aside) = (self.thread.ticket, self.objects(vars), timeout == Some(Duration::ZERO));
-        let maker = self.cx.plan.things[self.script().vars[vars[0]]].maker;
+        let things: Vec<_> = vars.iter().map(|var| self.script().vars[*var]).collect();
+        let maker = self.cx.plan.things[things[0]].maker;
         let marking = by == Ticket::CLIENT && self.cx.plan.scripts[maker].audience != Audience::Nobody;
-        self.cx.oracle.note_wait(self.thread.run, timeout.filter(|timeout| *timeout < GENEROUS), maker);
+        self.cx.oracle.note_wait(self.thread.run, timeout.filter(|timeout| *timeout < GENEROUS), things);
         let waiting = Waiting { by, request: self.block(), objects, timeout, aside, marking };
         self.thread.has_slot = aside;
         self.process.output.push(match count {
@@ -244,12 +245,14 @@ impl Turn<'_> {
                 self.thread.begun = Some(begun - 1);
             }
             (Op::Wait { count, timeout, .. }, Reply::Ready(ready)) => {
+                self.cx.oracle.note_ready(run, &ready);
                 if ready.len() < count as usize && timeout != Some(Duration::ZERO) {
                     self.cx.oracle.check_timed_out_wait(run);
                 }
             }
             (Op::Race { slow, fast }, Reply::Ready(ready)) => {
                 let fast = self.cx.plan.things[self.script().vars[fast]].maker;
+                self.cx.oracle.note_ready(run, &ready);
                 self.cx.oracle.check_race(run, self.thread.vars[slow], fast, ready == [1]);
             }
             (op, reply) => self.cx.oracle.broken("answers are right", format!("{op:?} got {reply:?}")),
@@ -260,10 +263,11 @@ impl Turn<'_> {
     }
 
     pub fn read_arguments(&mut self, offer: &Offer) {
+        self.cx.oracle.check_entry(self.thread.run);
         let (things, landing) = (self.script().deps.clone(), self.thread.trace.step());
         for ((thing, object), value) in things.into_iter().zip(&offer.spec.call.deps).zip(&offer.deps) {
             let outcome = Outcome::Value(value.clone());
-            self.cx.oracle.note_read(self.thread.run, *object, &outcome, landing);
+            self.cx.oracle.note_read(self.thread.run, thing, *object, &outcome, landing);
             if !self.is_right(thing, &outcome) {
                 self.cx.oracle.broken("answers are right", format!("thing {thing} came as {outcome:?}"));
             }
@@ -282,8 +286,8 @@ impl Turn<'_> {
             self.cx.oracle.note_surprise(self.thread.run, &format!("{things:?} came as {outcomes:?}"));
             return self.raise(UNEXPECTED, false);
         }
-        for ((_, object), outcome) in expected.iter().zip(outcomes) {
-            self.cx.oracle.note_read(self.thread.run, *object, outcome, landing);
+        for ((thing, object), outcome) in expected.iter().zip(outcomes) {
+            self.cx.oracle.note_read(self.thread.run, *thing, *object, outcome, landing);
         }
         if error.is_none() {
             self.thread.vars.extend(outcomes.iter().flat_map(Outcome::refs));
@@ -298,7 +302,9 @@ impl Turn<'_> {
             }
             (Fate::RaisedBy(script), Outcome::Raised(error)) => Value::of(error).number == script,
             // Such a task has one retry, which faults can use up.
-            (Fate::Fails, Outcome::Failed(Failure::Crashed, _)) => self.cx.oracle.has_had_faults(),
+            (Fate::Fails, Outcome::Failed(Failure::Crashed, _)) => {
+                self.cx.oracle.may_have_crashed(thing.maker)
+            }
             (Fate::Fails, Outcome::Failed(Failure::TimedOut | Failure::Cancelled, _)) => true,
             (Fate::Unsure, Outcome::Failed(failure, _)) => *failure == Failure::Cancelled,
             (Fate::Unsure, _) => true,

@@ -1,0 +1,157 @@
+//! What each fault harmed and for how long, and which work depended on that. Only such work is excused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hopstep_protocol::{PeerId, TaskId};
+
+use super::Oracle;
+use crate::plan::ScriptId;
+use crate::world::TICK;
+
+pub type Peers = BTreeSet<PeerId>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    /// A peer, or one of its workers.
+    Peer(PeerId),
+    Link(PeerId, PeerId),
+    /// The control group has no leader.
+    Control,
+    /// No node is a member.
+    Cluster,
+}
+
+/// What some work depends on.
+#[derive(Default)]
+pub struct Reliance {
+    peers: Peers,
+    /// On the control group, and on whichever node a client asks it through.
+    is_saved: bool,
+}
+
+impl Reliance {
+    pub fn and(mut self, peers: impl IntoIterator<Item = PeerId>) -> Self {
+        self.peers.extend(peers);
+        self
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> {
+        self.peers.iter().copied()
+    }
+
+    fn is_hit_by(&self, harm: Harm) -> bool {
+        let has = |peer: PeerId| self.peers.contains(&peer) || self.is_saved && !peer.is_guest();
+        match harm {
+            Harm::Peer(peer) => has(peer),
+            Harm::Link(one, other) => has(one) && has(other),
+            Harm::Control => self.is_saved,
+            Harm::Cluster => true,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Harms {
+    /// When each began, and every tick for which it lasted.
+    times: BTreeMap<Harm, Vec<Duration>>,
+    /// The peers that have owned each script's task, or have been sent it.
+    hosts: BTreeMap<ScriptId, Peers>,
+    /// Whom each peer has asked for code.
+    suppliers: BTreeMap<PeerId, Peers>,
+    names: BTreeMap<PeerId, String>,
+}
+
+impl Oracle {
+    pub fn note_harm(&mut self, harm: Harm) {
+        self.last_trouble = Some(self.now);
+        self.harms.times.entry(harm).or_default().push(self.now);
+    }
+
+    pub fn note_node(&mut self, peer: PeerId, name: &str) {
+        self.harms.names.insert(peer, name.into());
+    }
+
+    pub(super) fn note_host(&mut self, script: ScriptId, peer: PeerId) {
+        self.harms.hosts.entry(script).or_default().insert(peer);
+    }
+
+    pub(super) fn note_supplier(&mut self, of: PeerId, supplier: PeerId) {
+        self.harms.suppliers.entry(of).or_default().insert(supplier);
+    }
+
+    pub(super) fn script_of(&self, task: TaskId) -> Option<ScriptId> {
+        self.launches.get(&task).map(|launch| launch.script)
+    }
+
+    /// The script, and those above it.
+    pub(super) fn line_of(&self, script: ScriptId) -> impl Iterator<Item = ScriptId> {
+        std::iter::successors(Some(script), |script| self.plan.scripts[*script].parent)
+    }
+
+    /// Where these scripts were owned or run.
+    pub(super) fn hosts(&self, scripts: impl IntoIterator<Item = ScriptId>) -> Reliance {
+        let hosts = scripts.into_iter().filter_map(|script| self.harms.hosts.get(&script));
+        Reliance::default().and(hosts.flatten().copied())
+    }
+
+    /// The same, and where their code came from.
+    pub(super) fn hosts_and_suppliers(&self, scripts: impl IntoIterator<Item = ScriptId>) -> Reliance {
+        let (mut unvisited, mut found) = (Vec::from_iter(self.hosts(scripts).peers), Reliance::default());
+        while let Some(peer) = unvisited.pop() {
+            if found.peers.insert(peer) {
+                unvisited.extend(self.harms.suppliers.get(&peer).into_iter().flatten());
+            }
+        }
+        found
+    }
+
+    /// These scripts, all whose results they may need, and the ancestors that may come to own those.
+    pub(super) fn kin_of(&self, scripts: Vec<ScriptId>) -> BTreeSet<ScriptId> {
+        self.plan.needed_by(scripts).into_iter().flat_map(|script| self.line_of(script)).collect()
+    }
+
+    /// All that the results of these scripts depend on.
+    pub(super) fn reliance_of(&self, scripts: Vec<ScriptId>) -> Reliance {
+        let is_saved = self.plan.needed_by(scripts.clone()).iter().any(|it| self.plan.scripts[*it].is_saved);
+        Reliance { is_saved, ..self.hosts_and_suppliers(self.kin_of(scripts)) }
+    }
+
+    /// All whose harm can end an attempt of the script or of one above it, by its loss or by its timeout.
+    pub(super) fn reliance_of_line(&self, script: ScriptId) -> Reliance {
+        let timed = self.line_of(script).filter(|it| self.plan.scripts[*it].options.timeout.is_some());
+        self.reliance_of(timed.collect()).and(self.hosts(self.line_of(script)).peers)
+    }
+
+    fn harm_times(&self, on: &Reliance) -> impl Iterator<Item = &Vec<Duration>> {
+        self.harms.times.iter().filter(|(harm, _)| on.is_hit_by(**harm)).map(|(_, times)| times)
+    }
+
+    pub(super) fn last_harm(&self, on: &Reliance) -> Option<Duration> {
+        self.harm_times(on).filter_map(|times| times.last().copied()).max()
+    }
+
+    pub(super) fn was_harmed(&self, on: &Reliance) -> bool {
+        self.last_harm(on).is_some()
+    }
+
+    pub(super) fn time_harmed(&self, on: &Reliance, since: Duration) -> Duration {
+        let ticks: BTreeSet<_> = self.harm_times(on).flatten().filter(|at| **at >= since).collect();
+        TICK * ticks.len() as u32
+    }
+
+    /// Whether a report to a session blames only what has been harmed since then, as far as that session can tell.
+    /// `None` if it names no machine.
+    pub(super) fn blames_rightly(&self, session: PeerId, text: &str, since: Duration) -> Option<bool> {
+        let nodes = self.harms.names.iter().filter(|(_, name)| text.contains(&format!("machine {name}")));
+        let clients = self.runs.iter().filter(|run| run.task.is_none() && text.contains("the client"));
+        let named: Peers = nodes.map(|(peer, _)| *peer).chain(clients.map(|run| run.peer)).collect();
+        let blames = |harm: &Harm| match *harm {
+            Harm::Peer(peer) => peer == session || named.contains(&peer),
+            Harm::Link(one, other) => named.contains(&one) || named.contains(&other),
+            Harm::Control | Harm::Cluster => false,
+        };
+        let mut recent = self.harms.times.iter().filter(|(_, times)| times.last() >= Some(&since));
+        (!named.is_empty()).then(|| recent.any(|(harm, _)| blames(harm)))
+    }
+}
