@@ -238,7 +238,11 @@ impl Oracle {
 
     pub(super) fn note_end_for_steps(&mut self, id: RunId) {
         let run = &self.runs[id];
-        for step in self.steps.values_mut() {
+        let evicted = self.severed.get(&run.peer).filter(|_| self.evicted.contains(&run.peer));
+        // What is left on a machine that was evicted before the command is not what the command means.
+        let is_meant =
+            |step: &&mut Step| evicted.is_none_or(|at| step.first_armed.is_none_or(|asked| asked <= *at));
+        for step in self.steps.values_mut().filter(is_meant) {
             let is_over = match &step.goal {
                 Goal::Child { task, .. } => run.task.is_some_and(|(_, own)| own == *task) && run.crashed,
                 Goal::Reader { producer, .. } => *producer == Some(id) && run.crashed,
