@@ -39,13 +39,22 @@ def machines(readings: list[Any]) -> dict[str, float]:
         idle: float = (new["idle_ticks"] - old["idle_ticks"]) / (new["ticks"] - old["ticks"])
         return round(1 - idle, 3)
 
+    def median(values: list[float]) -> float:
+        return round(statistics.median(values or [1]), 3)
+
+    voters = [(old, new) for old, new in whole if new["control_voter"]]
+    others = [(old, new) for old, new in whole if not new["control_voter"]]
     busy = 1 - total("idle_ticks") / total("ticks")
     return {
         "read": len(whole),
         "busy": round(busy, 3),
         "busiest": max(busy_share(*pair) for pair in whole),
-        "busiest_voter": max(
-            (busy_share(old, new) for old, new in whole if new["control_voter"]), default=1
+        "median_other": median([busy_share(*pair) for pair in others]),
+        "median_voter": median([busy_share(*pair) for pair in voters]),
+        "busiest_voter": max((busy_share(*pair) for pair in voters), default=1),
+        "voters_tasks": sum(new["tasks_finished"] - old["tasks_finished"] for old, new in voters),
+        "voters_relayed": sum(
+            new["packets_relayed"] - old["packets_relayed"] for old, new in voters
         ),
         "us_a_task": round(busy * total("ticks") * 10_000 / total("tasks_finished")),
         "batches_a_task": round(total("batches_sent") / total("tasks_finished"), 2),

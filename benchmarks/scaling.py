@@ -24,6 +24,7 @@ from hopstep.kestrel.local import HOPSTEP, cores
 
 PORT, METRICS_PORT = 7411, 9411
 SETTLE_S = 15
+VOTERS = 5
 
 Reading = dict[str, float]
 
@@ -46,12 +47,17 @@ def _pss_kib(pid: int) -> int:
     return 0
 
 
+def name_of(index: int) -> str:
+    """The voters' names sort last, as the benchmark takes its gateways from the first."""
+    return f"v{index}" if index < VOTERS else f"n{index}"
+
+
 class Node:
     """On a loopback address of its own, so that every node can have the same two ports."""
 
     def __init__(self, folder: Path, index: int, host: str) -> None:
         self.host = host
-        command = [*HOPSTEP, "node", "--name", f"n{index}", "--workers", "1"]
+        command = [*HOPSTEP, "node", "--name", name_of(index), "--workers", "1"]
         command += ["--data-dir", str(folder / f"n{index}"), "--listen", f"{host}:{PORT}"]
         command += ["--metrics", f"{host}:{METRICS_PORT}", *(["--found"] if index == 0 else [])]
         self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True)
@@ -83,7 +89,7 @@ class Node:
 def cluster(size: int) -> Iterator[list[Node]]:
     prefix, nodes = f"127.{random.randrange(1, 255)}", list[Node]()
     with tempfile.TemporaryDirectory(prefix="scaling-") as folder:
-        seed = ["--dir", folder, "--node", f"n0={prefix}.0.1:{PORT}"]
+        seed = ["--dir", folder, "--node", f"{name_of(0)}={prefix}.0.1:{PORT}"]
         subprocess.run([*HOPSTEP, "credentials", "create", *seed], check=True, capture_output=True)
         os.environ["HOPSTEP_CLUSTER"] = f"{folder}/cluster.json"
         try:
@@ -91,8 +97,8 @@ def cluster(size: int) -> Iterator[list[Node]]:
                 nodes.append(
                     Node(Path(folder), index, f"{prefix}.{index // 250}.{index % 250 + 1}")
                 )
-                if index >= cores():
-                    nodes[index - cores()].wait()
+                if index < VOTERS or index >= cores():
+                    nodes[index if index < VOTERS else index - cores()].wait()
             for node in nodes:
                 node.wait()
             yield nodes
@@ -120,7 +126,12 @@ def observe(nodes: list[Node], seconds: float) -> dict[str, Any]:
 
     counters = ("tasks_finished", "cpu_us", "messages_sent", "sent_bytes", "packets_relayed")
     leader = max(range(len(nodes)), key=lambda index: after[index]["control_leader"])
+    voters = [index for index, reading in enumerate(after) if reading["control_voter"]]
     return {name: spread(rates(name)) for name in counters} | {
+        "voters": {
+            name: spread([rates(name)[index] for index in voters])
+            for name in (*counters, "control_us")
+        },
         "links": spread([reading["links"] for reading in after]),
         "leader_control_us": round(rates("control_us")[leader]),
         "memory_mib": spread([_pss_kib(node.process.pid) / 1024 for node in nodes]),

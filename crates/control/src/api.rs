@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_net::Credential;
 use hopstep_protocol::saved::{Assigned, JobStatus};
-use hopstep_protocol::{JobId, Member};
+use hopstep_protocol::{JobId, Member, PeerId};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_STORE_LIMIT_BYTES: u64 = 8 << 30;
@@ -32,6 +32,8 @@ pub enum Event {
     /// Every known name before `Joined`, this node's too, then each change.
     /// A name's old life is reported down before its new one is reported.
     Member(Member),
+    /// The whole set of nodes that are to get no work that another could do. It starts empty.
+    Spared(Vec<PeerId>),
     /// This life is a member. It comes once.
     Joined,
     /// This life is over. Drop the `Control`, end all attempts, and start again as a new peer.

@@ -13,13 +13,14 @@ use hopstep_protocol::{Identity, Member, PeerId, Role};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::member::LONGEST_ROUND;
 use crate::wire::{Beat, Connection, Hello, Pulse, Purpose, Service, Welcome};
 use crate::{Config, Control, DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, serve};
 
 /// This many reach the first voter by TCP and TLS. All other links are in memory, as a process has only so many files.
 const WITH_SOCKETS: usize = 9000;
 const JOINING_AT_ONCE: usize = 64;
-const BEAT_EVERY: Duration = Duration::from_secs(1);
+const BEAT_EVERY: Duration = LONGEST_ROUND;
 
 #[derive(Default)]
 struct StandIn {

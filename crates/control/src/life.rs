@@ -74,7 +74,7 @@ impl Life {
             if news.revoked != roster.revoked {
                 self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
             }
-            let changes = roster.merge(news);
+            let (was_spared, changes) = (roster.spared(), roster.merge(news));
             let me = &self.config.me;
             if roster.living(&me.name).is_none_or(|record| record.member.peer != me.peer) && self.lease.end()
             {
@@ -82,6 +82,10 @@ impl Life {
             }
             if !self.lease.has_ended() {
                 changes.into_iter().for_each(|member| self.tell(Event::Member(member)));
+                let spared = roster.spared();
+                if spared != was_spared {
+                    self.tell(Event::Spared(spared));
+                }
             }
             true
         });

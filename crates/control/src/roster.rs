@@ -1,7 +1,7 @@
 //! Who is in the cluster: the part of the replicated state that every node keeps a copy of.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::{Member, PeerId};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,10 @@ use crate::command::Seating;
 
 pub const MOST_VOTERS: usize = 5;
 const MAX_RECENT: usize = 1024;
+/// From this many live nodes, heartbeats are a job in themselves, and there are plenty of others to do the rest.
+const SPARED_FROM_NODES: usize = 100;
+/// Sparing the voters may cost a cluster one slot in this many.
+const SLOTS_FOR_ONE_SPARED: u64 = 20;
 
 /// How many voters a cluster of this many live nodes calls for.
 pub fn voters_for(nodes: usize) -> usize {
@@ -42,11 +46,27 @@ pub struct Roster {
     /// The latest changes, oldest first. Without it, telling every node of one would look at every record for each.
     #[serde(skip)]
     recent: VecDeque<(u64, Arc<str>)>,
+    /// Every beat and push asks for it.
+    #[serde(skip)]
+    live_count: OnceLock<usize>,
 }
 
 impl Roster {
     pub fn live(&self) -> impl Iterator<Item = &Record> {
         self.records.values().filter(|record| record.member.up)
+    }
+
+    pub fn live_count(&self) -> usize {
+        *self.live_count.get_or_init(|| self.live().count())
+    }
+
+    /// The nodes that are to get no work that another could do: in a large cluster, the voters and those about to be.
+    pub fn spared(&self) -> Vec<PeerId> {
+        let seated: Vec<_> = self.seating.nodes().filter_map(|(_, seat)| self.living(&seat.name)).collect();
+        let slots = |record: &Record| u64::from(record.member.slots);
+        let cost = seated.iter().copied().map(slots).sum::<u64>() * SLOTS_FOR_ONE_SPARED;
+        let can_afford = self.live_count() >= SPARED_FROM_NODES && cost <= self.live().map(slots).sum();
+        seated.iter().filter(|_| can_afford).map(|record| record.member.peer).collect()
     }
 
     /// The life of this name, if it is up.
@@ -62,7 +82,7 @@ impl Roster {
 
     pub fn is_complete(&self) -> bool {
         let ready = self.live().filter(|record| self.ready.contains(&record.member.peer));
-        ready.count() >= voters_for(self.live().count())
+        ready.count() >= voters_for(self.live_count())
     }
 
     /// Starts a life, and returns the one that its name had before.
@@ -100,6 +120,7 @@ impl Roster {
         }
         self.recent.push_back((index, name.into()));
         self.version = index;
+        self.live_count.take();
     }
 
     /// What a copy at `version` lacks: all but the records that it already has.
@@ -115,6 +136,7 @@ impl Roster {
             version: self.version,
             records,
             recent: VecDeque::new(),
+            live_count: OnceLock::new(),
             seating: self.seating.clone(),
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
@@ -126,7 +148,7 @@ impl Roster {
         let mut records: Vec<_> = std::mem::take(&mut news.records).into_values().collect();
         records.sort_by_key(|record| record.changed_at);
         news.records = std::mem::take(&mut self.records);
-        *self = news;
+        *self = Self { live_count: OnceLock::new(), ..news };
 
         let mut changes = Vec::new();
         for record in records {
@@ -147,6 +169,39 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::command::{Seat, seat_of};
+
+    /// Its first five nodes vote, and all but those have one slot.
+    fn cluster(nodes: u64, voter_slots: u32) -> Roster {
+        let mut roster = Roster::default();
+        for n in 1..=nodes {
+            let (name, (address, data_dir)) = (format!("n{n}"), Default::default());
+            let (peer, slots) = (PeerId(n), if n <= 5 { voter_slots } else { 1 });
+            roster.join(Member { name, peer, incarnation: 0, address, slots, pid: 1, data_dir, up: true }, n);
+        }
+        let voters = roster.live().map(|it| &it.member).filter(|it| it.peer.0 <= 5);
+        let seats: BTreeMap<_, _> = voters.map(|it| (seat_of(&it.name), Seat::of(it))).collect();
+        let membership = openraft::Membership::new(vec![seats.keys().copied().collect()], seats);
+        Roster { seating: Seating::new(None, membership.unwrap()), ..roster }
+    }
+
+    #[test]
+    fn voters_are_spared_only_in_a_large_cluster_that_can_afford_it() {
+        let spared = |nodes, voter_slots| BTreeSet::from_iter(cluster(nodes, voter_slots).spared());
+        assert_eq!(spared(100, 1), (1..=5).map(PeerId).collect());
+        assert_eq!([spared(99, 1), spared(99, 0), spared(194, 2)].map(|it| it.len()), [0; 3]);
+        assert_eq!(spared(195, 2).len(), 5);
+    }
+
+    #[test]
+    fn lost_nodes_do_not_make_a_cluster_large() {
+        let mut roster = cluster(800, 1);
+        let mut copy = roster.clone();
+        assert_eq!((roster.live_count(), copy.live_count()), (800, 800));
+        roster.change(&(11..=800).map(PeerId).collect::<Vec<_>>(), 801, |it| it.member.up = false);
+        copy.merge(roster.since(copy.version));
+        assert_eq!((roster.live_count(), copy.live_count(), copy.spared()), (10, 10, vec![]));
+    }
 
     #[test]
     fn the_news_is_the_same_whether_or_not_the_changes_are_recent() {

@@ -1,7 +1,7 @@
 //! A few links that stay warm in a large cluster, and join any two nodes in two hops.
 //!
 //! The low bits of its id put each node in one of about √n groups. A node keeps a link to all of its own
-//! group, and to one contact in each of the others.
+//! group, and to one contact in each of the others. A spared node is reached like any other, but is no contact.
 
 use std::hash::BuildHasher;
 
@@ -16,22 +16,23 @@ pub(crate) struct Backbone {
     /// By group. Our own has none.
     contacts: Vec<Option<PeerId>>,
     mates: Vec<PeerId>,
+    spared: Vec<PeerId>,
 }
 
 impl Backbone {
-    pub fn new(me: PeerId, nodes: &[PeerId]) -> Self {
+    pub fn new(me: PeerId, nodes: &[PeerId], spared: &[PeerId]) -> Self {
         if nodes.len() <= LARGEST_WITHOUT {
             return Self::default();
         }
         // With a power of two, each hop matches more of the id, so nodes that disagree on it cause no loop.
         let groups = nodes.len().isqrt().next_power_of_two();
-        let mut backbone = Self { contacts: vec![None; groups], mates: Vec::new() };
+        let mut backbone = Self { contacts: vec![None; groups], mates: Vec::new(), spared: spared.into() };
         for &node in nodes.iter().filter(|node| **node != me) {
             if group_of(node, groups) == group_of(me, groups) {
                 backbone.mates.push(node);
             } else {
                 let contact = &mut backbone.contacts[group_of(node, groups)];
-                *contact = contact.iter().copied().chain([node]).min_by_key(|it| rank(me, *it));
+                *contact = contact.iter().copied().chain([node]).min_by_key(|it| rank(me, *it, spared));
             }
         }
         backbone
@@ -59,14 +60,15 @@ impl Backbone {
         if self.mates.contains(&node) {
             return self.mates.iter().copied().filter(|mate| *mate != node).collect();
         }
-        let its_contact = self.mates.iter().copied().chain([me]).min_by_key(|it| rank(node, *it));
+        let its_contact =
+            self.mates.iter().copied().chain([me]).min_by_key(|it| rank(node, *it, &self.spared));
         self.towards(node).into_iter().chain(its_contact.filter(|it| *it != me)).collect()
     }
 }
 
 /// The runtime ranks its neighbours the same way, so many of these links are open anyway.
-fn rank(chooser: PeerId, candidate: PeerId) -> u64 {
-    FxBuildHasher.hash_one(candidate.0 ^ chooser.0)
+fn rank(chooser: PeerId, candidate: PeerId, spared: &[PeerId]) -> (bool, u64) {
+    (spared.contains(&candidate), FxBuildHasher.hash_one(candidate.0 ^ chooser.0))
 }
 
 fn group_of(node: PeerId, groups: usize) -> usize {
@@ -88,7 +90,7 @@ mod tests {
     #[test]
     fn few_links_join_any_two_nodes_in_two_hops() {
         let nodes = ids(1000);
-        let backbone = |node| Backbone::new(node, &nodes);
+        let backbone = |node| Backbone::new(node, &nodes, &[]);
         let ours = backbone(nodes[0]);
         assert!(ours.nodes().count() < 80);
         for &target in &nodes[1..] {
@@ -103,7 +105,7 @@ mod tests {
     fn nodes_with_no_link_have_two_others_between_them() {
         let nodes = ids(800);
         let backbones: std::collections::HashMap<_, _> =
-            nodes.iter().map(|node| (*node, Backbone::new(*node, &nodes))).collect();
+            nodes.iter().map(|node| (*node, Backbone::new(*node, &nodes, &[]))).collect();
         let keeps = |a, b| backbones[&a].nodes().any(|node| node == b);
         let is_linked = |a, b| keeps(a, b) || keeps(b, a);
         for &target in &nodes[1..] {
@@ -114,11 +116,25 @@ mod tests {
     }
 
     #[test]
+    fn spared_nodes_are_reached_in_two_hops_and_are_on_nobodys_way() {
+        let nodes = ids(800);
+        let spared = &nodes[..5];
+        let backbone = |node| Backbone::new(node, &nodes, spared);
+        for &from in &nodes[5..] {
+            let ours = backbone(from);
+            assert!(nodes.iter().filter_map(|to| ours.towards(*to)).all(|relay| !spared.contains(&relay)));
+            for to in spared {
+                assert!(backbone(ours.towards(*to).unwrap_or(from)).nodes().any(|node| node == *to));
+            }
+        }
+    }
+
+    #[test]
     fn nodes_that_disagree_on_the_membership_pass_nothing_round() {
         let nodes = ids(1200);
         let view = |node: PeerId| &nodes[..[70, 300, 1200][(node.0 >> 32) as usize % 3]];
         for &target in &nodes[1..] {
-            let next = |at: &PeerId| Backbone::new(*at, view(*at)).towards(target);
+            let next = |at: &PeerId| Backbone::new(*at, view(*at), &[]).towards(target);
             assert!(std::iter::successors(Some(nodes[0]), next).take(10).count() <= 5);
         }
     }

@@ -19,6 +19,7 @@ pub(crate) enum Frame {
     /// Asks for a receipt at once.
     Ping,
     Member(Member),
+    Spared(Vec<PeerId>),
     ListGuests,
     Guests(Vec<Guest>),
     Request(u64),

@@ -15,6 +15,7 @@ use crate::event::Event;
 use crate::frame::Frame;
 use crate::handshake::{Hello, Welcome, guest_id};
 use crate::link::{Input, LinkId};
+use crate::members::Members;
 use crate::node::LOOK_UP_EVERY;
 use crate::peers::CHECK_AFTER;
 use crate::shared::Shared;
@@ -34,6 +35,8 @@ const UNREACHABLE_AFTER: Duration = Duration::from_secs(2);
 const CANDIDATES: usize = 3;
 /// A first connection fails once this many nodes have refused the credential or the version.
 const ENOUGH_REFUSALS: usize = 3;
+/// The first and the longest pause between tries to leave a spared node, which may be the only kind in reach.
+const SPARING_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(64));
 
 #[derive(Default)]
 struct Search {
@@ -43,6 +46,8 @@ struct Search {
     next_dial: Duration,
     /// It ends after one round, and does not mean that the gateway has failed.
     optional: bool,
+    /// It is only for the gateway's sake, and gives way to any other search.
+    is_sparing: bool,
     refusals: usize,
 }
 
@@ -52,6 +57,10 @@ pub(crate) struct Guest {
     nonce: u64,
     kind: GuestKind,
     listed: Vec<NodeAddress>,
+    /// The node that the user named, which is kept even if it is spared.
+    named: Option<String>,
+    next_sparing: Duration,
+    sparing_pause: Duration,
     link: Option<LinkId>,
     shortcuts: Shortcuts,
     /// Of the gateway, as it was dialled.
@@ -69,7 +78,12 @@ pub(crate) struct Guest {
 }
 
 impl Guest {
-    pub fn new(listed: Vec<NodeAddress>, credential: Credential, kind: GuestKind) -> Self {
+    pub fn new(
+        listed: Vec<NodeAddress>,
+        named: Option<&str>,
+        credential: Credential,
+        kind: GuestKind,
+    ) -> Self {
         let nonce = rand::random();
         Self {
             me: guest_id(&credential.holder, nonce),
@@ -77,6 +91,9 @@ impl Guest {
             nonce,
             kind,
             listed,
+            named: named.map(str::to_owned),
+            next_sparing: Duration::ZERO,
+            sparing_pause: SPARING_PAUSE.0,
             link: None,
             shortcuts: Shortcuts::default(),
             address: String::new(),
@@ -103,6 +120,26 @@ impl Guest {
         if let Some(search) = self.search.as_mut().filter(|_| preferred.is_some()) {
             search.next_dial = shared.links.now + HEAD_START;
         }
+    }
+
+    /// Looks for another gateway if this one is spared. False if there is no call for that now.
+    pub fn spare_gateway(&mut self, shared: &mut Shared) -> bool {
+        let (now, gateway, members) = (shared.links.now, shared.peers.here.node, &shared.members);
+        let named = self.named.as_ref().and_then(|name| members.named(name));
+        let is_unwanted = members.is_spared(gateway) && named.is_none_or(|it| it.peer != gateway);
+        if !is_unwanted || self.is_searching() || now < self.next_sparing {
+            return false;
+        }
+        self.next_sparing = now + self.sparing_pause;
+        self.sparing_pause = (2 * self.sparing_pause).min(SPARING_PAUSE.1);
+        // A member comes first, or every guest would end up on the few listed nodes that are not spared.
+        let is_fit =
+            |node: &&NodeAddress| !members.named(&node.name).is_some_and(|it| members.is_spared(it.peer));
+        let listed = self.sample(self.listed.iter().filter(is_fit).map(|node| &node.address));
+        let candidates = in_turn(&self.sample_members(members), &listed, []);
+        self.search = Some(Search { candidates, optional: true, is_sparing: true, ..Search::default() });
+        self.continue_search(shared);
+        true
     }
 
     pub fn is_searching(&self) -> bool {
@@ -142,6 +179,7 @@ impl Guest {
         match frame {
             Frame::Packet(packet) => shared.peers.on_packet(packet, body),
             Frame::Member(member) => self.on_member(&member, shared),
+            Frame::Spared(nodes) => note_spared(nodes, shared),
             Frame::Guests(directory) => {
                 shared.peers.on_directory(&directory);
                 if std::mem::take(&mut self.wants_guests) {
@@ -207,6 +245,7 @@ impl Guest {
         for member in &welcome.members {
             self.on_member(member, shared);
         }
+        note_spared(welcome.spared.clone(), shared);
         if shared.peers.moves > 1 {
             shared.peers.emit(Event::Gateway(welcome.node));
         }
@@ -221,6 +260,9 @@ impl Guest {
 
     fn begin_search(&mut self, optional: bool, shared: &mut Shared) {
         let now = shared.links.now;
+        if self.search.as_ref().is_some_and(|search| search.is_sparing) {
+            self.end_search(shared);
+        }
         match &mut self.search {
             Some(search) if search.optional && !optional => (search.optional, search.began) = (false, now),
             Some(_) => {}
@@ -234,25 +276,23 @@ impl Guest {
 
     /// The file's addresses take turns with the members', as a laptop may reach only the former.
     fn candidates(&self, optional: bool, shared: &Shared) -> VecDeque<String> {
-        let sample = |addresses: &mut dyn Iterator<Item = &String>| {
-            let mut few =
-                addresses.filter(|it| **it != self.address).cloned().sample(&mut rand::rng(), CANDIDATES);
-            few.shuffle(&mut rand::rng());
-            few
-        };
         let is_down = |node: &&NodeAddress| shared.members.named(&node.name).is_some_and(|it| !it.up);
-        let listed = sample(&mut self.listed.iter().filter(|node| !is_down(node)).map(|node| &node.address));
-        let members = sample(&mut shared.members.iter().filter(|it| it.up).map(|it| &it.address));
-        let restarted = sample(&mut self.listed.iter().filter(is_down).map(|node| &node.address));
-        let in_turn = (0..CANDIDATES).flat_map(|index| [listed.get(index), members.get(index)]).flatten();
+        let listed = self.sample(self.listed.iter().filter(|node| !is_down(node)).map(|node| &node.address));
+        let members = self.sample_members(&shared.members);
+        let restarted = self.sample(self.listed.iter().filter(is_down).map(|node| &node.address));
         let last_resorts = [&self.address].into_iter().chain(&restarted).filter(|_| !optional);
-        let mut candidates = VecDeque::new();
-        for address in in_turn.chain(last_resorts) {
-            if !candidates.contains(address) {
-                candidates.push_back(address.clone());
-            }
-        }
-        candidates
+        in_turn(&listed, &members, last_resorts)
+    }
+
+    fn sample_members(&self, members: &Members) -> Vec<String> {
+        self.sample(members.iter().filter(|it| it.up && !members.is_spared(it.peer)).map(|it| &it.address))
+    }
+
+    fn sample<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Vec<String> {
+        let mut few =
+            addresses.filter(|it| **it != self.address).cloned().sample(&mut rand::rng(), CANDIDATES);
+        few.shuffle(&mut rand::rng());
+        few
     }
 
     fn continue_search(&mut self, shared: &mut Shared) {
@@ -318,6 +358,9 @@ impl Guest {
             }
             _ => self.continue_search(shared),
         }
+        if now - self.steady_since >= STAY_FOR {
+            self.spare_gateway(shared);
+        }
         if findings.needs_directory && now >= self.next_look_up {
             self.next_look_up = now + LOOK_UP_EVERY;
             self.send(&Frame::ListGuests, &[], shared);
@@ -356,6 +399,29 @@ impl Guest {
         if let Some(link) = self.link {
             shared.links.send(link, frame, body);
         }
+    }
+}
+
+fn in_turn<'a>(
+    first: &'a [String],
+    second: &'a [String],
+    last: impl IntoIterator<Item = &'a String>,
+) -> VecDeque<String> {
+    let mut candidates = VecDeque::new();
+    for address in
+        (0..CANDIDATES).flat_map(|index| [first.get(index), second.get(index)]).flatten().chain(last)
+    {
+        if !candidates.contains(address) {
+            candidates.push_back(address.clone());
+        }
+    }
+    candidates
+}
+
+fn note_spared(nodes: Vec<PeerId>, shared: &mut Shared) {
+    if shared.members.spared != nodes {
+        shared.members.spared.clone_from(&nodes);
+        shared.peers.emit(Event::Spared(nodes));
     }
 }
 

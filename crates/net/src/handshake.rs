@@ -47,6 +47,7 @@ pub(crate) struct Welcome {
     pub node: PeerId,
     /// For a guest.
     pub members: Vec<Member>,
+    pub spared: Vec<PeerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

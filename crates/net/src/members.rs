@@ -10,6 +10,8 @@ pub(crate) struct Members {
     by_name: BTreeMap<String, Member>,
     /// Of those that are up.
     addresses: FxHashMap<PeerId, String>,
+    /// The voters of a large cluster. They are relays and gateways only when no other node will do.
+    pub spared: Vec<PeerId>,
 }
 
 impl Members {
@@ -23,6 +25,10 @@ impl Members {
 
     pub fn address(&self, node: PeerId) -> Option<&str> {
         self.addresses.get(&node).map(String::as_str)
+    }
+
+    pub fn is_spared(&self, node: PeerId) -> bool {
+        self.spared.contains(&node)
     }
 
     /// Returns what is news. A name's new life ends its old one, and old news changes nothing.

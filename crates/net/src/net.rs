@@ -31,6 +31,8 @@ const CALM_TICK: Duration = Duration::from_millis(500);
 /// A tick that is later than this shows that we were frozen. That time is not held against any peer.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
 const CONNECT_WITHIN: Duration = Duration::from_secs(15);
+/// How long a new guest waits to be off a spared node. The search goes on after that, while it works.
+const MOVE_ON_WITHIN: Duration = Duration::from_millis(200);
 /// How long `close` waits for a silent peer, and then for a silent link.
 const CLOSE_PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(300)];
 
@@ -69,7 +71,7 @@ impl Net {
         kind: GuestKind,
         preferred: Option<&str>,
     ) -> Result<Self, Error> {
-        let guest = Guest::new(cluster.nodes.clone(), credential.clone(), kind);
+        let guest = Guest::new(cluster.nodes.clone(), preferred, credential.clone(), kind);
         let mut net = Self::new(guest.me, Side::Guest(guest));
         net.shared.peers.is_session = kind == GuestKind::Session;
         let listed = cluster.nodes.iter().find(|node| Some(node.name.as_str()) == preferred);
@@ -80,6 +82,9 @@ impl Net {
             if member.up && member.peer != net.gateway() {
                 net.connect(Some(&member.address), CLOSE_PATIENCE[0]).await?;
             }
+        }
+        if net.as_guest(Guest::spare_gateway) == Some(true) {
+            net.wait_for_search(MOVE_ON_WITHIN).await;
         }
         Ok(net)
     }
@@ -100,9 +105,13 @@ impl Net {
 
     async fn connect(&mut self, preferred: Option<&str>, within: Duration) -> Result<(), Error> {
         self.as_guest(|guest, shared| guest.connect(preferred, shared));
+        self.wait_for_search(within).await;
+        self.as_guest(|guest, _| guest.outcome()).unwrap_or(Ok(()))
+    }
+
+    async fn wait_for_search(&mut self, within: Duration) {
         let over = |net: &mut Self| net.as_guest(|guest, _| !guest.is_searching()).filter(|over| *over);
         let _ = timeout(within, self.run_until(over)).await;
-        self.as_guest(|guest, _| guest.outcome()).unwrap_or(Ok(()))
     }
 
     pub fn me(&self) -> PeerId {
@@ -236,6 +245,11 @@ impl Net {
     /// For a node: a change of membership, its own included. Its guests are told.
     pub fn set_member(&mut self, member: &Member) {
         self.as_node(|node, shared| node.set_member(member, shared));
+    }
+
+    /// For a node: the whole set of nodes that are to be no relay or gateway if another can. Its guests are told.
+    pub fn set_spared(&mut self, nodes: &[PeerId]) {
+        self.as_node(|node, shared| node.set_spared(nodes, shared));
     }
 
     /// For a node: whether the control group can evict. While it cannot, long idle channels are probed too.

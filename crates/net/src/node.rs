@@ -87,7 +87,7 @@ impl Node {
         Accepted { socket, holder, hello }: Accepted,
         shared: &mut Shared,
     ) -> std::io::Result<()> {
-        let welcome = |members| Ok(Welcome { node: self.me, members });
+        let welcome = |members| Ok(Welcome { node: self.me, members, spared: shared.members.spared.clone() });
         match hello {
             Hello::Node(node) => {
                 self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)
@@ -276,12 +276,21 @@ impl Node {
 
     pub fn set_member(&mut self, member: &Member, shared: &mut Shared) {
         shared.update_member(member, |shared, news| {
-            let frame = Frame::Member(news.clone());
-            for (link, _) in self.visits.iter().filter(|(_, visit)| !visit.is_shortcut) {
-                shared.links.send(*link, &frame, &[]);
-            }
+            self.tell_guests(&Frame::Member(news.clone()), &mut shared.links);
             self.mesh.on_member(news, &mut shared.links);
         });
+    }
+
+    pub fn set_spared(&mut self, nodes: &[PeerId], shared: &mut Shared) {
+        shared.members.spared = nodes.into();
+        self.tell_guests(&Frame::Spared(nodes.into()), &mut shared.links);
+        self.mesh.plan_rebuild(shared.links.now);
+    }
+
+    fn tell_guests(&self, frame: &Frame, links: &mut Links) {
+        for (link, _) in self.visits.iter().filter(|(_, visit)| !visit.is_shortcut) {
+            links.send(*link, frame, &[]);
+        }
     }
 
     /// A dropped guest learns why when it dials again.

@@ -117,6 +117,10 @@ impl Driver {
                 self.runtime.host.net.set_member(&member);
                 self.runtime.on_member(&member);
             }
+            control::Event::Spared(nodes) => {
+                self.runtime.host.net.set_spared(&nodes);
+                self.runtime.on_spared(nodes);
+            }
             control::Event::JobAssigned(assigned) => self.runtime.on_job_assigned(assigned),
             control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),
             control::Event::Revoked(names) => self.runtime.host.net.set_revoked(names),

@@ -28,7 +28,9 @@ pub struct Peers {
     gone: FxHashMap<PeerId, String>,
     /// What has been lent to each peer.
     pub loans: FxHashMap<PeerId, FxHashMap<ObjectId, u32>>,
-    /// With this node itself. Empty when it has to be chosen afresh.
+    /// The voters of a large cluster. They get only the tasks that no other node can take.
+    pub spared: Vec<PeerId>,
+    /// With this node itself, unless it is spared. Empty when it has to be chosen afresh.
     pub neighbours: Vec<PeerId>,
     /// Goes round the neighbours.
     pub turn: usize,
@@ -38,11 +40,11 @@ fn most_neighbours(me: PeerId) -> usize {
     if me.is_guest() { CLIENT_NEIGHBOURS } else { NODE_NEIGHBOURS + 1 }
 }
 
-fn rank(me: PeerId, peer: PeerId) -> (bool, u64) {
-    (peer != me, FxBuildHasher.hash_one(peer.0 ^ me.0))
-}
-
 impl Peers {
+    fn rank(&self, me: PeerId, peer: PeerId) -> (bool, bool, u64) {
+        (self.spared.contains(&peer), peer != me, FxBuildHasher.hash_one(peer.0 ^ me.0))
+    }
+
     pub fn is_gone(&self, peer: PeerId) -> bool {
         self.gone.contains_key(&peer)
     }
@@ -71,19 +73,19 @@ impl Peers {
         }
         let answering =
             self.live.iter().filter(|(_, node)| !node.quiet && node.slots > 0).map(|(peer, _)| *peer);
-        let mut all: Vec<_> = answering.collect();
+        let mut all: Vec<_> = answering.map(|peer| (self.rank(me, peer), peer)).collect();
         if all.len() > most_neighbours(me) {
-            all.select_nth_unstable_by_key(most_neighbours(me), |peer| rank(me, *peer));
+            all.select_nth_unstable(most_neighbours(me));
             all.truncate(most_neighbours(me));
         }
-        all.sort_unstable_by_key(|peer| rank(me, *peer));
-        self.neighbours.extend(all);
+        all.sort_unstable();
+        self.neighbours.extend(all.into_iter().map(|(_, peer)| peer));
     }
 
     /// Choosing looks at every node, so it is done again only for news that can change the choice.
     fn note_change(&mut self, me: PeerId, peer: PeerId) {
         let last = self.neighbours.get(most_neighbours(me) - 1);
-        if last.is_none_or(|last| rank(me, peer) <= rank(me, *last)) {
+        if last.is_none_or(|last| self.rank(me, peer) <= self.rank(me, *last)) {
             self.neighbours.clear();
         }
     }
@@ -108,6 +110,12 @@ impl<H: Host> Runtime<H> {
             peers.live.remove(&member.peer);
             self.on_peer_lost(member.peer);
         }
+    }
+
+    /// The whole set of nodes that are to get no work that another could do.
+    pub fn on_spared(&mut self, nodes: Vec<PeerId>) {
+        self.peers.spared = nodes;
+        self.peers.neighbours.clear();
     }
 
     /// Whether a peer has stopped answering. Such a node gets no new work.

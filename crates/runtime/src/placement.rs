@@ -100,23 +100,31 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn place_bounced(&mut self, task: TaskId, idle: Option<PeerId>) {
-        match idle.filter(|idle| self.peers.live.get(idle).is_some_and(|node| !node.quiet)) {
-            Some(idle) => {
-                let node = self.idle_neighbour_in_place_of(idle).unwrap_or(idle);
-                self.dispatch(task, node);
-            }
+        match idle.and_then(|idle| self.node_in_place_of(idle, task)) {
+            Some(node) => self.dispatch(task, node),
             None => self.await_arguments(task),
         }
     }
 
     /// A bounce names a neighbour of the executor's. Following them all would link us to hundreds of nodes.
-    fn idle_neighbour_in_place_of(&mut self, idle: PeerId) -> Option<PeerId> {
+    /// With `None` the task takes its turn in the backlog.
+    fn node_in_place_of(&mut self, idle: PeerId, task: TaskId) -> Option<PeerId> {
+        let (state, depth) = self.owned.get(&task).map(|owned| (owned.state, owned.spec.depth))?;
+        self.peers.live.get(&idle).filter(|node| !node.quiet && !self.peers.spared.contains(&idle))?;
         self.peers.choose_neighbours(self.me);
-        let neighbours = Some(&self.peers.neighbours).filter(|it| !it.contains(&idle))?;
-        let loads = neighbours.iter().map(|peer| (self.pressure(*peer), *peer));
-        let (pressure, node) = loads.filter(|(_, peer)| *peer != self.me).min()?;
+        let neighbours = &self.peers.neighbours;
+        let idle = Some(idle).filter(|idle| self.has_room(*idle, depth));
+        if idle.is_some_and(|idle| neighbours.contains(&idle)) {
+            return idle;
+        }
+        let elsewhere = neighbours.iter().filter(|it| **it != self.me && state != OwnedState::Sent(**it));
+        let open = elsewhere.filter(|it| self.has_room(**it, depth));
+        let best = open.map(|peer| (self.pressure(*peer), *peer)).min();
         let packets_cost_most = self.tempo.longest_run(self.now, self.slots) > 1;
-        (pressure < STRANGERS_FROM || packets_cost_most).then_some(node)
+        match best {
+            Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
+            _ => idle.filter(|_| !packets_cost_most),
+        }
     }
 
     /// The node that a task's options ask for. A task that can go anywhere takes its turn in the backlog.
@@ -143,7 +151,8 @@ impl<H: Host> Runtime<H> {
             return Choice::Node(node);
         }
         let large = self.peers.live.iter().filter(|(_, node)| fits(node.slots));
-        let best = large.min_by_key(|(peer, node)| (node.quiet, self.pressure(**peer)));
+        let is_spared = |peer| self.peers.spared.contains(peer);
+        let best = large.min_by_key(|(peer, node)| (node.quiet, is_spared(*peer), self.pressure(**peer)));
         best.map_or_else(
             || Choice::Impossible(format!("the task needs num_cpus={cpus}, and no node has that many slots")),
             |(peer, _)| Choice::Node(*peer),
@@ -156,7 +165,7 @@ impl<H: Host> Runtime<H> {
         if neighbours.is_empty() {
             return None;
         }
-        let stays = !spread && self.slots > 0 && self.has_room(self.me, depth);
+        let stays = !spread && neighbours[0] == self.me && self.has_room(self.me, depth);
         let here = self.pressure(self.me);
         if stays && here < crate::balance::FULL {
             return Some(self.me);

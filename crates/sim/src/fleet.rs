@@ -13,9 +13,12 @@ use rand::{RngExt, SeedableRng};
 use crate::context::Event;
 use crate::engineer::Engineer;
 use crate::plan::{Audience, Fate, Op, Plan, Script, ScriptId, Thing, call};
-use crate::world::{Input, Machine, TICK, World};
+use crate::world::{Input, Machine, Peer, TICK, World};
 
 const SESSIONS: usize = 60;
+/// As the control group has it.
+const VOTERS: usize = 5;
+const SPARED_FROM_NODES: usize = 100;
 const NODES_FOR_A_CLIENT: usize = 16;
 const JOBS_FOR_A_NODE: usize = 6;
 const ARRIVALS_END: Duration = Duration::from_secs(2);
@@ -113,6 +116,7 @@ pub fn run(nodes: usize) -> Option<(&'static str, String)> {
         steps / SESSIONS as f64
     );
     world.print_peers("node", |id, _| !id.is_guest());
+    world.print_peers("voter", |id, _| members.iter().take(VOTERS).any(|it| it.peer == id));
     world.print_peers("client", |id, is_session| id.is_guest() && !is_session);
     world.print_peers("session", |_, is_session| is_session);
 
@@ -150,6 +154,10 @@ impl World {
         }
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
             members.iter().for_each(|member| self.input(id, Input::Member(member.clone())));
+        }
+        let voters = members.iter().take(if members.len() < SPARED_FROM_NODES { 0 } else { VOTERS });
+        for runtime in self.peers.values_mut().filter_map(Peer::runtime) {
+            runtime.on_spared(voters.clone().map(|voter| voter.peer).collect());
         }
         self.cx.schedule(Event::Tick, TICK);
     }

@@ -4,46 +4,50 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::lease::{LEASE, boot_time};
+use super::rota::{Rota, beat_every};
 use crate::command::SeatId;
 use crate::life::Life;
 use crate::links::Links;
 use crate::wire::{Backoff, Beat, Pulse, Service, within};
 
-/// Up to 800 nodes, a voter gets at most this many beats a second. Each can cost it 0.3 ms between machines.
-const BEATS_PER_S: u32 = 800;
-const BEAT_EVERY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
 /// A new or restarted voter is dialled by every node, and this is the time that it gets for each.
 const DIAL_SPACING: Duration = Duration::from_millis(3);
 
-fn beat_every(nodes: usize) -> Duration {
-    (Duration::from_secs(nodes as u64) / BEATS_PER_S).clamp(BEAT_EVERY.0, BEAT_EVERY.1)
+fn next_turn(life: &Life, rota: &Mutex<Rota>, seat: SeatId) -> Instant {
+    let roster = life.roster.borrow();
+    // A learner's answer counts for no lease, so it takes no voter's turn.
+    let voters = || roster.seating.voter_ids();
+    let place = voters().filter(|voter| *voter < seat).count() as f64 / voters().count().max(1) as f64;
+    rota.lock().next_turn(place, beat_every(roster.live_count()), Instant::now())
 }
 
 /// A random wait that spreads the cluster's calls on one voter, while the others give this node its lease.
 fn leeway(life: &Life) -> Duration {
-    let nodes = if life.lease.is_held() { life.roster.borrow().records.len() } else { 0 };
+    let nodes = if life.lease.is_held() { life.roster.borrow().live_count() } else { 0 };
     (DIAL_SPACING * nodes as u32).min(LEASE).mul_f64(rand::random())
 }
 
 pub async fn keep_links(life: Arc<Life>) {
     let (mut links, mut changes) = (Links::default(), life.roster.subscribe());
+    let rota = Arc::new(Mutex::new(Rota::new(Instant::now())));
     loop {
         let seats: Vec<_> = changes.borrow_and_update().seating.nodes().map(|(seat, _)| *seat).collect();
-        links.keep(seats.into_iter(), |seat| keep_link(life.clone(), seat));
+        links.keep(seats.into_iter(), |seat| keep_link(life.clone(), seat, rota.clone()));
         if changes.changed().await.is_err() {
             return;
         }
     }
 }
 
-async fn keep_link(life: Arc<Life>, seat: SeatId) {
+async fn keep_link(life: Arc<Life>, seat: SeatId, rota: Arc<Mutex<Rota>>) {
     let mut backoff = Backoff::default();
     while !life.lease.has_ended() {
         sleep(leeway(&life)).await;
-        if let Err(why) = beat(&life, seat, &mut backoff).await {
+        if let Err(why) = beat(&life, seat, &rota, &mut backoff).await {
             tracing::trace!("the heartbeat link to {seat:x} ended: {why}");
         }
         life.lease.record(&life.roster.borrow().seating, seat, None);
@@ -52,14 +56,13 @@ async fn keep_link(life: Arc<Life>, seat: SeatId) {
 }
 
 /// A beat goes out only once the last is answered, so a cut in either direction is silence.
-async fn beat(life: &Arc<Life>, seat: SeatId, backoff: &mut Backoff) -> io::Result<()> {
+async fn beat(life: &Arc<Life>, seat: SeatId, rota: &Mutex<Rota>, backoff: &mut Backoff) -> io::Result<()> {
     let me = &life.config.me;
     let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
     let mut connection = life.dial_replica(seat, service).await?;
     let mut guests = life.guests.subscribe();
     let mut guests_changed = true;
     let (mut unanswered, mut due) = (None, Instant::now());
-    let interval = || beat_every(life.roster.borrow().records.len());
     loop {
         tokio::select! {
             // After a stall of this node's own, what has arrived counts before the timer does.
@@ -70,11 +73,11 @@ async fn beat(life: &Arc<Life>, seat: SeatId, backoff: &mut Backoff) -> io::Resu
                 Pulse::Ack { vouches: true } => {
                     life.lease.record(&life.roster.borrow().seating, seat, unanswered.take());
                     *backoff = Backoff::default();
-                    due = Instant::now() + interval();
+                    due = next_turn(life, rota, seat);
                 }
                 Pulse::Ack { vouches: false } => {
-                    let pause = (backoff.next_pause() + leeway(life)).min(interval());
-                    (unanswered, due) = (None, Instant::now() + pause);
+                    let soon = Instant::now() + backoff.next_pause() + leeway(life);
+                    (unanswered, due) = (None, soon.min(next_turn(life, rota, seat)));
                 }
             },
             _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),

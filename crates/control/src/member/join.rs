@@ -22,7 +22,7 @@ const VOTERS_FILE: &str = "voters";
 const STAGGER: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A refusal is final once it has lasted this long. A killed rival has fallen silent by then.
-const REFUSED_FOR: Duration = Duration::from_secs(2);
+const REFUSED_FOR: Duration = Duration::from_millis(2500);
 /// The most that is added to a pause: after any answer, and after many timeouts in a row.
 const JITTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
 const SEEK_EVERY: Duration = Duration::from_secs(2);

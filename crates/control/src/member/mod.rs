@@ -4,6 +4,7 @@ mod heartbeat;
 mod join;
 mod lease;
 mod orders;
+mod rota;
 
 use std::sync::Arc;
 
@@ -11,6 +12,8 @@ use hopstep_protocol::saved::JobRequest;
 pub use join::known_addresses;
 pub use lease::{Lease, boot_time};
 pub use orders::{list_guests, order};
+#[cfg(test)]
+pub use rota::LONGEST_ROUND;
 use tokio::sync::mpsc;
 
 use crate::Event;

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Replica;
 use crate::wire::{Beat, Connection, Pulse, within};
 
-/// After a push to one node, the next waits this long for each node of the cluster.
+/// After a push to one node, the next waits this long for each live node of the cluster.
 /// So the leader writes at most 1,000 a second, however many join at once.
 const PUSH_SPACING: Duration = Duration::from_millis(1);
 
@@ -52,7 +52,7 @@ impl Replica {
             if let Some(version) = sent.filter(|sent| *sent < roster.version) {
                 pulses.push(Pulse::News(roster.since(version).into()));
                 sent = Some(roster.version);
-                push_at = Instant::now() + PUSH_SPACING * roster.records.len() as u32;
+                push_at = Instant::now() + PUSH_SPACING * roster.live_count() as u32;
             }
             for pulse in pulses.into_iter().chain(ack) {
                 within(GRACE, connection.send(pulse)).await?;

@@ -20,7 +20,7 @@ const ISOLATED_AFTER: Duration = Duration::from_millis(2500);
 const FIRST_BEAT_GRACE: Duration = Duration::from_secs(5);
 const KNOCK_EVERY: Duration = Duration::from_secs(1);
 /// Longer than the time between any two beats.
-const RECENTLY: Duration = Duration::from_millis(1400);
+const RECENTLY: Duration = Duration::from_secs(2);
 
 /// Times are on the witness's own clock.
 #[derive(Default)]

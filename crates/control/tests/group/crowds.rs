@@ -1,10 +1,13 @@
 //! A voter that a crowd makes slow must not be made slower by callers that give up and call again.
 
+use std::collections::BTreeSet;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::rig::Rig;
 
@@ -42,4 +45,17 @@ fn a_node_waits_for_a_slow_handshake() {
     assert!(!rig.nodes[&1].evicted);
     // The join, the heartbeat, and those that seek news or orders meanwhile.
     assert!(calls.load(Ordering::Relaxed) <= 5, "{calls:?}");
+}
+
+#[test]
+fn the_voters_are_spared_while_the_cluster_is_large() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let mut rig = Rig::up(100);
+    let voters: BTreeSet<_> = rig.voters().iter().map(|voter| rig.nodes[voter].peer).collect();
+    assert_eq!(voters.len(), 5);
+    rig.until(|rig| rig.nodes.values().all(|node| BTreeSet::from_iter(node.spared.clone()) == voters));
+    let other = (0..100).rfind(|index| !rig.voters().contains(index)).unwrap();
+    rig.kill(other);
+    rig.until(|rig| rig.nodes.values().all(|node| node.spared.is_empty()));
 }

@@ -31,6 +31,7 @@ pub struct Node {
     pub assigned: Vec<Assigned>,
     pub statuses: HashMap<JobId, JobStatus>,
     pub revoked: Vec<String>,
+    pub spared: Vec<PeerId>,
 }
 
 impl Node {
@@ -42,6 +43,7 @@ impl Node {
         while let Ok(event) = self.events.try_recv() {
             match event {
                 Event::Member(member) => self.members.push(member),
+                Event::Spared(nodes) => self.spared = nodes,
                 Event::Joined => self.joined = true,
                 Event::Evicted => self.evicted = true,
                 Event::Failed(why) => self.failure = Some(why),
@@ -134,7 +136,7 @@ impl Rig {
             credential: self.credential.clone(),
         };
         let (control, events) = Control::start(config, incoming)?;
-        let (members, assigned, statuses, revoked) = Default::default();
+        let (members, assigned, statuses, revoked, spared) = Default::default();
         let (joined, evicted, failure) = Default::default();
         let node = Node {
             control,
@@ -148,6 +150,7 @@ impl Rig {
             assigned,
             statuses,
             revoked,
+            spared,
         };
         self.nodes.insert(index, node);
         Ok(())

@@ -67,6 +67,7 @@ impl Mesh {
             *it != node && *it != self.me && Some(*it) != failed && members.address(*it).is_some()
         };
         let sound = self.far_ends.iter().filter(|(link, _)| is_sound(links, **link)).map(|(_, far)| *far);
+        let sound = sound.filter(|far| !members.is_spared(*far));
         let between = self.backbone.between(self.me, node);
         let is_linked = |it: &PeerId| between.contains(it) || self.backbone.are_mates(*it, node);
         let mut linked: Vec<_> = sound.clone().filter(is_linked).filter(eligible).collect();
@@ -75,7 +76,7 @@ impl Mesh {
         let warm_to_the_end = linked.into_iter().choose(rng);
         let warm = sound.filter(eligible).choose(rng);
         let is_taken = |chance| failed.is_none() || rand::random_bool(chance);
-        let any = members.iter().map(|member| member.peer);
+        let any = members.iter().map(|it| it.peer).filter(|it| failed.is_some() || !members.is_spared(*it));
         warm_to_the_end.filter(|_| is_taken(0.9)).or(warm.filter(|_| is_taken(0.75))).or_else(|| {
             any.filter(eligible)
                 .filter(|it| !self.paths.get(it).is_some_and(|path| path.is_cut(links)))

@@ -23,7 +23,7 @@ const OWN_PACKET_BYTES: usize = TRICKLE_BYTES / 3;
 
 impl Mesh {
     /// The first is built at once: without one, a guest that speaks to every node would have them all dialled.
-    pub(super) fn plan_rebuild(&mut self, now: Duration) {
+    pub fn plan_rebuild(&mut self, now: Duration) {
         let is_first = self.backbone.nodes().next().is_none();
         self.rebuild_at.get_or_insert(if is_first { now } else { now + REBUILD_AFTER });
     }
@@ -31,7 +31,7 @@ impl Mesh {
     fn rebuild_if_due(&mut self, now: Duration, members: &Members) {
         if self.rebuild_at.take_if(|at| now >= *at).is_some() {
             let live: Vec<_> = members.iter().filter(|it| it.up).map(|it| it.peer).collect();
-            self.backbone = Backbone::new(self.me, &live);
+            self.backbone = Backbone::new(self.me, &live, &members.spared);
         }
     }
 
@@ -49,7 +49,8 @@ impl Mesh {
             return None;
         }
         let to_contact = self.link_to(contact, links, members);
-        let into_group = self.far_ends.iter().filter(|(_, far)| self.backbone.are_mates(**far, node));
+        let can_stand_in = |far| self.backbone.are_mates(far, node) && !members.is_spared(far);
+        let into_group = self.far_ends.iter().filter(|(_, far)| can_stand_in(**far));
         let mut ways = to_contact.into_iter().chain(into_group.map(|(link, _)| *link));
         if let Some(sound) = ways.find(|link| is_sound(links, *link)) {
             return Some(sound);

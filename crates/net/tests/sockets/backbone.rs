@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hopstep_net::Event;
-use hopstep_protocol::{Member, PeerId};
+use hopstep_net::{Event, Net};
+use hopstep_protocol::{GuestKind, Member, PeerId, Role};
 use tokio::time::{sleep, timeout};
 
 use crate::proxy::{Flow, Proxy};
@@ -159,4 +159,68 @@ async fn one_silent_node_among_many_does_not_move_a_client() {
         sleep(Duration::from_millis(200)).await;
     }
     assert_eq!(guest.ask(|net| net.gateway()).await, others[0].id);
+}
+
+async fn spare(nodes: &[Peer], spared: &[PeerId]) {
+    for node in nodes {
+        let spared = spared.to_vec();
+        node.ask(move |net| net.set_spared(&spared)).await;
+    }
+}
+
+async fn guest_of_any(world: &World) -> Peer {
+    let credential = world.credential("ada", Role::Engineer);
+    Peer::drive(Net::guest(&world.cluster, &credential, GuestKind::Client, None).await.unwrap())
+}
+
+#[tokio::test]
+async fn a_guest_leaves_a_spared_node_unless_it_named_it() {
+    let (mut world, mut nodes) = World::start::<2>(&[]).await;
+    world.cluster.nodes.truncate(1);
+    let (mut early, mut named) = (guest_of_any(&world).await, world.guest("bob", "n0").await);
+    exchange(&mut early, &mut nodes[0], 0..1).await;
+    exchange(&mut named, &mut nodes[0], 0..1).await;
+    let [voter, other] = [nodes[0].id, nodes[1].id];
+    spare(&nodes, &[voter]).await;
+    for mut guest in [early, guest_of_any(&world).await] {
+        guest.expect(PATIENCE, Event::Spared(vec![voter])).await;
+        guest.expect(PATIENCE, Event::Gateway(other)).await;
+        exchange(&mut guest, &mut nodes[0], 1..100).await;
+    }
+    assert_eq!(named.next(Duration::from_secs(3), |it| matches!(it, Event::Gateway(_))).await, None);
+}
+
+#[tokio::test]
+async fn a_guest_that_reaches_only_spared_nodes_uses_them_and_still_fails_over() {
+    let (mut world, mut nodes) = World::behind_proxies((1..=6).map(PeerId::node)).await;
+    world.cluster.nodes.truncate(2);
+    spare(&nodes, &[1, 2].map(PeerId::node)).await;
+    (2..6).for_each(|index| world.proxies[&(index, index)].set(Flow::Cold));
+    let mut guest = guest_of_any(&world).await;
+    let first = usize::from(guest.ask(|net| net.gateway()).await == nodes[1].id);
+    exchange(&mut guest, &mut nodes[first], 0..100).await;
+    nodes[first].kill().await;
+    let second = &mut nodes[1 - first];
+    // Well before the dials to the others time out.
+    guest.expect(Duration::from_secs(3), Event::Gateway(second.id)).await;
+    exchange(&mut guest, second, 0..100).await;
+}
+
+#[tokio::test]
+async fn a_detour_takes_a_spared_node_only_when_it_must() {
+    let (world, mut nodes) = World::start::<8>(&[(0, 1)]).await;
+    let spared: Vec<_> = nodes[3..].iter().map(|node| node.id).collect();
+    spare(&nodes, &spared).await;
+    let [a, b, relay, voters @ ..] = &mut nodes;
+    for other in voters.iter_mut().chain([&mut *relay]) {
+        exchange(a, other, 0..1).await;
+        exchange(b, other, 0..1).await;
+    }
+    world.set_flow(Flow::Silent);
+    exchange(a, b, 0..100).await;
+    for voter in voters {
+        assert_eq!(relayed(voter).await, 0);
+    }
+    relay.kill().await;
+    exchange(a, b, 100..200).await;
 }

@@ -1,8 +1,8 @@
-//! A client of a large cluster, whose task comes back with the name of an idle node that it has never used.
+//! Where a client of a large cluster sends its tasks, and those that come back with the name of an idle node.
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::peer::{Estate, Message, Verdict};
+use hopstep_protocol::peer::{Estate, Load, Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -37,15 +37,69 @@ fn placements(client: &mut Runtime<SimHost>) -> Vec<(PeerId, TaskId)> {
 
 /// Whether a client that has launched this many tasks takes the advice.
 fn goes_to_the_stranger(tasks: usize) -> bool {
-    let neighbours: BTreeSet<_> = placements(&mut client_with(1000)).iter().map(|(node, _)| *node).collect();
-    let stranger = (1..=NODES).map(PeerId::node).find(|node| !neighbours.contains(node));
+    let neighbours = nodes_of(&placements(&mut client_with(1000)));
+    let stranger = stranger_to(&neighbours);
     let mut client = client_with(tasks);
-    let (executor, task) = placements(&mut client)[0];
-    let verdict = Verdict::Bounced(stranger);
-    client.on_message(executor, Message::Done { task, attempt: 1, verdict, estate: Estate::default() });
-    let [(node, _)] = placements(&mut client)[..] else { panic!("the task was not placed again") };
-    assert!(Some(node) == stranger || neighbours.contains(&node));
-    Some(node) == stranger
+    let placed = placements(&mut client)[0];
+    let [node] = bounce(&mut client, placed, stranger)[..] else { panic!("the task was not placed again") };
+    assert!(node == stranger || neighbours.contains(&node));
+    node == stranger
+}
+
+fn bounce(client: &mut Runtime<SimHost>, (by, task): (PeerId, TaskId), idle: PeerId) -> Vec<PeerId> {
+    let verdict = Verdict::Bounced(Some(idle));
+    client.on_message(by, Message::Done { task, attempt: 1, verdict, estate: Estate::default() });
+    placements(client).into_iter().filter(|(_, placed)| *placed == task).map(|(node, _)| node).collect()
+}
+
+fn stranger_to(neighbours: &BTreeSet<PeerId>) -> PeerId {
+    (1..=NODES).map(PeerId::node).find(|node| !neighbours.contains(node)).unwrap()
+}
+
+fn nodes_of(placed: &[(PeerId, TaskId)]) -> BTreeSet<PeerId> {
+    placed.iter().map(|(node, _)| *node).collect()
+}
+
+#[test]
+fn a_bounced_task_does_not_go_back_to_the_node_that_bounced_it() {
+    let stranger = stranger_to(&nodes_of(&placements(&mut client_with(1000))));
+    let mut client = client_with(70);
+    let placed = placements(&mut client);
+    let executor = placed[0].0;
+    let received = placed.iter().filter(|(node, _)| *node == executor).count() as u32;
+    for (node, _) in &placed {
+        let runnable = if *node == executor { 0 } else { 1 };
+        let received = if *node == executor { received } else { 0 };
+        client.on_message(*node, Message::Load(Load { runnable, nested: 0, received }));
+    }
+    let again = bounce(&mut client, placed[0], stranger);
+    assert!(again.len() == 1 && again[0] != executor);
+}
+
+#[test]
+fn a_bounced_task_does_not_go_to_a_full_queue() {
+    let mut client = client_with(5000);
+    let placed = placements(&mut client);
+    assert!(placed.len() < 5000);
+    let full = placed.iter().map(|(node, _)| *node).find(|node| *node != placed[0].0).unwrap();
+    assert_eq!(bounce(&mut client, placed[0], full), []);
+}
+
+#[test]
+fn spared_nodes_get_only_the_tasks_that_no_other_can_take() {
+    let spared: Vec<_> = nodes_of(&placements(&mut client_with(1000))).into_iter().take(5).collect();
+    let mut client = client_with(1000);
+    client.on_spared(spared.clone());
+    let placed = placements(&mut client);
+    assert_eq!(nodes_of(&placed).len(), 64);
+    assert!(placed.iter().all(|(node, _)| !spared.contains(node)));
+    let again = bounce(&mut client, placed[0], spared[0]);
+    assert!(again.len() == 1 && !spared.contains(&again[0]));
+
+    let mut client = client_with(10);
+    client.on_spared(spared.clone());
+    (1..=NODES).map(PeerId::node).for_each(|node| client.on_peer_quiet(node, !spared.contains(&node)));
+    assert_eq!(nodes_of(&placements(&mut client)), spared.into_iter().collect());
 }
 
 #[test]
