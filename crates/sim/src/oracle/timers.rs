@@ -44,9 +44,12 @@ impl Oracle {
 
     /// Whether faults have cost these scripts enough time since then for a run's generous timeout to fire.
     fn faults_explain(&self, run: RunId, scripts: Vec<ScriptId>, since: Duration) -> bool {
-        let peer = self.runs[run].peer;
+        let Run { peer, task, .. } = self.runs[run];
+        // A job's refs come to belong to its client, so nothing in it need finish while that is away.
+        let client = task.and_then(|(job, _)| job.client());
         self.time_harmed(&self.reliance_of(scripts).and([peer]), since) > GENEROUS / 2
             || self.evicted.contains(&peer)
+            || client.is_some_and(|client| self.silent_since.contains_key(&client))
     }
 
     fn faults_explain_wait(&self, run: RunId) -> bool {
@@ -79,7 +82,11 @@ impl Oracle {
     /// When a timer on a script was last stopped by a pause of it, or kept from firing by a fault.
     fn last_held(&self, run: RunId, script: ScriptId) -> Duration {
         let silent = self.last_silent.get(&self.runs[run].peer);
-        let mut times = vec![silent.copied(), self.pauses.touched.get(&script).copied()];
+        let paused = self.pauses.touched.get(&script).copied();
+        // The end of a pause is not heard of while its machine is harmed.
+        let unheard = paused.and_then(|_| self.last_harm(&self.hosts([script])));
+        let own_pause = self.pauses.touched.get(&self.runs[run].script);
+        let mut times = vec![silent.copied(), paused, unheard, own_pause.copied()];
         // Setting up for a session that has gone silent counts as the debugger's time, and so does its last word.
         for &(_, session) in self.sent_marked.iter().filter(|(marked, _)| *marked == script) {
             let harm = self.last_harm(&self.hosts_and_suppliers([script]).and([session]));
