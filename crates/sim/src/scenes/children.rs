@@ -157,20 +157,19 @@ fn a_launch_that_has_been_given_a_place_asks_for_no_second() {
     let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
     let (at, task) = (AttemptAt { peer: OTHER, ticket: Ticket(9) }, scene.mint.task(1));
     let who = Who { at, task, attempt: 1, place: marker.place, node: String::new(), function: String::new() };
-    let marker = Marker { lineage: vec![Hop { who, frames: Vec::new() }.into()], ..marker };
-    scene.send(Vec::new(), Some(marker.clone()));
-    scene.configure(Config { version: 1, ..Config::default() });
+    let below = |who| Marker { lineage: vec![Hop { who, frames: Vec::new() }.into()], ..marker.clone() };
+    scene.send(Vec::new(), None);
     let parent = scene.start();
     let stray = scene.launch(parent, Vec::new());
     scene.returns(parent, Vec::new());
-    let mark = AgentMessage::Mark { job: JobId(stray), task: stray, marker: marker.clone() };
+    let mark = AgentMessage::Mark { job: JobId(stray), task: stray, marker: below(who.clone()) };
     scene.hear(Message::Debug(Box::new(Debug::Agent(mark))));
     let unplaced = |notice| if let Notice::Unplaced(likeness) = notice { Some(likeness) } else { None };
     let free = scene.notices().into_iter().find_map(unplaced).expect("the stray has a likeness");
     let free = Likeness { place: Place([1; 16]), ..free };
 
     scene.configure(Config { version: 2, likenesses: vec![free.clone()], ..Config::default() });
-    scene.send(Vec::new(), Some(marker));
+    scene.send(Vec::new(), Some(below(Who { at: AttemptAt { ticket: Ticket(10), ..at }, ..who })));
     let retry = scene.start();
     let task = scene.launch(retry, Vec::new());
     let asker = |notice| if let Notice::Resembles { own, .. } = notice { Some(own) } else { None };
