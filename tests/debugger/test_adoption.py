@@ -125,6 +125,35 @@ def test_a_task_whose_retried_parent_launches_something_else_is_an_orphan(s, clu
     assert stop.next().eval("doubled") == "2"
 
 
+def test_a_second_task_is_reported_as_it_is_launched(s, cluster, log):
+    s.break_at(at("noted"))
+    ref = launch(s, changes_its_mind.options(node="n1"), log)
+    first = s.wait(PATIENCE)
+    cluster.kill("n1")
+    second = s.wait(PATIENCE)
+    told = event(s, "relaunched")
+    assert told.task_id == first.task_id
+    assert second.task_id in told.detail and "other arguments" in told.detail
+    s.resume_all()
+    assert result(ref) == 4
+
+
+@hopstep.remote
+def fans_out(log):
+    return hopstep.get([noted.options(node="n2").remote(log, x) for x in range(3)])
+
+
+def test_the_siblings_of_an_adopted_task_are_not_taken_for_second_tasks(s, cluster, log):
+    s.break_at(at("noted"), "x == 1")
+    ref = launch(s, fans_out.options(node="n1"), log)
+    stop = s.wait(PATIENCE)
+    cluster.kill("n1")
+    event(s, "adopted")
+    stop.resume()
+    assert result(ref) == [0, 2, 4]
+    assert "relaunched" not in kinds(s)
+
+
 def test_work_that_a_retry_replaces_is_never_shown(s, cluster, gate, log):
     s.break_at(at("gated_noted"))
     ref = launch(s, relay.options(node="n1"), ["n2"], gated_noted, gate, log, 4)

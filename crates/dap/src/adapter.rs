@@ -288,6 +288,8 @@ impl Adapter {
         let category = match event.kind {
             EventKind::MachineLost
             | EventKind::BreakpointsDropped
+            | EventKind::Orphaned
+            | EventKind::Relaunched
             | EventKind::PauseLimit
             | EventKind::Released => "important",
             _ => "console",

@@ -35,6 +35,8 @@ pub struct Attempt {
     pub waits: u32,
     /// It may list children that have ended.
     pub children: Vec<TaskId>,
+    #[cfg(feature = "debugger")]
+    pub launches: u32,
     pub debug: AttemptDebug,
 }
 
@@ -67,6 +69,8 @@ impl Attempt {
             borrowed: Vec::new(),
             waits: 0,
             children: Vec::new(),
+            #[cfg(feature = "debugger")]
+            launches: 0,
             debug: AttemptDebug::default(),
         })
     }
@@ -100,6 +104,12 @@ impl Attempt {
     pub fn given_refs(&self) -> impl Iterator<Item = ObjectId> + '_ {
         let in_values = self.deps.iter().flatten().flat_map(|value| value.outcome.refs());
         self.spec.call.args.refs.iter().chain(in_values).copied()
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn count_launch(&mut self) -> u32 {
+        self.launches = self.launches.wrapping_add(1);
+        self.launches
     }
 
     pub fn is_runnable(&self) -> bool {

@@ -14,6 +14,9 @@ use crate::{Host, Runtime};
 pub struct Owned {
     pub spec: Arc<Spec>,
     pub launcher: Option<Ticket>,
+    /// As `Marker::turn`. Unmarked work keeps it for an attach, as nothing else tells `f([a])` from `f([b])` then.
+    #[cfg(feature = "debugger")]
+    pub turn: u32,
     pub state: OwnedState,
     /// Its known owners, from the one that sees it through. Empty while this peer is the only one.
     pub line: Vec<PeerId>,
@@ -56,6 +59,8 @@ impl Owned {
         Self {
             spec,
             launcher,
+            #[cfg(feature = "debugger")]
+            turn: 0,
             state: OwnedState::Ready,
             line: Vec::new(),
             early: Vec::new(),
@@ -87,14 +92,21 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn launch(&mut self, worker: WorkerId, launch: Launch) {
         let (by, task) = (launch.by, launch.call.task);
         self.note_started(by);
-        let parent = self.attempts.get(&by).filter(|_| by != Ticket::CLIENT);
-        let unwanted = parent.is_some_and(|parent| parent.given_up);
+        #[allow(unused_mut)]
+        let mut parent = self.attempts.get_mut(&by).filter(|_| by != Ticket::CLIENT);
+        #[cfg(feature = "debugger")]
+        let turn = parent.as_mut().map_or(0, |parent| parent.count_launch());
+        let unwanted = parent.as_ref().is_some_and(|parent| parent.given_up);
         let (job, depth) = parent.map_or((JobId(task), 0), |parent| (parent.spec.job, parent.spec.depth + 1));
         for id in launch.call.results() {
             self.objects.insert(id, Object { maker: Some(by), task: Some(task), ..Object::new(self.me) });
             self.grant(worker, id);
         }
-        self.own(Owned::new(Arc::new(Spec { call: launch.call, job, depth }), Some(by)));
+        self.own(Owned {
+            #[cfg(feature = "debugger")]
+            turn,
+            ..Owned::new(Arc::new(Spec { call: launch.call, job, depth }), Some(by))
+        });
         if unwanted {
             return self.abort_task(task, Abort::Cancelled);
         }

@@ -35,7 +35,7 @@ pub(crate) const DETACH_WITHIN: Duration = Duration::from_secs(3);
 pub(crate) const LATELY_PAUSED: Duration = Duration::from_secs(60);
 /// The most tasks that are remembered as lately paused.
 pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;
-/// The most tasks that can be adopted although their parents ended before an attach.
+/// The most tasks that can be adopted although an attach had to make up their places.
 pub(crate) const MAX_UNPLACED: usize = 1_000_000;
 /// The most lost stops that are told apart from spent ones.
 pub(crate) const MAX_LOST_STOPS: usize = 10_000;

@@ -60,6 +60,8 @@ pub enum EventKind {
     Adopted,
     /// A retried parent did not launch the paused task again, so nobody will read its result.
     Orphaned,
+    /// A retried parent has launched the paused task's function with other arguments, which gives a second task.
+    Relaunched,
     CancelWaits,
     Log,
     BreakpointMoved,
@@ -85,6 +87,7 @@ impl EventKind {
             Self::BreakpointsDropped => "breakpoints_dropped",
             Self::Adopted => "adopted",
             Self::Orphaned => "orphaned",
+            Self::Relaunched => "relaunched",
             Self::CancelWaits => "cancel_waits",
             Self::Log => "log",
             Self::BreakpointMoved => "breakpoint_moved",

@@ -1,11 +1,12 @@
 //! The marker: debug context that travels with a task.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LaunchFrame, StepId};
-use crate::{JobId, PeerId, TaskId, Ticket};
+use super::{LaunchFrame, Reading, StepId};
+use crate::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 /// A session, and the node through which it could last be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,16 +48,22 @@ pub struct Marker {
     pub route: SessionRoute,
     pub place: Place,
     /// Until its ref arguments have values, `place` is unfinished, and this is what the parent calls them.
-    pub unplaced: Option<Vec<Place>>,
+    pub unplaced: Option<Vec<Option<Place>>>,
+    /// No retry's launch will have this place, as its parent or the call behind one of its refs ended before an attach.
+    pub is_made_up: bool,
+    /// Which of its parent's launches it is, from 1, or 0 if that is not known.
+    pub turn: u32,
+    /// Only on an attach's way down: the values behind the task's refs, which it may have read already.
+    pub values: Arc<BTreeMap<ObjectId, Reading>>,
     /// The attempts that led here, outermost first.
     pub lineage: Vec<Arc<Hop>>,
     /// Set for the rest of a job in which one task was caught: never traced, but retries still ask.
     pub passive: bool,
     /// Stop before the first statement. It goes one hop, and a retry does not carry it.
     pub step: Option<StepId>,
-    /// Take over this attempt, if it still exists, instead of starting another.
+    /// Take over this attempt or, if it is over, send the task back.
     pub adopt: Option<Ticket>,
-    /// The version of the session's `Config` that names the survivors below it. It waits for that.
+    /// The version of the session's `Config` that has the offers below it. It waits for that.
     pub version: u64,
     /// This task or an ancestor lost its machine, so a result that was sent there may never have been read.
     pub after_loss: bool,
@@ -70,6 +77,9 @@ impl Marker {
             route,
             place: Place::default(),
             unplaced: None,
+            is_made_up: false,
+            turn: 0,
+            values: Arc::default(),
             lineage: Vec::new(),
             passive: false,
             step: None,
@@ -96,6 +106,8 @@ pub struct Who {
     pub task: TaskId,
     pub attempt: u32,
     pub place: Place,
+    /// As `Marker::turn`.
+    pub turn: u32,
     pub node: String,
     pub function: String,
 }

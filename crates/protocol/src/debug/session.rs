@@ -16,7 +16,7 @@ use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
 pub struct Config {
     pub version: u64,
     pub breakpoints: Breakpoints,
-    /// A launch at one of these places adopts the first attempt there whose node is not evicted.
+    /// A launch at one of these places adopts the first attempt there that is not over.
     pub offers: Vec<(Place, AttemptAt)>,
     pub survivors: Vec<Survivor>,
     /// The places of caught tasks that may run again. A passive marker at one of them is passive no more.
@@ -24,7 +24,7 @@ pub struct Config {
     pub likenesses: Vec<Likeness>,
 }
 
-/// A task that is or was lately paused, and that an ancestor's retry has yet to reach.
+/// A task that is or was lately paused, and that an ancestor's retry has yet to reach. It decides no adoption.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survivor {
     /// From the retried task down to the paused one.
@@ -33,7 +33,7 @@ pub struct Survivor {
     pub paused: bool,
 }
 
-/// How to tell that a retry has launched a task again whose parent ended before an attach.
+/// How to tell that a retry has launched a task again whose place an attach made up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Likeness {
     /// The place that the attach made up for it.
@@ -43,6 +43,16 @@ pub struct Likeness {
     pub ancestor: AttemptAt,
     /// The true place of the one launch that counts as this task.
     pub given_to: Option<Place>,
+}
+
+/// A launch that has adopted nothing, by an attempt that has yet to reach a paused survivor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relaunch {
+    pub task: TaskId,
+    pub parent: Place,
+    pub place: Place,
+    pub turn: u32,
+    pub function: String,
 }
 
 /// An attach has been passed on to this peer, which will report on this task.
@@ -190,6 +200,7 @@ pub enum Notice {
     Over(Ticket),
     /// A retried task has ended without launching the survivor at this place again.
     NotAdopted(Place),
+    Relaunched(Relaunch),
     /// From the task's owner.
     Cancelled(Cancellation),
     /// The attempt was cancelled, which waits until it resumes.

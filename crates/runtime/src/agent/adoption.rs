@@ -2,7 +2,7 @@
 //!
 //! The owner of a marked task asks the session before each retry. The session knows every stop, and offers
 //! the attempts that lead to those below the task. A launch at the place of an offer goes to the node of the old attempt,
-//! which answers to its new owner instead of starting again.
+//! which answers to its new owner instead of starting again. If that attempt is over, the launch goes on to the next offer.
 
 use std::time::Duration;
 
@@ -215,10 +215,15 @@ impl<H: Host> Runtime<H> {
         let hops = self.survivors_below(ticket).flat_map(|survivor| survivor.path.windows(2));
         let missing =
             hops.filter(|hop| hop[0].0 == place).map(|hop| hop[1].0).filter(|child| !is_given(child));
+        let children = || self.attempts[&ticket].children.iter().filter_map(|child| self.owned.get(child));
         // A child that still waits for its arguments may turn out to be any of them.
-        let mut children = self.attempts[&ticket].children.iter().filter_map(|child| self.owned.get(child));
-        let is_settled = children.all(|child| child.debug.marker().is_none_or(|it| it.unplaced.is_none()));
-        missing.filter(|_| is_settled).collect()
+        let is_settled = children().all(|child| child.debug.marker().is_none_or(|it| it.unplaced.is_none()));
+        // A made-up place may yet be given to any child, or to a task below one.
+        let may_be_given = |place: &Place| {
+            let session = self.route_of(ticket).map(|route| route.session);
+            children().next().is_some() && session.is_some_and(|it| self.is_made_up(it, *place))
+        };
+        missing.filter(|place| is_settled && !may_be_given(place)).collect()
     }
 
     /// The verdict's refs last to the end of the turn.
@@ -230,7 +235,7 @@ impl<H: Host> Runtime<H> {
         Some(verdict)
     }
 
-    /// Answers a submission with an older attempt, and says whether there was one.
+    /// Answers a submission that names an older attempt, and says whether it did name one.
     #[cold]
     pub(crate) fn adopt(&mut self, owner: PeerId, run: &Run) -> bool {
         let Some((marker, ticket)) = run.marker.as_ref().and_then(|marker| Some((marker, marker.adopt?)))
@@ -262,7 +267,8 @@ impl<H: Host> Runtime<H> {
             if self.agent.kept.contains_key(&ticket) {
                 self.notify(marker.route.session, Notice::Over(ticket));
             }
-            return false;
+            self.send_verdict(owner, known_as, ticket, Verdict::Bounced(None));
+            return true;
         }
         self.tell_agent(owner, AgentMessage::HeadStart { task: known_as.0, by: self.undebugged_age(ticket) });
         self.rebind(ticket, owner, known_as);

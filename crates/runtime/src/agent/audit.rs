@@ -45,7 +45,7 @@ pub struct Audit {
     verdict: Option<Verdict>,
 }
 
-fn reading_of(outcome: Option<&Outcome>) -> Reading {
+pub(super) fn reading_of(outcome: Option<&Outcome>) -> Reading {
     match outcome {
         Some(Outcome::Value(value)) => {
             Reading::Value { digest: digest_of_value(value), refs: value.refs.clone() }
@@ -55,7 +55,7 @@ fn reading_of(outcome: Option<&Outcome>) -> Reading {
     }
 }
 
-fn refs_of(reading: &Reading) -> &[ObjectId] {
+pub(super) fn refs_of(reading: &Reading) -> &[ObjectId] {
     if let Reading::Value { refs, .. } = reading { refs } else { &[] }
 }
 
@@ -144,7 +144,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Any attempt on a node can meet an alias there, and not only the one that was adopted.
-    fn enter_readings(&mut self, by: Ticket, read: Vec<(ObjectId, Reading)>) {
+    pub(super) fn enter_readings(&mut self, by: Ticket, read: Vec<(ObjectId, Reading)>) {
         let doubted = read.iter().filter(|(id, it)| *it != Reading::Unknown && self.may_be_alias(*id));
         let doubted: Vec<_> = doubted.map(|(id, _)| *id).collect();
         let Some(ledger) = self.ledger(Some(by)) else { return };

@@ -22,11 +22,9 @@ impl<H: Host> Runtime<H> {
         let roots = self.tasks_where(|owned| {
             owned.spec.job == job && is_passive(owned.debug.marker(), session) && !has_parent(owned)
         });
-        let unsaved = self.agent.pending_attaches.extract_if(.., |(its_job, (route, passive))| {
-            (route.session, *its_job, *passive) == (session, job, true)
-        });
-        let was_saved = unsaved.count() > 0 || roots.iter().any(|task| self.owned[task].launcher.is_none());
-        let is_wanted = self.agent.pending_attaches.iter().any(|(its_job, _)| *its_job == job)
+        let was_saved = self.agent.reservations.remove(session, job, true)
+            || roots.iter().any(|task| self.owned[task].launcher.is_none());
+        let is_wanted = self.agent.reservations.has(job)
             || self.owned.get(&job.0).and_then(|top| top.debug.marker()).is_some_and(|it| !it.passive);
         if was_saved && !is_wanted {
             self.save_marker(job.0, None);

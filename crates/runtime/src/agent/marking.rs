@@ -22,6 +22,7 @@ impl<H: Host> Runtime<H> {
             task: attempt.spec.call.task,
             attempt: attempt.number,
             place: attempt.debug.marker()?.place,
+            turn: attempt.debug.marker()?.turn,
             node: self.name.clone(),
             function: self.function_name(&attempt.spec.call).into(),
         })
@@ -139,7 +140,7 @@ impl<H: Host> Runtime<H> {
         let Some(&Marker { route: SessionRoute { session, .. }, passive, version, .. }) = marker else {
             return;
         };
-        // Passive work needs no breakpoints, but below a retry it needs the survivors.
+        // Passive work needs no breakpoints, but below a retry it needs the offers.
         if passive && (version == 0 || !self.lacks_config(ticket)) {
             return;
         }

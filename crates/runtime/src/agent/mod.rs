@@ -27,6 +27,7 @@ mod places;
 mod race;
 mod recall;
 mod reports;
+mod reservations;
 mod retries;
 mod showing;
 mod spares;
@@ -80,8 +81,7 @@ pub struct Agent {
     recalls: BTreeMap<u64, recall::Recall>,
     kept: FxHashMap<Ticket, adoption::Kept>,
     catches: Vec<catch::Catching>,
-    /// Attaches that wait for the control group to save their marker, or for the session to confirm them.
-    pending_attaches: Vec<(JobId, attach::SavedMarker)>,
+    reservations: reservations::Reservations,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
     /// The jobs that were swept for lately.

@@ -1,8 +1,10 @@
-//! The owner's side of adoption: asking the session before a retry, and sending a launch to its survivor.
+//! The owner's side of adoption: asking the session before a retry, and sending a launch to each offer at its place in turn.
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::debug::{AttemptAt, Config, Fate, Hold, Notice, Pace, Place, StepError, Survivor};
+use hopstep_protocol::debug::{
+    AttemptAt, Config, Fate, Hold, Notice, Pace, Place, Relaunch, StepError, Survivor,
+};
 use hopstep_protocol::{Outcome, PeerId, TaskId, Ticket};
 
 use crate::owner::{Mishap, Owned, OwnedState};
@@ -63,7 +65,9 @@ impl<H: Host> Runtime<H> {
             format!("task {task} raised an exception")
         };
         let was_evicted = mishap == Mishap::MachineLost && on.is_some_and(|on| self.peers.is_gone(on));
-        owned.debug.state.iter_mut().for_each(|state| state.was_evicted = was_evicted);
+        if let Some(state) = &mut owned.debug.state {
+            (state.was_evicted, state.tried) = (was_evicted, Vec::new());
+        }
         let Some(marker) = owned.debug.marker_mut() else { return };
         (marker.step, marker.adopt, marker.after_loss) = (None, None, loss);
         let session = marker.route.session;
@@ -152,15 +156,37 @@ impl<H: Host> Runtime<H> {
         if self.asks_for_place(task) {
             return Clearance::Wait;
         }
-        let place = self.owned[&task].debug.marker().map(|marker| marker.place);
-        let mut offers = self.offers(session).iter();
-        // News that the offer's node has joined may not be here yet.
-        let old = offers
-            .find(|(its, at)| Some(*its) == place && !at.peer.is_guest() && !self.peers.is_gone(at.peer));
-        let Some(&(_, at)) = old else { return Clearance::Go };
+        let next = self.next_offer(session, task);
         self.change_task(task, |state| {
-            state.marker.iter_mut().for_each(|marker| marker.adopt = Some(at.ticket))
+            state.tried.extend(next);
+            state.marker.iter_mut().for_each(|marker| marker.adopt = next.map(|at| at.ticket));
         });
-        Clearance::Adopt(at.peer)
+        if next.is_none() {
+            self.report_relaunch(session, task);
+        }
+        next.map_or(Clearance::Go, |at| Clearance::Adopt(at.peer))
+    }
+
+    fn next_offer(&self, session: PeerId, task: TaskId) -> Option<AttemptAt> {
+        let state = self.owned[&task].debug.state.as_ref()?;
+        let place = state.marker.as_ref()?.place;
+        let offers = self.offers(session).iter().filter(|(its, _)| *its == place).map(|(_, at)| *at);
+        // News that the offer's node has joined may not be here yet.
+        offers
+            .filter(|at| !at.peer.is_guest() && !self.peers.is_gone(at.peer))
+            .find(|at| !state.tried.contains(at))
+    }
+
+    /// A retry on its way to a paused task has launched something else. The session knows if it looks like that task.
+    fn report_relaunch(&mut self, session: PeerId, task: TaskId) {
+        let owned = &self.owned[&task];
+        let is_replaying = |by| self.attempt_state(by).is_some_and(|state| state.replaying);
+        let Some(marker) = owned.debug.marker().filter(|_| owned.launcher.is_some_and(is_replaying)) else {
+            return;
+        };
+        let Some(parent) = marker.lineage.last().map(|hop| hop.who.place) else { return };
+        let (place, turn, function) =
+            (marker.place, marker.turn, self.function_name(&owned.spec.call).into());
+        self.notify(session, Notice::Relaunched(Relaunch { task, parent, place, turn, function }));
     }
 }

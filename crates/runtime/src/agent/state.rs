@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
+use hopstep_protocol::debug::{AttemptAt, Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
 use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
@@ -98,6 +98,8 @@ pub struct TaskRecord {
     pub held: bool,
     /// The session has yet to allow its retry.
     pub asking: bool,
+    /// The offers that its present attempt has been sent to. It comes back from each that is over.
+    pub tried: Vec<AttemptAt>,
     /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
     pub was_evicted: bool,
     /// Until when the word of a session that has ended may still move that attempt.

@@ -117,6 +117,7 @@ impl Engine {
                 then(engine, Err(Error::Invalid(why)));
             }
             Ok(owner) => {
+                engine.retries.note_attach(job);
                 engine.command(owner, Command::Attach { job, passive });
                 engine.attaching.extend((!passive).then_some(job));
                 let expect = Expect::Attached(job, Coverage { is_early: !passive, ..Coverage::new([owner]) });

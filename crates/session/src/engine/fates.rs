@@ -20,6 +20,8 @@ pub(super) struct Fates {
     /// The most takeovers that an owner of each saved job has counted.
     takeovers: BTreeMap<TaskId, u32>,
     adoptions: BTreeMap<AttemptAt, Adoption>,
+    /// How many reports came before the latest attach, for each top-level task that has failed.
+    attaches: BTreeMap<TaskId, u64>,
 }
 
 #[derive(Default)]
@@ -51,17 +53,25 @@ impl Fates {
         self.reports += 1;
     }
 
+    pub fn note_attach(&mut self, top: TaskId) {
+        if self.last_failed(top).is_some() {
+            self.attaches.insert(top, self.reports);
+        }
+    }
+
     /// An attach has found this to be its job's top-level attempt.
     ///
     /// A saved job's next owner counts only its takeovers. So it does not know of earlier retries, and if it runs the
     /// job unmarked, it can use a number again.
     pub fn note_top(&mut self, top: &Who) {
         let name = (top.task, top.attempt);
+        let attached = self.attaches.get(&top.task);
+        // No owner leads an attach to an attempt that it has already replaced.
+        let is_another = self.report_on(name).zip(attached).is_some_and(|((_, before), at)| before < *at)
+            || self.nodes.get(&name).is_some_and(|on| *on != top.at.peer);
         match self.last_failed(top.task) {
             None if top.attempt > 1 => self.note_failure((top.task, top.attempt - 1), Fate::Ended, None),
-            Some(last)
-                if self.of(top).is_some() && self.nodes.get(&name).is_some_and(|on| *on != top.at.peer) =>
-            {
+            Some(last) if self.of(top).is_some() && is_another => {
                 self.note_adoption(top.at, (top.task, last.saturating_add(1)));
             }
             _ => {}
@@ -85,9 +95,14 @@ impl Fates {
         self.adoptions.contains_key(&at)
     }
 
-    pub fn is_known_as(&self, who: &Who, task: TaskId) -> bool {
-        let mut adopters = self.adoptions.get(&who.at).into_iter().flat_map(|adoption| &adoption.names);
-        who.task == task || adopters.any(|name| name.0 == task)
+    /// Whether the attempt lives, and is the one that an owner means, and not one that was sent to take it over.
+    pub fn answers_to(&self, who: &Who, name: Name) -> bool {
+        let adopters = self.adoptions.get(&who.at).into_iter().flat_map(|adoption| &adoption.names);
+        let mut names = adopters.copied().chain([(who.task, who.attempt)]);
+        match self.of(who) {
+            None => names.any(|(task, _)| task == name.0),
+            Some(fate) => fate == Fate::Ownerless && names.any(|it| it == name),
+        }
     }
 
     /// A report also stands for the earlier attempts that had none.

@@ -1,4 +1,4 @@
-//! Giving the made-up place of a task whose parent ended before an attach to one launch of a retry, which adopts it.
+//! Giving the place that an attach made up for a task to one launch of a retry, which adopts it.
 
 use std::collections::{BTreeMap, VecDeque};
 

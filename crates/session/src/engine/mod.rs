@@ -13,6 +13,7 @@ mod failures;
 mod fates;
 mod inspect;
 mod likeness;
+mod lines;
 mod listing;
 mod losses;
 mod matches;
@@ -131,7 +132,7 @@ impl Engine {
         self.expire_waiters();
         self.urge_steps();
         self.finish_errands();
-        self.refresh_survivors();
+        self.refresh_offers();
         self.refresh_watches();
     }
 
@@ -217,6 +218,7 @@ impl Engine {
             }
             Notice::Over(ticket) => self.retries.note_over(AttemptAt { peer: from, ticket }),
             Notice::NotAdopted(place) => self.on_not_adopted(place),
+            Notice::Relaunched(launch) => self.on_relaunched(&launch),
             Notice::Cancelled(cancellation) => self.on_cancelled(cancellation),
             Notice::CancelWaits(who) => {
                 let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Place, Who};
 
+use super::lines::Line;
 use crate::StopKey;
 
 /// What an attempt has to do with a stop. Of several at one place, the last of these is adopted.
@@ -40,17 +41,14 @@ struct Offer {
 
 impl Offers {
     /// Takes the lines, each from its first attempt that a retry has touched down to a stop.
-    pub fn renew<'a>(
-        &mut self,
-        lines: impl Iterator<Item = (Vec<&'a Who>, Standing, StopKey)>,
-        may_have_work: impl Fn(PeerId) -> bool,
-    ) {
+    pub fn renew(&mut self, lines: Vec<(Line, Standing)>, may_have_work: impl Fn(PeerId) -> bool) {
         for offer in self.all.values_mut() {
             (offer.is_on_a_line, offer.standing) = (false, offer.standing.min(Standing::HasPaused));
         }
-        for (line, standing, stop) in lines {
-            let standings = [standing].into_iter().chain(std::iter::repeat(Standing::Above));
-            for (&Who { at, place, .. }, standing) in line.into_iter().rev().zip(standings) {
+        for (line, standing) in lines {
+            for &Who { at, place, .. } in line.hops() {
+                let (stop, standing) =
+                    (line.stop.key, if at == line.stop.at() { standing } else { Standing::Above });
                 let (is_on_a_line, is_over, is_unwanted) = Default::default();
                 let new = Offer { place, standing, stop, is_on_a_line, is_over, is_unwanted };
                 let offer = self.all.entry(at).or_insert(new);

@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Command, Fate, Place, Survivor, Who};
-use hopstep_protocol::{PeerId, TaskId};
+use hopstep_protocol::debug::{AttemptAt, Command, Fate, Place, Relaunch, Survivor, Who};
+use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
 use super::fates::Fates;
+use super::lines::Line;
 use super::offers::{Offers, Standing};
 use super::steps::Step;
 use super::survivors::Survivors;
@@ -51,6 +52,10 @@ pub(super) struct Retries {
 }
 
 impl Retries {
+    pub fn note_attach(&mut self, job: JobId) {
+        self.fates.note_attach(job.0);
+    }
+
     pub fn note_top(&mut self, top: &Who) {
         self.fates.note_top(top);
     }
@@ -156,7 +161,9 @@ impl Engine {
             return;
         }
         let fate = match fate {
-            Fate::CutOff if on.is_some_and(|on| self.can_be_taken_back(on, task)) => Fate::Ownerless,
+            Fate::CutOff if on.is_some_and(|on| self.can_be_taken_back(on, (task, attempt))) => {
+                Fate::Ownerless
+            }
             Fate::CutOff => Fate::Lost,
             fate => fate,
         };
@@ -176,8 +183,8 @@ impl Engine {
         let mut has_survivors = false;
         for (stop, _) in self.guarded_stops() {
             // An heir may not know the place yet, and an adopter knows another id.
-            if let Some(depth) = stop.chain().position(|who| who.place == place || who.task == task) {
-                self.retries.survivors.add(&stop, task, depth);
+            if let Some(line) = Line::from_first(&stop, |who| who.place == place || who.task == task) {
+                self.retries.survivors.add(line, task);
                 has_survivors = true;
             }
         }
@@ -195,10 +202,10 @@ impl Engine {
 
     /// Whether the task is paused or above a stop, on a machine that still answers, so that its owner is to take it back.
     ///
-    /// That is tried once. If the owner still cannot get through, the task has to run elsewhere.
-    fn can_be_taken_back(&self, on: PeerId, task: TaskId) -> bool {
+    /// Each of its owners gets one try. If that still cannot get through, the task has to run elsewhere.
+    fn can_be_taken_back(&self, on: PeerId, name: (TaskId, u32)) -> bool {
         let fates = &self.retries.fates;
-        let is_it = |who: &Who| who.at.peer == on && fates.is_known_as(who, task) && fates.of(who).is_none();
+        let is_it = |who: &Who| who.at.peer == on && fates.answers_to(who, name);
         let leads_through_it = |(stop, standing): &(Arc<Stop>, Standing)| {
             stop.chain().any(|who| is_it(who) && (who.at != stop.at() || *standing == Standing::InHand))
         };
@@ -234,8 +241,18 @@ impl Engine {
     pub(super) fn on_not_adopted(&mut self, place: Place) {
         let (orphans, unwanted) = self.retries.survivors.settle_missed(place);
         unwanted.into_iter().for_each(|at| self.retries.offers.note_unwanted(at));
-        let fate = "was not launched again by its retried caller, so nobody will read its result";
+        let fate = "was not launched again with equal arguments by its retried caller, so nobody will read its result";
         self.report_fates(orphans, EventKind::Orphaned, fate);
+    }
+
+    pub(super) fn on_relaunched(&mut self, launch: &Relaunch) {
+        let stops = self.retries.survivors.take_relaunched(launch);
+        let Relaunch { task, function, .. } = launch;
+        let fate = format!(
+            "may now run twice: a retried caller has launched {function} with other arguments, as task {task}. \
+             Only an equal call takes over a paused task, and a time or a random number makes a call unequal"
+        );
+        self.report_fates(stops, EventKind::Relaunched, &fate);
     }
 
     fn report_fates(&mut self, stops: Vec<Arc<Stop>>, kind: EventKind, fate: &str) {
@@ -245,7 +262,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn refresh_survivors(&mut self) {
+    pub(super) fn refresh_offers(&mut self) {
         let is_due = self.retries.changed && !self.retries.fates.is_empty() && self.ending.is_none();
         if is_due && self.renew_offers() {
             self.push_config(|_| {});
@@ -260,8 +277,8 @@ impl Engine {
         let attempts: BTreeSet<_> = guarded.iter().map(|(stop, _)| stop.at()).collect();
         survivors
             .retain(|it| self.may_be_adopted(it) && (attempts.contains(&it.at()) || offers.has(it.at())));
-        let awaited = survivors.stops().filter(|(stop, _)| attempts.contains(&stop.at()));
-        let awaited = awaited.map(|(stop, depth)| (stop, depth, Standing::HasPaused));
+        let awaited = survivors.lines().filter(|line| attempts.contains(&line.stop.at()));
+        let awaited = awaited.map(|line| (line.clone(), Standing::HasPaused));
         // Past stops in the retry's own work can be very many, and nothing waits to adopt their results.
         let is_touched = |who: &Who, standing| {
             self.retries.fates.is_disturbed(who)
@@ -269,11 +286,8 @@ impl Engine {
         };
         let touched = guarded
             .iter()
-            .filter_map(|(stop, it)| Some((stop, stop.chain().position(|who| is_touched(who, *it))?, *it)));
-        let lines: Vec<_> = touched.chain(awaited).collect();
-        let lines =
-            lines.into_iter().map(|(stop, depth, it)| (stop.chain().skip(depth).collect(), it, stop.key));
-        offers.renew(lines, |peer| self.may_have_work(peer));
+            .filter_map(|(stop, it)| Some((Line::from_first(stop, |who| is_touched(who, *it))?, *it)));
+        offers.renew(touched.chain(awaited).collect(), |peer| self.may_have_work(peer));
 
         let holding = self.stops.held().flat_map(|stop| stop.chain()).map(|who| who.at).collect();
         let mut listed = offers.list(|peer| self.may_have_work(peer));

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopstep_protocol::TaskId;
-use hopstep_protocol::debug::{AttemptAt, Place, Survivor, Who};
+use hopstep_protocol::debug::{AttemptAt, Place, Relaunch, Survivor, Who};
 
+use super::lines::Line;
 use crate::Stop;
 
 #[derive(Default)]
@@ -17,55 +18,66 @@ pub(super) struct Survivors {
 }
 
 struct Surviving {
-    stop: Arc<Stop>,
-    /// The task whose retry is to adopt it, and how far down the stop's line that is.
+    line: Line,
+    /// The task whose retry is to adopt it.
     retried: TaskId,
-    depth: usize,
     /// Whether the user saw it paused while it had no parent, and so cares what becomes of it.
     noticed: bool,
+    /// Whether the user has heard of a second task.
+    is_relaunched: bool,
 }
 
 impl Surviving {
-    fn line(&self) -> impl Iterator<Item = &Who> {
-        self.stop.chain().skip(self.depth)
-    }
-
     fn distance_to(&self, place: Place) -> Option<usize> {
-        self.line().position(|who| who.place == place)
+        self.line.hops().position(|who| who.place == place)
     }
 }
 
 impl Survivors {
-    pub fn add(&mut self, stop: &Arc<Stop>, retried: TaskId, depth: usize) {
-        let Some(top) = stop.chain().nth(depth) else { return };
-        let surviving = Surviving { stop: stop.clone(), retried, depth, noticed: false };
-        self.all.insert((stop.at(), top.place), surviving);
+    pub fn add(&mut self, line: Line, retried: TaskId) {
+        let Some(top) = line.hops().next().map(|who| who.place) else { return };
+        self.all
+            .insert((line.stop.at(), top), Surviving { line, retried, noticed: false, is_relaunched: false });
     }
 
     /// A new stop is waited for too, if it is at or below an attempt that a retry is to take over.
     pub fn add_below(&mut self, stop: &Arc<Stop>, is_to_be_adopted: impl Fn(AttemptAt) -> bool) {
         let above: BTreeSet<_> = stop.chain().map(|who| who.at).filter(|at| is_to_be_adopted(*at)).collect();
-        let sharing = self.all.values().filter(|it| it.line().any(|who| above.contains(&who.at)));
-        for (retried, depth) in sharing.map(|it| (it.retried, it.depth)).collect::<BTreeSet<_>>() {
-            self.add(stop, retried, depth);
+        let sharing = self.all.values().filter(|it| it.line.hops().any(|who| above.contains(&who.at)));
+        for (retried, depth) in sharing.map(|it| (it.retried, it.line.depth)).collect::<BTreeSet<_>>() {
+            self.add(Line { stop: stop.clone(), depth }, retried);
         }
     }
 
-    /// Each stop, and how far down its line the retry is.
-    pub fn stops(&self) -> impl Iterator<Item = (&Arc<Stop>, usize)> {
-        self.all.values().map(|it| (&it.stop, it.depth))
+    pub fn lines(&self) -> impl Iterator<Item = &Line> {
+        self.all.values().map(|it| &it.line)
+    }
+
+    /// The stops at or below a call that the launch repeats in all but its arguments, each only once.
+    pub fn take_relaunched(&mut self, launch: &Relaunch) -> Vec<Arc<Stop>> {
+        let is_repeated = |(parent, child): (&Who, &Who)| {
+            (parent.place, child.turn, &child.function) == (launch.parent, launch.turn, &launch.function)
+                && child.place != launch.place
+        };
+        let mut stops = Vec::new();
+        for it in self.all.values_mut().filter(|it| it.noticed && !it.is_relaunched) {
+            it.is_relaunched = it.line.hops().zip(it.line.hops().skip(1)).any(is_repeated);
+            stops.extend(it.is_relaunched.then(|| it.line.stop.clone()));
+        }
+        stops.dedup_by_key(|stop| stop.at());
+        stops
     }
 
     pub fn retain(&mut self, test: impl Fn(&Stop) -> bool) {
-        self.all.retain(|_, it| test(&it.stop));
+        self.all.retain(|_, it| test(&it.line.stop));
     }
 
     /// `holding` are the attempts that are paused, or above a pause.
     pub fn list(&mut self, holding: &BTreeSet<AttemptAt>) -> Vec<Survivor> {
         let listed = self.all.values_mut().map(|it| {
-            let paused = holding.contains(&it.stop.at());
+            let paused = holding.contains(&it.line.stop.at());
             it.noticed |= paused;
-            Survivor { path: it.line().map(|who| (who.place, who.at)).collect(), paused }
+            Survivor { path: it.line.hops().map(|who| (who.place, who.at)).collect(), paused }
         });
         listed.collect()
     }
@@ -73,13 +85,13 @@ impl Survivors {
     /// Ends these waits, and gives the stops of which the user is to hear.
     fn settle(&mut self, test: impl Fn(&Surviving) -> bool) -> Vec<Arc<Stop>> {
         let settled = self.all.extract_if(.., |_, it| test(it)).filter(|(_, it)| it.noticed);
-        let mut stops: Vec<_> = settled.map(|(_, it)| it.stop).collect();
+        let mut stops: Vec<_> = settled.map(|(_, it)| it.line.stop).collect();
         stops.dedup_by_key(|stop| stop.at());
         stops
     }
 
     pub fn settle_adopted(&mut self, at: AttemptAt) -> Vec<Arc<Stop>> {
-        self.settle(|it| it.line().any(|who| who.at == at))
+        self.settle(|it| it.line.hops().any(|who| who.at == at))
     }
 
     pub fn settle_given_up(&mut self, task: TaskId) -> Vec<Arc<Stop>> {
@@ -91,7 +103,7 @@ impl Survivors {
         // If two ancestors are being retried, the nearer has spoken, and the other may yet launch the task.
         let nearest = self.all.values().filter_map(|it| it.distance_to(place)).min();
         let below = |it: &Surviving| {
-            it.line().skip_while(|who| who.place != place).map(|who| who.at).collect::<Vec<_>>()
+            it.line.hops().skip_while(|who| who.place != place).map(|who| who.at).collect::<Vec<_>>()
         };
         let mut unwanted: BTreeSet<_> = self.all.values().flat_map(below).collect();
         let mut orphans = self.settle(|it| nearest.is_some() && it.distance_to(place) == nearest);

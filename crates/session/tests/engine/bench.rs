@@ -30,6 +30,7 @@ pub fn who(number: u8, peer: PeerId) -> Who {
         at: AttemptAt { peer, ticket: Ticket(100 + u64::from(number)) },
         task: TaskId { origin: 9, serial: number.into() },
         attempt: 1,
+        turn: 1,
         place: Place([number; 16]),
         node: format!("n{}", peer.0),
         function: format!("task{number}"),

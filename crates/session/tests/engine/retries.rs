@@ -276,6 +276,51 @@ fn an_owner_that_is_cut_off_from_a_paused_task_gets_one_try_to_take_it_back() {
 }
 
 #[test]
+fn an_owner_that_has_two_names_for_a_paused_task_takes_it_back_under_both() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top, parent.clone(), child.clone()]);
+    bench.tell(N1, ended(&parent));
+    bench.tell(N3, Notice::Adopted(child.at.ticket, relaunched(&child).task, 1));
+    for Who { task, place, .. } in [child.clone(), relaunched(&child)] {
+        let (on, fate, why) = (Some(N3), Fate::CutOff, String::new());
+        bench.tell(N2, Notice::Retrying { task, place, failed: 1, on, fate, why });
+    }
+    assert!(!bench.sent().iter().any(|(_, command)| matches!(command, Command::Discard(_))));
+    assert_eq!(bench.engine.stops().len(), 1);
+}
+
+#[test]
+fn an_attach_shows_stops_in_an_attempt_whose_number_the_session_had_only_guessed() {
+    let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
+    let top = Who { task: JOB.0, ..who(1, N1) };
+    bench.tell(N3, ended(&top));
+    let (task, place, why) = (top.task, top.place, String::new());
+    bench.tell(N2, Notice::Retrying { task, place, failed: 1, on: None, fate: Fate::Ownerless, why });
+    bench.tell(client, Notice::Subscribe);
+    bench.ask(Request::Attach(JOB));
+    let unmarked = Who { attempt: 2, at: who(2, N2).at, ..top };
+    bench.tell(N2, Notice::Top(unmarked.clone()));
+    bench.stop_at(&[unmarked]);
+}
+
+#[test]
+fn a_launch_that_differs_only_in_its_arguments_is_reported_once() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top, parent.clone(), child.clone()]);
+    bench.tell(N1, retrying(&parent));
+    let Who { task, turn, function, .. } = relaunched(&child);
+    let unequal = Relaunch { task, parent: parent.place, place: who(4, N3).place, turn, function };
+    let mut told = |launch: Relaunch| {
+        bench.tell(N1, Notice::Relaunched(launch));
+        bench.events().iter().filter(|kind| **kind == EventKind::Relaunched).count()
+    };
+    assert_eq!(told(Relaunch { turn: turn + 1, ..unequal.clone() }), 0);
+    assert_eq!(told(Relaunch { place: child.place, ..unequal.clone() }), 0);
+    assert_eq!(told(Relaunch { function: "another".into(), ..unequal.clone() }), 0);
+    assert_eq!([told(unequal.clone()), told(unequal)], [1, 1]);
+}
+
+#[test]
 fn an_adopted_task_stays_on_offer_for_as_long_as_it_runs() {
     let (mut bench, [top, parent, child]) = (Bench::new(), family());
     bench.stop_at(&[top.clone(), parent.clone(), child.clone()]);

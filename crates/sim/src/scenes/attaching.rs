@@ -1,9 +1,9 @@
 //! The owner of a saved job that sessions attach to.
 
 use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Config, Debug, Notice, Refusal};
-use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::{Message, Run};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
-use hopstep_protocol::{JobId, Member, PeerId, TaskId};
+use hopstep_protocol::{JobId, Member, PeerId, TaskId, Ticket};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{NODE, SESSION, call, the_node};
@@ -79,8 +79,8 @@ fn a_job_that_is_left_before_the_store_answers_keeps_no_marker() {
     assert!(matches!(scene.0.host.asked.last(), Some(JobRequest::Mark(JOB, None))));
 }
 
-#[test]
-fn a_retry_goes_to_an_offer_on_a_node_that_its_owner_has_yet_to_hear_of() {
+/// The job's node is lost, and the session offers these attempts to its retry.
+fn retry_with_offers(offers: &[AttemptAt]) -> Scene {
     let mut scene = Scene::new();
     scene.command(SESSION, Command::Attach { job: JOB, passive: false });
     scene.store_answers();
@@ -93,11 +93,30 @@ fn a_retry_goes_to_an_offer_on_a_node_that_its_owner_has_yet_to_hear_of() {
         },
         _ => None,
     });
-    let at = AttemptAt { peer: PeerId::node(3), ticket: hopstep_protocol::Ticket(7) };
-    let offers = vec![(place.expect("the owner has asked"), at)];
+    let offers = offers.iter().map(|at| (place.expect("the owner has asked"), *at)).collect();
     scene.command(SESSION, Command::Configure(Config { version: 1, offers, ..Config::default() }));
     scene.command(SESSION, Command::Retry(JOB.0, 1));
-    assert!(
-        scene.0.host.sent.iter().any(|(to, message)| *to == at.peer && matches!(message, Message::Run(_)))
-    );
+    scene
+}
+
+fn has_gone_to(scene: &Scene, at: AttemptAt) -> bool {
+    let adopts = |run: &Run| run.marker.as_ref().is_some_and(|marker| marker.adopt == Some(at.ticket));
+    scene
+        .0
+        .host
+        .sent
+        .iter()
+        .any(|sent| matches!(sent, (to, Message::Run(run)) if *to == at.peer && adopts(run)))
+}
+
+#[test]
+fn a_retry_goes_to_an_offer_on_a_node_that_its_owner_has_yet_to_hear_of() {
+    let at = AttemptAt { peer: PeerId::node(3), ticket: Ticket(7) };
+    assert!(has_gone_to(&retry_with_offers(&[at]), at));
+}
+
+#[test]
+fn a_retry_goes_on_to_the_next_offer_if_the_first_has_just_ended() {
+    let [ended, paused] = [NODE, PeerId::node(3)].map(|peer| AttemptAt { peer, ticket: Ticket(77) });
+    assert!(has_gone_to(&retry_with_offers(&[ended, paused]), paused));
 }

@@ -156,7 +156,15 @@ fn a_launch_that_has_been_given_a_place_asks_for_no_second() {
     let mut scene = Scene::new();
     let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
     let (at, task) = (AttemptAt { peer: OTHER, ticket: Ticket(9) }, scene.mint.task(1));
-    let who = Who { at, task, attempt: 1, place: marker.place, node: String::new(), function: String::new() };
+    let who = Who {
+        at,
+        task,
+        attempt: 1,
+        place: marker.place,
+        turn: 1,
+        node: String::new(),
+        function: String::new(),
+    };
     let below = |who| Marker { lineage: vec![Hop { who, frames: Vec::new() }.into()], ..marker.clone() };
     scene.send(Vec::new(), None);
     let parent = scene.start();
