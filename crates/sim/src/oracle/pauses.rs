@@ -207,7 +207,7 @@ impl Oracle {
         self.live_runs().filter(move |run| above.contains(&run.script))
     }
 
-    /// An attach knows nothing of ancestors that have ended, or of how tasks came by their refs.
+    /// An attach knows nothing of ancestors that have ended.
     fn has_a_known_place(&self, run: RunId) -> bool {
         let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
         let started = self.runs[run].started;
@@ -217,7 +217,6 @@ impl Oracle {
         is_from_the_start
             || self.runs[run].task.is_some_and(|(job, _)| self.pauses.reached.contains(&job.0))
                 && self.is_reachable(run, since)
-                && self.ancestry(run).all(|it| self.plan.scripts[it.script].ref_arguments == 0)
     }
 
     fn is_reachable(&self, run: RunId, at: Duration) -> bool {
