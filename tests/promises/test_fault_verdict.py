@@ -182,11 +182,6 @@ def lose_a_link(d, cut):
     d.fail("detach", "MachineLost", "machine n1 has stopped answering machine n4; the step was")
 
 
-def restart_after_killing(d, node):
-    d.fault("kill", node)
-    d.task_row(d.during, role="route", mark="start", task="the retry")
-
-
 def cancel(d, told, ends_get):
     d.add("sent", d.pause.begun + 0.1, op="cancel", call="cancel")
     d.add("back", d.pause.begun + 0.1, call="cancel")
@@ -236,6 +231,40 @@ def paused_for_ever(d):
     d.add("sent", d.during, op="result", call="last", pid=1)
     d.add("killed", d.during + 1, process=1)
     d.task_row(d.during + 60)
+
+
+def open_earlier(d):
+    d.find(op="open", label=d.pause.label).at -= 20
+    d.back("open").at -= 20
+
+
+def fail_to_submit(d, *killed):
+    d.find(kind="names").names |= {f"address {index}": f"n{index}" for index in range(6)}
+    d.fault("kill", *killed, after=d.find(op="submit").at - d.pause.begun - 1)
+    d.fail("submit", "ConnectionError")
+
+
+def wait_after(d, **when):
+    open_earlier(d)
+    d.fault("kill", "n0", **when)
+    d.fail("into", "StillWaiting")
+
+
+def restart_after(d, *fault, **when):
+    open_earlier(d)
+    d.fault(*fault, **when)
+    d.task_row(d.during, role="route", mark="start", task="the retry")
+
+
+def copy_after_a_short_outage(d, evicted):
+    copy_after(d, "freeze", d.pause.node, lasts=2)
+    if evicted:
+        d.add("lost", d.during, node=d.pause.node)
+
+
+def restart_a_saved_job(d, how):
+    d.find(op="open", label=d.pause.label).saved = True
+    restart_after(d, how, "n3")
 
 
 def share_a_process(d):
@@ -301,6 +330,7 @@ DOCTORINGS = {
         lambda d: (d.fault("kill", "n0"), d.add("missed", d.during)),
         lambda d: fail_to_resume(d, "mute", runs=1.1, says="the task is still paused"),
         lambda d: let_matches_go(d, []),
+        lambda d: wait_after(d, after=-15),
         lambda d: miss_after_attaching(d, by=0.05),
         lambda d: let_matches_go(d, ["a match"]),
     ],
@@ -325,6 +355,9 @@ DOCTORINGS = {
         lambda d: d.fail("submit", "ConnectionError"),
         lambda d: expire(d, frozen_for=8),
         death_by_stall,
+        lambda d: (d.fault("crash", "n0"), d.report_loss("n0")),
+        lambda d: (d.fault("freeze", d.pause.actor, whom="engineer"), d.report_loss("n0")),
+        lambda d: fail_to_submit(d, "n0", "n1"),
         drop_breakpoints,
         lambda d: lose_a_link(d, cut="n0"),
         lambda d: (d.fault("reset", d.pause.node), d.report_loss(d.pause.node)),
@@ -343,6 +376,8 @@ DOCTORINGS = {
         lambda d: leg_of_attempt(d, 3),
         lambda d: leg_of_attempt(d, 3, node="n3"),
         retry_of_the_paused_task,
+        lambda d: copy_after_a_short_outage(d, evicted=False),
+        lambda d: (d.fault("cut", d.pause.node), d.task_row(d.during, mark="line")),
         lambda d: retry_after_a_crash(d, after=-0.2),
     ],
     "callers_of_a_paused_task_wait": [
@@ -350,7 +385,10 @@ DOCTORINGS = {
         lambda d: d.task_row(d.during, role="route", mark="timeout"),
         lambda d: time_out_behind(d, "n3"),
         lambda d: time_out_behind(d, "n5", "kill"),
-        lambda d: restart_after_killing(d, "n3"),
+        lambda d: restart_after(d, "kill", "n3"),
+        lambda d: restart_after(d, "kill", "n0", after=-15),
+        lambda d: restart_after(d, "freeze", d.pause.actor, whom="engineer"),
+        lambda d: restart_a_saved_job(d, "crash"),
         lambda d: time_out_below_attempt(d, 1, how=None),
         lambda d: time_out_below_attempt(d, 3),
         lambda d: time_out_on_links(d, 2.1),
@@ -432,7 +470,11 @@ ALLOWED = [
     lambda d: (lose_packets(d), time_out_in_a_retry(d, "crash")),
     lambda d: (time_out_on_links(d, 3), d.fault("freeze", "n5", after=0.3)),
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
-    lambda d: restart_after_killing(d, "n0"),
+    lambda d: restart_after(d, "kill", "n0"),
+    lambda d: restart_a_saved_job(d, "kill"),
+    lambda d: wait_after(d, after=-2, lasts=2),
+    lambda d: fail_to_submit(d, "n0", "n1", "n2"),
+    lambda d: copy_after_a_short_outage(d, evicted=True),
     lambda d: cancel(d, told=True, ends_get=False),
 ]
 

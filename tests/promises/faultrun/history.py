@@ -12,6 +12,8 @@ MOVES = ("into", "follow", "candidates", "arm", "resume", "detach")
 PLACES = {"route": 0, "leg": 1, "rate0": 2, "rate1": 3, "rate2": 4, "add": 5}
 PLACES |= {"race": 0, "slow": 1, "fast": 2}
 """The index in a job's `nodes` of each role's machine."""
+ROLES = {"race": ("race", "slow", "fast"), "share": ("route", "leg", "rate0")}
+"""The stories whose jobs use only some of those machines."""
 
 
 @dataclass(frozen=True)
@@ -109,13 +111,22 @@ class History:
         pinned = {self.visit(label).nodes[PLACES[role]] for role in roles}
         return pinned | {row.node for row in self.of("task", label) if row.role in roles}
 
-    def troubles(self, label: str, until: float) -> list[Row]:
-        """Faults so far of a debugged job's machines, its gateways or its engineer."""
+    def job_harms(self, label: str, begun: float, ended: float) -> list[Row]:
+        """Faults in that time of a debugged job's machines or its gateways."""
         visit = self.visit(label)
-        used = self.machines(label, *PLACES) | self.gateways(label, until)
-        # A saved job also depends on the voters, whom the record does not name.
-        harms = self.harms(visit.at, until, None if visit.saved else used)
-        return harms + self.absences(visit.at, until, visit.actor)
+        used = self.machines(label, *ROLES.get(visit.story, PLACES)) | self.gateways(label, ended)
+        # A saved job also depends on the voters, but not on their workers.
+        return [
+            fault
+            for fault in self.harms(begun, ended)
+            if not used.isdisjoint(fault.names) or (visit.saved and fault.how != "crash")
+        ]
+
+    def troubles(self, label: str, until: float, since: float | None = None) -> list[Row]:
+        """The same, and faults of its engineer, since the session opened unless told otherwise."""
+        visit = self.visit(label)
+        since = visit.at if since is None else since
+        return self.job_harms(label, since, until) + self.absences(since, until, visit.actor)
 
     def lineage(self, label: str, task: str, attempt: int) -> dict[str, int]:
         """This attempt and those that led to it, by task, as far as they lived to record it."""

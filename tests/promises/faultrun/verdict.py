@@ -66,22 +66,33 @@ def _expired(history: History, label: str, at: float) -> bool:
     return any(min(fault.undone, at) - fault.begun > GRACE - RESEND for fault in absences)
 
 
+def _is_a_loss(history: History, fault: Row, node: str) -> bool:
+    """A machine that is silent for less than `SILENCE`, and is not evicted, keeps its tasks."""
+    evictions = (row.at for row in history.rows["lost"] if row.node == node)
+    return fault.how != "link" and (
+        fault.how in KILLS
+        or fault.undone - fault.begun >= SILENCE
+        or any(fault.begun < at < fault.at + 2 * BOUND for at in evictions)
+    )
+
+
+def _held_until(history: History, pause: Pause) -> float:
+    """When the pause ended, or its session may have expired."""
+    absences = history.absences(history.visit(pause.label).at, pause.ended, pause.actor)
+    expired = (f.begun + GRACE - RESEND for f in absences if _expired(history, pause.label, f.at))
+    return min([pause.ended, *expired])
+
+
 def _safe_until(history: History, pause: Pause) -> float:
-    """When the pause ended, or its own machine was harmed, or its session may have expired."""
+    """The same, or when its own machine was lost."""
     harms = history.harms(pause.begun, pause.ended, [pause.node])
     # On a slow link, a stop can arrive after its worker has been killed.
     rows = history.of("task", pause.label)
     own = [row.at for row in rows if (row.task, row.attempt) == (pause.task, pause.attempt)]
     earlier = history.harms(own[0], pause.begun, [pause.node]) if own else []
     harms += [fault for fault in earlier if fault.how in KILLS and own[0] < fault.begun]
-    absences = history.absences(history.visit(pause.label).at, pause.ended, pause.actor)
-    return min(
-        [
-            pause.ended,
-            *(fault.begun for fault in harms if fault.how != "link"),
-            *(f.begun + GRACE - RESEND for f in absences if _expired(history, pause.label, f.at)),
-        ]
-    )
+    lost = (fault.begun for fault in harms if _is_a_loss(history, fault, pause.node))
+    return min([_held_until(history, pause), *lost])
 
 
 def _is_decided_by_a_fault(history: History, label: str, decided: float) -> bool:
@@ -200,7 +211,9 @@ def no_stop_is_missed(history):
     """The workload's own code never keeps a stop waiting, so only a fault can."""
     for call in _commands(history):
         waiting = call.error == "StillWaiting" and call.op != "arm"
-        if waiting and not history.troubles(call.label, call.ended):
+        # A stop that never comes is judged below.
+        since = None if history.of("missed", call.label) else call.at - RESEND
+        if waiting and not history.troubles(call.label, call.ended, since):
             yield call
     for row in history.rows["missed"]:
         events = history.of("event", row.label)
@@ -248,8 +261,19 @@ def _has_a_cause(history: History, label: str, at: float, text: str) -> bool:
     named = [name for names in NAMED.findall(text) for name in names if name]
     if not named:
         return bool(history.troubles(label, at))
-    # To a debugger that is cut off, or whose every gateway is, no machine answers.
-    return bool(history.harms(visit.at, at, named) or history.absences(visit.at, at, visit.actor))
+    # A machine whose workers have died still answers.
+    harms = [fault for fault in history.harms(visit.at, at, named) if fault.how != "crash"]
+    # To a debugger that is cut off no machine answers. Its own freeze is no silence of theirs.
+    cuts = [fault for fault in history.absences(visit.at, at, visit.actor) if fault.how != "freeze"]
+    return bool(harms or cuts) or _expired(history, label, at)
+
+
+def _met_no_cluster(history: History, call: Row) -> bool:
+    """A client moves to another node by itself, so the loss of a few is no reason to fail."""
+    harms = [fault for fault in history.harms(call.at, call.ended) if fault.how != "crash"]
+    down = {name for fault in harms for name in fault.names}
+    nodes = set(history.rows["names"][0].names.values())
+    return call.error == "ConnectionError" and 2 * len(down) >= len(nodes)
 
 
 @rule
@@ -270,8 +294,7 @@ def errors_are_explicit_and_have_a_cause(history):
         if not fine:
             yield call
     for call in history.calls:
-        unreachable = call.error == "ConnectionError" and history.harms(call.at, call.ended)
-        if call.op == "submit" and call.error and not unreachable:
+        if call.op == "submit" and call.error and not _met_no_cluster(history, call):
             yield call
     for row in history.rows["event"]:
         loss = row.event in ("machine_lost", "breakpoints_dropped")
@@ -289,7 +312,9 @@ def _is_older_work(history: History, pause: Pause, row: Row) -> bool:
     paused = history.lineage(pause.label, pause.task, pause.attempt)
     own = history.lineage(pause.label, row.task, row.attempt)
     older = any(attempt < paused.get(task, 0) for task, attempt in own.items())
-    return older and bool(history.troubles(pause.label, pause.begun))
+    return older and bool(
+        history.job_harms(pause.label, history.visit(pause.label).at, pause.begun)
+    )
 
 
 def _was_on_its_way(history: History, pause: Pause, row: Row) -> bool:
@@ -302,8 +327,10 @@ def _was_on_its_way(history: History, pause: Pause, row: Row) -> bool:
 @rule
 def a_paused_task_stands_still_and_is_not_copied(history):
     for pause in history.pauses:
-        until = _safe_until(history, pause)
+        safe, held = _safe_until(history, pause), _held_until(history, pause)
         for row in history.of("task", pause.label):
+            # A lost machine's task is retried, but the paused attempt itself never moves.
+            until = held if (row.task, row.attempt) == (pause.task, pause.attempt) else safe
             moved = row.role == pause.role and pause.begun < row.at < until
             if moved and not (
                 _is_older_work(history, pause, row) or _was_on_its_way(history, pause, row)
@@ -370,7 +397,8 @@ def callers_of_a_paused_task_wait(history):
             if fired and not any(excuse(history, pause, row) for excuse in excuses):
                 yield pause, row
         for row in history.restarts(pause.label):
-            if begun < row.at < until and not history.troubles(pause.label, row.at):
+            harms = history.job_harms(pause.label, row.at - BOUND, row.at)
+            if begun < row.at < until and not harms:
                 yield pause, row
 
 
@@ -437,7 +465,7 @@ def a_dead_debuggers_saved_job_resumes(history):
         if call.op == "result" and call.ended == math.inf and call.pid in history.killed:
             due = history.killed[call.pid] + GRACE + BOUND
             late = [row for row in history.of("task", call.label) if row.at > due]
-            if late and not history.harms(due - BOUND * 2, late[0].at):
+            if late and not history.job_harms(call.label, due - BOUND * 2, late[0].at):
                 yield late[0]
 
 
