@@ -36,8 +36,6 @@ pub enum Release {
     End,
     /// Our own channel to the session has ended.
     Lost,
-    /// Another agent has ended the session's work, and was sure of it.
-    LostElsewhere,
 }
 
 impl Release {
@@ -72,12 +70,12 @@ impl Fence {
     /// What the session's word is enough for. It is no use for an attempt that has been replaced, which the
     /// session's end would wake too. And a session that has gone holds back no retry.
     fn can_be_vouched_for(&self) -> impl Fn(&Release) -> bool + use<> {
-        let has_gone = matches!(self.waiting.back(), Some(Release::Lost | Release::LostElsewhere));
+        let has_gone = matches!(self.waiting.back(), Some(Release::Lost));
         let has_replaced = self.waiting.iter().any(|release| matches!(release, Release::Discard(_)));
         move |release| match release {
             Release::Move { .. } | Release::Armed(_) => !has_gone,
             Release::End => !has_gone && !has_replaced,
-            Release::Discard(_) | Release::Lost | Release::LostElsewhere => false,
+            Release::Discard(_) | Release::Lost => false,
         }
     }
 }
@@ -174,7 +172,7 @@ impl<H: Host> Runtime<H> {
                 self.tell_armed(session, step, may_move);
             }
             Release::Discard(ticket) => self.discard(session, ticket),
-            Release::Lost | Release::LostElsewhere => {
+            Release::Lost => {
                 self.end_session(session);
                 // If it lives, it may have heard of the loss before it knew that a step had come here.
                 self.notify(session, Notice::LostTouch(self.me));

@@ -177,7 +177,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::AskLag { object, task } => self.answer_for_lag(from, object, task),
-            AgentMessage::Ended(session) => self.take_word_of_end(session),
+            AgentMessage::Ended(session) => self.take_word_of_end(from, session),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),
             AgentMessage::HaltJob { job, halt } => self.await_job(job, halt),

@@ -3,11 +3,13 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Answer, Config, Notice, Pace, SessionRoute, ToTracer};
+use hopstep_protocol::debug::{
+    AgentMessage, Answer, Config, Notice, Pace, SessionRoute, StepError, ToTracer, Token,
+};
 use hopstep_protocol::{JobId, PeerId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::fence::{Fence, LAST_WORD, Release};
+use super::fence::{Fence, LAST_WORD};
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
@@ -207,11 +209,26 @@ impl<H: Host> Runtime<H> {
         self.fail_follows_held_by(worker);
     }
 
-    pub(super) fn take_word_of_end(&mut self, session: PeerId) {
-        // A subscriber that has heard from the session hears of its end from it too.
-        if self.agent.sessions.get(&session).is_some_and(|subscription| subscription.config.is_none()) {
-            self.pass_fence(session, Release::LostElsewhere);
+    /// The owner may be the only one to have lost the session, so its word frees no other's tasks.
+    pub(super) fn take_word_of_end(&mut self, owner: PeerId, session: PeerId) {
+        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return };
+        let is_its = |ticket: &mut Ticket| self.attempts.get(ticket).is_some_and(|it| it.owner == owner);
+        for ticket in subscription.waiting.extract_if(.., is_its).collect::<Vec<_>>() {
+            let state = self.attempt_state(ticket).filter(|state| state.is_marked_by(session));
+            if let Some(step) = state.map(|state| state.step) {
+                if let Some(step) = step {
+                    let why = format!("{} has lost touch with the session", self.peers.name_of(owner));
+                    self.fail_step(
+                        Token { route: self.route_to(session), step },
+                        StepError::MachineLost,
+                        why,
+                    );
+                }
+                self.unmark_attempt(ticket);
+            }
+            self.stop_awaiting_config(ticket);
         }
+        self.resume_attaches();
     }
 
     /// Lets all of the session's work run on as if it had never been marked.

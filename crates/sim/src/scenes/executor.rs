@@ -241,6 +241,29 @@ fn a_step_fails_if_its_task_ends_and_its_worker_exits_before_the_tracer_has_it()
 }
 
 #[test]
+fn an_owner_that_has_lost_the_session_frees_only_its_own_tasks() {
+    let mut scene = Scene::new();
+    scene.send_with(Marker {
+        step: Some(StepId(1)),
+        ..Marker::new(SessionRoute { session: SESSION, via: NODE })
+    });
+    scene.owner = PeerId::node(2);
+    scene.send_a_marked_task(None);
+    scene.node.on_message(CLIENT, Message::Debug(Box::new(Debug::Agent(AgentMessage::Ended(SESSION)))));
+    scene.node.settle();
+    scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+    let (worker, ticket) = scene.offered();
+    scene.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
+    scene.returns(worker, ticket);
+    let are_traced = scene.node.host.told.iter().filter_map(|(_, message)| match message {
+        ToWorker::Run(offer) => Some(offer.debug.is_some()),
+        _ => None,
+    });
+    assert_eq!(are_traced.collect::<Vec<_>>(), [false, true]);
+    assert!(scene.notices().any(|it| matches!(it, Notice::Progress(StepId(1), Progress::Failed(..)))));
+}
+
+#[test]
 fn marked_work_is_not_unmarked_on_the_judgement_of_a_node_with_no_lease() {
     for is_told_by_the_owner in [false, true] {
         let mut scene = Scene::new();
