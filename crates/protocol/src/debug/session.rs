@@ -121,11 +121,11 @@ pub enum Command {
         id: u64,
         jobs: Vec<Sought>,
     },
-    /// The step has yet to land: let it through any ordered wait that it is stuck behind.
+    /// The step has yet to land: say whom it needs, and let it through any ordered wait that it is stuck behind.
     Urge {
         step: StepId,
-        /// It has armed a result, and waits for a reader.
-        follows: bool,
+        /// The results that it has armed, if it waits for a reader.
+        followed: Vec<ObjectId>,
         round: u64,
     },
     /// Answers `Stuck`, if the step is still under way.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Frame;
-use crate::{PeerId, TaskId, Ticket};
+use crate::{ObjectId, PeerId, TaskId, Ticket};
 
 /// Minted by a session for each step. Whatever arrives for a step that has ended is ignored or resumed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -87,10 +87,12 @@ pub enum Progress {
         on: Vec<PeerId>,
         what: String,
     },
-    /// The step no longer depends on the sender.
-    Left,
-    /// This many results are followed. The step fails once all are `DroppedUnread`.
-    Following(u32),
+    /// These peers join those that the step depends on. Each `Urge` is answered afresh, so none need be told in order.
+    Needs(Vec<PeerId>),
+    /// These results are followed. The step fails once all are `DroppedUnread`.
+    Following(Vec<ObjectId>),
+    /// They have all come to their arbiter, so the step no longer needs the node that made them, unless that is named again.
+    Produced,
     DroppedUnread,
     /// The sender gets nothing through to these peers, by any route. The step fails if it depends on one.
     CutOff(Vec<PeerId>),

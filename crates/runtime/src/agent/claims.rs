@@ -1,6 +1,6 @@
 //! The marker on the return path: asking a result's arbiter before user code sees the result.
 
-use hopstep_protocol::debug::{AgentMessage, Reason, StepError, Token};
+use hopstep_protocol::debug::{AgentMessage, Reason, StepError, StepId, Token};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::worker::Reply;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, Ticket};
@@ -133,16 +133,31 @@ impl<H: Host> Runtime<H> {
         self.claim(readable, Reader::Unknown);
     }
 
+    /// Those that have yet to answer a reader which the step is in, or has been given to.
+    pub(super) fn arbiters_awaited_by(&self, step: StepId) -> impl Iterator<Item = PeerId> + '_ {
+        let holds_it_up = move |claim: &&Claim| {
+            let state = self.attempt_of(&claim.reader).and_then(|ticket| self.attempt_state(ticket));
+            claim.tokens.iter().any(|token| token.step == step)
+                || state.is_some_and(|it| it.step == Some(step))
+        };
+        let arbiters = self.agent.claims.values().filter(holds_it_up).flat_map(|claim| &claim.unanswered);
+        arbiters.filter(|(_, owed)| **owed > 0).map(|(arbiter, _)| *arbiter)
+    }
+
+    fn attempt_of(&self, reader: &Reader) -> Option<Ticket> {
+        match reader {
+            Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
+            Reader::Arguments(ticket) => Some(*ticket),
+            Reader::Store | Reader::Unknown => None,
+        }
+    }
+
     fn finish_claim(&mut self, key: u64) {
         if self.agent.claims.get(&key).is_some_and(|claim| claim.unanswered.values().any(|owed| *owed > 0)) {
             return;
         }
         let Some(Claim { tokens, reader, .. }) = self.agent.claims.remove(&key) else { return };
-        let ticket = match &reader {
-            Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
-            Reader::Arguments(ticket) => Some(*ticket),
-            Reader::Store | Reader::Unknown => None,
-        };
+        let ticket = self.attempt_of(&reader);
         let mut landing = None;
         for token in tokens {
             let refusal = match reader {
@@ -189,7 +204,7 @@ impl<H: Host> Runtime<H> {
         Ok(())
     }
 
-    fn start_reader(&mut self, ticket: Ticket, landing: Option<hopstep_protocol::debug::StepId>) {
+    fn start_reader(&mut self, ticket: Ticket, landing: Option<StepId>) {
         if landing.is_some() {
             self.change_attempt(ticket, |state| state.entry = Some((landing, Reason::Follow)));
         }

@@ -29,7 +29,7 @@ impl<H: Host> Runtime<H> {
         self.change_attempt(ticket, |state| {
             // The step may have been cancelled, and a later one begun, before the tracer's word came.
             if state.awaits_landing || state.step.is_none_or(|current| current <= step) {
-                (state.step, state.follows_itself) = (Some(step), true);
+                state.step = Some(step);
             }
         });
         self.forward_arm(owner, objects, token, self.me);
@@ -89,7 +89,7 @@ impl<H: Host> Runtime<H> {
     }
 
     fn set_tokens(&mut self, objects: Vec<ObjectId>, token: Token) {
-        self.report(token, Progress::Following(objects.len() as u32));
+        self.report(token, Progress::Following(objects.clone()));
         self.report_waiting(token, None, "a reader of the result, which is ready".into());
         let mut producer = None;
         for &id in &objects {
@@ -102,10 +102,19 @@ impl<H: Host> Runtime<H> {
             }
         }
         self.agent.followed.insert((token.route.session, token.step), objects);
+        self.report_if_produced(token);
         producer.into_iter().for_each(|task| self.report_producer(task));
         // The reader is most often the producer's parent, or another of its children.
         if let Some(parent) = producer.and_then(|task| self.owned.get(&task)?.launcher) {
             self.linger(parent);
+        }
+    }
+
+    pub(super) fn report_if_produced(&mut self, token: Token) {
+        let objects = self.agent.followed.get(&(token.route.session, token.step));
+        if let Some(objects) = objects.filter(|it| !it.iter().any(|id| self.is_pending(*id))).cloned() {
+            self.report(token, Progress::Produced);
+            self.report_needs(token.route.session, token.step, &objects);
         }
     }
 

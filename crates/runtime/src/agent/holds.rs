@@ -235,6 +235,7 @@ impl<H: Host> Runtime<H> {
         watch.resolved_at = Some(self.now);
         if let Some(token) = watch.token {
             self.report_waiting(token, None, "a reader of the result, which is ready".into());
+            self.report_if_produced(token);
         }
         if was_late {
             self.tell_borrowers_lag(id, waiters);

@@ -21,6 +21,7 @@ mod leave;
 mod likeness;
 mod listing;
 mod marking;
+mod needs;
 mod pace;
 mod permits;
 mod places;
@@ -148,9 +149,9 @@ impl<H: Host> Runtime<H> {
             Command::Confirm { job, is_wanted } => self.confirm_attach(session, job, is_wanted),
             Command::Leave(job) => self.leave_job(session, job),
             Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
-            Command::Urge { step, follows, round } => {
-                self.report_cuts(session, step);
-                self.urge_step(session, step, follows, round);
+            Command::Urge { step, followed, round } => {
+                self.report_needs(session, step, &followed);
+                self.urge_step(session, step, !followed.is_empty(), round);
             }
             Command::GoFirst { request, asked_at } => self.let_step_go_first(request, asked_at),
             Command::Retry(task, last) => self.allow_retry(session, task, last),

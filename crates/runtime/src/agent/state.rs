@@ -160,8 +160,6 @@ pub struct AttemptRecord {
     pub pauses: Vec<StopId>,
     /// The step that it is taking, or that is to land in it.
     pub step: Option<StepId>,
-    /// That step follows its own result, and does not depend on this node once the result has left.
-    pub follows_itself: bool,
     /// That step began in another task, and fails if this one ends without stopping.
     pub awaits_landing: bool,
     /// Every step that has come to it or begun in it, and has yet to land or go on. Each fails if it ends first.

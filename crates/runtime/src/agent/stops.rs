@@ -3,7 +3,6 @@
 use hopstep_protocol::debug::{
     Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, ToTracer, Token,
 };
-use hopstep_protocol::limits::SUSPECT_AFTER;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, PeerId, Ticket, WorkerId};
 
@@ -86,7 +85,7 @@ impl<H: Host> Runtime<H> {
         if motion != Motion::Continue {
             self.linger(stop.ticket);
             self.change_attempt(stop.ticket, |state| {
-                (state.step, state.follows_itself, state.awaits_landing) = (Some(step), false, false);
+                (state.step, state.awaits_landing) = (Some(step), false);
                 state.landings.push(step);
             });
         }
@@ -96,14 +95,6 @@ impl<H: Host> Runtime<H> {
     /// The step is over, or has gone on to a child or a result, so this attempt's end does not fail it.
     pub(super) fn forget_landing(&mut self, ticket: Ticket, step: StepId) {
         self.change_attempt(ticket, |state| state.landings.retain(|other| *other != step));
-    }
-
-    /// The session may well reach both ends of a link that is cut, so only they can tell it.
-    pub(super) fn report_cuts(&mut self, session: PeerId, step: StepId) {
-        let peers = self.host.unanswering(SUSPECT_AFTER);
-        if !peers.is_empty() {
-            self.notify(session, Notice::Progress(step, Progress::CutOff(peers)));
-        }
     }
 
     pub(super) fn disarm(&mut self, session: PeerId, step: StepId) {
@@ -178,7 +169,6 @@ impl<H: Host> Runtime<H> {
         let overtaken: Vec<_> = state.landings.iter().copied().filter(|it| Some(*it) != step).collect();
         // Its tracer has said nothing of the step, and its worker may exit before it does.
         let is_stranded = state.awaits_landing || step.is_some_and(|step| state.landings.contains(&step));
-        let leaves = state.follows_itself && self.attempts[&ticket].owner != self.me;
         let failure = match verdict {
             Some(Verdict::Returned(_) | Verdict::Raised { .. }) if is_stranded => {
                 Some((StepError::TaskFinished, "the task ended before it came to another line".into()))
@@ -205,11 +195,8 @@ impl<H: Host> Runtime<H> {
                 "the task ended before it could stop",
             );
         }
-        let Some(token) = step.map(|step| Token { route, step }) else { return };
-        match failure {
-            Some((error, why)) => self.fail_step(token, error, why),
-            None if leaves => self.report(token, Progress::Left),
-            None => {}
+        if let Some((step, (error, why))) = step.zip(failure) {
+            self.fail_step(Token { route, step }, error, why);
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     AttemptAt, Candidate, Command, Motion, Progress, Query, Reason, StepError, StepId, Target,
 };
-use hopstep_protocol::{JobId, PeerId, TaskId};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 
 use super::Engine;
 use super::errands::Expect;
@@ -28,12 +28,10 @@ pub(super) struct Step {
     pub task: TaskId,
     /// Every peer that may have armed something.
     involved: BTreeSet<PeerId>,
-    /// Peers whose `Left` overtook another peer's word that the step depends on them.
-    left_early: BTreeSet<PeerId>,
     /// Channels that were lost while it was armed. Word that it depended on one may come later.
     pub severed: Vec<[PeerId; 2]>,
-    followed: Option<u32>,
-    dropped: u32,
+    followed: Vec<ObjectId>,
+    dropped: usize,
     /// The `MachineLost` that it ends in once its permit has run out, at `urge_at`, unless it lands first.
     pub doom: Option<Error>,
 }
@@ -57,7 +55,7 @@ impl Landing {
 impl Step {
     fn new(task: TaskId, from: Option<(Arc<Stop>, Motion)>, waiting_for: String, began: Duration) -> Self {
         let depends: BTreeSet<_> = from.iter().map(|(stop, _)| stop.at().peer).collect();
-        let (involved, left_early) = (depends.clone(), BTreeSet::new());
+        let involved = depends.clone();
         let urge_at = began + URGE_AFTER.0;
         Self {
             depends,
@@ -67,9 +65,8 @@ impl Step {
             from,
             task,
             involved,
-            left_early,
             severed: Vec::new(),
-            followed: None,
+            followed: Vec::new(),
             dropped: 0,
             doom: None,
         }
@@ -78,6 +75,12 @@ impl Step {
     /// The stop that it began at.
     pub fn origin(&self) -> Option<&Arc<Stop>> {
         self.from.as_ref().map(|(stop, _)| stop)
+    }
+
+    /// Where it began, unless it follows a ref that the task there holds.
+    fn producer(&self) -> Option<PeerId> {
+        let (stop, motion) = self.from.as_ref()?;
+        (!matches!(motion, Motion::Follow(Some(_)))).then(|| stop.at().peer)
     }
 
     pub fn fails_at(&self) -> Option<Duration> {
@@ -163,11 +166,13 @@ impl Engine {
         doomed.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.meet_doom(id));
         for (id, step) in self.steps.iter_mut().filter(|(_, step)| step.urge_at <= now) {
             step.urge_at = now + (now - step.began).min(URGE_AFTER.1);
-            due.push((*id, step.followed.is_some(), step.depends.clone()));
+            due.push((*id, step.followed.clone(), step.depends.clone()));
         }
-        for (step, follows, peers) in due {
+        for (step, followed, peers) in due {
             let round = self.next_serial();
-            peers.into_iter().for_each(|peer| self.command(peer, Command::Urge { step, follows, round }));
+            for peer in peers {
+                self.command(peer, Command::Urge { step, followed: followed.clone(), round });
+            }
         }
     }
 
@@ -221,16 +226,22 @@ impl Engine {
         match progress {
             Progress::Waiting { on, what } => {
                 step.waiting_for = what;
-                step.left_early.remove(&from);
-                let named: Vec<_> = on.into_iter().filter(|peer| !step.left_early.remove(peer)).collect();
-                return self.depend_on(id, named.into_iter().chain([from]));
+                // Late word from the step's own node must not undo `Produced`.
+                let sender = Some(from).filter(|_| step.origin().is_none_or(|stop| stop.at().peer != from));
+                return self.depend_on(id, on.into_iter().chain(sender));
             }
-            // Until the result is armed, the request to arm it can still be lost with its sender.
-            Progress::Left if step.followed.is_some() && step.depends.remove(&from) => {}
-            Progress::Left => drop(step.left_early.insert(from)),
-            Progress::Following(count) => {
-                step.followed = Some(count);
-                step.depends.retain(|peer| !step.left_early.contains(peer));
+            Progress::Needs(peers) => {
+                // They may need others in turn, and a round for each would take too long.
+                if step.doom.is_none() && peers.iter().any(|peer| !step.depends.contains(peer)) {
+                    step.urge_at = self.now.max(step.began + URGE_AFTER.0);
+                }
+                return self.depend_on(id, peers);
+            }
+            Progress::Following(objects) => step.followed = objects,
+            Progress::Produced => {
+                if let Some(producer) = step.producer().filter(|producer| *producer != from) {
+                    step.depends.remove(&producer);
+                }
             }
             Progress::DroppedUnread => step.dropped += 1,
             Progress::CutOff(peers) => return self.fail_if_cut_off(id, from, &peers),
@@ -243,7 +254,7 @@ impl Engine {
                 return self.fail_step(id, error);
             }
         }
-        if step.followed.is_some_and(|followed| step.dropped >= followed) {
+        if !step.followed.is_empty() && step.dropped >= step.followed.len() {
             let why = "the result's last ref was dropped unread, so it has no reader";
             self.fail_step(id, Error::TaskFinished(why.into()));
         }

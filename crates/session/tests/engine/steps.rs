@@ -55,26 +55,71 @@ fn a_landing_that_is_lost_before_it_is_collected_becomes_the_steps_error() {
     assert!(matches!(bench.collect(), Some(Err(Error::MachineLost(_)))));
 }
 
-#[test]
-fn a_peer_that_has_left_still_matters_until_the_result_is_armed() {
-    let (mut bench, call, step) = following();
-    bench.tell(N1, Notice::Progress(step, Progress::Left));
-    bench.quiet(N1, true);
-    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+/// The arbiter has armed this many results of task 1.
+fn armed(step: StepId, count: u32) -> Notice {
+    Notice::Progress(
+        step,
+        Progress::Following((0..count).map(|index| who(1, N1).task.result(index)).collect()),
+    )
+}
+
+fn fails_without(bench: &mut Bench, call: CallId, peer: PeerId) -> bool {
+    bench.quiet(peer, true);
+    matches!(bench.reply(call), Some(Err(Error::MachineLost(_))))
 }
 
 #[test]
-fn a_peer_that_has_left_no_longer_matters_even_if_it_is_named_afterwards() {
+fn the_producers_node_matters_until_the_result_has_come_to_its_arbiter() {
     let (mut bench, call, step) = following();
-    bench.tell(N2, Notice::Progress(step, Progress::Left));
-    bench.tell(N3, Notice::Progress(step, Progress::Following(1)));
-    bench.tell(N1, waiting(step, &[N2, N3]));
-    bench.tell(N1, Notice::Progress(step, Progress::Left));
+    bench.tell(N3, armed(step, 1));
+    assert!(fails_without(&mut bench, call, N1));
+}
+
+#[test]
+fn after_that_it_no_longer_matters_even_if_its_own_word_comes_late() {
+    let (mut bench, call, step) = following();
+    bench.tell(N3, armed(step, 1));
+    bench.tell(N3, waiting(step, &[N1]));
+    bench.tell(N3, Notice::Progress(step, Progress::Produced));
+    bench.tell(N1, waiting(step, &[N3]));
     bench.quiet(N1, true);
-    bench.quiet(N2, true);
     assert!(bench.reply(call).is_none());
-    bench.quiet(N3, true);
-    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+    assert!(fails_without(&mut bench, call, N3));
+}
+
+#[test]
+fn it_matters_again_if_the_reader_is_there() {
+    let (mut bench, call, step) = following();
+    bench.tell(N3, armed(step, 1));
+    bench.tell(N3, Notice::Progress(step, Progress::Produced));
+    bench.tell(N3, waiting(step, &[N1]));
+    assert!(fails_without(&mut bench, call, N1));
+}
+
+#[test]
+fn it_goes_on_mattering_if_it_is_the_arbiter_or_its_task_holds_the_followed_ref() {
+    for (motion, arbiter) in [(Motion::Follow(None), N1), (Motion::Follow(Some("ref".into())), N3)] {
+        let mut bench = Bench::new();
+        let stop = bench.stop_at(&[who(1, N1)]);
+        let (call, step) = bench.step(&stop, motion);
+        bench.tell(arbiter, Notice::Progress(step, Progress::Produced));
+        bench.tell(N1, Notice::Resumed(stop.id()));
+        assert!(fails_without(&mut bench, call, N1));
+    }
+}
+
+#[test]
+fn a_peer_that_a_step_turns_out_to_need_is_asked_at_once_whom_it_needs() {
+    let (mut bench, call, step) = following();
+    bench.tell(N1, armed(step, 1));
+    bench.pass(SECOND / 2);
+    bench.sent();
+    bench.tell(N1, Notice::Progress(step, Progress::Needs(vec![N2])));
+    let is_asked = |sent: &_| matches!(sent, (N2, Command::Urge { followed, .. }) if followed.len() == 1);
+    assert!(bench.sent().iter().any(is_asked));
+    bench.tell(N1, Notice::Progress(step, Progress::Needs(vec![N2])));
+    assert!(bench.sent().is_empty());
+    assert!(fails_without(&mut bench, call, N2));
 }
 
 #[test]
@@ -93,7 +138,7 @@ fn a_second_landing_is_resumed_unseen() {
 fn a_follow_fails_only_once_every_result_is_dropped_in_whatever_order_that_is_heard() {
     let (mut bench, call, step) = following();
     bench.tell(N2, Notice::Progress(step, Progress::DroppedUnread));
-    bench.tell(N1, Notice::Progress(step, Progress::Following(2)));
+    bench.tell(N1, armed(step, 2));
     assert!(bench.reply(call).is_none());
     bench.tell(N3, Notice::Progress(step, Progress::DroppedUnread));
     assert!(matches!(bench.reply(call), Some(Err(Error::TaskFinished(_)))));

@@ -210,7 +210,7 @@ fn a_pause_that_is_slow_to_land_decides_no_race_of_its_task() {
     let (task, step) = (Mint::new(CLIENT, WorkerId::CLIENT).task(1), StepId(1));
     let halt = Halt { token: Token { route, step }, reason: Reason::Pause, origin: None };
     scene.hear(agent(AgentMessage::HaltAttempt { task, halt }));
-    let urge = Command::Urge { step, follows: false, round: 1 };
+    let urge = Command::Urge { step, followed: Vec::new(), round: 1 };
     scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(urge))));
     assert!(!scene.notices().iter().any(|notice| matches!(notice, Notice::Stuck { .. })));
 }

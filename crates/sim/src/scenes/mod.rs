@@ -8,6 +8,7 @@ mod landings;
 mod last_word;
 mod loans;
 mod lost_holds;
+mod needs;
 mod owner;
 mod races;
 

@@ -1,0 +1,119 @@
+//! A node that is asked whom a step needs.
+
+use hopstep_protocol::debug::{
+    AgentMessage, Command, Debug, Marker, Notice, Progress, SessionRoute, StepId, Token,
+};
+use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::peer::{Dep, Estate, Message, Resolved, Run, Verdict};
+use hopstep_protocol::worker::{FromWorker, Launch};
+use hopstep_protocol::{Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, WorkerId};
+
+use super::executor::Scene;
+use super::{CLIENT, NODE, SESSION, call, the_node};
+use crate::value::Value;
+
+const OTHER: PeerId = PeerId::node(2);
+const TOKEN: Token = Token { route: SessionRoute { session: SESSION, via: NODE }, step: StepId(1) };
+
+fn value() -> Outcome {
+    Outcome::Value(Value::plain(0).pickle(Vec::new(), false))
+}
+
+impl Scene {
+    fn hear_from(&mut self, peer: PeerId, message: Message) {
+        self.node.on_message(peer, message);
+        self.node.settle();
+    }
+
+    fn agent_says(&mut self, peer: PeerId, message: AgentMessage) {
+        self.hear_from(peer, Message::Debug(Box::new(Debug::Agent(message))));
+    }
+
+    fn progress(&self) -> Vec<&Progress> {
+        self.notices()
+            .filter_map(|it| if let Notice::Progress(_, it) = it { Some(it) } else { None })
+            .collect()
+    }
+
+    fn urge(&mut self, followed: &[ObjectId]) -> Vec<&Progress> {
+        self.node.host.sent.clear();
+        self.command(Command::Urge { step: TOKEN.step, followed: followed.to_vec(), round: 1 });
+        self.progress()
+    }
+
+    /// A task here launches two on `OTHER`, and `give` hands the first one's result to the second.
+    fn with_a_reader(give: fn(&mut Call, ObjectId)) -> (Self, ObjectId) {
+        let mut scene = Self::new();
+        scene.node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+        let (worker, stop) = scene.pause_a_task();
+        let mut mint = Mint::new(NODE, worker);
+        let [producer, mut reader] = [mint.task(1), mint.task(1)].map(call);
+        let result = producer.task.result(0);
+        give(&mut reader, result);
+        for mut call in [producer, reader] {
+            call.options.node = Some("other".into());
+            scene.worker_says(worker, FromWorker::Launch(Launch { by: stop.ticket, call, debug: None }));
+        }
+        (scene, result)
+    }
+
+    fn produce(&mut self, result: ObjectId) {
+        let (verdict, estate) = (Verdict::Returned([value()].into()), Estate::default());
+        let task = self.node.host.sent.iter().find_map(|(_, message)| match message {
+            Message::Run(run) => Some(run.spec.call.task).filter(|task| task.result(0) == result),
+            _ => None,
+        });
+        self.node.host.sent.clear();
+        self.hear_from(
+            OTHER,
+            Message::Done { task: task.expect("it was sent"), attempt: 1, verdict, estate },
+        );
+    }
+}
+
+#[test]
+fn a_peer_names_those_to_whom_it_has_passed_a_followed_result_in_any_way() {
+    let ways: [fn(&mut Call, ObjectId); 2] =
+        [|call, id| call.args.refs.push(id), |call, id| call.deps.push(id)];
+    for give in ways {
+        let (mut scene, result) = Scene::with_a_reader(give);
+        scene.produce(result);
+        assert_eq!(scene.urge(&[result]), [&Progress::Needs(vec![OTHER])]);
+        assert!(scene.urge(&[]).is_empty());
+    }
+}
+
+#[test]
+fn an_arbiter_that_lets_the_producers_node_go_names_it_again_if_it_has_the_ref() {
+    let (mut scene, result) = Scene::with_a_reader(|call, id| call.args.refs.push(id));
+    let arm = AgentMessage::Arm { objects: vec![result], token: TOKEN, origin: OTHER, has_value: false };
+    scene.agent_says(OTHER, arm);
+    assert!(!scene.progress().contains(&&Progress::Produced));
+    scene.produce(result);
+    assert!(scene.progress().ends_with(&[&Progress::Produced, &Progress::Needs(vec![OTHER])]));
+}
+
+#[test]
+fn a_step_needs_a_silent_arbiter_of_its_targets_other_argument() {
+    for is_a_child in [false, true] {
+        let (mut scene, mut mint) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT));
+        let (ours, theirs, task) = (mint.task(1).result(0), mint.task(1).result(0), mint.task(1));
+        let spec = Spec { call: Call { deps: vec![ours, theirs], ..call(task) }, job: JobId(task), depth: 0 };
+        let deps = [CLIENT, OTHER].map(|it| Dep::Inline(Resolved { outcome: value(), arbiter: Some(it) }));
+        let marker =
+            is_a_child.then(|| Box::new(Marker { step: Some(TOKEN.step), ..Marker::new(TOKEN.route) }));
+        let run =
+            Run { spec: spec.into(), attempt: 1, solo: false, deps: deps.into(), loans: Vec::new(), marker };
+        scene.hear_from(CLIENT, Message::Run(run));
+        scene.command(Command::Configure(Default::default()));
+        let claim = scene.debug_messages().find_map(|it| match it {
+            Debug::Agent(AgentMessage::Claim { claim, .. }) => Some(*claim),
+            _ => None,
+        });
+        let (claim, token) = (claim.expect("it has claimed"), Some(TOKEN).filter(|_| !is_a_child));
+        scene.agent_says(CLIENT, AgentMessage::Claimed { claim, object: ours, token });
+        assert!(scene.urge(&[]).is_empty());
+        scene.node.host.unanswered.insert(OTHER, SUSPECT_AFTER);
+        assert_eq!(scene.urge(&[]), [&Progress::Needs(vec![OTHER]), &Progress::CutOff(vec![OTHER])]);
+    }
+}
