@@ -4,7 +4,8 @@
 //! session answers a question that was asked after the wake. Ending a paused attempt counts as moving it, as the
 //! interrupt runs its `except` and `finally` blocks.
 //!
-//! A session holds back a retry for as long as its word lasts. Once it has ended, the task's owner does.
+//! A session holds back a retry for as long as its word lasts. Once it has ended, or an owner has lost it, the
+//! task's owner does.
 //!
 //! A session's silence ends it only on a node with a lease. Any other may itself be the one that is cut off, and
 //! would run a live session's work in production's processes.
@@ -18,6 +19,7 @@ use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::permits::Permits;
+use crate::owner::Owned;
 use crate::{Host, Runtime};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -112,6 +114,19 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// A lease here shows that a majority is at work, which will give the node a lease too or else evict it.
+    pub(super) fn give_opinion(&mut self, session: PeerId, id: u64, node: PeerId) {
+        let was_marked =
+            |owned: &Owned| owned.debug.state.as_ref().is_some_and(|it| !it.vouched_until.is_zero());
+        let until = self.now + LAST_WORD;
+        for task in self.tasks_where(|owned| owned.peer() == Some(node) && was_marked(owned)) {
+            self.change_task(task, |state| state.vouched_until = until);
+        }
+        let sees_majority = !self.me.is_guest() && self.host.has_lease();
+        let agrees = !sees_majority && !self.peers.is_gone(node);
+        self.answer_broadcast(session, Notice::Opinion { id, agrees });
+    }
+
     /// Whether a retry has to wait, as a session that has ended may not have known of the eviction.
     pub(super) fn waits_out_last_word(&mut self, task: TaskId) -> bool {
         let state = self.owned.get_mut(&task).and_then(|owned| owned.debug.state.as_mut());
@@ -144,8 +159,9 @@ impl<H: Host> Runtime<H> {
         fence.waiting = waiting;
         overdue.retain(|step| fence.permits.ask(*step));
         if fence.waiting.iter().any(is_fenced) {
-            if fence.asked.is_none() && fence.waiting.iter().any(|it| is_fenced(it) && can_be_vouched_for(it))
-            {
+            // A session refuses by silence, and an answer that is later than this would be of no use.
+            let may_ask = fence.asked.is_none_or(|(_, at)| clock >= at + ASSURANCE);
+            if may_ask && fence.waiting.iter().any(|it| is_fenced(it) && can_be_vouched_for(it)) {
                 fence.asked = Some((nonce, clock));
                 self.notify(session, Notice::Unsure(nonce));
             }

@@ -156,6 +156,7 @@ impl<H: Host> Runtime<H> {
             Command::GoFirst { request, asked_at } => self.let_step_go_first(request, asked_at),
             Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
+            Command::Consult { id, node } => self.give_opinion(session, id, node),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
             Command::Take { ticket, take } => self.take_caught(session, ticket, take),
             Command::Keep(ticket) => self.keep_match(session, ticket),

@@ -1,11 +1,13 @@
 //! How a step fails. `MachineLost` waits until the step can no longer move its thread.
 
+use std::sync::Arc;
+
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, StepId};
 
 use super::Engine;
 use super::steps::Step;
-use crate::{Error, EventKind, StopKey, Update};
+use crate::{Error, EventKind, Stop, StopKey, Update};
 
 impl Engine {
     pub(super) fn fail_step(&mut self, id: StepId, error: Error) {
@@ -63,6 +65,19 @@ impl Engine {
             self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why.into());
         }
         self.fail_step(id, Error::MachineLost(detail));
+    }
+
+    /// It may not move its threads, and with too few voters against it, it may never be evicted either.
+    pub(super) fn fail_steps_stuck_on(&mut self, peer: PeerId) {
+        let is_stuck = |(id, step): &(&StepId, &Step)| {
+            let is_to_leave =
+                |stop: &Arc<Stop>| stop.at().peer == peer && self.stops.is_moving(stop.key, **id);
+            step.doom.is_none() && step.origin().is_some_and(is_to_leave)
+        };
+        let why = format!("{} is out of touch with the voters", self.peers.title(peer));
+        for id in self.steps.iter().filter(is_stuck).map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.fail_step(id, Error::MachineLost(why.clone()));
+        }
     }
 
     pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {

@@ -189,6 +189,7 @@ impl Engine {
     }
 
     fn on_notice(&mut self, from: PeerId, notice: Notice) {
+        self.note_heard(from);
         match notice {
             Notice::Subscribe | Notice::Paused(_) | Notice::Retrying { .. } | Notice::Matched { .. }
                 if self.ending.is_some() =>
@@ -258,6 +259,7 @@ impl Engine {
             Notice::Configured(_)
             | Notice::Ended
             | Notice::Answer(..)
+            | Notice::Opinion { .. }
             | Notice::AttachRefused(..)
             | Notice::Swept(..)
             | Notice::Tasks(..)

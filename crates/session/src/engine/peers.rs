@@ -19,6 +19,8 @@ pub(super) struct Peers {
     names: BTreeMap<PeerId, String>,
     evicted: BTreeSet<PeerId>,
     quiet: BTreeSet<PeerId>,
+    /// They had work when their channels ended, and have not been heard since.
+    out_of_touch: BTreeSet<PeerId>,
     watched: BTreeSet<PeerId>,
     /// The needed peers to which a shortcut has been asked for, since the last change of gateway.
     near: BTreeSet<PeerId>,
@@ -35,6 +37,7 @@ impl Peers {
             names: BTreeMap::new(),
             evicted: BTreeSet::new(),
             quiet: BTreeSet::new(),
+            out_of_touch: BTreeSet::new(),
             watched: BTreeSet::new(),
             near: BTreeSet::new(),
             thawed: None,
@@ -131,18 +134,26 @@ impl Engine {
         // A watch ends with its channel.
         self.peers.watched.remove(&peer);
         let had_work = self.peers.subscribers.remove(&peer) & !self.peers.resting.remove(&peer);
+        self.vouching.bypassers.remove(&peer);
         if had_work && !self.peers.is_evicted(peer) {
             self.vouching.note_bypass();
+            self.peers.out_of_touch.insert(peer);
+            if self.ending.is_none() {
+                self.probe([peer], |_, _| {});
+            }
         }
-        if had_work && !self.peers.is_evicted(peer) && self.ending.is_none() {
-            self.probe([peer], move |engine, gathered| {
-                if !gathered.answers.is_empty() {
-                    let title = engine.peers.title(peer);
-                    let detail =
-                        format!("{title} lost touch with the session, and its tasks ran on undebugged");
-                    engine.event(EventKind::BreakpointsDropped, None, Some(engine.peers.name(peer)), detail);
-                }
-            });
+    }
+
+    /// A peer whose channel ended shows that it lives, which it may do only after a long outage.
+    pub(super) fn note_heard(&mut self, peer: PeerId) {
+        if !self.peers.out_of_touch.remove(&peer) || self.peers.is_evicted(peer) {
+            return;
+        }
+        self.vouching.bypassers.insert(peer);
+        if self.ending.is_none() {
+            let title = self.peers.title(peer);
+            let detail = format!("{title} lost touch with the session, and its tasks ran on undebugged");
+            self.event(EventKind::BreakpointsDropped, None, Some(self.peers.name(peer)), detail);
         }
     }
 

@@ -1,16 +1,18 @@
 //! The session's word, on which a node with no lease moves its paused threads. No retry starts while it holds.
+//!
+//! An owner that has lost the session retries without asking it. From then on the session gives its word only if its
+//! gateway has no lease either, and every such owner that it can reach agrees.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::debug::Command;
+use hopstep_protocol::debug::{Command, Notice};
 use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
 
 use super::Engine;
-
-/// How long news of an eviction is given to catch up, when no owner may be going to tell it.
-const NEWS_WITHIN: Duration = Duration::from_millis(250);
+use super::errands::{Expect, Heard};
+use crate::limits::ACK_WITHIN;
 
 #[derive(Default)]
 pub(super) struct Vouching {
@@ -20,8 +22,10 @@ pub(super) struct Vouching {
     condemned: BTreeSet<PeerId>,
     /// After that, owners hold back retries only for a time.
     ended_at: Option<Duration>,
-    /// A live peer has lost its channel to the session, and retries without asking.
+    /// A peer has lost its channel to the session, and if it lives it retries without asking.
     is_bypassed: bool,
+    /// Those that have been heard since. One that may be dead would hold up every word.
+    pub bypassers: BTreeSet<PeerId>,
 }
 
 impl Vouching {
@@ -47,11 +51,26 @@ impl Vouching {
 
 impl Engine {
     pub(super) fn on_unsure(&mut self, peer: PeerId, serial: u64) {
-        if self.vouching.is_bypassed {
-            self.after(NEWS_WITHIN, move |engine| engine.vouch(peer, serial));
-        } else {
-            self.vouch(peer, serial);
+        // After a freeze, news of an eviction or a lost channel may be further down the same backlog.
+        self.after(Duration::ZERO, move |engine| engine.consult(peer, serial));
+    }
+
+    fn consult(&mut self, peer: PeerId, serial: u64) {
+        if !self.vouching.is_bypassed {
+            return self.vouch(peer, serial);
         }
+        let (id, gateway) = (self.next_serial(), self.peers.gateway);
+        let consulted = &self.vouching.bypassers | &[gateway].into();
+        consulted.iter().for_each(|&it| self.command(it, Command::Consult { id, node: peer }));
+        // A word that had to wait for this deadline has run out already.
+        self.gather(consulted, Expect::Opinion(id), ACK_WITHIN, move |engine, gathered| {
+            let agrees = |(_, it): &(_, _)| matches!(it, Heard::Notice(Notice::Opinion { agrees: true, .. }));
+            if !gathered.answers.iter().all(agrees) {
+                engine.fail_steps_stuck_on(peer);
+            } else if gathered.answers.iter().any(|(from, _)| *from == gateway) {
+                engine.vouch(peer, serial);
+            }
+        });
     }
 
     /// Any attempt of this peer's that was replaced has been discarded, earlier on the same channel.

@@ -7,3 +7,4 @@ mod retries;
 mod steps;
 mod stops;
 mod timing;
+mod vouching;

@@ -411,14 +411,3 @@ fn an_owners_news_of_an_eviction_ends_the_sessions_word_before_a_retry() {
     bench.pass(SECOND);
     assert!(matches!(bench.sent()[..], [(N1, Command::Retry(..))]));
 }
-
-#[test]
-fn a_session_that_an_owner_has_lost_waits_for_the_news_before_it_gives_its_word() {
-    let mut bench = Bench::new();
-    bench.engine.on_peer_lost(N1);
-    [N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Unsure(1)));
-    bench.engine.on_member(&member(N3, false));
-    bench.sent().into_iter().for_each(|(_, command)| assert!(!matches!(command, Command::Sure(_))));
-    bench.pass(SECOND / 4);
-    assert!(matches!(bench.sent()[..], [(N2, Command::Sure(1))]));
-}

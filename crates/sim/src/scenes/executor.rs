@@ -211,6 +211,31 @@ fn a_follow_that_is_armed_after_its_move_has_run_out_leaves_the_thread_paused() 
 }
 
 #[test]
+fn a_node_agrees_to_a_word_only_with_no_lease_and_no_news_of_the_eviction() {
+    for (has_lease, up) in [(false, true), (true, true), (false, false)] {
+        let (mut scene, node) = (Scene::new(), PeerId::node(2));
+        scene.node.on_member(&Member { name: "other".into(), peer: node, up, ..the_node() });
+        scene.node.host.has_lease = has_lease;
+        scene.command(Command::Consult { id: 1, node });
+        let said: Vec<_> = scene.notices().collect();
+        assert!(matches!(said[..], [Notice::Opinion { id: 1, agrees }] if *agrees == (up && !has_lease)));
+    }
+}
+
+#[test]
+fn a_node_that_got_no_word_asks_again() {
+    let mut scene = Scene::new();
+    let (_, stop) = scene.pause_a_task();
+    scene.node.host.has_lease = false;
+    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1), by: None });
+    scene.node.host.sent.clear();
+    scene.pass(SECOND);
+    scene.vouch();
+    let is_a_move = |it: &_| matches!(it, ToWorker::Debug(it) if matches!(**it, ToTracer::Move { .. }));
+    assert!(scene.orders().iter().any(is_a_move));
+}
+
+#[test]
 fn a_replaced_attempt_does_not_hold_up_its_neighbour() {
     let mut scene = Scene::new();
     let ((_, replaced), (_, neighbour)) = (scene.pause_a_task(), scene.pause_a_task());
