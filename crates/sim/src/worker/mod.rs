@@ -98,6 +98,7 @@ impl Worker {
         // An interrupt wakes a paused thread too, which then runs its `except` and `finally` blocks.
         if let ToWorker::Interrupt(ticket) = message
             && !self.has_paused_unheard(ticket)
+            && !self.is_released(ticket)
         {
             let woken = self.threads.iter().filter(|it| it.ticket == ticket && it.trace.is_paused());
             woken.for_each(|thread| cx.oracle.check_fence(thread.run));
@@ -114,6 +115,16 @@ impl Worker {
         let is_news =
             |it: &FromTracer| matches!(it, FromTracer::Paused(it) if Some((it.stop, it.step)) == stop);
         self.process.output.iter().any(|said| matches!(said, FromWorker::Debug(it) if is_news(it)))
+    }
+
+    /// A thread that its node has set free is a running one, though its worker has yet to read that.
+    fn is_released(&self, ticket: Ticket) -> bool {
+        let frees = |order: &ToTracer| {
+            let thread = self.threads.iter().find(|it| it.ticket == ticket);
+            matches!(order, ToTracer::End { .. } | ToTracer::Move { motion: Motion::Continue, .. })
+                && thread.is_some_and(|it| it.trace.is_moved_by(order))
+        };
+        self.inbox.iter().any(|(_, message)| matches!(message, ToWorker::Debug(order) if frees(order)))
     }
 
     pub fn bury(self, cx: &mut Context) {
