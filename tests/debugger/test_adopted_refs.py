@@ -110,3 +110,47 @@ def test_a_parent_agrees_with_a_grandchild_that_outlives_the_adopted_child(
 
     mine, theirs = result(ref)
     assert mine == theirs
+
+
+@hopstep.remote(node="n3")
+def raises(log, errors):
+    note(log, "raised")
+    raise errors[len(notes(log)) > 1]
+
+
+def caught(ref):
+    try:
+        hopstep.get(ref)
+    except hopstep.exceptions.TaskError as error:
+        return repr(error.cause)
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def catches(log, boxed):
+    note(log, "began")
+    seen = caught(boxed[0])
+    return seen  # @catches
+
+
+@hopstep.remote(node="n1")
+def compares_errors(log, raised, errors):
+    failing = raises.remote(raised, errors)
+    return hopstep.get(catches.remote(log, [failing])), caught(failing)
+
+
+@pytest.mark.parametrize(
+    ("second", "runs"), [(KeyError("a"), 1), (ValueError("a"), 2), (KeyError("b"), 2)], ids=repr
+)
+def test_a_parent_and_its_adopted_child_agree_on_an_exception(
+    s, cluster, log, tmp_path, second, runs
+):
+    point = s.break_at(at("catches", __file__))
+    ref = launch(s, compares_errors, log, tmp_path / "raised", [KeyError("a"), second])
+    stop = s.wait(PATIENCE)
+    point.remove()
+    cluster.kill("n1")
+    event(s, "adopted")
+    stop.resume()
+
+    assert result(ref) == (repr(second), repr(second))
+    assert notes(log) == ["began"] * runs

@@ -26,6 +26,19 @@ pub fn digest(pickle: &[u8], rename: &dyn Fn(&[u8; 16]) -> Option<[u8; 16]>) -> 
     of_value.unwrap_or_else(|| blake3::derive_key("hopstep: a pickle that was not read", pickle))
 }
 
+/// A hash of the first `count` arguments, if those are strings, of the call that rebuilds an object. Else of the whole.
+pub fn digest_of_first_arguments(pickle: &[u8], count: usize) -> [u8; 32] {
+    let of_arguments = read::read(pickle).and_then(|graph| {
+        let Value::Object(call) = &graph[graph.root] else { return None };
+        let mut hasher = blake3::Hasher::new();
+        for argument in graph.items(call.args, Kind::Tuple)?.get(..count)? {
+            hasher.update(blake3::hash(graph.str(*argument)?).as_bytes());
+        }
+        Some(hasher.finalize().into())
+    });
+    of_arguments.unwrap_or_else(|| digest(pickle, &|_| None))
+}
+
 /// The modules that unpickling would import, in order: those of its names, and those that cloudpickle has captured.
 pub fn modules(pickle: &[u8]) -> Vec<String> {
     let Some(graph) = read::read(pickle) else { return Vec::new() };

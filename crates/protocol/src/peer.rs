@@ -42,6 +42,13 @@ pub enum Message {
         value: Resolved,
         estate: Estate,
     },
+    /// To an heir: say when the ref's last heir has the value, or none wants it.
+    AskReceipt(ObjectId),
+    Receipt {
+        object: ObjectId,
+        /// A later heir is out of reach, and may come to run the call again.
+        is_lost: bool,
+    },
     /// To a ref's owner: count me as a borrower.
     Borrow(ObjectId),
     Lent(ObjectId),

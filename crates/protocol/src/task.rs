@@ -26,7 +26,7 @@ pub enum Outcome {
 }
 
 /// Why the runtime, and not the task's code, ended a task.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Failure {
     Crashed,
     TimedOut,

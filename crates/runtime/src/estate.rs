@@ -8,7 +8,7 @@ use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Standing}
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
-use crate::objects::{Object, Waiter, is_lost};
+use crate::objects::{Object, is_lost};
 use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
 
@@ -66,15 +66,30 @@ impl<H: Host> Runtime<H> {
 
     /// Whether these refs, or any that they need, have lost their owner and have no value here.
     pub(crate) fn leads_to_lost_ref(&self, refs: impl Iterator<Item = ObjectId>) -> bool {
+        self.leads_to(refs, |_, object| self.is_lost_here(object))
+    }
+
+    pub(crate) fn is_lost_here(&self, object: &Object) -> bool {
+        let is_coming = || object.task.is_some_and(|task| self.owned.contains_key(&task));
+        object.outcome.as_ref().map_or_else(|| object.stranded && !is_coming(), is_lost)
+    }
+
+    /// Looks at these refs, and on through values and pending calls.
+    pub(crate) fn leads_to(
+        &self,
+        refs: impl Iterator<Item = ObjectId>,
+        is_sought: impl Fn(ObjectId, &Object) -> bool,
+    ) -> bool {
         let mut unvisited: Vec<_> = refs.collect();
         let mut seen = FxHashSet::default();
         while let Some(id) = unvisited.pop() {
             let Some(object) = self.objects.get(&id).filter(|_| seen.insert(id)) else { continue };
+            if is_sought(id, object) {
+                return true;
+            }
             match (&object.outcome, object.task.and_then(|task| self.owned.get(&task))) {
-                (Some(outcome), _) if is_lost(outcome) => return true,
                 (Some(outcome), _) => unvisited.extend(outcome.refs()),
                 (None, Some(owned)) => unvisited.extend(owned.spec.call.refs()),
-                (None, None) if object.stranded => return true,
                 (None, None) => {}
             }
         }
@@ -101,10 +116,7 @@ impl<H: Host> Runtime<H> {
                     debug: (owned.debug.marker().cloned().map(Box::new), self.object_pace(id)),
                 };
                 if heir != self.me {
-                    // A borrower's copy would come first, with the refs inside it only lent.
-                    self.stop_waiting(id, Waiter::Borrower(heir));
-                    self.wait_for(id, Waiter::Heir(heir));
-                    self.objects.entry(id).and_modify(|object| object.has_heirs = true);
+                    self.add_heir(heir, id);
                 }
                 state
             }
@@ -123,6 +135,9 @@ impl<H: Host> Runtime<H> {
         }
         // Heirlooms refer to each other, so all must exist before any is filled in.
         let mut new = estate.heirlooms;
+        let has_been_here = |it: &&Heirloom| matches!(&it.state, HeirloomState::Pending { line, .. } if line.contains(&self.me));
+        let back: Vec<_> =
+            new.iter().filter(has_been_here).map(|it| it.object).filter(|_| from != self.me).collect();
         new.retain(|heirloom| {
             self.extend_line(&heirloom.state);
             self.take_title(from, maker, heirloom.object)
@@ -131,6 +146,7 @@ impl<H: Host> Runtime<H> {
             self.fill_heirloom(from, maker, object, state);
         }
         estate.blobs.into_iter().for_each(|blob| self.store_blob(blob));
+        back.into_iter().for_each(|id| self.take_ref_back(id));
     }
 
     /// A ref that comes back has had more owners meanwhile. They may still need it, and then later heirs ask them.

@@ -26,6 +26,8 @@ impl<H: Host> Runtime<H> {
             Message::NoBlob(blob) => self.take_no_blob(from, blob),
             Message::Fetch(object) => self.serve_value(from, object),
             Message::Inherit(object) => self.serve_heir(from, object),
+            Message::AskReceipt(object) => self.take_ask_for_receipt(from, object),
+            Message::Receipt { object, is_lost } => self.take_receipt(from, object, is_lost),
             Message::Value { object, value, estate } => self.take_value(from, object, value, estate),
             Message::Borrow(object) => self.lend_directly(from, object),
             Message::Lent(object) => self.switch_lender(from, object),

@@ -50,12 +50,22 @@ impl<H: Host> Runtime<H> {
     /// The object lasts to the end of the turn, and after that for as long as something here holds it.
     pub(crate) fn borrow(&mut self, from: PeerId, Loan { object: id, owner, standing }: Loan) {
         let owner_is_gone = self.peers.is_gone(owner) || owner == self.me;
-        // An alias's heir may keep its loan from here, and two loans in a ring would never be repaid.
+        // The heir of an alias or a copy may keep its loan from here, and two loans in a ring would never be repaid.
         let is_from_heir = || self.peers.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
-        let stays = |own| owner_is_gone || standing <= own || own == Standing::Alias && is_from_heir();
-        if self.objects.contains_key(&id) && stays(self.standing(id)) {
+        let is_outranked =
+            |own| standing > own && !(own != Standing::Lost && standing == Standing::Title && is_from_heir());
+        let own = self.objects.contains_key(&id).then(|| self.standing(id));
+        if own.is_some_and(|own| owner_is_gone || !is_outranked(own)) {
+            #[cfg(feature = "debugger")]
+            if own == Some(Standing::Alias) && standing != Standing::Alias && !is_from_heir() {
+                self.doubt_readers_of(id);
+            }
             self.drop_spoilt_copy(id);
             return self.send(from, Message::Repay(id));
+        }
+        #[cfg(feature = "debugger")]
+        if own.is_some() && standing == Standing::Alias {
+            self.end_unaudited_readers(id, from);
         }
         let object = self.revive(id, owner);
         object.standing = standing;
@@ -74,7 +84,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// The refs inside a value are lent only when it is fetched. If one is lost here, every retry would meet that.
+    /// The refs inside a value are lent only when it is fetched. If one is lost here, or an alias, every retry would meet that.
     fn drop_spoilt_copy(&mut self, id: ObjectId) {
         let object = &self.objects[&id];
         let (owner, standing) = (object.owner, object.standing);
@@ -82,7 +92,9 @@ impl<H: Host> Runtime<H> {
         if owner == self.me || self.me.is_guest() || inner.is_empty() {
             return;
         }
-        if self.leads_to_lost_ref(inner.iter().copied()) {
+        if self
+            .leads_to(inner.iter().copied(), |_, it| it.standing == Standing::Alias || self.is_lost_here(it))
+        {
             let object = self.revive(id, owner);
             object.standing = standing;
             if !object.waiters.is_empty() {
@@ -91,11 +103,10 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// Even a ref that has been freed is lent, as lost. Loans that stayed with the machines in between could form a ring.
     pub(crate) fn lend_directly(&mut self, to: PeerId, id: ObjectId) {
-        if self.objects.contains_key(&id) {
-            self.lend(to, id);
-            self.send(to, Message::Lent(id));
-        }
+        self.lend(to, id);
+        self.send(to, Message::Lent(id));
     }
 
     pub(crate) fn switch_lender(&mut self, owner: PeerId, id: ObjectId) {

@@ -7,6 +7,7 @@ use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskI
 use smallvec::SmallVec;
 
 use crate::agent::ObjectDebug;
+use crate::succession::Receipts;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -31,6 +32,8 @@ pub struct Object {
     pub standing: Standing,
     /// It was passed on while it was pending.
     pub has_heirs: bool,
+    /// While any is awaited, the outcome is only for heirs.
+    pub receipts: Option<Box<Receipts>>,
     /// It was lent from here in another owner's name, and the borrower may have yet to reach that owner.
     pub was_lent_on: bool,
     /// The attempt here that made it, and that passes it on by returning it.
@@ -80,6 +83,7 @@ impl Object {
             stranded: false,
             standing: Standing::Title,
             has_heirs: false,
+            receipts: None,
             was_lent_on: false,
             maker: None,
             is_shared: false,
@@ -131,7 +135,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn is_pending(&self, id: ObjectId) -> bool {
-        self.objects.get(&id).is_some_and(|object| object.outcome.is_none())
+        self.objects.get(&id).is_some_and(|object| !object.is_readable())
     }
 
     pub(crate) fn hold(&mut self, id: ObjectId) {
@@ -160,6 +164,9 @@ impl<H: Host> Runtime<H> {
             }
             let object = entry.remove();
             self.debugger_freed(&object);
+            if let Some(receipts) = &object.receipts {
+                self.give_last_receipt(id, receipts);
+            }
             self.release_all(object.outcome.iter().flat_map(Outcome::refs).copied());
             if let Some(lender) = object.lender {
                 self.send(lender, object.debug.repayment(id));
@@ -191,9 +198,9 @@ impl<H: Host> Runtime<H> {
         self.resolve(id, Outcome::Value(value));
     }
 
-    /// Registers a waiter and returns true, unless the outcome is already here.
+    /// Registers a waiter and returns true, unless the outcome can be read already.
     pub(crate) fn wait_for(&mut self, id: ObjectId, waiter: Waiter) -> bool {
-        let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else {
+        let Some(object) = self.objects.get_mut(&id).filter(|object| !object.is_readable()) else {
             return false;
         };
         object.waiters.push(waiter);
@@ -230,11 +237,15 @@ impl<H: Host> Runtime<H> {
         };
         let inner = outcome.refs().to_vec();
         object.outcome = Some(outcome);
-        let waiters = std::mem::take(&mut object.waiters);
+        let (waiters, has_receipts) = (std::mem::take(&mut object.waiters), object.receipts.is_some());
         if object.debug.is_watched() {
             self.debugger_resolved(id, &waiters);
         }
         inner.into_iter().for_each(|inner| self.hold(inner));
+        if has_receipts { self.wake_heirs(id, waiters) } else { self.wake(id, waiters) }
+    }
+
+    pub(crate) fn wake(&mut self, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {
         for waiter in waiters {
             match waiter {
                 Waiter::Request(request) => self.advance_request(request),

@@ -28,6 +28,9 @@ pub struct Owned {
     /// A process has been lost under it, so from now on it runs in one of its own.
     pub solo: bool,
     pub cancelled: bool,
+    /// An attempt has failed its audit by reading an alias of one of this call's own refs.
+    #[cfg(feature = "debugger")]
+    pub has_met_alias: bool,
     pub debug: OwnedDebug,
 }
 
@@ -68,6 +71,8 @@ impl Owned {
             retries_used: 0,
             solo: false,
             cancelled: false,
+            #[cfg(feature = "debugger")]
+            has_met_alias: false,
             debug: OwnedDebug::default(),
         }
     }

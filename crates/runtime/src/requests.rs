@@ -104,7 +104,8 @@ impl<H: Host> Runtime<H> {
         };
         match &mut request.goal {
             Goal::Values { next } => {
-                let outcome = |id| self.objects.get(id).map(|object| object.outcome.as_ref());
+                let outcome =
+                    |id| self.objects.get(id).map(|it| it.outcome.as_ref().filter(|_| it.is_readable()));
                 *next += request.objects[*next..]
                     .iter()
                     .take_while(|id| outcome(*id).flatten().is_some_and(Outcome::is_value))

@@ -3,12 +3,15 @@
 //! An heir never runs the call while an earlier owner is a member of the cluster and has the ref: it asks again,
 //! however often the channel is lost. An owner that loses an heir keeps what it had promised, for whoever asks.
 
+mod receipts;
+
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Abort, Message, Resolved};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
-use crate::objects::{Waiter, is_lost};
+pub use self::receipts::Receipts;
+use crate::objects::is_lost;
 use crate::owner::{Owned, OwnedState};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
@@ -37,6 +40,8 @@ impl<H: Host> Runtime<H> {
         let mut cut_off: Vec<_> = cut_off.map(|(task, _)| *task).collect();
         cut_off.sort_unstable();
         cut_off.into_iter().for_each(|task| _ = self.asks_earlier_owner(task));
+        let awaiting = self.awaiting_receipts_from(peer);
+        awaiting.into_iter().for_each(|id| self.ask_for_receipt(peer, id));
     }
 
     /// False if none is left, and so the task has to run again.
@@ -106,10 +111,7 @@ impl<H: Host> Runtime<H> {
         let is_kept =
             self.objects.get(&id).is_some_and(|it| it.outcome.is_some() || it.task.is_some_and(is_coming));
         self.lend(heir, id);
-        self.objects.entry(id).and_modify(|object| object.has_heirs |= is_kept);
-        if !is_kept || !self.wait_for(id, Waiter::Heir(heir)) {
-            self.send_value(heir, id, is_kept);
-        }
+        if is_kept { self.add_heir(heir, id) } else { self.send_value(heir, id, false) }
     }
 
     /// Holds the heirlooms that a lost peer had not yet repaid.
@@ -118,19 +120,31 @@ impl<H: Host> Runtime<H> {
         let is_promised = |id: &ObjectId| {
             self.objects.get(id).is_some_and(|it| it.has_heirs && !it.outcome.as_ref().is_some_and(is_lost))
         };
-        let promised: Vec<_> = lent.filter(is_promised).collect();
+        let mut promised: Vec<_> =
+            lent.filter(is_promised).chain(self.awaiting_receipts_from(heir)).collect();
+        promised.sort_unstable();
+        promised.dedup();
         if !promised.is_empty() {
             promised.iter().for_each(|id| self.hold(*id));
             #[cfg(feature = "debugger")]
             self.fail_follows_lent_to(heir, &promised);
             self.unclaimed.entry(heir).or_default().extend(promised);
-            self.timers.cancel(Alarm::Unclaimed(heir));
+            // Our own asking ends channel after channel to a client that has gone, which is no sign of life.
+            if self.peers.loans.get(&heir).is_some_and(|loans| !loans.is_empty()) {
+                self.timers.cancel(Alarm::Unclaimed(heir));
+            }
             self.timers.set(Alarm::Unclaimed(heir), self.now + HEIR_PATIENCE);
         }
     }
 
-    /// They go together, or an heir could get one result and make another that it was computed from.
+    /// They go together, or an heir could get one of a task's results and make another.
     pub(crate) fn release_heirlooms_of(&mut self, heir: PeerId) {
+        for id in self.unclaimed.get(&heir).cloned().unwrap_or_default() {
+            let has_asked = self.peers.loans.get(&heir).is_some_and(|loans| loans.contains_key(&id));
+            if !has_asked {
+                self.take_receipt(heir, id, true);
+            }
+        }
         // One that was lost and is now borrowed again may stay pending for ever.
         let is_coming = |id| self.objects.get(id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
         if self.unclaimed.get(&heir).is_some_and(|kept| kept.iter().any(is_coming)) {

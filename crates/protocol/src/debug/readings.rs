@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ObjectId;
+use crate::{Failure, ObjectId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Readings {
@@ -21,9 +21,13 @@ pub struct Readings {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reading {
     /// The digest does not depend on the ids of `refs`.
-    Value { digest: [u8; 32], refs: Vec<ObjectId> },
-    /// Errors name their tasks and machines, so they are not compared.
-    Error,
+    Value {
+        digest: [u8; 32],
+        refs: Vec<ObjectId>,
+    },
+    /// The digest of an exception's type and message.
+    Raised([u8; 32]),
+    Failed(Failure),
     /// It had no value on the attempt's node.
     Unknown,
 }

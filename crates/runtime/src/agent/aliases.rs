@@ -3,10 +3,11 @@
 //! Such an alias lasts only until the real ref is heard of, as its owner may just have been out of touch.
 
 use std::iter::zip;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Pace};
-use hopstep_protocol::peer::{Dep, Loan, Run, Standing, Verdict};
-use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::peer::{Abort, Dep, Loan, Run, Standing, Verdict};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::adoption::ADOPTION_PATIENCE;
@@ -14,7 +15,7 @@ use super::holds::Timed;
 use super::state::AttemptRecord;
 use crate::executor::Attempt;
 use crate::objects::{Object, Waiter, lost};
-use crate::owner::OwnedState;
+use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
 
 impl<H: Host> Runtime<H> {
@@ -28,7 +29,7 @@ impl<H: Host> Runtime<H> {
             }
         }
         for (old, &new) in pairs {
-            if self.objects.get(&old).is_none_or(|object| object.task.is_some()) {
+            if self.objects.get(&old).is_none_or(|object| object.task.is_some() && !object.has_heirs) {
                 continue;
             }
             let is_lost = self.leads_to_lost_ref([old].into_iter());
@@ -58,7 +59,7 @@ impl<H: Host> Runtime<H> {
         let Some(new) = holders.last().and_then(|ticket| spare_in(self.attempt_state(*ticket)?)) else {
             return false;
         };
-        self.end_unaudited_readers(old, self.attempts[&holders[0]].spec.job);
+        self.end_unaudited_readers(old, self.me);
         holders.retain(|ticket| self.attempts.contains_key(ticket));
         holders.iter().for_each(|ticket| self.note_if_passed_on(*ticket, old));
         let alias = self.revive(old, self.me);
@@ -89,18 +90,36 @@ impl<H: Host> Runtime<H> {
         attempt.is_some_and(|it| !it.debug.0.as_deref().is_some_and(is_adopted))
     }
 
-    /// No audit covers an argument, or the unmarked work of another job. These end as if they had read the lost ref.
-    fn end_unaudited_readers(&mut self, old: ObjectId, job: JobId) {
-        let waiters = self.objects.get(&old).map(|it| &it.waiters);
-        let is_stranger =
-            |it: &Attempt| it.spec.job != job && it.debug.0.as_ref().is_none_or(|it| !it.ordered);
+    /// No audit covers an argument, or unmarked work. These end as if they had read the lost ref.
+    ///
+    /// An unmarked task goes on if its launcher does, here or at the alias's `lender`, as that answers for it.
+    pub(crate) fn end_unaudited_readers(&mut self, old: ObjectId, lender: PeerId) {
+        let Some(object) = self.objects.get(&old) else { return };
+        let is_unanswered = |it: &Owned| {
+            let is_orphan = it.launcher.is_some_and(|by| !self.is_working(by)) && !it.is_inherited();
+            is_orphan && it.debug.marker().is_none() && self.leads_to(it.spec.call.refs(), |id, _| id == old)
+        };
+        let is_stranger = |it: &Attempt| {
+            ![self.me, lender].contains(&it.owner)
+                && it.debug.0.as_ref().is_none_or(|state| !state.ordered)
+                && self.leads_to(it.borrowed.iter().copied(), |id, _| id == old)
+        };
         let readers = self.attempts.iter().filter(|(ticket, attempt)| {
-            waiters.is_some_and(|it| it.contains(&Waiter::Attempt(**ticket)))
-                || is_stranger(attempt) && attempt.borrowed.contains(&old)
+            object.waiters.contains(&Waiter::Attempt(**ticket)) || is_stranger(attempt)
         });
         let mut readers: Vec<_> = readers.map(|(ticket, _)| *ticket).collect();
         readers.sort_unstable();
+        for task in self.tasks_where(is_unanswered) {
+            self.abort_task(task, Abort::Abandoned);
+        }
         readers.into_iter().for_each(|ticket| self.give_up(ticket, Some(Verdict::LostRef)));
+    }
+
+    /// The lender had the real ref in mind. Who is going to hold it is known only at the end of the turn.
+    #[cold]
+    pub(crate) fn doubt_readers_of(&mut self, alias: ObjectId) {
+        self.cancel_alarm(Alarm::Stranded(alias));
+        self.set_alarm(Alarm::Stranded(alias), Duration::ZERO);
     }
 
     /// Parts an alias from the retry's ref. The spare stays, in case the real ref is lost again.
@@ -154,11 +173,10 @@ impl<H: Host> Runtime<H> {
         }
         if let Some(&ticket) = self.tickets.get(&(owner, task)) {
             let objects: Vec<_> = loans.iter().map(|loan| loan.object).collect();
-            let job = self.attempts[&ticket].spec.job;
             self.relend(ticket, &objects);
             for id in objects {
                 if self.may_be_alias(id) {
-                    self.end_unaudited_readers(id, job);
+                    self.end_unaudited_readers(id, owner);
                 }
             }
         }
@@ -211,6 +229,9 @@ impl<H: Host> Runtime<H> {
 
     /// No adoption is to be expected once nothing waits for one.
     pub(super) fn give_up_on_adoption(&mut self, id: ObjectId) {
+        if let Some(alias) = self.objects.get(&id).filter(|object| object.standing == Standing::Alias) {
+            self.end_unaudited_readers(id, alias.owner);
+        }
         if self.objects.get(&id).is_none_or(|object| !object.stranded || object.outcome.is_some()) {
             return;
         }

@@ -50,7 +50,11 @@ pub(super) fn reading_of(outcome: Option<&Outcome>) -> Reading {
         Some(Outcome::Value(value)) => {
             Reading::Value { digest: digest_of_value(value), refs: value.refs.clone() }
         }
-        Some(outcome) if !is_lost(outcome) => Reading::Error,
+        // Its type and its message come first. The rest names tasks and machines.
+        Some(Outcome::Raised(error)) => {
+            Reading::Raised(hopstep_pickled::digest_of_first_arguments(&error.bytes, 2))
+        }
+        Some(outcome @ Outcome::Failed(failure, _)) if !is_lost(outcome) => Reading::Failed(*failure),
         _ => Reading::Unknown,
     }
 }
@@ -116,8 +120,7 @@ impl Audit {
                 self.unchecked.extend(zip(refs.iter().copied(), new_refs.iter().copied()));
                 digest == other
             }
-            (Reading::Error, Reading::Error) => true,
-            _ => false,
+            _ => *new != Reading::Unknown && old == new,
         })
     }
 }
@@ -327,7 +330,9 @@ impl<H: Host> Runtime<H> {
         if is_sound {
             rename_refs(&mut verdict, &audit.successors);
             self.act_on_verdict(audit.executor, task, verdict);
-        } else if is_same_ref && self.owned.get_mut(&task).is_some_and(|it| replace(&mut it.solo, true)) {
+        } else if is_same_ref
+            && self.owned.get_mut(&task).is_some_and(|it| replace(&mut it.has_met_alias, true))
+        {
             // Our loan has not replaced the alias, so a further free attempt would meet it too.
             self.act_on_verdict(audit.executor, task, Verdict::LostRef);
         } else {

@@ -43,7 +43,8 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn take_arm(&mut self, objects: Vec<ObjectId>, token: Token, origin: PeerId, has_value: bool) {
         // An arbiter can lose its heir, forget the result and borrow the ref again. The step would go round for ever.
-        if has_value && objects.first().is_some_and(|id| self.is_pending(*id)) {
+        if has_value && objects.first().is_some_and(|id| self.is_pending(*id) && self.outcome(*id).is_none())
+        {
             let refusal = Some("the result may have been read, on a machine that was lost".into());
             return self.tell_agent(origin, AgentMessage::Armed { token, refusal });
         }

@@ -1,6 +1,7 @@
 //! A node that has borrowed a ref whose owner is lost, or has moved.
 
 mod aliases;
+mod receipts;
 
 use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing};
 use hopstep_protocol::saved::{Assigned, SavedJob};
@@ -145,4 +146,23 @@ fn a_copy_with_a_lost_ref_inside_is_fetched_again_for_a_retry() {
         );
         node.on_peer_lost(OTHER);
     }
+}
+
+#[test]
+fn a_copy_never_comes_to_borrow_from_its_own_heir() {
+    let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
+    let (mut node, object) = node_with_a_copy(&mut mint);
+    node.on_message(OTHER, Message::Borrow(object));
+    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, standing: Standing::Title }));
+    assert!(node.host.sent.iter().any(|(to, message)| *to == OTHER && matches!(message, Message::Repay(_))));
+}
+
+#[test]
+fn an_owner_that_has_freed_a_ref_still_takes_over_its_loan() {
+    let (mut node, object) = (node(), Mint::new(CLIENT, WorkerId::CLIENT).object());
+    node.on_message(OTHER, Message::Borrow(object));
+    assert!(matches!(node.host.sent[..], [(OTHER, Message::Lent(_))]));
+    node.on_message(OTHER, Message::Repay(object));
+    node.settle();
+    assert_eq!(node.stats().objects, 0);
 }

@@ -29,6 +29,9 @@ struct Scene {
     mint: Mint,
     old: ObjectId,
     new: ObjectId,
+    /// A ref whose value can hold the old one.
+    outer: ObjectId,
+    job: JobId,
     paused: Ticket,
     worker: WorkerId,
 }
@@ -54,9 +57,10 @@ impl Scene {
         node.on_member(&the_node());
         let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
         node.on_message(CLIENT, Message::Blob(code));
-        let (old, new) = (mint.object(), mint.object());
-        let mut scene = Self { node, mint, old, new, paused: Ticket::CLIENT, worker: WorkerId::CLIENT };
-        scene.send(OWNER, old, OWNER, marker(None));
+        let (old, new, outer, job) = (mint.object(), mint.object(), mint.object(), JobId(mint.task(1)));
+        let mut scene =
+            Self { node, mint, old, new, outer, job, paused: Ticket::CLIENT, worker: WorkerId::CLIENT };
+        scene.job = JobId(scene.send(OWNER, old, OWNER, marker(None)));
         let configure = Command::Configure(Config { version: 1, ..Config::default() });
         scene.hear(SESSION, Message::Debug(Box::new(Debug::Command(configure))));
         let (worker, ticket) = scene.start();
@@ -88,6 +92,16 @@ impl Scene {
         let run = self.run(object, owner, marker);
         let task = run.spec.call.task;
         self.hear(from, Message::Run(run));
+        task
+    }
+
+    fn send_inside_a_value(&mut self, marker: Option<Box<Marker>>) -> TaskId {
+        let task = self.send(CLIENT, self.outer, ADOPTER, marker);
+        self.hear(CLIENT, Message::Fetch(self.outer));
+        let value = Resolved { outcome: Outcome::Value(boxed(vec![self.old])), arbiter: None };
+        let loans = vec![Loan { object: self.old, owner: OWNER, standing: Standing::Title }];
+        let estate = Estate { loans, ..Estate::default() };
+        self.hear(ADOPTER, Message::Value { object: self.outer, value, estate });
         task
     }
 
@@ -196,6 +210,51 @@ fn an_unmarked_task_of_another_job_never_reads_an_alias() {
 }
 
 #[test]
+fn nor_does_an_unmarked_task_of_the_same_job() {
+    let mut scene = Scene::new();
+    let run = scene.run(scene.old, OWNER, None);
+    let (call, job) = (run.spec.call.clone(), scene.job);
+    let task = call.task;
+    scene.hear(CLIENT, Message::Run(Run { spec: Spec { call, job, depth: 0 }.into(), ..run }));
+    scene.lose_the_channel_and_adopt();
+    assert!(matches!(scene.end_of(task), Some((Verdict::LostRef, _))));
+}
+
+#[test]
+fn nor_does_one_that_has_the_ref_inside_a_value() {
+    let mut scene = Scene::new();
+    let task = scene.send_inside_a_value(None);
+    scene.lose_the_channel_and_adopt();
+    assert!(matches!(scene.end_of(task), Some((Verdict::LostRef, _))));
+}
+
+#[test]
+fn a_value_with_an_alias_inside_is_fetched_again_for_a_later_task() {
+    let mut scene = Scene::new();
+    scene.send_inside_a_value(marker(None));
+    scene.lose_the_channel_and_adopt();
+    scene.node.host.sent.clear();
+    scene.send(CLIENT, scene.outer, ADOPTER, None);
+    scene.hear(CLIENT, Message::Fetch(scene.outer));
+    assert!(
+        scene.node.host.sent.iter().any(|(_, it)| matches!(it, Message::Fetch(id) if *id == scene.outer))
+    );
+}
+
+#[test]
+fn only_a_later_task_that_was_lent_the_alias_may_keep_it() {
+    for (standing, is_ended) in [(Standing::Lost, true), (Standing::Copy, true), (Standing::Alias, false)] {
+        let mut scene = Scene::new();
+        scene.lose_the_channel_and_adopt();
+        let mut run = scene.run(scene.old, ADOPTER, None);
+        let task = run.spec.call.task;
+        run.loans[0].standing = standing;
+        scene.hear(CLIENT, Message::Run(run));
+        assert_eq!(matches!(scene.end_of(task), Some((Verdict::LostRef, _))), is_ended, "{standing:?}");
+    }
+}
+
+#[test]
 fn an_alias_is_nobodys_argument() {
     let mut scene = Scene::new();
     let run = scene.run(scene.old, OWNER, marker(None));
@@ -289,5 +348,11 @@ fn a_task_that_keeps_meeting_an_alias_is_not_retried_for_ever() {
         let verdict = Verdict::Returned([resolved(RETRYS).outcome].into());
         client.on_message(NODE, Message::Done { task, attempt, verdict, estate: Estate::default() });
     }
-    assert_eq!(client.host.sent.iter().filter(|(_, it)| matches!(it, Message::Run(_))).count(), 3);
+    // One free run for the audit, one as a bystander, and one retry. Only a lost ref earns a process of its own.
+    let runs = client
+        .host
+        .sent
+        .iter()
+        .filter_map(|(_, it)| if let Message::Run(run) = it { Some(run.solo) } else { None });
+    assert_eq!(runs.collect::<Vec<_>>(), [false, false, true, true]);
 }

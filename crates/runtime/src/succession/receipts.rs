@@ -1,0 +1,156 @@
+//! A ref that was returned while it was pending is read nowhere until its last heir has the value.
+//!
+//! Until then an heir may run the call again. So each earlier owner withholds the value from all but its heirs, and
+//! waits for their receipts. A value that is lost on its way has then been read by nobody.
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{ObjectId, PeerId};
+use smallvec::SmallVec;
+
+use crate::objects::{Object, Waiter, is_lost, lost};
+use crate::{Host, Runtime};
+
+#[derive(Default)]
+pub struct Receipts {
+    awaited: SmallVec<[PeerId; 1]>,
+    /// The earlier owner that waits for ours.
+    owed: Option<PeerId>,
+}
+
+impl Object {
+    pub fn is_readable(&self) -> bool {
+        self.outcome.is_some() && self.receipts.as_ref().is_none_or(|it| it.awaited.is_empty())
+    }
+
+    fn awaits_receipt_from(&self, heir: PeerId) -> bool {
+        self.receipts.as_ref().is_some_and(|it| it.awaited.contains(&heir))
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    /// Sends the heir the value, now or when it comes.
+    pub(crate) fn add_heir(&mut self, heir: PeerId, id: ObjectId) {
+        // A borrower's copy would have the refs inside it only lent.
+        self.stop_waiting(id, Waiter::Borrower(heir));
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        object.has_heirs = true;
+        if !object.is_readable() && !object.awaits_receipt_from(heir) {
+            object.receipts.get_or_insert_default().awaited.push(heir);
+        }
+        if object.outcome.is_none() {
+            self.wait_for(id, Waiter::Heir(heir));
+        } else {
+            self.send_value(heir, id, true);
+            self.ask_for_receipt(heir, id);
+        }
+    }
+
+    /// The ref has been returned to this peer again, so its heirs so far are now earlier owners.
+    pub(crate) fn take_ref_back(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        for waiter in &mut object.waiters {
+            if let Waiter::Heir(peer) = *waiter {
+                *waiter = Waiter::Borrower(peer);
+            }
+        }
+        object.receipts.iter_mut().for_each(|receipts| receipts.awaited.clear());
+        self.wake_readers(id);
+    }
+
+    /// Wakes those waiters that may have an outcome that has just come.
+    #[cold]
+    pub(crate) fn wake_heirs(&mut self, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        if object.is_readable() || object.outcome.as_ref().is_some_and(is_lost) {
+            self.give_receipt(id);
+            return self.wake(id, waiters);
+        }
+        let awaited = object.receipts.as_ref().map(|it| it.awaited.clone()).unwrap_or_default();
+        let (heirs, readers) = waiters.into_iter().partition(|it| matches!(it, Waiter::Heir(_)));
+        object.waiters = readers;
+        self.wake(id, heirs);
+        awaited.into_iter().for_each(|heir| self.ask_for_receipt(heir, id));
+    }
+
+    pub(super) fn awaiting_receipts_from(&self, heir: PeerId) -> Vec<ObjectId> {
+        let awaiting = self.objects.iter().filter(|(_, object)| object.awaits_receipt_from(heir));
+        let mut awaiting: Vec<_> = awaiting.map(|(id, _)| *id).collect();
+        awaiting.sort_unstable();
+        awaiting
+    }
+
+    /// An evicted heir cannot say whether it had passed the ref on.
+    pub(super) fn ask_for_receipt(&mut self, heir: PeerId, id: ObjectId) {
+        if self.peers.is_gone(heir) {
+            self.take_receipt(heir, id, true);
+        } else if self.objects.get(&id).is_some_and(|it| it.outcome.is_some() && it.awaits_receipt_from(heir))
+        {
+            self.send(heir, Message::AskReceipt(id));
+        }
+    }
+
+    /// Only a lender is kept waiting. Loans make no ring, and so neither do these waits.
+    pub(crate) fn take_ask_for_receipt(&mut self, from: PeerId, id: ObjectId) {
+        match self.objects.get_mut(&id) {
+            Some(object)
+                if object.owner == self.me && object.lender == Some(from) && !object.is_readable() =>
+            {
+                object.receipts.get_or_insert_default().owed = Some(from);
+            }
+            object => {
+                let is_lost =
+                    object.is_some_and(|it| it.has_heirs && it.outcome.as_ref().is_some_and(is_lost));
+                self.send(from, Message::Receipt { object: id, is_lost });
+            }
+        }
+    }
+
+    /// Ends all waiting for receipts, here and at the earlier owner.
+    fn give_receipt(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        let is_lost = object.outcome.as_ref().is_some_and(is_lost);
+        if let Some(owner) = object.receipts.take().and_then(|receipts| receipts.owed) {
+            self.send(owner, Message::Receipt { object: id, is_lost });
+        }
+    }
+
+    /// Nobody runs a call again for a ref that has been dropped.
+    pub(crate) fn give_last_receipt(&mut self, id: ObjectId, receipts: &Receipts) {
+        if let Some(owner) = receipts.owed {
+            self.send(owner, Message::Receipt { object: id, is_lost: false });
+        }
+    }
+
+    pub(crate) fn take_receipt(&mut self, heir: PeerId, id: ObjectId, is_lost: bool) {
+        let object =
+            self.objects.get_mut(&id).filter(|it| it.outcome.is_some() && it.awaits_receipt_from(heir));
+        let Some(receipts) = object.and_then(|object| object.receipts.as_mut()) else { return };
+        // An adopted task's ref has two heirs, and one that gives up does not speak for the other.
+        receipts.awaited.retain(|other| *other != heir && !self.peers.is_gone(*other));
+        if is_lost && receipts.awaited.is_empty() {
+            self.drop_unread(id);
+        } else {
+            self.wake_readers(id);
+        }
+    }
+
+    fn wake_readers(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id).filter(|object| object.is_readable()) else { return };
+        let waiters = std::mem::take(&mut object.waiters);
+        self.give_receipt(id);
+        self.wake(id, waiters);
+    }
+
+    /// An heir may yet make another value, so this one is never read.
+    fn drop_unread(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        let unread = object.outcome.replace(lost(id));
+        object.stranded = true;
+        self.release_all(unread.iter().flat_map(|outcome| outcome.refs()).copied());
+        self.give_receipt(id);
+        self.repay_lender(id);
+        if !self.takes_spare(id) {
+            self.wake_readers(id);
+        }
+    }
+}

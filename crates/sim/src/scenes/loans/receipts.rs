@@ -1,0 +1,185 @@
+//! A node whose task has returned the ref of a running child, which another machine also waits for.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Resolved, Run, Verdict};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch};
+use hopstep_protocol::{
+    Blob, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
+};
+use hopstep_runtime::Runtime;
+
+use super::{node, start_next};
+use crate::host::SimHost;
+use crate::scenes::{CLIENT, CODE, NODE, SECOND, call, the_node};
+use crate::value::Value;
+
+const HEIR: PeerId = PeerId::node(2);
+const READER: PeerId = PeerId::node(3);
+const EXECUTOR: PeerId = PeerId::node(4);
+
+struct Scene {
+    node: Runtime<SimHost>,
+    returned: ObjectId,
+}
+
+fn value() -> Outcome {
+    Outcome::Value(Value::plain(1).pickle(Vec::new(), false))
+}
+
+fn member(peer: PeerId) -> Member {
+    Member { name: peer.to_string(), peer, ..the_node() }
+}
+
+impl Scene {
+    /// The node is the ref's maker.
+    fn new() -> Self {
+        let mut scene = Self { node: node(), returned: Mint::new(NODE, WorkerId(9)).task(1).result(0) };
+        scene.node.on_member(&member(EXECUTOR));
+        let running = scene.start_for(HEIR, scene.returned.0);
+        scene.returns(running);
+        scene.hear(READER, Message::Fetch(scene.returned));
+        scene
+    }
+
+    /// Starts a task, which launches `child` on the executor.
+    fn start_for(&mut self, owner: PeerId, child: TaskId) -> (WorkerId, Ticket) {
+        let task = Mint::new(owner, WorkerId(1)).task(1);
+        let spec = Spec { call: call(task), job: JobId(task), depth: 0 }.into();
+        let (deps, loans) = Default::default();
+        self.hear(owner, Message::Run(Run { spec, attempt: 1, solo: false, deps, loans, marker: None }));
+        let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
+        self.hear(owner, Message::Blob(code));
+        let (worker, by) = start_next(&mut self.node);
+        let mut call = call(child);
+        call.options.node = Some(EXECUTOR.to_string().into());
+        self.node.on_worker(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+        self.node.settle();
+        (worker, by)
+    }
+
+    /// Starts a task, whose child returns the ref with this line of owners.
+    fn inherit_for(&mut self, owner: PeerId, line: Vec<PeerId>) -> (WorkerId, Ticket) {
+        let task = Mint::new(NODE, WorkerId(8)).task(1);
+        let running = self.start_for(owner, task);
+        let spec = Spec { call: call(self.returned.0), job: JobId(task), depth: 2 }.into();
+        let state = HeirloomState::Pending { spec, line, attempt: 1, debug: Default::default() };
+        let estate =
+            Estate { heirlooms: vec![Heirloom { object: self.returned, state }], ..Estate::default() };
+        let boxed = Outcome::Value(Value::plain(0).pickle(vec![self.returned], false));
+        self.hear(
+            EXECUTOR,
+            Message::Done { task, attempt: 1, verdict: Verdict::Returned([boxed].into()), estate },
+        );
+        running
+    }
+
+    fn returns(&mut self, (worker, ticket): (WorkerId, Ticket)) {
+        let ending = Ending::Returned([Value::plain(0).pickle(vec![self.returned], false)].into());
+        self.node.on_worker(worker, FromWorker::Finished { ticket, ending });
+        self.node.settle();
+    }
+
+    fn hear(&mut self, from: PeerId, message: Message) {
+        self.node.on_message(from, message);
+        self.node.settle();
+    }
+
+    fn child_ends(&mut self) {
+        let (task, verdict) = (self.returned.0, Verdict::Returned([value()].into()));
+        self.hear(EXECUTOR, Message::Done { task, attempt: 1, verdict, estate: Estate::default() });
+    }
+
+    fn receipt_from(&mut self, heir: PeerId) {
+        self.hear(heir, Message::Receipt { object: self.returned, is_lost: false });
+    }
+
+    fn wait_until(&mut self, time: Duration) {
+        self.node.set_time(time);
+        self.node.settle();
+    }
+
+    /// Whether the peer was last sent the value, or else that it is lost.
+    fn has_value(&self, peer: PeerId) -> Option<bool> {
+        self.node.host.sent.iter().rev().find_map(|(to, message)| match message {
+            Message::Value { value, .. } if *to == peer => Some(value.outcome.is_value()),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn nobody_reads_a_returned_ref_before_its_heir_has_the_value() {
+    let mut scene = Scene::new();
+    scene.child_ends();
+    assert_eq!((scene.has_value(HEIR), scene.has_value(READER)), (Some(true), None));
+    scene.receipt_from(HEIR);
+    assert_eq!(scene.has_value(READER), Some(true));
+}
+
+#[test]
+fn a_value_that_is_freed_for_want_of_its_heir_has_been_read_by_nobody() {
+    let mut scene = Scene::new();
+    scene.node.on_peer_lost(HEIR);
+    scene.child_ends();
+    scene.wait_until(59 * SECOND);
+    assert_eq!(scene.has_value(READER), None);
+    scene.wait_until(60 * SECOND);
+    assert_eq!(scene.has_value(READER), Some(false));
+    scene.hear(HEIR, Message::Inherit(scene.returned));
+    assert_eq!(scene.has_value(HEIR), Some(false));
+}
+
+#[test]
+fn a_receipt_that_was_lost_with_its_channel_is_asked_for_again() {
+    let mut scene = Scene::new();
+    scene.child_ends();
+    scene.node.host.sent.clear();
+    scene.node.on_peer_lost(HEIR);
+    assert!(scene.node.host.sent.iter().any(|sent| matches!(sent, (HEIR, Message::AskReceipt(_)))));
+}
+
+#[test]
+fn the_heir_of_an_evicted_heir_gets_the_value_and_answers_for_it() {
+    let mut scene = Scene::new();
+    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.hear(CLIENT, Message::Inherit(scene.returned));
+    scene.child_ends();
+    assert_eq!((scene.has_value(CLIENT), scene.has_value(READER)), (Some(true), None));
+    scene.receipt_from(CLIENT);
+    assert_eq!(scene.has_value(READER), Some(true));
+}
+
+#[test]
+fn nobody_waits_for_the_receipt_of_an_evicted_heir() {
+    let mut scene = Scene::new();
+    scene.child_ends();
+    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    assert_eq!(scene.has_value(READER), Some(false));
+}
+
+#[test]
+fn an_heir_in_the_middle_gives_its_receipt_only_after_the_next() {
+    let mut scene = Scene { node: node(), returned: Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0) };
+    scene.node.on_member(&member(EXECUTOR));
+    let running = scene.inherit_for(HEIR, vec![EXECUTOR]);
+    scene.returns(running);
+    let (object, value) = (scene.returned, Resolved { outcome: value(), arbiter: None });
+    scene.hear(EXECUTOR, Message::Value { object, value, estate: Estate::default() });
+    scene.hear(EXECUTOR, Message::AskReceipt(object));
+    let is_receipt = |sent: &(_, _)| matches!(sent, (EXECUTOR, Message::Receipt { is_lost: false, .. }));
+    assert!(!scene.node.host.sent.iter().any(is_receipt));
+    scene.receipt_from(HEIR);
+    assert!(scene.node.host.sent.iter().any(is_receipt));
+}
+
+#[test]
+fn a_ref_that_comes_back_to_its_maker_waits_only_for_later_heirs() {
+    let mut scene = Scene::new();
+    let running = scene.inherit_for(CLIENT, vec![NODE, HEIR, EXECUTOR]);
+    scene.returns(running);
+    scene.child_ends();
+    assert_eq!([CLIENT, HEIR, READER].map(|peer| scene.has_value(peer)), [Some(true), None, None]);
+    scene.receipt_from(CLIENT);
+    assert_eq!([HEIR, READER].map(|peer| scene.has_value(peer)), [Some(true); 2]);
+}
