@@ -158,7 +158,9 @@ SLEEPER = """
     def draw():
         while not (folder / "go").exists():
             time.sleep(0.01)
-        return uuid.uuid4().hex
+        value = uuid.uuid4().hex
+        (folder / "drawn").write_text(value)
+        return value
 
     @hopstep.remote
     def record(value):
@@ -177,6 +179,10 @@ SLEEPER = """
 """
 
 
+def written(path):
+    return path.exists() and path.read_text()
+
+
 def test_a_returned_ref_keeps_its_value_through_a_lost_channel(cluster, write_script, tmp_path):
     words, env = [sys.executable, write_script(SLEEPER), tmp_path], environment(cluster)
     with subprocess.Popen(words, env=env, stdout=subprocess.PIPE, text=True) as client:
@@ -185,10 +191,11 @@ def test_a_returned_ref_keeps_its_value_through_a_lost_channel(cluster, write_sc
             client.send_signal(signal.SIGSTOP)
             time.sleep(18)  # A silent channel ends after 15 s.
             (tmp_path / "go").touch()
-            read = eventually(
-                lambda: (tmp_path / "read").exists() and (tmp_path / "read").read_text()
-            )
+            drawn = eventually(lambda: written(tmp_path / "drawn"))
+            time.sleep(1)
+            assert not written(tmp_path / "read"), "the client could yet come to make another value"
             client.send_signal(signal.SIGCONT)
-            assert client.communicate(timeout=60)[0] == f"{read}\n"
+            assert client.communicate(timeout=60)[0] == f"{drawn}\n"
+            assert eventually(lambda: written(tmp_path / "read")) == drawn
         finally:
             client.kill()
