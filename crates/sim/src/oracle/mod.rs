@@ -343,18 +343,27 @@ impl Oracle {
     /// maker, and a ref that an adopted task returns may be its old one, or stand for the retry's.
     fn may_have_two_owners(&self, object: ObjectId) -> bool {
         let Some(launch) = self.producer_of(object).map(|task| &self.launches[&task]) else { return false };
+        let heirs = self.ancestry(launch.by).map(|above| above.by);
+        let mut line = heirs.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
+        line.any(|at| *at >= launch.at) && self.is_passed_on(launch.script)
+            || self.may_stand_for_another(object)
+    }
+
+    fn may_stand_for_another(&self, object: ObjectId) -> bool {
+        let Some(script) = self.producer_of(object).map(|task| self.launches[&task].script) else {
+            return false;
+        };
+        self.line_of(script).any(|script| self.may_be_adopted(script))
+            && self.launches.values().filter(|it| it.script == script).count() > 1
+            && self.is_passed_on(script)
+    }
+
+    fn is_passed_on(&self, script: ScriptId) -> bool {
         let things = &self.plan.things;
         // A returned call takes its arguments along.
         let arguments =
             self.plan.scripts.iter().flat_map(|it| it.deps.iter().chain(&it.vars[..it.ref_arguments]));
-        let mut passed_on = things.iter().flat_map(|it| &it.inner).chain(arguments);
-        let heirs = self.ancestry(launch.by).map(|above| above.by);
-        let mut line = heirs.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
-        let was_severed = line.any(|at| *at >= launch.at);
-        let was_adopted = self.line_of(launch.script).any(|script| self.may_be_adopted(script));
-        (was_severed
-            || was_adopted && self.launches.values().filter(|it| it.script == launch.script).count() > 1)
-            && passed_on.any(|it| things[*it].maker == launch.script)
+        things.iter().flat_map(|it| &it.inner).chain(arguments).any(|it| things[*it].maker == script)
     }
 
     fn is_repeated(&self, old: &Launch) -> bool {

@@ -47,14 +47,14 @@ impl Oracle {
         }
     }
 
-    /// Where no retry can have replaced a value, any two reads agree, whatever becomes of the readers' results.
+    /// Where no adoption can have replaced a value, any two reads agree, whatever becomes of the readers' results.
     pub(super) fn compare_reads(&mut self, run: RunId, object: ObjectId, outcome: &Outcome) {
         let Some(value) = outcome.payload().map(Value::of) else { return };
         let mut differs =
             |reader| self.values.last.insert((object, reader), value).is_some_and(|it| it != value);
         let (for_itself, for_others) = (differs(Some(run)), differs(None));
         let is_client = self.runs[run].task.is_none();
-        if for_itself && is_client || (for_itself || for_others) && !self.may_have_two_owners(object) {
+        if for_itself && is_client || (for_itself || for_others) && !self.may_stand_for_another(object) {
             self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
         }
     }
