@@ -47,7 +47,7 @@ async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<(
         tokio::select! {
             pulse = connection.recv() => match pulse? {
                 Pulse::News(news) => _ = me.seen.fetch_max(news.version, Relaxed),
-                Pulse::Leader(_) => {}
+                Pulse::Leader(_) | Pulse::Guests(_) => {}
                 Pulse::Ack { .. } => {
                     me.longest_wait_ms.fetch_max(sent_at.take().map_or(0, |at| at.elapsed().as_millis() as u64), Relaxed);
                     due = Instant::now() + BEAT_EVERY;
@@ -55,7 +55,7 @@ async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<(
             },
             () = sleep_until(due), if sent_at.is_none() => {
                 sent_at = Some(Instant::now());
-                connection.send(Beat { seen: me.seen.load(Relaxed), guests: None }).await?;
+                connection.send(Beat { seen: me.seen.load(Relaxed), guests: None, wants_guests: false }).await?;
             }
         }
     }

@@ -31,6 +31,9 @@ pub struct Life {
     pub leader: watch::Sender<Option<Vote>>,
     pub lease: Lease,
     pub guests: watch::Sender<Vec<Guest>>,
+    /// The voter that was last asked for the whole cluster's guests, and the last answer.
+    pub asked_for_guests: watch::Sender<SeatId>,
+    pub all_guests: watch::Sender<Vec<Guest>>,
     pub post: Post,
     sightings: Mutex<HashMap<SeatId, (String, Instant)>>,
     events: mpsc::UnboundedSender<Event>,
@@ -46,6 +49,8 @@ impl Life {
             leader: watch::Sender::default(),
             lease: Lease::default(),
             guests: watch::Sender::default(),
+            asked_for_guests: watch::Sender::default(),
+            all_guests: watch::Sender::default(),
             post: Post::default(),
             sightings: Mutex::default(),
             events,

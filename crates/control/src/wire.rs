@@ -49,8 +49,6 @@ pub enum Service {
     Orders {
         relayed: bool,
     },
-    /// Answered by every `Guest`.
-    Guests,
     /// From the leader: each list of peers to condemn is answered by a `Report`.
     Reports,
     Raft,
@@ -103,6 +101,8 @@ pub struct Beat {
     pub seen: u64,
     /// Only when they have changed.
     pub guests: Option<Vec<Guest>>,
+    /// Asks for `Pulse::Guests`. A connection of its own would cost the voter a handshake each time.
+    pub wants_guests: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +113,8 @@ pub enum Pulse {
     },
     News(Box<Roster>),
     Leader(Vote),
+    /// Those of the whole cluster.
+    Guests(Vec<Guest>),
 }
 
 #[derive(Default, Serialize, Deserialize)]

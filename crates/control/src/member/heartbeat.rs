@@ -60,8 +60,8 @@ async fn beat(life: &Arc<Life>, seat: SeatId, rota: &Mutex<Rota>, backoff: &mut 
     let me = &life.config.me;
     let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
     let mut connection = life.dial_replica(seat, service).await?;
-    let mut guests = life.guests.subscribe();
-    let mut guests_changed = true;
+    let (mut guests, mut asked) = (life.guests.subscribe(), life.asked_for_guests.subscribe());
+    let (mut guests_changed, mut wants_guests) = (true, false);
     let (mut unanswered, mut due) = (None, Instant::now());
     loop {
         tokio::select! {
@@ -70,6 +70,7 @@ async fn beat(life: &Arc<Life>, seat: SeatId, rota: &Mutex<Rota>, backoff: &mut 
             pulse = connection.recv() => match pulse? {
                 Pulse::News(news) => life.learn(*news),
                 Pulse::Leader(vote) => life.note_leader(vote),
+                Pulse::Guests(all) => drop(life.all_guests.send_replace(all)),
                 Pulse::Ack { vouches: true } => {
                     life.lease.record(&life.roster.borrow().seating, seat, unanswered.take());
                     *backoff = Backoff::default();
@@ -81,13 +82,19 @@ async fn beat(life: &Arc<Life>, seat: SeatId, rota: &Mutex<Rota>, backoff: &mut 
                 }
             },
             _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),
+            _ = asked.changed(), if unanswered.is_none() => {
+                if *asked.borrow_and_update() == seat {
+                    (wants_guests, due) = (true, Instant::now());
+                }
+            }
             () = sleep_until(due) => {
                 if unanswered.replace(boot_time()).is_some() {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 let guests = std::mem::take(&mut guests_changed).then(|| guests.borrow_and_update().clone());
                 let seen = life.roster.borrow().version;
-                within(LEASE, connection.send(Beat { seen, guests })).await?;
+                let wants_guests = std::mem::take(&mut wants_guests);
+                within(LEASE, connection.send(Beat { seen, guests, wants_guests })).await?;
                 due = Instant::now() + LEASE;
             }
         }

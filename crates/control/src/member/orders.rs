@@ -9,12 +9,12 @@ use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
 use hopstep_protocol::{BlobId, Guest, JobId};
 use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::command::{Request, SeatId, Work, size_of};
 use crate::life::Life;
 use crate::store::{JOB_RESERVE_BYTES, Pending, free_bytes_in, full_disk};
-use crate::wire::{Answer, Backoff, Connection, Order, Receipt, Service, within};
+use crate::wire::{Answer, Backoff, Connection, Order, Receipt, Service};
 use crate::{Event, STORE};
 
 /// A batch holds about this much, or a single larger request.
@@ -68,14 +68,16 @@ pub async fn order(life: &Arc<Life>, order: impl Fn() -> Order) {
     }
 }
 
-pub async fn list_guests(life: &Arc<Life>) -> Vec<Guest> {
+pub async fn list_guests(life: &Life) -> Vec<Guest> {
     // Every voter has the list, and hundreds of nodes may ask at once when a session falls silent.
     let voters = life.roster.borrow().seating.voter_ids().collect::<Vec<_>>();
     let voter = voters.into_iter().filter(|seat| life.lease.hears(*seat)).choose(&mut rand::rng());
+    let mut answers = life.all_guests.subscribe();
     let asking = async {
-        life.dial_replica(voter.ok_or(io::ErrorKind::NotConnected)?, Service::Guests).await?.recv().await
+        life.asked_for_guests.send_replace(voter?);
+        answers.changed().await.ok().map(|()| answers.borrow().clone())
     };
-    let mut guests: Vec<Guest> = within(GUESTS_WITHIN, asking).await.unwrap_or_default();
+    let mut guests = timeout(GUESTS_WITHIN, asking).await.ok().flatten().unwrap_or_default();
     guests.retain(|guest| guest.gateway != life.config.me.peer);
     guests.extend_from_slice(&life.guests.borrow());
     guests

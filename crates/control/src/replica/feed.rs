@@ -1,4 +1,4 @@
-//! A voter's end of a node's heartbeat link, which also carries changes of the roster and the leader.
+//! A voter's end of a node's heartbeat link, which also carries the guests, and changes of the roster and the leader.
 
 use std::io;
 use std::time::Duration;
@@ -33,12 +33,14 @@ impl Replica {
             let ack = tokio::select! {
                 biased;
                 beat = connection.recv() => {
-                    let Beat { seen, guests } = beat?;
+                    let Beat { seen, guests, wants_guests } = beat?;
                     (sent, heard_at) = (sent.max(Some(seen)), Instant::now());
                     let roster = self.store.machine.roster();
                     let is_member = roster.living(name).is_some_and(|record| record.member.peer == peer);
                     let may_be_member = is_member || seen > roster.version;
-                    Some(Pulse::Ack { vouches: listening.hear(guests) && may_be_member && self.has_caught_up() })
+                    let vouches = listening.hear(guests) && may_be_member && self.has_caught_up();
+                    pulses.extend(wants_guests.then(|| Pulse::Guests(self.life.post.witness.guests(&roster))));
+                    Some(Pulse::Ack { vouches })
                 }
                 _ = leaders.changed() => {
                     pulses.extend(leaders.borrow_and_update().map(Pulse::Leader));

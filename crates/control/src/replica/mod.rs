@@ -42,15 +42,12 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub async fn serve(&self, service: Service, mut connection: Connection) -> io::Result<()> {
+    pub async fn serve(&self, service: Service, connection: Connection) -> io::Result<()> {
         // Boxed, so that each of a thousand heartbeat tasks is no larger than it needs to be.
         let serving = async move {
             match service {
                 Service::Heartbeat { name, peer } => Box::pin(self.feed(&name, peer, connection)).await,
                 Service::Orders { relayed } => Box::pin(self.take_orders(relayed, connection)).await,
-                Service::Guests => {
-                    connection.send(self.life.post.witness.guests(&self.store.machine.roster())).await
-                }
                 Service::Reports => Box::pin(self.give_reports(connection)).await,
                 Service::Raft => Box::pin(self.answer_raft(connection)).await,
             }

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
+use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, block_on};
 
 /// Takes each call at once and starts to pass it on after `delay`. Gives its address and its count of calls.
 fn queue_before(address: String, delay: Duration) -> (String, Arc<AtomicUsize>) {
@@ -45,6 +46,23 @@ fn a_node_waits_for_a_slow_handshake() {
     assert!(!rig.nodes[&1].evicted);
     // The join, the heartbeat, and those that seek news or orders meanwhile.
     assert!(calls.load(Ordering::Relaxed) <= 5, "{calls:?}");
+}
+
+#[test]
+fn asking_for_the_guests_costs_a_voter_no_handshake() {
+    let mut rig = Rig::new(2);
+    let (address, calls) = queue_before(rig.addresses[0].clone(), Duration::ZERO);
+    rig.advertised.insert(0, address);
+    rig.start_all();
+    let identity = Identity { user: "ada".into(), role: Role::Engineer };
+    let guest =
+        Guest { peer: PeerId::guest(1), gateway: rig.nodes[&0].peer, identity, kind: GuestKind::Session };
+    rig.nodes[&0].control.set_guests(vec![guest.clone()]);
+    let is_listed = |rig: &Rig| block_on(rig.nodes[&1].control.guests()) == [guest.clone()];
+    rig.until(is_listed);
+    let before = calls.load(Ordering::Relaxed);
+    assert!((0..20).all(|_| is_listed(&rig)));
+    assert_eq!(calls.load(Ordering::Relaxed), before);
 }
 
 #[test]
