@@ -135,9 +135,15 @@ class Server(Machine):
             return {name[len("hopstep_") :].removesuffix("_total"): int(it) for name, it in pairs}
         return {}
 
-    def reading(self, build: str) -> dict[str, float]:
+    def reading(self, build: str, pid: int) -> dict[str, float]:
+        """The node's own process is read too, as several nodes may share a machine."""
         ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
-        return self.metrics(build) | {"ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4]}
+        found: dict[str, float] = {"at": time.time(), "ticks": sum(ticks)}
+        found["idle_ticks"] = ticks[3] + ticks[4]
+        with contextlib.suppress(OSError):
+            own = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+            found["node_cpu_s"] = sum(map(int, own)) / os.sysconf("SC_CLK_TCK")
+        return found | self.metrics(build)
 
     def suffer(self, fault: Fault, pid: int, opens: float) -> int:
         """Returns the node's process, which may be a new one."""
@@ -167,12 +173,13 @@ class Server(Machine):
         try:
             for number, (phase, opens) in enumerate(table):
                 sleep_until(opens)
-                before = self.reading(phase.build)
+                before = self.reading(phase.build, pids[phase.build])
                 for fault in faults(phase.name, self.args.nodes):
                     pids["debugger"] = self.suffer(fault, pids["debugger"], opens)
                 sleep_until(opens + phase.seconds)
+                after = self.reading(phase.build, pids[phase.build])
                 with (self.args.out / "readings").open("a") as file:
-                    print(json.dumps([phase.name, before, self.reading(phase.build)]), file=file)
+                    print(json.dumps([phase.name, before, after]), file=file)
                 time.sleep(DRAIN_S + 3)
                 for build in pids.keys() - {later.build for later, _ in table[number:]}:
                     os.killpg(pids.pop(build), signal.SIGKILL)

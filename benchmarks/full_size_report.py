@@ -25,7 +25,10 @@ def documents(folder: Path, name: str) -> list[Any]:
 
 
 def machines(readings: list[Any]) -> dict[str, float]:
-    """A node that was restarted during the phase, or too busy to answer, is left out."""
+    """A node that was restarted during the phase, or too busy to answer, is left out.
+
+    Busy shares are of a whole machine. A node's cores are its own process's, without its workers.
+    """
     whole = [
         (old, new)
         for old, new in readings
@@ -38,6 +41,10 @@ def machines(readings: list[Any]) -> dict[str, float]:
     def busy_share(old: Any, new: Any) -> float:
         idle: float = (new["idle_ticks"] - old["idle_ticks"]) / (new["ticks"] - old["ticks"])
         return round(1 - idle, 3)
+
+    def node_cores(old: Any, new: Any) -> float:
+        cores: float = (new["node_cpu_s"] - old["node_cpu_s"]) / (new["at"] - old["at"])
+        return cores
 
     def median(values: list[float]) -> float:
         return round(statistics.median(values or [1]), 3)
@@ -52,6 +59,8 @@ def machines(readings: list[Any]) -> dict[str, float]:
         "median_other": median([busy_share(*pair) for pair in others]),
         "median_voter": median([busy_share(*pair) for pair in voters]),
         "busiest_voter": max((busy_share(*pair) for pair in voters), default=1),
+        "other_node_cores": median([node_cores(*pair) for pair in others]),
+        "voter_node_cores": median([node_cores(*pair) for pair in voters]),
         "voters_tasks": sum(new["tasks_finished"] - old["tasks_finished"] for old, new in voters),
         "voters_relayed": sum(
             new["packets_relayed"] - old["packets_relayed"] for old, new in voters
