@@ -42,7 +42,7 @@ the second cluster was still up.
 | rows that break a rule only by clock offset | 17 | 38 | 54 |
 
 A model that had not written the product read the records. In one of A's races the fast task started 4 s late on a busy voter. In the other its machine stalled
-for 2.6 s just after the detach, which [is charged to it](92-credit-in-a-race.md), although only the pause had kept it there. That is a wrong answer, and is still possible.
+for 2.6 s just after the detach, which was charged to it, although only the pause had kept it there. That was a wrong answer, [since mended](105-a-stall-in-a-race.md).
 
 The checker allowed clocks to differ by 0.1 s, and they differed by up to 0.21. From 12,885 causal edges in C's record the reader bounded each machine's offset to about 10 ms. With
 those taken out, 39 of the 54 rows are proved to come after the command, the other 15 lie within the bounds' width of it, and no rule is broken. The checker now measures

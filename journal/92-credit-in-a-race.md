@@ -34,7 +34,7 @@ Only the last was built.
 | **Measure lag where the attempt runs, and send the figure with each change of pace** | Chosen. Only differences between one sender's figures are used. |
 
 The sum stands in between two words, and the last word comes before the value. The design is in dd3e6d4.
-While a node sets up or traces an attempt, it wakes every 50 ms, and a gap earns 100 ms at most. A pause earns all its time, through a freeze too: it would have lasted anyway.
+There a freeze earned nothing, except during a pause. It is [now taken out](105-a-stall-in-a-race.md) for every racer alike.
 
 The second wrong guess was that a pending result can only delay a wait, so that its figure need be right only at the end. Correcting the reader of a
 late result as its wait closed left both tests of that failing: the rival had been declared the winner by then. Too much credit delays a wait, but too little
@@ -78,6 +78,5 @@ The two differ only in why they end, which no tracer can see. Of the two errors,
 
 - A cold worker's loading of the function counts as set-up, though a production worker might have been cold too.
 - A worker that is frozen alone, on a live node, looks like slow set-up.
-- A freeze of the racing task's own machine, while it runs, is charged to it, even if only the pause exposed it to that.
 - A borrower knows only of the lag that a result gained after it asked for that.
 - An attempt has one clock, so with several threads its lag is that of the last wait to end.

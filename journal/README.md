@@ -96,3 +96,4 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 102 [A crowd at a slow voter](102-a-crowd-at-a-slow-voter.md)
 - 103 [Links that feed on load](103-links-that-feed-on-load.md)
 - 104 [Eight hundred machines](104-eight-hundred-machines.md)
+- 105 [A stall in a race](105-a-stall-in-a-race.md)

@@ -11,6 +11,7 @@ mod fork_server;
 mod forking;
 mod frames;
 mod node_end;
+mod progress;
 mod recent;
 mod segment;
 mod stream;

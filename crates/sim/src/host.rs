@@ -28,6 +28,11 @@ pub fn identity() -> Identity {
     Identity { user: "ada".into(), role: Role::Oncall }
 }
 
+/// Each machine's clock starts somewhere else.
+pub fn clock_offset(peer: PeerId) -> Duration {
+    Duration::from_secs(peer.0 % 1000)
+}
+
 impl SimHost {
     pub fn new(me: PeerId, gateway: PeerId) -> Self {
         let (now, unanswered, workers, sent, told, asked) = Default::default();
@@ -83,6 +88,10 @@ impl Host for SimHost {
 
     fn running(&self, worker: WorkerId) -> Option<Ticket> {
         self.workers.get(&worker)?.running()
+    }
+
+    fn progress(&self, worker: WorkerId) -> Option<Duration> {
+        Some(self.workers.get(&worker)?.progress(self.now.saturating_sub(clock_offset(self.me))))
     }
 
     fn ask_control(&mut self, request: JobRequest) {

@@ -36,7 +36,7 @@ pub struct Hold {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LagReport {
     pub lost: Duration,
-    /// By the sender's clock. Only the differences between its reports mean anything.
+    /// The attempt's age. From a lender it is a clock, of which only differences mean anything.
     pub taken_at: Duration,
 }
 
@@ -138,10 +138,22 @@ pub enum AgentMessage {
     },
     /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
     AskPace(JobId),
-    /// To a pending result's executor, if there is a `task`, or else to its lender. Answered by `Hold` or `Pace`.
+    /// To a pending result's executor, if there is a `task`, or else to its lender. Answered by `Hold` or `Pace`,
+    /// and then by `Pending`.
     AskLag {
         object: ObjectId,
         task: Option<TaskId>,
+    },
+    /// With no debugger it would have been pending until this long before the time that the last word gives.
+    Pending {
+        object: ObjectId,
+        doubt: Duration,
+    },
+    /// Owner to executor, behind an unmarked `Run` that a debugger may have made late. What it launches is too,
+    /// for as long as this `lasts`.
+    KeepTime {
+        task: TaskId,
+        lasts: Duration,
     },
     /// Owner to executor, in case the marker got there after the session had gone.
     Ended(PeerId),

@@ -1,56 +1,24 @@
 //! In a race, a result is credited only with time that the debugger really cost it.
 //!
-//! Summing the pace that one has been told would also count silence: a frozen machine, a late message, a wait that
-//! was needed anyway. So an attempt's lag is measured where it runs, while that machine is awake, and every word on
-//! its pace carries the figure. The sum stands in only until the next word, and the last comes before the value.
+//! Summing the pace that one has been told would also count a wait that was needed anyway, or a pause that is long
+//! over. So an attempt's lag is measured where it runs, and every word on its pace carries the figure. The sum stands
+//! in only until the next word, and the last comes before the value.
 
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, LagReport, Pace};
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
-use super::Alarm;
 use super::holds::Timed;
 use super::pace::Lag;
 use crate::objects::Waiter;
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
-/// While the debugger is at work on an attempt, its node shows this often that it is awake.
-const HEARTBEAT: Duration = Duration::from_millis(50);
-/// A longer gap is a freeze, and the rest of it earns nothing.
-const LONGEST_GAP: Duration = Duration::from_millis(100);
 /// A smaller correction is not worth a message of its own.
 pub(super) const NEGLIGIBLE: Duration = Duration::from_millis(10);
 
 impl<H: Host> Runtime<H> {
-    /// A pause needs no heartbeat, as it lasts through a freeze. Set-up and tracing would have been over sooner.
-    pub(super) fn measure_lag(&mut self, ticket: Ticket) {
-        let Some(state) = self.attempts.get_mut(&ticket).and_then(|it| it.debug.0.as_mut()) else { return };
-        let (had_lapsed, was_beating) = (state.lag.has_lapsed(self.now), is_at_work(state.lag.pace));
-        state.lag.set_pace(state.hold.result, self.now);
-        if is_at_work(state.hold.result) {
-            state.lag.lapse_at(self.now.saturating_add(LONGEST_GAP));
-            self.set_alarm(Alarm::Awake(ticket), HEARTBEAT);
-        } else if was_beating {
-            self.cancel_alarm(Alarm::Awake(ticket));
-        }
-        if had_lapsed {
-            self.change_attempt(ticket, |state| state.unreported = true);
-        }
-    }
-
-    pub(super) fn note_awake(&mut self, ticket: Ticket) {
-        self.agent.unsettled.push_back(Timed::Attempt(ticket));
-    }
-
-    /// The last word goes with the verdict, so that the owner can tell how long that took to come.
-    pub(super) fn report_last_lag(&mut self, ticket: Ticket) {
-        if self.attempt_state(ticket).is_some_and(|it| it.unreported || it.lag.is_of_note(self.now)) {
-            self.report_hold(ticket);
-        }
-    }
-
     /// Notes that a task has been sent to an executor, or is no longer there.
     pub(super) fn track_executor(&mut self, task: TaskId) {
         let Some(owned) = self.owned.get(&task) else { return };
@@ -59,7 +27,9 @@ impl<H: Host> Runtime<H> {
             OwnedState::Needs(_) | OwnedState::Ready => None,
             OwnedState::Inherited(_) => return,
         };
-        let now = self.now;
+        let (now, mut is_new) = (self.now, false);
+        let unmarked = owned.debug.state.as_ref().filter(|state| state.marker.is_none());
+        let timed_for = unmarked.and_then(|state| state.timed_until.checked_sub(now));
         for id in owned.spec.call.results() {
             let watch = self.objects.get(&id).map(|object| object.debug.watch.as_deref());
             let Some((lag, launcher)) =
@@ -70,6 +40,8 @@ impl<H: Host> Runtime<H> {
             if lag.source() == source {
                 continue;
             }
+            is_new = true;
+            let is_evicted = lag.source().is_some_and(|(executor, _)| self.peers.is_gone(executor));
             // With no debugger it would have set out when its last argument came.
             let owned = &self.owned[&task];
             let deps = &owned.spec.call.deps;
@@ -78,7 +50,7 @@ impl<H: Host> Runtime<H> {
             let came = deps.iter().filter_map(|id| Some(self.timed_result(*id)?.0)).max();
             let least = came.unwrap_or_default().saturating_sub(latest.max(launched));
             self.correct_lag(id, |lag| {
-                lag.lose_source(now);
+                lag.lose_source(is_evicted, now);
                 if let Some(source) = source {
                     lag.set_exact(
                         lag.exact(now).max(least).min(now.saturating_sub(earliest.max(launched))),
@@ -87,6 +59,9 @@ impl<H: Host> Runtime<H> {
                     lag.begin_at(source, now);
                 }
             });
+        }
+        if let (true, Some((executor, _)), Some(lasts)) = (is_new, source, timed_for) {
+            self.tell_agent(executor, AgentMessage::KeepTime { task, lasts });
         }
     }
 
@@ -111,23 +86,6 @@ impl<H: Host> Runtime<H> {
         self.track_executor(task);
         for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
             self.correct_lag(id, |lag| lag.adopt(by));
-        }
-    }
-
-    pub(super) fn ask_for_lag(&mut self, id: ObjectId) {
-        let Some(object) = self.objects.get_mut(&id) else { return };
-        if let Some((peer, attempt)) = object.debug.watch_mut().lag.ask(self.now) {
-            let task = object.task.filter(|_| attempt > 0);
-            self.tell_agent(peer, AgentMessage::AskLag { object: id, task });
-        }
-    }
-
-    /// If the result has left, it is ahead of any answer.
-    pub(super) fn answer_for_lag(&mut self, asker: PeerId, id: ObjectId, task: Option<TaskId>) {
-        match task.map(|task| self.tickets.get(&(asker, task)).copied()) {
-            Some(Some(ticket)) => self.change_attempt(ticket, |state| state.unreported = true),
-            None if self.is_pending(id) => self.tell_pace(asker, id, self.object_pace(id)),
-            _ => {}
         }
     }
 
@@ -188,8 +146,4 @@ impl<H: Host> Runtime<H> {
         let lag = watch.map(|watch| LagReport { lost: watch.lag.exact(self.now), taken_at: self.now });
         self.tell_agent(peer, AgentMessage::Pace { object: id, pace, lag });
     }
-}
-
-fn is_at_work(pace: Pace) -> bool {
-    matches!(pace, Pace::Slow | Pace::Stopped)
 }

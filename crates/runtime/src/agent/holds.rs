@@ -67,8 +67,9 @@ impl<H: Host> Runtime<H> {
             state.paused_at = Some(self.now);
         }
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
+        state.lag.set_pace(hold.result, self.now);
         let is_owed = std::mem::take(&mut state.unreported);
-        self.measure_lag(ticket);
+        self.watch_for_stalls(ticket);
         self.report_if_news(ticket, is_owed);
     }
 

@@ -7,6 +7,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::{ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
 
+use super::holds::Timed;
 use super::places::top_place;
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
@@ -114,6 +115,8 @@ impl<H: Host> Runtime<H> {
             self.review_replay(ticket);
             self.debug_if_caught_before(ticket);
             self.apply_marker(ticket);
+        } else {
+            self.begin_keeping_order(ticket);
         }
     }
 
@@ -182,7 +185,10 @@ impl<H: Host> Runtime<H> {
 
     #[cold]
     pub(crate) fn debug_offer(&mut self, worker: WorkerId, ticket: Ticket) -> Option<Box<OfferDebug>> {
-        let Some(session) = self.attempts[&ticket].debug.lane() else { return self.catches_to_test(ticket) };
+        let Some(session) = self.attempts[&ticket].debug.lane() else {
+            self.agent.unsettled.push_back(Timed::Attempt(ticket));
+            return self.catches_to_test(ticket);
+        };
         self.introduce(session, worker);
         self.prepare_if_it_may_stop(session, ticket);
         self.note_worker_taken(session, ticket);

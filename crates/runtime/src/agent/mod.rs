@@ -11,6 +11,7 @@ mod cancels;
 mod catch;
 mod claims;
 mod credit;
+mod doubts;
 mod fence;
 mod follow;
 mod halt;
@@ -32,6 +33,7 @@ mod reservations;
 mod retries;
 mod showing;
 mod spares;
+mod stalls;
 mod state;
 mod stops;
 mod strays;
@@ -67,6 +69,7 @@ pub struct Agent {
     unsettled: VecDeque<holds::Timed>,
     /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
+    vigil: stalls::Vigil,
     probes: Vec<showing::Probe>,
     /// The objects that each `follow` has armed here.
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
@@ -103,7 +106,7 @@ pub enum Alarm {
     LastWord(TaskId),
     Clock(PeerId),
     Order(u64),
-    Awake(Ticket),
+    Beat,
     Show(u64),
     Linger(Ticket),
     Cancel(Ticket),
@@ -180,6 +183,8 @@ impl<H: Host> Runtime<H> {
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
             AgentMessage::AskLag { object, task } => self.answer_for_lag(from, object, task),
             AgentMessage::Ended(session) => self.take_word_of_end(from, session),
+            AgentMessage::Pending { object, doubt } => self.take_pending(from, object, doubt),
+            AgentMessage::KeepTime { task, lasts } => self.keep_time(from, task, lasts),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),
             AgentMessage::HaltJob { job, halt } => self.await_job(job, halt),
@@ -240,7 +245,8 @@ impl<H: Host> Runtime<H> {
             Alarm::Show(id) => self.show(id),
             Alarm::Linger(ticket) => self.end_lingering(ticket),
             Alarm::Order(request) => _ = self.try_finish(request),
-            Alarm::Awake(ticket) => self.note_awake(ticket),
+            // It only wakes the node.
+            Alarm::Beat => {}
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
             Alarm::Kept(ticket) => _ = self.take_kept(ticket),

@@ -6,10 +6,13 @@ use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{LagReport, Pace};
 use hopstep_protocol::limits::GRACE;
 
+use super::stalls::SHORTEST_STALL;
 use crate::timers::{Alarm, Timers};
 
 /// More than the worst slowdown that tracing has been measured to cause.
 const SLOWDOWN: u32 = 8;
+/// How soon a source whose answer left a doubt is asked again.
+const ASK_AGAIN: Duration = Duration::from_millis(20);
 
 /// How many things go at each pace.
 #[derive(Default)]
@@ -69,12 +72,20 @@ struct Anchor {
     ours: Duration,
     /// An adopted attempt's is not known before its first word.
     theirs: Option<Duration>,
+    has_spoken: bool,
     /// When the word that came soonest was sent, by the source's clock, and when it came, by ours.
     promptest: Option<(Duration, Duration)>,
+    /// When that word would have come with no debugger.
+    clock: Duration,
+    assurance: Assurance,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Assurance {
     /// With no debugger, the result would still have been pending at this time.
     pending_at: Duration,
-    /// When the source was asked for a newer word.
     asked_at: Option<Duration>,
+    is_answered: bool,
 }
 
 /// How far something has fallen behind where it would be with no debugger.
@@ -83,8 +94,6 @@ pub struct Lag {
     pub pace: Pace,
     since: Duration,
     before: Duration,
-    /// It grows no further after this.
-    lapses: Option<Duration>,
     /// The part that has turned out not to be the debugger's doing.
     excess: Duration,
     anchor: Option<Anchor>,
@@ -101,7 +110,7 @@ impl Lag {
 
     /// All the time for which its timers were held. Timeouts go by this, as one must never fire because of a pause.
     pub fn at(&self, now: Duration) -> Duration {
-        let real = self.lapses.map_or(now, |end| end.min(now)).saturating_sub(self.since);
+        let real = now.saturating_sub(self.since);
         let gained =
             if self.pace == Pace::Sleeping { Duration::ZERO } else { real - counted(self.pace, real) };
         self.before.saturating_add(gained)
@@ -122,19 +131,11 @@ impl Lag {
     }
 
     pub fn set_pace(&mut self, pace: Pace, now: Duration) {
-        *self = Self { pace, since: now, before: self.at(now), lapses: None, ..*self };
+        *self = Self { pace, since: now, before: self.at(now), ..*self };
     }
 
     pub fn is_of_note(&self, now: Duration) -> bool {
         self.pace != Pace::Normal || !self.at(now).is_zero()
-    }
-
-    pub fn lapse_at(&mut self, end: Duration) {
-        self.lapses = Some(end);
-    }
-
-    pub fn has_lapsed(&self, now: Duration) -> bool {
-        self.lapses.is_some_and(|end| end < now)
     }
 
     pub fn source(&self) -> Option<Source> {
@@ -144,8 +145,9 @@ impl Lag {
     /// It is sent to an executor, whose count starts now.
     pub fn begin_at(&mut self, source: Source, now: Duration) {
         let (ours, theirs) = (self.exact(now), Some(Duration::ZERO));
-        let pending_at = now.saturating_sub(ours);
-        self.anchor = Some(Anchor { source, ours, theirs, promptest: None, pending_at, asked_at: None });
+        let (clock, promptest) = (now.saturating_sub(ours), Some((Duration::ZERO, now)));
+        let assurance = Assurance { pending_at: clock, ..Assurance::default() };
+        self.anchor = Some(Anchor { source, ours, theirs, has_spoken: false, promptest, clock, assurance });
     }
 
     /// It has gained what its source has since that last spoke, however long either word took to come.
@@ -159,37 +161,48 @@ impl Lag {
         });
         let (sent, came) = last.and_then(|last| last.promptest).unwrap_or((taken_at, now));
         let delay = now.saturating_sub(came).saturating_sub(taken_at.saturating_sub(sent));
+        // The first word also tells how long the task took to get there, which is its own cost unless it met a stall.
+        let is_usual = last.is_some_and(|last| !last.has_spoken) && delay < 2 * SHORTEST_STALL;
+        let delay = if is_usual { Duration::ZERO } else { delay };
         let promptest = Some(if delay.is_zero() { (taken_at, now) } else { (sent, came) });
         self.set_exact(ours.saturating_add(delay), now);
-        let pending_at = now.saturating_sub(self.exact(now));
-        self.anchor =
-            Some(Anchor { source, ours, theirs: Some(lost), promptest, pending_at, asked_at: None });
+        let (clock, assurance) = (now.saturating_sub(self.exact(now)), last.map(|last| last.assurance));
+        let (theirs, assurance) = (Some(lost), assurance.unwrap_or_default());
+        self.anchor = Some(Anchor { source, ours, theirs, has_spoken: true, promptest, clock, assurance });
     }
 
-    /// Whether its source has yet to say that it would still have been pending at `time`.
-    pub fn may_have_come_by(&self, time: Duration, now: Duration) -> bool {
-        self.anchor.is_some_and(|last| {
-            last.pending_at.saturating_add(self.head_start) < time
-                && last.asked_at.is_none_or(|asked_at| now < asked_at.saturating_add(GRACE))
-        })
+    /// Until when its source has said that it would have been pending. `None` if that is silent for too long.
+    pub fn vouched_until(&self, now: Duration) -> Option<Duration> {
+        let Assurance { pending_at, asked_at, is_answered } = self.anchor?.assurance;
+        (is_answered || asked_at.is_none_or(|at| now < at.saturating_add(GRACE)))
+            .then(|| pending_at.saturating_add(self.head_start))
     }
 
-    /// The peer to ask for a newer word, unless it has been asked.
-    pub fn ask(&mut self, now: Duration) -> Option<Source> {
-        let last = self.anchor.as_mut().filter(|last| last.asked_at.is_none())?;
-        last.asked_at = Some(now);
-        Some(last.source)
+    /// Whether its source is to be asked now.
+    pub fn ask(&mut self, now: Duration) -> bool {
+        let Some(Anchor { assurance: it, .. }) = &mut self.anchor else { return false };
+        let is_due = it.asked_at.is_none_or(|at| it.is_answered && now >= at.saturating_add(ASK_AGAIN));
+        if is_due {
+            (it.asked_at, it.is_answered) = (Some(now), false);
+        }
+        is_due
+    }
+
+    pub fn take_answer(&mut self, from: PeerId, doubt: Duration) {
+        if let Some(Anchor { assurance, clock, .. }) = self.anchor.as_mut().filter(|it| it.source.0 == from) {
+            (assurance.pending_at, assurance.is_answered) = (clock.saturating_sub(doubt), true);
+        }
     }
 
     pub fn adopt(&mut self, head_start: Duration) {
         self.head_start = head_start;
-        self.anchor.iter_mut().for_each(|anchor| anchor.theirs = None);
+        self.anchor.iter_mut().for_each(|anchor| (anchor.theirs, anchor.promptest) = (None, None));
     }
 
-    /// The source will not confirm what has been added since its last word. Only a pause is sure to have lasted.
-    pub fn lose_source(&mut self, now: Duration) {
-        if let Some(last) = self.anchor.take().filter(|_| self.pace != Pace::Paused) {
-            self.set_exact(last.ours, now);
+    /// The time since the source's last word has gone on a pause or a fault. An attempt that fails by itself says so.
+    pub fn lose_source(&mut self, is_evicted: bool, now: Duration) {
+        if let Some(last) = self.anchor.take().filter(|last| last.has_spoken || is_evicted) {
+            self.set_exact(now.saturating_sub(last.clock), now);
         }
     }
 }

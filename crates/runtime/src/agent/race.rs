@@ -80,6 +80,10 @@ impl<H: Host> Runtime<H> {
     pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
         let state = self.attempt_state(launcher).filter(|state| state.ordered);
         let inherited = state.map(|state| state.lag.at(self.now));
+        let timed_until = state.map(|state| state.pulse.aftermath(self.now));
+        if let Some(until) = timed_until.filter(|until| self.now < *until) {
+            self.change_task(task, |state| state.timed_until = until);
+        }
         let call = &self.owned[&task].spec.call;
         let mut lag = Lag::starting_from(inherited.unwrap_or_default());
         // Until it is sent, it may be as late as an argument.
@@ -157,7 +161,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_timed_out(&mut self, key: u64) {
         let request = self.requests.get(&key);
         if let Some((by, until)) = request.and_then(|it| Some((it.by, it.debug.0.as_ref()?.ordered_until?))) {
-            self.set_clock(by, until, self.now);
+            self.set_clock(by, until, until);
         }
     }
 
@@ -170,6 +174,7 @@ impl<H: Host> Runtime<H> {
             self.change_attempt(ticket, |state| {
                 state.unreported |= old.abs_diff(new) > NEGLIGIBLE;
                 state.lag.set(new, now);
+                state.pulse.forget_stall();
             });
         }
     }
@@ -214,20 +219,14 @@ impl<H: Host> Runtime<H> {
         false
     }
 
-    /// A result that the debugger made late may be stuck behind a fault that it would have missed. So it loses to
-    /// one that came at `time` only on its source's word, and not by our clock alone.
+    /// Whether a late result may yet turn out to have come before `time`.
     fn awaits_word_on_losers(&mut self, key: u64, time: Duration) -> bool {
-        let is_in_doubt = |id: &ObjectId| {
-            let watch = self.objects.get(id).and_then(|object| object.debug.watch.as_ref());
-            self.is_pending(*id)
-                && self.exact_lag(*id) > TOLERANCE
-                && watch.is_some_and(|watch| watch.lag.may_have_come_by(time, self.now))
-        };
-        let doubtful: Vec<_> = self.requests[&key].objects.iter().copied().filter(is_in_doubt).collect();
-        if !doubtful.is_empty() {
+        let objects = self.requests[&key].objects.iter().copied();
+        let late = objects.filter(|id| self.exact_lag(*id) > TOLERANCE).collect();
+        let is_in_doubt = self.pending_until(late, time) < time;
+        if is_in_doubt {
             self.set_alarm(Alarm::Order(key), LOOK_AGAIN);
         }
-        doubtful.iter().for_each(|id| self.ask_for_lag(*id));
-        !doubtful.is_empty()
+        is_in_doubt
     }
 }

@@ -132,8 +132,10 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let Some(state) = &mut attempt.debug.0 else { return };
-        let (hold, lag) =
-            (state.hold_to_report(), LagReport { lost: state.lag.at(self.now), taken_at: self.now });
+        let (hold, lag) = (
+            state.hold_to_report(),
+            LagReport { lost: state.lag.at(self.now), taken_at: self.now - attempt.arrived },
+        );
         let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
         state.report.note(hold, owner, self.now);
         for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {

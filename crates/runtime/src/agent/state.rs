@@ -13,6 +13,7 @@ use super::holds::Timed;
 use super::pace::{Lag, PacedTimer, Tally};
 use super::places::Places;
 use super::reports::Report;
+use super::stalls::Pulse;
 use super::strays::Told;
 use crate::room::HeldShare;
 use crate::{Host, Runtime};
@@ -104,6 +105,8 @@ pub struct TaskRecord {
     pub was_evicted: bool,
     /// Until when the word of a session that has ended may still move that attempt.
     pub vouched_until: Duration,
+    /// If it is sent unmarked before this, its executor measures its lag all the same.
+    pub timed_until: Duration,
     /// Its executor's last word. It outlasts a lost attempt, until the session approves the retry.
     pub reported: Hold,
     pub arguments: Tally,
@@ -151,7 +154,7 @@ pub struct AttemptRecord {
     pub marker: Option<Marker>,
     /// What an attach brought while another session still had the attempt.
     pub next_marker: Option<Marker>,
-    /// It was marked once, so its waits keep their order after a detach too.
+    /// It or a recent ancestor was marked once, so its waits keep their order after a detach too.
     pub ordered: bool,
     /// Its worker's tracer knows of it.
     pub traced: bool,
@@ -184,6 +187,7 @@ pub struct AttemptRecord {
     pub unreported: bool,
     pub timer: PacedTimer,
     pub lag: Lag,
+    pub pulse: Pulse,
     /// When it or a descendant was last paused.
     pub paused_at: Option<Duration>,
 

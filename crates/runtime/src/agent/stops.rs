@@ -156,7 +156,8 @@ impl<H: Host> Runtime<H> {
         }
         self.show_stops_of(ticket);
         self.end_floors(ticket);
-        self.report_last_lag(ticket);
+        // The last word on its lag goes with the verdict, so that the owner can tell how long that took to come.
+        self.report_hold(ticket);
         self.report_untaken(ticket, "it was cancelled, or lost its worker or its parent");
         self.free_launches(ticket, None);
         self.end_step_of(ticket, verdict.as_ref());

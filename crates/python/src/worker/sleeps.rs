@@ -1,0 +1,30 @@
+//! A worker's `time.sleep` shows its node when it is due to end. A stall before then has cost the task nothing.
+
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+use super::Worker;
+
+static ORIGINAL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+
+/// It comes before any of the user's modules is imported, as one may keep the function.
+pub fn install(py: Python<'_>) -> PyResult<()> {
+    let time = py.import("time")?;
+    ORIGINAL.get_or_try_init(py, || time.getattr("sleep").map(Bound::unbind))?;
+    time.setattr("sleep", wrap_pyfunction!(sleep, &time)?)
+}
+
+/// Delays execution for this many seconds.
+#[pyfunction]
+#[pyo3(signature = (seconds, /))]
+fn sleep(seconds: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
+    let py = seconds.py();
+    let sleep = || ORIGINAL.get(py).expect("set before this can be called").call1(py, (seconds,));
+    let length = seconds.extract().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    match Worker::get().zip(length) {
+        Some((worker, length)) => worker.signals.sleeping(length, sleep),
+        None => sleep(),
+    }
+}
