@@ -144,6 +144,7 @@ async fn read(socket: &mut Socket, limit: usize) -> io::Result<Vec<u8>> {
 
 fn buffered(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {
     tcp.set_nodelay(true)?;
+    crate::tcp::limit_backoff(&tcp);
     Ok(BufReader::with_capacity(READ_BYTES, tcp))
 }
 

@@ -45,6 +45,7 @@ mod peers;
 mod shared;
 mod shortcuts;
 mod stream;
+mod tcp;
 
 pub use cluster::{Cluster, NodeAddress};
 pub use credential::{Authority, Credential};
