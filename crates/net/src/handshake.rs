@@ -15,10 +15,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::credential::{Credential, Holder, SERVER_NAME};
 use crate::error::Error;
 use crate::frame::{self, MAX_FRAME_BYTES, malformed};
+use crate::tcp;
 
 pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
-/// A stream must be back soon after a cut, and TCP retries ever more rarely. Giving up at this stage wastes
-/// nothing of the far side's, while giving up on a handshake makes a crowd larger.
+/// A stream's caller may have another address to try. Giving up at this stage wastes nothing of the far
+/// side's, while giving up on a handshake makes a crowd larger.
 const REACH_WITHIN: Duration = Duration::from_millis(2500);
 const MAX_HELLO_BYTES: usize = 1024;
 /// By itself, rustls asks the kernel for only 4 KiB at a time.
@@ -71,7 +72,7 @@ pub(crate) async fn connect<W: DeserializeOwned>(
     let attempt = async {
         let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
         let reach_within = if matches!(hello, Hello::Stream) { REACH_WITHIN } else { HANDSHAKE_WITHIN };
-        let reached = tokio::time::timeout(reach_within, TcpStream::connect(&address)).await;
+        let reached = tokio::time::timeout(reach_within, tcp::connect(&address)).await;
         let tcp = buffered(reached.map_err(|_| io::ErrorKind::HostUnreachable)??)?;
         let mut socket = TlsConnector::from(credential.client.clone()).connect(name, tcp).await?.into();
         write(&mut socket, &(wire::VERSION, hello)).await?;
@@ -144,7 +145,6 @@ async fn read(socket: &mut Socket, limit: usize) -> io::Result<Vec<u8>> {
 
 fn buffered(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {
     tcp.set_nodelay(true)?;
-    crate::tcp::limit_backoff(&tcp);
     Ok(BufReader::with_capacity(READ_BYTES, tcp))
 }
 

@@ -1,18 +1,48 @@
 //! TCP doubles its wait after each loss, so a connection can stay silent for as long again as the network was.
+//! A new connection has no such past.
 
+use std::io;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
 
-const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// The kernel itself repeats a connection's first packet only after a second.
+const KNOCK_EVERY: Duration = Duration::from_millis(250);
 
-/// A second is the lowest cap that the kernel takes, and one before 6.15 takes none.
-pub(crate) fn limit_backoff(tcp: &TcpStream) {
-    for (option, value) in [(TCP_RTO_MAX_MS, 1000), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1 as libc::c_int)] {
-        let length = size_of_val(&value) as libc::socklen_t;
-        // SAFETY: the kernel only reads `length` bytes of `value`.
-        unsafe {
-            libc::setsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), length)
-        };
+/// The first attempt goes on beside the later ones, as a round trip can be longer than they last.
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = lookup_host(address).await?.collect();
+    let attempt = || TcpStream::connect(&addresses[..]);
+    let later_attempts = async {
+        sleep(KNOCK_EVERY).await;
+        loop {
+            if let Ok(outcome) = timeout(KNOCK_EVERY, attempt()).await {
+                return outcome;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = attempt() => outcome,
+        outcome = later_attempts => outcome,
+    }
+}
+
+/// Whether the network has lost what was sent. The kernel of a machine that is only slow still acknowledges it.
+pub(crate) fn is_backing_off(tcp: &TcpStream) -> bool {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: a `tcp_info` is plain numbers, and the kernel writes at most `length` bytes of it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(
+            tcp.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut length,
+        );
+        info.tcpi_retransmits > 0
     }
 }

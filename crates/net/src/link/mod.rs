@@ -23,6 +23,7 @@ use crate::channel::{CHUNK_BYTES, WINDOW_BYTES};
 use crate::error::Error;
 use crate::frame::{self, Frame, MAX_FRAME_BYTES};
 use crate::handshake::{Socket, Welcome};
+use crate::tcp;
 
 /// Packets beyond this backlog are dropped, and their channels send them again.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
@@ -90,6 +91,11 @@ impl Link {
     /// For how long frames have had no receipt.
     pub fn waited(&self, now: Duration) -> Option<Duration> {
         self.waiting_since.map(|since| now - since)
+    }
+
+    /// Whether its connection has lost packets, and is waiting to send them again.
+    pub fn is_backing_off(&self) -> bool {
+        matches!(&self.state, State::Open(socket) if tcp::is_backing_off(socket.get_ref().0.get_ref()))
     }
 
     /// Whether packets come faster than it carries them.

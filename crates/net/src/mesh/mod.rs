@@ -11,19 +11,19 @@ use std::time::Duration;
 use hopstep_protocol::{Member, PeerId};
 use rustc_hash::FxHashMap;
 
-use self::allowance::Allowance;
+use self::allowance::{Allowance, BURST};
 use crate::backbone::Backbone;
 use crate::credential::Credential;
 use crate::error::Error;
 use crate::frame::{Frame, Packet};
 use crate::handshake::Hello;
-use crate::link::{LinkId, Links};
+use crate::link::{Link, LinkId, Links};
 use crate::members::Members;
 
 /// A link whose frames have no receipt for this long is routed around.
 const STALLED_AFTER: Duration = Duration::from_millis(600);
-/// A stalled link is then dialled afresh, as TCP itself retries ever more rarely.
-const REDIAL_STALLED_AFTER: Duration = Duration::from_secs(5);
+/// A stalled link is then closed, as a proxy on the way can hide its losses from TCP.
+const CLOSE_STALLED_AFTER: Duration = Duration::from_secs(5);
 const REDIAL_FAILED_AFTER: Duration = Duration::from_millis(500);
 /// Overlay networks and NATs may forget a path after half a minute, so no link stays idle for that long.
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(25);
@@ -33,7 +33,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(5);
 /// How to reach one other node.
 #[derive(Default)]
 struct Path {
-    /// Two when both sides dialled at once, each with whether the lower id dialled it.
+    /// Each with whether the lower id dialled it. Several if both sides dialled at once, or after lost packets.
     links: Vec<(LinkId, bool)>,
     detour: Option<Detour>,
     /// When it last carried a packet of ours or of our guests. Only such a path takes a detour: if relays
@@ -68,6 +68,7 @@ pub(crate) struct Mesh {
     trickled: FxHashMap<PeerId, usize>,
     trickled_since: Duration,
     detour_dials: Allowance,
+    redials: Allowance,
     /// For links to nodes that the backbone leads to.
     direct_dials: Allowance,
 }
@@ -95,6 +96,10 @@ impl Path {
         self.failure.as_ref().is_some_and(|it| it.gone && now - it.at < 3 * REDIAL_FAILED_AFTER)
     }
 
+    fn has_just_failed(&self, now: Duration) -> bool {
+        self.failure.as_ref().is_some_and(|it| now - it.at < REDIAL_FAILED_AFTER)
+    }
+
     fn is_wanted(&self, now: Duration) -> bool {
         self.wanted.is_some_and(|at| now - at < FORGET_AFTER)
     }
@@ -117,6 +122,7 @@ impl Mesh {
             trickled: FxHashMap::default(),
             trickled_since: Duration::ZERO,
             detour_dials: Allowance::default(),
+            redials: Allowance::default(),
             direct_dials: Allowance::default(),
         }
     }
@@ -170,11 +176,28 @@ impl Mesh {
     fn link_to(&mut self, node: PeerId, links: &mut Links, members: &Members) -> Option<LinkId> {
         let path = self.paths.entry(node).or_default();
         let best = path.best(links);
-        if best.is_some() || path.failure.as_ref().is_some_and(|it| links.now - it.at < REDIAL_FAILED_AFTER) {
+        if best.is_some() || path.has_just_failed(links.now) {
             return best;
         }
+        self.dial(node, links, members)
+    }
+
+    /// A new connection is through as soon as the network is back, while TCP leaves the old one waiting.
+    fn redial_if_backing_off(&mut self, node: PeerId, links: &mut Links, members: &Members) {
+        let Some(path) = self.paths.get(&node).filter(|path| path.is_wanted(links.now)) else { return };
+        let is_lost = |id| !is_sound(links, id) && links.get(id).is_some_and(Link::is_backing_off);
+        if !path.links.is_empty()
+            && !path.has_just_failed(links.now)
+            && path.links.iter().all(|(id, _)| is_lost(*id))
+            && self.redials.take(BURST, links.now)
+        {
+            self.dial(node, links, members);
+        }
+    }
+
+    fn dial(&mut self, node: PeerId, links: &mut Links, members: &Members) -> Option<LinkId> {
         let link = links.dial(members.address(node)?, &self.credential, Hello::Node(self.me));
-        path.links.push((link, self.me < node));
+        self.paths.entry(node).or_default().links.push((link, self.me < node));
         self.far_ends.insert(link, node);
         Some(link)
     }
@@ -202,8 +225,9 @@ impl Mesh {
 
     fn fail(&mut self, link: LinkId, gone: bool, links: &mut Links, members: &Members) {
         let Some(node) = self.close(link, links) else { return };
-        if let Some(path) = self.paths.get_mut(&node).filter(|path| path.links.is_empty()) {
-            path.failure = Some(Failure { at: links.now, gone });
+        let Some(path) = self.paths.get_mut(&node) else { return };
+        path.failure = Some(Failure { at: links.now, gone: gone && path.links.is_empty() });
+        if path.links.is_empty() {
             self.mend(node, links, members);
         }
     }
@@ -219,7 +243,7 @@ impl Mesh {
         let now = links.now;
         let is_spent = |id: &LinkId| {
             links.get(*id).is_none_or(|link| {
-                link.is_open() && link.waited(now) >= Some(REDIAL_STALLED_AFTER)
+                link.is_open() && link.waited(now) >= Some(CLOSE_STALLED_AFTER)
                     || now - link.used >= CLOSE_IDLE_AFTER
             })
         };
@@ -235,6 +259,7 @@ impl Mesh {
         });
         let troubled = self.paths.iter().filter(|(_, path)| path.detour.is_some() || path.is_cut(links));
         for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
+            self.redial_if_backing_off(node, links, members);
             self.mend(node, links, members);
         }
         self.tend_backbone(links, members);

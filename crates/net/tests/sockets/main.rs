@@ -6,6 +6,7 @@ mod busy;
 mod crowd;
 mod guests;
 mod nodes;
+mod outages;
 mod proxy;
 mod shortcuts;
 mod watching;

@@ -1,7 +1,10 @@
-//! A TCP proxy on loopback that can go silent, in either direction.
+//! A TCP proxy on loopback that can go silent, in either direction, or have the kernel drop its packets.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use socket2::{SockFilter, SockRef, Socket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,6 +27,8 @@ pub enum Flow {
 pub struct Proxy {
     pub address: String,
     flow: watch::Sender<Flow>,
+    port: Socket,
+    callers: Arc<Mutex<Vec<Socket>>>,
     _task: JoinSet<()>,
 }
 
@@ -32,7 +37,9 @@ impl Proxy {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (flow, flows) = watch::channel(Flow::Open);
-        let mut task = JoinSet::new();
+        let port = SockRef::from(&listener).try_clone().unwrap();
+        let callers = Arc::new(Mutex::new(Vec::new()));
+        let (mut task, accepted) = (JoinSet::new(), callers.clone());
         task.spawn(async move {
             let (mut pumps, mut unanswered) = (JoinSet::new(), Vec::new());
             while let Ok((caller, _)) = listener.accept().await {
@@ -41,18 +48,36 @@ impl Proxy {
                     continue;
                 }
                 let Ok(server) = TcpStream::connect(&server).await else { continue };
+                accepted.lock().push(SockRef::from(&caller).try_clone().unwrap());
                 let ((from_caller, to_caller), (from_server, to_server)) =
                     (caller.into_split(), server.into_split());
                 pumps.spawn(pump(from_caller, to_server, flows.clone(), Flow::SilentInwards));
                 pumps.spawn(pump(from_server, to_caller, flows.clone(), Flow::Silent));
             }
         });
-        Self { address, flow, _task: task }
+        Self { address, flow, port, callers, _task: task }
     }
 
     pub fn set(&self, flow: Flow) {
         self.flow.send_replace(flow);
     }
+
+    /// Unlike a silent flow, this leaves the callers' TCP without acknowledgements. New connections work.
+    pub fn drop_packets_of_open_connections(&self) {
+        self.callers.lock().iter().for_each(|caller| caller.attach_filter(&[keep(0)]).unwrap());
+    }
+
+    /// They are told apart by one bit of their port.
+    pub fn drop_packets_of_half_the_new_connections(&self) {
+        let load_port = SockFilter::new((libc::BPF_LD | libc::BPF_H | libc::BPF_ABS) as u16, 0, 0, 0);
+        let test_bit = SockFilter::new((libc::BPF_JMP | libc::BPF_JSET) as u16, 0, 1, 1 << 2);
+        self.port.attach_filter(&[load_port, test_bit, keep(0), keep(u32::MAX)]).unwrap();
+    }
+}
+
+/// The end of a packet filter.
+fn keep(bytes: u32) -> SockFilter {
+    SockFilter::new(libc::BPF_RET as u16, 0, 0, bytes)
 }
 
 async fn pump(
