@@ -199,7 +199,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Stuck(worker) => self.check_stuck(worker),
             Alarm::Reap => self.reap_workers(),
-            Alarm::Linger(object) => self.release(object),
+            Alarm::Release(object) => self.release(object),
             Alarm::Unclaimed(heir) => self.release_heirlooms_of(heir),
             Alarm::Unplaceable(task) => self.place_for_the_last_time(task),
             Alarm::Room => self.wake_launchers(),

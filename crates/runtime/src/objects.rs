@@ -311,7 +311,7 @@ impl<H: Host> Runtime<H> {
         let Some(value) = self.unless_early(from, id, value) else { return };
         if borrowed
             && value.outcome.size() > INLINE_BYTES
-            && self.timers.set(Alarm::Linger(id), self.now + LINGER)
+            && self.timers.set(Alarm::Release(id), self.now + LINGER)
         {
             self.hold(id);
         }

@@ -207,7 +207,7 @@ impl<H: Host> Runtime<H> {
     fn keep_for_polls(&mut self, id: ObjectId) {
         let object = self.object_or_new(id, self.me);
         let is_unawaited = object.outcome.is_none() && object.waiters.is_empty();
-        if is_unawaited && self.timers.set(Alarm::Linger(id), self.now + KEPT_FOR_POLLS) {
+        if is_unawaited && self.timers.set(Alarm::Release(id), self.now + KEPT_FOR_POLLS) {
             self.hold(id);
         }
     }

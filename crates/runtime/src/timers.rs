@@ -15,7 +15,8 @@ pub enum Alarm {
     Deadlock,
     Stuck(WorkerId),
     Reap,
-    Linger(ObjectId),
+    /// Ends the hold on a large value or a polled result, which was kept in case it is wanted again.
+    Release(ObjectId),
     Unclaimed(PeerId),
     Unplaceable(TaskId),
     Room,

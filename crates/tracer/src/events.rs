@@ -13,7 +13,7 @@ use crate::mode::{Anchor, Mode, Position, Stride};
 use crate::search::{self, Reached};
 use crate::sites::Sites;
 use crate::state::{self, Session, State};
-use crate::stop::{self, Scene, Standing};
+use crate::stop::{self, Scene, Stage};
 use crate::{ThreadHandle, backend};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -189,7 +189,7 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
         _ if is_awaited_by_loop => Mode::Halt { step, reason: Reason::Step },
         None => Mode::Leaving(step),
         Some(_) if stride == Stride::Finish && !raised => {
-            let Some(scene) = Scene::new(py, callers, Standing::InLine)? else { return Ok(false) };
+            let Some(scene) = Scene::new(py, callers, Stage::InLine)? else { return Ok(false) };
             return stop::pause_here(py, scene, Reason::Step, Some(step)).map(|()| true);
         }
         Some(caller) => {

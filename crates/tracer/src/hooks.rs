@@ -14,7 +14,7 @@ use crate::inspect::{self, display};
 use crate::mode::Mode;
 use crate::search;
 use crate::state::{self, State};
-use crate::stop::{self, Scene, Standing};
+use crate::stop::{self, Scene, Stage};
 use crate::{ThreadHandle, backend, control};
 
 /// A session's `Configure` is sent before its first offer, but is read by another thread.
@@ -110,7 +110,7 @@ fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
     if error.matches(py, py.import("hopstep.exceptions")?.getattr("TaskError")?)? {
         return Ok(());
     }
-    let Some(scene) = Scene::new(py, stack_of_error(py, error)?, Standing::Failed)? else { return Ok(()) };
+    let Some(scene) = Scene::new(py, stack_of_error(py, error)?, Stage::Failed)? else { return Ok(()) };
     stop::pause_here(py, scene, Reason::Raised(display::exception(py, error)), step)
 }
 

@@ -13,7 +13,7 @@ use crate::mode::{Anchor, Mode, Stride};
 use crate::search::{Held, Search};
 use crate::source::Statements;
 use crate::state::{self, State, fail};
-use crate::stop::{self, Arming, Standing};
+use crate::stop::{self, Arming, Stage};
 
 /// One `Move`, with a copy of what it needs from its stop.
 struct Departure {
@@ -21,7 +21,7 @@ struct Departure {
     ticket: Ticket,
     step: StepId,
     view: View,
-    standing: Standing,
+    stage: Stage,
     held: Held,
     is_hardcoded: bool,
 }
@@ -31,9 +31,9 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
     let departure = state::with(|state| {
         let (thread, stop) = state.find_stop(|stop| stop.paused.stop == id)?;
         stop.arming = None;
-        let (view, standing, held) = (stop.stack[0].clone(), stop.standing, stop.held.clone());
+        let (view, stage, held) = (stop.stack[0].clone(), stop.stage, stop.held.clone());
         let is_hardcoded = stop.paused.reason == Reason::Hardcoded;
-        Some(Departure { thread, ticket, step, view, standing, held, is_hardcoded })
+        Some(Departure { thread, ticket, step, view, stage, held, is_hardcoded })
     });
     let Some(departure) = departure else {
         fail(ticket, step, StepError::Invalid, "the task has already moved on from this stop");
@@ -65,8 +65,8 @@ impl Departure {
     }
 
     fn stride(&self, py: Python<'_>, stride: Stride) {
-        let mode = match self.standing {
-            Standing::Failed => Mode::Leaving(self.step),
+        let mode = match self.stage {
+            Stage::Failed => Mode::Leaving(self.step),
             _ => Mode::Stepping { step: self.step, stride, anchor: Anchor::new(py, &self.view) },
         };
         self.resume(mode, None);
@@ -92,14 +92,11 @@ impl Departure {
             return Ok(());
         }
         // An index counts in the line that was ambiguous, even once that line is over.
-        let is_settled = !self.held.is_empty()
-            && self.standing == Standing::AfterLine
-            && matches!(target, Target::Index(_));
+        let is_settled =
+            !self.held.is_empty() && self.stage == Stage::AfterLine && matches!(target, Target::Index(_));
         match self.held.matching(&target).as_slice() {
             [only] => self.resume(Mode::Run, Some(only.task)),
-            [] if self.standing == Standing::Failed => {
-                self.refuse("the task has failed, and launches no more")
-            }
+            [] if self.stage == Stage::Failed => self.refuse("the task has failed, and launches no more"),
             [] if !is_settled => self.search(py, target)?,
             matching => state::with(|state| state.pause_again(self.thread, matching.to_vec(), self.step)),
         }
@@ -122,7 +119,7 @@ impl Departure {
         {
             statement.last = next.last;
         }
-        let earlier = Some(&self.held).filter(|_| self.standing == Standing::InLine);
+        let earlier = Some(&self.held).filter(|_| self.stage == Stage::InLine);
         let anchor = Anchor::new(py, &self.view);
         self.resume(Search::begin(self.thread, self.step, anchor, statement.lines(), target, earlier), None);
         Ok(())

@@ -11,7 +11,7 @@ use crate::frames::{Live, View, stack_from};
 use crate::host::send;
 use crate::mode::{Anchor, Mode, Stride};
 use crate::state::{self, State, Thread};
-use crate::stop::{self, Scene, Standing};
+use crate::stop::{self, Scene, Stage};
 use crate::{ThreadHandle, alarm, backend};
 
 /// The longest that a line runs with launches held.
@@ -158,7 +158,7 @@ fn or_awaiting(py: Python<'_>, thread: ThreadHandle, scene: Option<Scene>) -> Py
         return Ok(scene);
     }
     let anchor = state::with(|state| Some(state.search_mut(thread)?.anchor.clone()));
-    Scene::new(py, stack_from(anchor.map(|anchor| anchor.live(py)))?, Standing::InLine)
+    Scene::new(py, stack_from(anchor.map(|anchor| anchor.live(py)))?, Stage::InLine)
 }
 
 impl State {
@@ -259,8 +259,8 @@ pub(crate) fn settle(py: Python<'_>, reached: Reached<'_, '_>) -> PyResult<bool>
     if stack.is_empty() {
         stack = stack_from(Live::current(py))?;
     }
-    let standing = if line_is_over { Standing::AfterLine } else { Standing::InLine };
-    if let Some(scene) = or_awaiting(py, me, Scene::new(py, stack, standing)?)? {
+    let stage = if line_is_over { Stage::AfterLine } else { Stage::InLine };
+    if let Some(scene) = or_awaiting(py, me, Scene::new(py, stack, stage)?)? {
         state::with(|state| state.pause_ambiguous(me, scene));
     }
     stop::park(py)?;

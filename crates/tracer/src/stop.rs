@@ -22,7 +22,7 @@ pub(crate) type Errand = Box<dyn FnOnce(Python<'_>) -> PyResult<()> + Send>;
 pub(crate) struct Stop {
     pub paused: Paused,
     pub stack: Vec<View>,
-    pub standing: Standing,
+    pub stage: Stage,
     /// Launches that an ambiguous `into` left.
     pub held: Held,
     /// The step that waits for `Armed`.
@@ -30,7 +30,7 @@ pub(crate) struct Stop {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum Stage {
     /// In the line shown, or before it.
     InLine,
     /// Past the line that launched what is held.
@@ -49,25 +49,25 @@ pub(crate) struct Arming {
 pub(crate) struct Scene {
     stack: Vec<View>,
     args: String,
-    standing: Standing,
+    stage: Stage,
 }
 
 impl Scene {
     /// `None` if no frame is the user's.
-    pub fn new(py: Python<'_>, stack: Vec<View>, standing: Standing) -> PyResult<Option<Self>> {
+    pub fn new(py: Python<'_>, stack: Vec<View>, stage: Stage) -> PyResult<Option<Self>> {
         let Some(outermost) = stack.last() else { return Ok(None) };
-        Ok(Some(Self { args: inspect::parameters(py, outermost)?, stack, standing }))
+        Ok(Some(Self { args: inspect::parameters(py, outermost)?, stack, stage }))
     }
 
     pub fn of_thread(py: Python<'_>, thread: ThreadHandle) -> PyResult<Option<Self>> {
-        Self::new(py, stack_from(Live::of_thread(py, thread))?, Standing::InLine)
+        Self::new(py, stack_from(Live::of_thread(py, thread))?, Stage::InLine)
     }
 
     /// For a thread that is paused from outside. A call into the standard library counts as part of its line.
     pub fn of_running(py: Python<'_>, thread: ThreadHandle) -> PyResult<Option<Self>> {
         let is_users = |frame: &Live<'_>| frame.code().origin().is_ok_and(|origin| origin == Origin::User);
         let innermost = Live::of_thread(py, thread).and_then(|frame| frame.outwards().find(is_users));
-        Self::new(py, stack_from(innermost)?, Standing::InLine)
+        Self::new(py, stack_from(innermost)?, Stage::InLine)
     }
 
     pub fn show_line(&mut self, line: u32) {
@@ -96,12 +96,12 @@ impl State {
             return self.discard(scene);
         };
         self.abandon_step(handle, step, StepError::Invalid, "another step stopped the task first");
-        let Scene { stack, args, standing } = scene;
+        let Scene { stack, args, stage } = scene;
         let frames = stack.iter().map(|view| view.shown.clone()).collect();
         let paused = Paused { stop: self.next_stop_id(ticket), reason, step, frames, args };
         send(FromTracer::Paused(paused.clone()));
         if let Some(thread) = self.threads.get_mut(&handle) {
-            thread.stop = Some(Stop { paused, stack, standing, held, arming: None });
+            thread.stop = Some(Stop { paused, stack, stage, held, arming: None });
         }
     }
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use hopstep_protocol::debug::{Hop, Likeness, Notice, Place, Reading};
 use hopstep_protocol::{BlobId, Call, ObjectId, Outcome, PeerId, TaskId};
 
-use super::audit::{reading_of, refs_of};
+use super::ledger::{reading_of, refs_of};
 use super::places::digest_of_value;
 use crate::owner::Owned;
 use crate::{Host, Runtime};

@@ -19,6 +19,7 @@ mod haunts;
 mod holds;
 mod job_steps;
 mod leave;
+mod ledger;
 mod likeness;
 mod listing;
 mod marking;

@@ -8,8 +8,9 @@ use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
-use super::audit::{Audit, Ledger};
+use super::audit::Audit;
 use super::holds::Timed;
+use super::ledger::Ledger;
 use super::pace::{Lag, PacedTimer, Tally};
 use super::places::Places;
 use super::reports::Report;
