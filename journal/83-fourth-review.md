@@ -72,3 +72,5 @@ No comment keeps a diary. These are out of date:
 | `runtime/src/agent/state.rs:105`: a lost attempt's hold lasts "until the next one has spoken" | It lasts until the session approves the retry ([93](93-what-else-waits-on-a-pause.md#a-hold-that-outlived-its-task)). |
 | `net/src/mesh/mod.rs:2`: "a guest's trickle opens none" | Nor does a node's own. |
 | `runtime/src/agent/retries.rs:1` and `protocol/src/debug/session.rs:126`: a launch goes to a "survivor" | It goes to an offer. |
+
+The findings about `audit.rs` have since been mended ([89](89-what-an-adopted-task-has-read.md#exceptions-and-renaming)), and the names `Standing` and `Alarm::Linger` told apart.

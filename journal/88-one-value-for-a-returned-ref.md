@@ -51,8 +51,13 @@ A loan now says whether its owner has the title, a copy or nothing, and a node g
 The next million showed a second fault that fits (11379563 at b275191). A task returned such a copy to a parent on the same node, which inherited it from itself and kept that loan for as long as reads were claimed elsewhere.
 Which of the two the old seed met is not known.
 
-## What is left
+## What came after
 
-- A task on the maker's own machine can read the value and hand its result to a third machine, while the heir has not had the value. If the maker then dies, the two disagree.
-  Only the first option closes that. No seed has shown it.
-- A channel that stays down for over a minute, with both ends members, lets the maker free some refs and not others.
+Two cases could still put both values into an answer, and [receipts](106-receipts-for-returned-refs.md), the first option above, closed them.
+
+Two more rings of loans leaked, each now with a scene in `scenes/loans.rs`:
+
+| seed | ring | fix |
+|---|---|---|
+| 90026877 at 8cd202b | A node returned its copy of a dead client's ref. The heir kept its loan from there, and later lent the ref back as the title. | A copy never gives way to its own heir, as an alias already did not. |
+| 1078518135 at 67864b7 | An owner that had freed a ref ignored `Borrow`, so two borrowers kept their loans from each other. | It lends the ref as lost, which removes a case. |

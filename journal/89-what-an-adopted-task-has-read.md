@@ -54,7 +54,7 @@ any task there read it unaudited.
 | Keep aliases out of the table, and rename ids for each attempt | Removes the case, but every launch, `put` and result of the task and its descendants would need renaming. Not built. |
 | **Give an alias a standing of its own, below the title** | Chosen. A loan, an heirloom or a saved job's value replaces it, by the rule that loans had already. |
 
-That covers tasks that come later. Of those that held the ref already, a marked one tells its owner that it has read an alias, and is audited under equal ids. An unmarked one of another job, or one that takes the ref as an
+That covers tasks that come later. Of those that held the ref already, a marked one tells its owner that it has read an alias, and is audited under equal ids. An unmarked one, or one that takes the ref as an
 argument, ends as if it had read the lost ref. Only the adopted task may pass an alias on as its own, and the alias never gives way to that heir: the two borrowed from each other in storm 1080203327.
 
 A failed audit costs no retry, and in storm 1080626803 that was a loop: the owner had lost the ref, so its loan never replaced the value, and the task ran thousands of times. Under equal ids
@@ -80,15 +80,28 @@ None needs a debugger. Each has a scene in `scenes/loans.rs`, as a seed names a 
 For the last, a borrower that heard "lost" first asked its lender. That hung in one storm of 200,000 (1080209761), where the lender had since come to borrow from it. Keeping a loan adds no wait, but kept from a node with a mere copy it made a ring of loans (storm 1080441840), so it is kept only from the owner. It does not cover a title that passes
 through a second heir while the loan is still on its way, which costs the borrower's task a retry.
 
+## Unmarked readers
+
+An alias could still be read with no audit by an unmarked task of the same job, or by one that had the ref inside a value. No seed had shown either. Now every unmarked attempt that can reach the ref ends when it
+becomes an alias, unless its owner is the node that lends the alias: its launcher there has been ended or is audited. A later task gets a cached value with an alias inside afresh, and ends if its own loan
+is too poor to replace the alias. A flag in each `Run` would spare tasks that hold the ref and never read it, but costs every task a field, and was not built.
+
+Storm 1081141588 at ab256da was no fault of the runtime. The adopted task read its ref once, and got its adopter's value, as it should. The check compared that with what the doomed parent had read under the same id,
+and has since learnt about aliases. Storm 1000231085 was described in the same way, and was not replayed.
+
+## Exceptions, and renaming
+
+All exceptions used to count as equal, as their text names tasks and machines. Their type and message do not, and are now compared, as is the kind of a runtime's failure.
+
+Renaming the refs in a result made a hash lookup at every byte, on the node's thread. `aho-corasick` now finds them. On 256 MiB of random bytes, in a program that did only this, on a loaded host:
+
+| refs | lookups | search | a plain copy |
+|---|---|---|---|
+| 1 | 444 ms | 118 ms | 128 ms |
+| 1,000 | 648 ms | 145 ms | 132 ms |
+| 100,000 | about 1 s | 367 ms | 126 ms |
+
 ## What is left
 
-An old ref inside a `put` or a pending call that the task returns is compared, not renamed. If it has no value yet and its owner lives, the task runs again. Exceptions all count as equal, as their
-text names tasks and machines.
-
-After a lost channel and an adoption, an alias can still be read unaudited by an unmarked task of the same job, or by one of another job that has the ref only inside a value. No seed has shown either.
-
-In storm seed 1000231085 the adopted task itself read the alias, while the real owner ran the lost call again for a doomed parent. That read is audited, and no loan came that could have replaced it. The simulation
-still counts such a run as two values of one ref. Storm 1081141588, at ab256da, looks the same.
-
-The [two cases of a returned ref](88-one-value-for-a-returned-ref.md#what-is-left) stay too. The first closes only if no value is read before its last heir has it. For the second, a maker could keep its heirlooms until
-the heir is evicted, but a client never is, so a laptop that has gone would pin them for ever. Or it could disown them all after the minute, but then the heir reruns a call whose first value a third machine still holds.
+An old ref inside a `put` or a pending call that the task returns is compared, not renamed. If it has no value yet and its owner lives, the task runs again. Two exceptions that differ only in attributes
+that their message does not show count as equal.

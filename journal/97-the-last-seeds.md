@@ -38,8 +38,8 @@ added a temporary rule: with no fault, a client keeps no loan. It broke in 3 of 
 | The outer ref came back to an earlier owner, where the refs in its value still belonged to a task that had ended. | They go to the new one. | 1 |
 | A task at an earlier owner returned the inner ref, which overtook the value that brings its title. | A client fetches whatever it is only lent. | |
 
-The third is not closed. If the client drops the outer ref in that instant it keeps a loan, and is safe only once the inner value has come.
-Passing on every ref whose maker has ended would close it, but a pending ref would get two heirs that could each run it again.
+The third left a client with a loan if it dropped the outer ref in that instant. [Receipts](106-receipts-for-returned-refs.md) closed it: no task at an earlier owner can read the outer
+value, and so none can return the inner ref, before the last heir has that value and the titles in it.
 
 One later storm showed the opposite: a title given away. A pending ref in a saved job's result has no maker, so any task that held it
 could return it as its own. Its caller's worker then crashed, the ref was abandoned as that caller's child, and the job saved it as lost. Such a ref is now only lent.
@@ -82,7 +82,7 @@ before, though the checks changed in between. One of the storms led to the last 
 | 1075818971 at 67864b7 | an evicted machine's paused attempt never moves | The node released the thread while it had a lease, and froze before the worker had read that. The check still counts it as paused. |
 | 78730162 at 67864b7 | a step ends within 5 s | A `follow`'s reader was on the producer's node. That node's `Left` came after the arbiter had named it for the reader, and ended the step's dependence on it. It had been killed. |
 | 78921023 at 67864b7 | a step ends within 5 s | A link to the reader's client was cut, with no detour. Not traced. |
-| 77331480, 77629403, 78136246, 78821017, 1077410429, 1077708379, 1078407715, 1078518135 at 67864b7 | several | Not traced. In the first, a task never ran though there was no fault, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
+| 77331480, 77629403, 78136246, 78821017, 1077410429, 1077708379, 1078407715 at 67864b7 | several | Not traced. In the first, a task never ran though there was no fault, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
 | 21428983 at 2b9df6f | a pause makes no wait time out | In the job of a client that had been killed. Not traced. |
 
 A session that is cut off together with an evicted node cannot tell that from a lost majority, and goes on giving its word.

@@ -97,3 +97,4 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 103 [Links that feed on load](103-links-that-feed-on-load.md)
 - 104 [Eight hundred machines](104-eight-hundred-machines.md)
 - 105 [A stall in a race](105-a-stall-in-a-race.md)
+- 106 [Receipts for returned refs](106-receipts-for-returned-refs.md)

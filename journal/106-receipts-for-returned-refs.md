@@ -1,0 +1,42 @@
+# Receipts for returned refs
+
+## The problem
+
+[Asking again](88-one-value-for-a-returned-ref.md) left two ways for an answer to rest on two values of a returned ref. The maker could die after a reader had the value and
+before the heir had it. Or it could free the value after a minute without its heir, while a third machine kept a copy. Both were found on paper, and no seed had shown either. They have one
+cause: a value is read while somebody can still make another.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+|---|---|
+| The heir never runs the call again, and the ref is lost | Gives up the recovery that the manual promises. |
+| It is lost only if the heir has taken a result that could have read it | A task that merely holds the ref would cost it its recovery. |
+| Each result names the unconfirmed values that it rests on | Nobody waits, but every verdict, value and loan needs a field, and stale copies need a generation. |
+| Withhold the value, but let the maker's other returned tasks take it as an argument | Keeps a returned chain fast. Their results must then reach the heir in order after any lost channel, and be discarded with the value. |
+| **Withhold the value from all but heirs, until the last of them has it** (1aedbda) | Chosen. Entry 88 had rejected it for its round trip. But that is the trip that every result makes to its owner, so a returned ref now costs what one launched by its heir does. |
+
+## What it costs
+
+A development build, on one loaded host with 2 slots. Each figure is the median of 35 jobs, in three alternating runs.
+
+| tasks that add one | before (0a84c82) | after |
+|---|---|---|
+| A chain of 200, built in a task and returned | 11.5, 9.5, 10.9 ms | 30.6, 32.5, 36.6 ms |
+| The same chain, built by the client | 28.9, 27.6, 28.3 ms | 28.5, 33.5, 30.7 ms |
+| 2,000 independent refs, returned | 11.4, 9.7, 10.4 ms | 11.2, 12.7, 12.8 ms |
+
+So **a returned chain takes three times as long**, and more if its client is far away. A task that waits for the end of its chain before it returns pays nothing. A reader also waits while the
+heir is stopped, which `test_a_returned_ref_keeps_its_value_through_a_lost_channel` used to forbid.
+
+## How it ends
+
+- A receipt is asked for, and asked for again after a lost channel. An heir keeps only its own lender waiting, so the waits form no ring.
+- A ref often comes back to a node that has owned it. That node's heirs so far become borrowers, or each would take the other for the last.
+- A value whose heir is evicted, or silent for a minute, is dropped unread. Its readers meet a lost ref and are retried, and a later heir runs the call.
+
+At first a value waited the whole minute for an evicted heir too, and in 20,000 seeds 12 hung, leaked or timed out. Dropping it at once costs a second run where the next heir would have asked in time.
+
+The simulation's rule that any two reads of a ref agree no longer excuses a lost channel (22d61ca). The scenes are in `scenes/loans/receipts.rs`.
