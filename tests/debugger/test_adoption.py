@@ -323,14 +323,18 @@ CLIENT = """
     import hopstep
 
     hopstep.init(sys.argv[1])
-    print(hopstep.get(gated_noted.remote(Path(sys.argv[2]), Path(sys.argv[3]), 4)))
+    task = gated_noted.options(max_retries=int(sys.argv[4]))
+    print(hopstep.get(task.remote(Path(sys.argv[2]), Path(sys.argv[3]), 4)))
 """
 
 
-def test_a_paused_task_outlives_its_clients_long_absence(s, cluster, gate, log, write_script):
+@pytest.mark.parametrize("retries", ["3", "0"])
+def test_a_paused_task_outlives_its_clients_long_absence(
+    s, cluster, gate, log, write_script, retries
+):
     script = write_script(CLIENT)
     shutil.copy(debuggees.__file__, script.parent)
-    command = [sys.executable, script, cluster.file, gate, log]
+    command = [sys.executable, script, cluster.file, gate, log, retries]
     with subprocess.Popen(command, env=environment(), stdout=subprocess.PIPE, text=True) as client:
         try:
             s.attach(running_task(s, "gated_noted").job_id)

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 import pytest
-from front_support import LEGS, ROUTES, Editor
+from front_support import LEGS, ROUTES, TROUBLE, Editor
 
 BOUND = 5
 
@@ -40,6 +40,14 @@ def test_a_lost_thread_runs_on_and_its_retry_stops(doomed, editor, harm):
     assert editor.evaluate(retry, "km") == "10"
     editor.ask("continue", threadId=retry["threadId"])
     editor.ends_with("total 201\n")
+
+
+def test_a_second_task_is_reported_where_it_will_be_seen(doomed, editor):
+    editor.launch(TROUBLE, (TROUBLE, "tiny"), args=["fickle"])
+    editor.stopped("breakpoint", TROUBLE, "tiny")
+    doomed.kill("n1")
+    told = editor.take(lambda it: "may now run twice" in it.get("body", {}).get("output", ""))
+    assert told["body"]["category"] == "important"
 
 
 def test_stepping_into_a_silent_machine_says_so_and_the_job_ends(doomed, editor):

@@ -121,6 +121,15 @@ def test_a_lost_machine_is_reported_at_the_prompt(terminal, make_cluster):
     assert "result 1" in debugger.exits_with(0)
 
 
+def test_a_second_task_is_reported_at_the_prompt(terminal, make_cluster):
+    cluster = make_cluster(3, connect=False)
+    debugger = terminal(TROUBLE, "fickle", cluster=cluster)
+    debugger.run("break tiny")
+    debugger.run("continue")
+    cluster.kill("n1")
+    debugger.expect(r"\[relaunched\] tiny .* may now run twice")
+
+
 @pytest.mark.parametrize("how", ["kill", "quit"])
 def test_a_script_that_would_never_end_can_be_ended(terminal, how):
     debugger = terminal(TROUBLE, "gated")

@@ -303,6 +303,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn retry_or_fail(&mut self, task: TaskId, mishap: Mishap, error: Outcome) {
+        #[cfg(feature = "debugger")]
+        let is_deferred = self.defers_retry(task, mishap, &error);
         let Some(owned) = self.owned.get_mut(&task) else { return };
         if owned.cancelled {
             return self.fail(task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
@@ -311,7 +313,7 @@ impl<H: Host> Runtime<H> {
         // Only once, or a child that always crashes would have its parent retried for ever.
         let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
         #[cfg(feature = "debugger")]
-        let free = free || mishap == Mishap::Outdated;
+        let free = free || is_deferred || mishap == Mishap::Outdated;
         let retry = free || owned.retries_used < max_retries;
         self.debugger_mishap(task, mishap, &error, retry);
         let Some(owned) = self.owned.get_mut(&task).filter(|_| retry) else { return self.fail(task, error) };

@@ -43,6 +43,11 @@ def crowd(folder):
     return sum(hopstep.get([tiny.remote(number) for number in range(40)]))
 
 
+@hopstep.remote
+def fickle(folder):
+    return hopstep.get(tiny.options(node="n2").remote(time.time()))
+
+
 hopstep.init()
 print("pid", os.getpid(), flush=True)
 try:

@@ -262,7 +262,11 @@ impl<H: Host> Runtime<H> {
             .get(&ticket)
             .and_then(|it| it.debug.marker())
             .is_some_and(|it| it.place == marker.place);
-        if !same_place || !self.is_working(ticket) {
+        // The session has since let a stop below it go, which the new owner's own launch will make.
+        let session = marker.route.session;
+        let knows_better = marker.version > 0 && self.config_version(session) > Some(marker.version);
+        let is_withdrawn = knows_better && !self.is_on_offer(session, ticket);
+        if !same_place || !self.is_working(ticket) || is_withdrawn {
             // A kept verdict was of no use, so all that led to it is done again.
             if self.agent.kept.contains_key(&ticket) {
                 self.notify(marker.route.session, Notice::Over(ticket));

@@ -42,9 +42,42 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn withdraw_offer(&mut self, session: PeerId, ticket: Ticket) {
-        if self.offers(session).iter().any(|(_, at)| (at.peer, at.ticket) == (self.me, ticket)) {
+        if self.is_on_offer(session, ticket) {
             self.notify(session, Notice::Over(ticket));
         }
+    }
+
+    pub(super) fn is_on_offer(&self, session: PeerId, ticket: Ticket) -> bool {
+        self.offers(session).iter().any(|(_, at)| (at.peer, at.ticket) == (self.me, ticket))
+    }
+
+    /// After a lost channel the attempt may be taken back, so its retry is paid for only if it has to run again.
+    pub(crate) fn defers_retry(&mut self, task: TaskId, mishap: Mishap, error: &Outcome) -> bool {
+        let Some(owned) = self.owned.get_mut(&task) else { return false };
+        let is_cut_off = mishap == Mishap::MachineLost
+            && matches!(owned.state, OwnedState::Sent(on) if !self.peers.is_gone(on));
+        let has_retries = owned.retries_used < owned.spec.call.options.max_retries;
+        let Some(state) = &mut owned.debug.state else { return false };
+        let defers =
+            is_cut_off && state.marker.is_some() && (has_retries || state.reported.below == Pace::Paused);
+        state.owed = defers.then(|| error.clone());
+        defers
+    }
+
+    /// For a task that is to run. It fails if it owes a retry and has none left.
+    fn pay_for_retry(&mut self, task: TaskId) -> Clearance {
+        let Some(owned) = self.owned.get_mut(&task) else { return Clearance::Wait };
+        let Some(error) = owned.debug.state.as_mut().and_then(|state| state.owed.take()) else {
+            return Clearance::Go;
+        };
+        let max_retries = owned.spec.call.options.max_retries;
+        if owned.retries_used < max_retries {
+            owned.retries_used += u32::from(max_retries != u32::MAX);
+            return Clearance::Go;
+        }
+        self.debugger_mishap(task, Mishap::MachineLost, &error, false);
+        self.fail(task, error);
+        Clearance::Wait
     }
 
     pub(crate) fn debugger_mishap(&mut self, task: TaskId, mishap: Mishap, error: &Outcome, retry: bool) {
@@ -150,21 +183,25 @@ impl<H: Host> Runtime<H> {
         }
         let Some(session) = self.owned[&task].debug.session() else {
             self.change_task(task, |state| state.reported = Hold::default());
-            return Clearance::Go;
+            return self.pay_for_retry(task);
         };
         self.find_place(task);
         if self.asks_for_place(task) {
             return Clearance::Wait;
         }
         let next = self.next_offer(session, task);
+        let version = next.and(self.config_version(session)).unwrap_or_default();
         self.change_task(task, |state| {
             state.tried.extend(next);
-            state.marker.iter_mut().for_each(|marker| marker.adopt = next.map(|at| at.ticket));
+            if let Some(marker) = &mut state.marker {
+                (marker.adopt, marker.version) = (next.map(|at| at.ticket), marker.version.max(version));
+            }
         });
-        if next.is_none() {
-            self.report_relaunch(session, task);
+        if let Some(at) = next {
+            return Clearance::Adopt(at.peer);
         }
-        next.map_or(Clearance::Go, |at| Clearance::Adopt(at.peer))
+        self.report_relaunch(session, task);
+        self.pay_for_retry(task)
     }
 
     fn next_offer(&self, session: PeerId, task: TaskId) -> Option<AttemptAt> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{AttemptAt, Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
 use hopstep_protocol::peer::{Message, Resolved};
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::audit::Audit;
@@ -102,6 +102,8 @@ pub struct TaskRecord {
     pub asking: bool,
     /// The offers that its present attempt has been sent to. It comes back from each that is over.
     pub tried: Vec<AttemptAt>,
+    /// It has yet to pay for a retry after a lost channel, and fails with this if it cannot.
+    pub owed: Option<Outcome>,
     /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
     pub was_evicted: bool,
     /// Until when the word of a session that has ended may still move that attempt.

@@ -44,11 +44,9 @@ impl Fates {
 
     pub fn note_failure(&mut self, name: Name, fate: Fate, on: Option<PeerId>) {
         self.nodes.extend(on.map(|on| (name, on)));
-        // The attempt that was lost had been sent to take over the one before it.
-        let before = self.failures.get_mut(&(name.0, name.1.saturating_sub(1)));
-        if let Some((earlier @ Fate::Ownerless, _)) = before.filter(|_| fate == Fate::Lost) {
-            *earlier = Fate::Lost;
-        }
+        // The attempt that was lost had been sent to take over those before it.
+        let before = self.failures.range_mut((name.0, 0)..name).rev().map(|(_, (earlier, _))| earlier);
+        before.take_while(|it| fate == Fate::Lost && **it == Fate::Ownerless).for_each(|it| *it = Fate::Lost);
         self.failures.insert(name, (fate, self.reports));
         self.reports += 1;
     }
@@ -95,14 +93,9 @@ impl Fates {
         self.adoptions.contains_key(&at)
     }
 
-    /// Whether the attempt lives, and is the one that an owner means, and not one that was sent to take it over.
-    pub fn answers_to(&self, who: &Who, name: Name) -> bool {
-        let adopters = self.adoptions.get(&who.at).into_iter().flat_map(|adoption| &adoption.names);
-        let mut names = adopters.copied().chain([(who.task, who.attempt)]);
-        match self.of(who) {
-            None => names.any(|(task, _)| task == name.0),
-            Some(fate) => fate == Fate::Ownerless && names.any(|it| it == name),
-        }
+    pub fn is_known_as(&self, who: &Who, task: TaskId) -> bool {
+        let mut adopters = self.adoptions.get(&who.at).into_iter().flat_map(|adoption| &adoption.names);
+        who.task == task || adopters.any(|name| name.0 == task)
     }
 
     /// A report also stands for the earlier attempts that had none.

@@ -15,7 +15,7 @@ use crate::StopKey;
 
 /// What an attempt has to do with a stop. Of several at one place, the last of these is adopted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
+pub(super) enum Tie {
     Above,
     HasPaused,
     /// It is paused, or in a step.
@@ -29,7 +29,7 @@ pub(super) struct Offers {
 
 struct Offer {
     place: Place,
-    standing: Standing,
+    tie: Tie,
     /// The newest stop at or below it.
     stop: StopKey,
     /// It is on a line that leads to a stop, and so is on offer even when it is over: its result may have been kept.
@@ -41,19 +41,18 @@ struct Offer {
 
 impl Offers {
     /// Takes the lines, each from its first attempt that a retry has touched down to a stop.
-    pub fn renew(&mut self, lines: Vec<(Line, Standing)>, may_have_work: impl Fn(PeerId) -> bool) {
+    pub fn renew(&mut self, lines: Vec<(Line, Tie)>, may_have_work: impl Fn(PeerId) -> bool) {
         for offer in self.all.values_mut() {
-            (offer.is_on_a_line, offer.standing) = (false, offer.standing.min(Standing::HasPaused));
+            (offer.is_on_a_line, offer.tie) = (false, offer.tie.min(Tie::HasPaused));
         }
-        for (line, standing) in lines {
+        for (line, tie) in lines {
             for &Who { at, place, .. } in line.hops() {
-                let (stop, standing) =
-                    (line.stop.key, if at == line.stop.at() { standing } else { Standing::Above });
+                let (stop, tie) = (line.stop.key, if at == line.stop.at() { tie } else { Tie::Above });
                 let (is_on_a_line, is_over, is_unwanted) = Default::default();
-                let new = Offer { place, standing, stop, is_on_a_line, is_over, is_unwanted };
+                let new = Offer { place, tie, stop, is_on_a_line, is_over, is_unwanted };
                 let offer = self.all.entry(at).or_insert(new);
                 (offer.place, offer.is_on_a_line) = (place, true);
-                (offer.standing, offer.stop) = (offer.standing.max(standing), offer.stop.max(stop));
+                (offer.tie, offer.stop) = (offer.tie.max(tie), offer.stop.max(stop));
             }
         }
         self.all.retain(|at, offer| offer.is_on_a_line || !offer.is_over && may_have_work(at.peer));
@@ -64,7 +63,7 @@ impl Offers {
         let mut all: Vec<_> = self.all.iter().collect();
         all.sort_by_key(|(at, offer)| {
             let is_there = !offer.is_over && may_have_work(at.peer);
-            (offer.place, Reverse((is_there, offer.standing, offer.stop)))
+            (offer.place, Reverse((is_there, offer.tie, offer.stop)))
         });
         all.into_iter().map(|(at, offer)| (offer.place, *at)).collect()
     }
@@ -91,6 +90,6 @@ impl Offers {
 
     /// Whether the attempt is still there, for all that is known, and a retry or the user may yet want it.
     pub fn is_open(&self, at: AttemptAt) -> bool {
-        self.all.get(&at).is_some_and(|it| !it.is_over && (!it.is_unwanted || it.standing > Standing::Above))
+        self.all.get(&at).is_some_and(|it| !it.is_over && (!it.is_unwanted || it.tie > Tie::Above))
     }
 }

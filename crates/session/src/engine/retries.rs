@@ -10,7 +10,7 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 use super::Engine;
 use super::fates::Fates;
 use super::lines::Line;
-use super::offers::{Offers, Standing};
+use super::offers::{Offers, Tie};
 use super::steps::Step;
 use super::survivors::Survivors;
 use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED, VET_WITHIN};
@@ -143,11 +143,11 @@ impl Engine {
     }
 
     /// The stops whose tasks must not be duplicated. One that has resumed may have done so after its parent was lost.
-    pub(super) fn guarded_stops(&self) -> Vec<(Arc<Stop>, Standing)> {
+    pub(super) fn guarded_stops(&self) -> Vec<(Arc<Stop>, Tie)> {
         let lately = self.retries.lately.iter().filter(|(resumed, _)| self.now <= *resumed + LATELY_PAUSED);
-        let lately = lately.map(|(_, stop)| (stop, Standing::HasPaused));
+        let lately = lately.map(|(_, stop)| (stop, Tie::HasPaused));
         let in_hand = self.steps.values().filter_map(Step::origin).chain(self.stops.held());
-        let all = lately.chain(in_hand.map(|stop| (stop, Standing::InHand)));
+        let all = lately.chain(in_hand.map(|stop| (stop, Tie::InHand)));
         all.filter(|(stop, _)| self.may_be_adopted(stop)).map(|(stop, it)| (stop.clone(), it)).collect()
     }
 
@@ -161,9 +161,7 @@ impl Engine {
             return;
         }
         let fate = match fate {
-            Fate::CutOff if on.is_some_and(|on| self.can_be_taken_back(on, (task, attempt))) => {
-                Fate::Ownerless
-            }
+            Fate::CutOff if on.is_some_and(|on| self.can_be_taken_back(on, task)) => Fate::Ownerless,
             Fate::CutOff => Fate::Lost,
             fate => fate,
         };
@@ -200,16 +198,17 @@ impl Engine {
         if is_news || has_survivors { self.push_config(allow) } else { allow(self) }
     }
 
-    /// Whether the task is paused or above a stop, on a machine that still answers, so that its owner is to take it back.
+    /// Whether the task is paused or above a stop, on a machine that the session still has a channel to.
     ///
-    /// Each of its owners gets one try. If that still cannot get through, the task has to run elsewhere.
-    fn can_be_taken_back(&self, on: PeerId, name: (TaskId, u32)) -> bool {
+    /// Silence alone may be the session's own, and a machine that is dead will be evicted.
+    fn can_be_taken_back(&self, on: PeerId, task: TaskId) -> bool {
         let fates = &self.retries.fates;
-        let is_it = |who: &Who| who.at.peer == on && fates.answers_to(who, name);
-        let leads_through_it = |(stop, standing): &(Arc<Stop>, Standing)| {
-            stop.chain().any(|who| is_it(who) && (who.at != stop.at() || *standing == Standing::InHand))
+        let is_it =
+            |who: &Who| who.at.peer == on && fates.is_known_as(who, task) && !self.retries.has_failed(who);
+        let leads_through_it = |(stop, tie): &(Arc<Stop>, Tie)| {
+            stop.chain().any(|who| is_it(who) && (who.at != stop.at() || *tie == Tie::InHand))
         };
-        !self.peers.is_lost(on) && self.guarded_stops().iter().any(leads_through_it)
+        self.peers.subscribers.contains(&on) && self.guarded_stops().iter().any(leads_through_it)
     }
 
     /// A stop on an attempt that was given up for lost must never move, even if its machine is still there.
@@ -278,11 +277,11 @@ impl Engine {
         survivors
             .retain(|it| self.may_be_adopted(it) && (attempts.contains(&it.at()) || offers.has(it.at())));
         let awaited = survivors.lines().filter(|line| attempts.contains(&line.stop.at()));
-        let awaited = awaited.map(|line| (line.clone(), Standing::HasPaused));
+        let awaited = awaited.map(|line| (line.clone(), Tie::HasPaused));
         // Past stops in the retry's own work can be very many, and nothing waits to adopt their results.
-        let is_touched = |who: &Who, standing| {
+        let is_touched = |who: &Who, tie| {
             self.retries.fates.is_disturbed(who)
-                || standing == Standing::InHand && self.retries.retried.contains(&who.place)
+                || tie == Tie::InHand && self.retries.retried.contains(&who.place)
         };
         let touched = guarded
             .iter()

@@ -262,16 +262,21 @@ fn a_stop_in_a_retry_is_offered_to_what_is_left_of_other_attempts() {
 }
 
 #[test]
-fn an_owner_that_is_cut_off_from_a_paused_task_gets_one_try_to_take_it_back() {
+fn an_owner_that_is_cut_off_from_a_paused_task_takes_it_back_until_its_machine_is_evicted() {
     let (mut bench, [top, parent, child]) = (Bench::new(), family());
     let stop = bench.stop_at(&[top, parent, child.clone()]);
     let (task, place, on) = (child.task, child.place, Some(N3));
     let cut_off =
         |failed| Notice::Retrying { task, place, failed, on, fate: Fate::CutOff, why: String::new() };
-    bench.tell(N2, cut_off(1));
-    assert_eq!(first_offer(&bench.sent(), &child), Some(child.at));
-    assert_eq!(bench.engine.stops()[0].key, stop.key);
-    bench.tell(N2, cut_off(2));
+    for failed in 1..=3 {
+        bench.tell(N2, cut_off(failed));
+        assert_eq!(first_offer(&bench.sent(), &child), Some(child.at));
+        assert_eq!(bench.engine.stops()[0].key, stop.key);
+    }
+    bench.quiet(N3, true);
+    bench.tell(N2, cut_off(4));
+    assert!(!bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Discard(_)))));
+    bench.tell(N2, retrying(&Who { attempt: 5, ..child }));
     assert!(bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Discard(_)))));
 }
 

@@ -1,6 +1,6 @@
 //! The owner of a saved job that sessions attach to.
 
-use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Config, Debug, Notice, Refusal};
+use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Config, Debug, Hold, Notice, Pace, Refusal};
 use hopstep_protocol::peer::{Message, Run};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
 use hopstep_protocol::{JobId, Member, PeerId, TaskId, Ticket};
@@ -113,6 +113,35 @@ fn has_gone_to(scene: &Scene, at: AttemptAt) -> bool {
 fn a_retry_goes_to_an_offer_on_a_node_that_its_owner_has_yet_to_hear_of() {
     let at = AttemptAt { peer: PeerId::node(3), ticket: Ticket(7) };
     assert!(has_gone_to(&retry_with_offers(&[at]), at));
+}
+
+/// Whether the job has failed after its owner has lost its channel to the paused task this often.
+fn fails_after_lost_channels(count: u32, is_offered: bool) -> bool {
+    let at = AttemptAt { peer: PeerId::node(3), ticket: Ticket(7) };
+    let mut scene = retry_with_offers(&[at]);
+    if !is_offered {
+        scene.command(SESSION, Command::Configure(Config { version: 2, ..Config::default() }));
+    }
+    scene.0.on_member(&Member { name: "third".into(), peer: at.peer, ..the_node() });
+    for attempt in 2..2 + count {
+        let hold = Hold { below: Pace::Paused, result: Pace::Paused };
+        let paused = AgentMessage::Hold { task: JOB.0, attempt, hold, lag: Default::default() };
+        scene.0.on_message(at.peer, Message::Debug(Box::new(Debug::Agent(paused))));
+        scene.0.on_peer_lost(at.peer);
+        scene.command(SESSION, Command::Retry(JOB.0, attempt));
+    }
+    scene.0.host.asked.iter().any(|asked| matches!(asked, JobRequest::Finish(..)))
+}
+
+#[test]
+fn taking_a_paused_task_back_uses_up_no_retry() {
+    assert!(!fails_after_lost_channels(20, true));
+}
+
+#[test]
+fn running_it_again_does() {
+    assert!(!fails_after_lost_channels(1, false));
+    assert!(fails_after_lost_channels(20, false));
 }
 
 #[test]
