@@ -19,6 +19,10 @@ pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 pub(crate) const ACK_WITHIN: Duration = Duration::from_secs(4);
 /// The longest that an attach then waits for all nodes. A silent one does its part when it wakes.
 pub(crate) const SWEEP_WITHIN: Duration = Duration::from_secs(1);
+/// An attach is several waits in a row, which share this time.
+pub(crate) const ATTACH_WITHIN: Duration = Duration::from_millis(4500);
+/// Once that is used up, each of its last two waits still gets this.
+pub(crate) const SHORTEST_WAIT: Duration = Duration::from_millis(250);
 /// The longest that a catch's match waits for an attach to come down to it. An eviction takes far less.
 pub(crate) const MATCH_WAITS: Duration = Duration::from_secs(10);
 /// How often its node is told to keep it meanwhile, and how soon an attach that fell short is repeated.

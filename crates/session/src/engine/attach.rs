@@ -1,6 +1,7 @@
 //! Finding a job's owner, and attaching to the job.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Due, Notice, Refusal, Sought, Who};
 use hopstep_protocol::peer::Message;
@@ -48,6 +49,8 @@ impl Coverage {
 /// An attach that the job's owner has not refused.
 pub(super) struct Begun {
     sought: Sought,
+    /// When it was asked for, if someone is waiting for its answer.
+    began: Option<Duration>,
     /// An error if the owner has no task of the job left.
     at_owner: Result<()>,
     /// Part of the job is on a machine that does not answer, and what lies below that was not reached.
@@ -61,6 +64,7 @@ impl Engine {
         job: JobId,
         then: impl FnOnce(&mut Self, Result<PeerId>) + Send + 'static,
     ) {
+        let began = Some(self.now);
         let gone =
             move || Error::TaskFinished(format!("{job} has ended, or never was: its owner is not connected"));
         match job.client() {
@@ -74,7 +78,7 @@ impl Engine {
                     return then(engine, Ok(peer));
                 }
                 // The directory may lag behind a new client, so it only tells a silent one from one that left.
-                engine.with_guests(move |engine, guests| {
+                engine.with_guests_within(engine.time_left(ACK_WITHIN, began), move |engine, guests| {
                     let has_left = guests.is_some_and(|guests| guests.iter().all(|guest| guest.peer != peer));
                     let silent = Error::MachineLost(format!("the client that owns {job} does not answer"));
                     then(engine, Err(if has_left { gone() } else { silent }));
@@ -105,11 +109,12 @@ impl Engine {
         then: impl FnOnce(&mut Self, Result<Begun>) + Send + 'static,
     ) {
         let sought = Sought { job, passive, top: None };
+        let began = (!passive).then_some(self.now);
         // Only its owner knows whose job it is.
         let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
             Err(ended @ Error::TaskFinished(_)) if needs_no_leave => {
-                then(engine, Ok(Begun { sought, at_owner: Err(ended), has_gaps: false }))
+                then(engine, Ok(Begun { sought, began, at_owner: Err(ended), has_gaps: false }))
             }
             Err(error) => then(engine, Err(error)),
             Ok(owner) if job.client().is_some() && !owner.is_guest() => {
@@ -121,7 +126,8 @@ impl Engine {
                 engine.command(owner, Command::Attach { job, passive });
                 engine.attaching.extend((!passive).then_some(job));
                 let expect = Expect::Attached(job, Coverage { is_early: !passive, ..Coverage::new([owner]) });
-                engine.gather([owner], expect, ACK_WITHIN, move |engine, gathered| {
+                let within = engine.time_left(ACK_WITHIN, began);
+                engine.gather([owner], expect, within, move |engine, gathered| {
                     let sought = Sought { top: top_in(&gathered), ..sought };
                     let has_gaps = has_gaps(&gathered);
                     let judged = engine.judge_attach(job, owner, passive, gathered);
@@ -130,9 +136,11 @@ impl Engine {
                     }
                     match judged {
                         Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
-                            then(engine, Ok(Begun { sought, at_owner: Err(ended), has_gaps }))
+                            then(engine, Ok(Begun { sought, began, at_owner: Err(ended), has_gaps }))
                         }
-                        judged => then(engine, judged.map(|()| Begun { sought, at_owner: Ok(()), has_gaps })),
+                        judged => {
+                            then(engine, judged.map(|()| Begun { sought, began, at_owner: Ok(()), has_gaps }))
+                        }
                     }
                 });
             }
@@ -142,7 +150,7 @@ impl Engine {
     /// A job lasts for as long as any of its tasks does, so the sweep can succeed where the owner had none.
     pub(super) fn finish_attach(
         &mut self,
-        Begun { sought, at_owner, .. }: Begun,
+        Begun { sought, began, at_owner, .. }: Begun,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
         let Sought { job, passive, .. } = sought;
@@ -161,7 +169,7 @@ impl Engine {
             }
             then(engine, attached);
         };
-        self.sweep(sought, Box::new(judge));
+        self.sweep(sought, began, Box::new(judge));
     }
 
     pub(super) fn note_attached(&mut self, job: JobId) {

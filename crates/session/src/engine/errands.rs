@@ -9,7 +9,7 @@ use hopstep_protocol::{Guest, JobId, PeerId, TaskId};
 
 use super::Engine;
 use super::attach::Coverage;
-use crate::limits::ACK_WITHIN;
+use crate::limits::{ACK_WITHIN, ATTACH_WITHIN, SHORTEST_WAIT};
 use crate::{Output, StopKey};
 
 /// Listing this job costs a peer nothing, and shows that it has handled all that was sent before.
@@ -143,6 +143,12 @@ impl Engine {
         });
     }
 
+    /// What an attach has left for its next wait. The time that this process was frozen does not count.
+    pub(super) fn time_left(&self, longest: Duration, began: Option<Duration>) -> Duration {
+        let spent = began.map_or(Duration::ZERO, |began| self.now - began.max(self.peers.woke));
+        ATTACH_WITHIN.saturating_sub(spent).clamp(SHORTEST_WAIT, longest)
+    }
+
     pub(super) fn after(&mut self, delay: Duration, then: impl FnOnce(&mut Self) + Send + 'static) {
         self.gather([self.me], Expect::Nothing, delay, |engine, _| then(engine));
     }
@@ -171,12 +177,18 @@ impl Engine {
 
     /// `then` gets `None` if the directory did not come in time.
     pub(super) fn with_guests(&mut self, then: impl FnOnce(&mut Self, Option<Vec<Guest>>) + Send + 'static) {
+        self.with_guests_within(ACK_WITHIN, then);
+    }
+
+    pub(super) fn with_guests_within(
+        &mut self,
+        within: Duration,
+        then: impl FnOnce(&mut Self, Option<Vec<Guest>>) + Send + 'static,
+    ) {
         self.outputs.push_back(Output::ListGuests);
-        self.gather([self.me], Expect::Guests, ACK_WITHIN, |engine, mut gathered| {
-            match gathered.answers.pop() {
-                Some((_, Heard::Guests(guests))) => then(engine, Some(guests)),
-                _ => then(engine, None),
-            }
+        self.gather([self.me], Expect::Guests, within, |engine, mut gathered| match gathered.answers.pop() {
+            Some((_, Heard::Guests(guests))) => then(engine, Some(guests)),
+            _ => then(engine, None),
         });
     }
 

@@ -26,6 +26,8 @@ pub(super) struct Peers {
     near: BTreeSet<PeerId>,
     /// When this process last woke from a freeze that may have outlasted the grace time.
     thawed: Option<Duration>,
+    /// When it last woke from a freeze of any length.
+    pub woke: Duration,
 }
 
 impl Peers {
@@ -41,6 +43,7 @@ impl Peers {
             watched: BTreeSet::new(),
             near: BTreeSet::new(),
             thawed: None,
+            woke: Duration::ZERO,
         }
     }
 
@@ -105,6 +108,7 @@ impl Engine {
 
     /// This process has been frozen, for up to this long. That is no silence of its peers'.
     pub fn on_thaw(&mut self, frozen: Duration) {
+        self.peers.woke = self.now;
         if frozen >= GRACE {
             self.peers.thawed = Some(self.now);
         }

@@ -100,6 +100,36 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
 }
 
 #[test]
+fn an_attach_answers_within_five_seconds_however_many_of_its_waits_run_out() {
+    let client = JOB.client().unwrap();
+    for is_owner_heard in [true, false] {
+        let mut bench = Bench::new();
+        if is_owner_heard {
+            bench.tell(client, Notice::Subscribe);
+        }
+        let call = bench.ask(Request::Attach(JOB));
+        if is_owner_heard {
+            bench.tell(client, Notice::Reserved(JOB));
+            bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N1, who(1, N1).task)] });
+        }
+        (0..20).for_each(|_| bench.pass(SECOND / 4));
+        assert_eq!(bench.reply(call).map(|reply| reply.is_ok()), Some(is_owner_heard));
+    }
+}
+
+#[test]
+fn a_freeze_of_the_session_does_not_use_up_an_attachs_time() {
+    let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
+    bench.tell(client, Notice::Subscribe);
+    let call = bench.ask(Request::Attach(JOB));
+    bench.freeze(6 * SECOND);
+    bench.tell(client, Notice::Reserved(JOB));
+    bench.tell(client, Notice::Attached { job: JOB, task: None, next: Vec::new() });
+    (0..8).for_each(|_| bench.pass(SECOND / 4));
+    assert!(bench.reply(call).is_none(), "the nodes have yet to answer");
+}
+
+#[test]
 fn an_attach_does_not_wait_for_a_hop_on_a_lost_machine() {
     let mut bench = Bench::new();
     let client = JOB.client().unwrap();
