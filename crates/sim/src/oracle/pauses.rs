@@ -22,8 +22,8 @@ pub struct Pauses {
     /// The runs that are paused, and when each run last paused.
     paused: BTreeSet<RunId>,
     paused_at: BTreeMap<RunId, Duration>,
-    /// The jobs that an attach has reached, asked for or not, and when a session has heard of a retry.
-    reached: BTreeSet<TaskId>,
+    /// When each session's attach reached each job, asked for or not, and when a session has heard of a retry.
+    reached: BTreeMap<(TaskId, PeerId), Duration>,
     retries: Vec<Duration>,
     /// Every node that each saved job has been assigned to.
     owners: BTreeSet<(JobId, PeerId)>,
@@ -136,7 +136,9 @@ impl Oracle {
                 }
                 EventKind::Adopted => self.count("paused tasks adopted"),
                 EventKind::BreakpointsKept => self.pauses.retries.push(self.now),
-                EventKind::Attached => self.pauses.reached.extend(event.task),
+                EventKind::Attached => {
+                    self.pauses.reached.extend(event.task.map(|job| ((job, session), self.now)))
+                }
                 // Nobody settles whose a job is once its top task has ended, so two sessions can each have a part.
                 EventKind::BreakpointsDropped if event.detail.contains("is being debugged by") => {
                     self.breakpoints.split.extend(event.task)
@@ -210,13 +212,9 @@ impl Oracle {
     /// An attach knows nothing of ancestors that have ended.
     fn has_a_known_place(&self, run: RunId) -> bool {
         let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
-        let started = self.runs[run].started;
-        let attached = self.runs[run].task.and_then(|(job, _)| self.pauses.attached.get(&job));
-        let attached = attached.filter(|(session, _)| Some(*session) == self.runs[run].seen_by);
-        let since = attached.map_or(self.now, |(_, at)| started.max(*at));
-        is_from_the_start
-            || self.runs[run].task.is_some_and(|(job, _)| self.pauses.reached.contains(&job.0))
-                && self.is_reachable(run, since)
+        let Run { task, seen_by, started, .. } = self.runs[run];
+        let reached = task.zip(seen_by).and_then(|((job, _), it)| self.pauses.reached.get(&(job.0, it)));
+        is_from_the_start || reached.is_some_and(|at| self.is_reachable(run, started.max(*at)))
     }
 
     fn is_reachable(&self, run: RunId, at: Duration) -> bool {
@@ -263,7 +261,12 @@ impl Oracle {
         let run = &self.runs[id];
         let is_retried =
             self.runs[id + 1..].iter().any(|later| later.script == run.script && later.peer != run.peer);
-        if self.evicted.contains(&run.peer) && is_retried {
+        // Until a session knows of the eviction, it can give its word.
+        let has_heard = |session: &PeerId| {
+            let link = self.last_harm(&self.hosts([]).and([*session]));
+            self.now > self.severed[&run.peer].max(link.unwrap_or_default()) + HEARD_WITHIN
+        };
+        if self.evicted.contains(&run.peer) && (is_retried || run.traced.as_ref().is_some_and(has_heard)) {
             self.broken("an evicted machine's paused attempt never moves", self.name(id));
         }
     }

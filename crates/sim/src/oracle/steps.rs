@@ -7,7 +7,7 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId};
 use hopstep_session::{ArmedStep, Error, StopKey};
 
 use super::timers::LATENESS;
-use super::{Launch, Oracle, RunId};
+use super::{DEADLINE, Launch, Oracle, RunId};
 use crate::plan::ScriptId;
 
 #[derive(Default)]
@@ -221,12 +221,12 @@ impl Oracle {
             // An order to pause that reached no task.
             way.extend(0..self.plan.scripts.len());
         }
+        let since = step.and_then(|it| it.first_armed).unwrap_or(self.now).saturating_sub(DEADLINE);
         let was_harmed = self.was_harmed(&self.reliance_of(way.clone()).and([session]));
         let has_reason = match error {
             Error::MachineLost(why) => {
                 let was_retried = !self.kin_of(way).is_disjoint(&self.flaked);
-                (was_harmed || was_retried)
-                    && self.blames_rightly(session, why, Duration::ZERO) != Some(false)
+                (was_harmed || was_retried) && self.blames_rightly(session, why, since) != Some(false)
             }
             Error::TaskFinished(_) => was_harmed || !had_to_land,
             _ => true,
