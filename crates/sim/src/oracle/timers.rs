@@ -88,7 +88,8 @@ impl Oracle {
         let own_pause = self.pauses.touched.get(&self.runs[run].script);
         let mut times = vec![silent.copied(), paused, unheard, own_pause.copied()];
         // Setting up for a session that has gone silent counts as the debugger's time, and so does its last word.
-        for &(_, session) in self.sent_marked.iter().filter(|(marked, _)| *marked == script) {
+        let launched = self.launches.values().filter_map(|it| Some((it.script, it.marked_by?)));
+        for (_, session) in self.sent_marked.iter().copied().chain(launched).filter(|it| it.0 == script) {
             let harm = self.last_harm(&self.hosts_and_suppliers([script]).and([session]));
             times.push(harm.map(|at| at + LAST_WORD));
         }
