@@ -10,6 +10,9 @@ use super::timers::LATENESS;
 use super::{DEADLINE, Launch, Oracle, RunId};
 use crate::plan::ScriptId;
 
+/// A task that is cancelled in the middle of a step waits this long for it to land.
+const CANCEL_WAITS: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub struct Step {
     /// The session, for as long as it has the step armed.
@@ -68,8 +71,17 @@ impl Oracle {
         })
     }
 
-    pub(super) fn is_being_stepped(&self, run: RunId) -> bool {
-        self.steps.values().any(|step| step.armed_in.is_some() && step.through.contains(&run))
+    /// For how long the steps that lately went through these scripts may keep timers on them from firing.
+    pub(super) fn held_by_steps(&self, scripts: [ScriptId; 2]) -> Duration {
+        let is_recent = |step: &&Step| step.armed_in.is_some() || step.last_armed + LATENESS > self.now;
+        let leads_there =
+            |step: &&Step| step.through.iter().any(|run| scripts.contains(&self.runs[*run].script));
+        let holds = self.steps.values().filter(is_recent).filter(leads_there).map(|step| match step.goal {
+            // A task that hangs has no next line, at which a real one would stop.
+            Goal::Child { .. } if step.landings == 0 => self.now,
+            _ => CANCEL_WAITS,
+        });
+        holds.max().unwrap_or_default()
     }
 
     /// The scripts that a step has moved, or may land in.

@@ -11,7 +11,6 @@ use crate::plan::{Audience, BRIEF, GENEROUS, LONG_RACER, Op, ScriptId, ThingId};
 /// What late messages can add to a timeout.
 pub(super) const LATENESS: Duration = Duration::from_secs(1);
 
-const STEP_MAY_LAND: Duration = Duration::from_secs(2);
 /// For how long a lost session's word may still move a thread, which its retry waits out.
 const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
 
@@ -82,7 +81,9 @@ impl Oracle {
     /// When a timer on a script was last stopped by a pause of it, or kept from firing by a fault.
     fn last_held(&self, run: RunId, script: ScriptId) -> Duration {
         let silent = self.last_silent.get(&self.runs[run].peer);
-        let paused = self.pauses.touched.get(&script).copied();
+        // An evicted machine never hears that a pause has ended.
+        let is_deaf = self.evicted.contains(&self.runs[run].peer);
+        let paused = self.pauses.touched.get(&script).map(|at| if is_deaf { self.now } else { *at });
         // The end of a pause is not heard of while its machine is harmed.
         let unheard = paused.and_then(|_| self.last_harm(&self.hosts([script])));
         let own_pause = self.pauses.touched.get(&self.runs[run].script);
@@ -93,9 +94,8 @@ impl Oracle {
             let harm = self.last_harm(&self.hosts_and_suppliers([script]).and([session]));
             times.push(harm.map(|at| at + LAST_WORD));
         }
-        // A task that is cancelled in the middle of a step waits for it to land.
-        let cancel_waits = if self.is_being_stepped(run) { STEP_MAY_LAND } else { Duration::ZERO };
-        times.into_iter().flatten().max().unwrap_or_default().min(self.now) + cancel_waits
+        let by_steps = self.held_by_steps([self.runs[run].script, script]);
+        times.into_iter().flatten().max().unwrap_or_default().min(self.now) + by_steps
     }
 
     pub(super) fn check_timers(&mut self) {
