@@ -2,7 +2,7 @@
 
 **Problem.** With short Kestrel tasks, 67 to 70% of CPU is in task code, and the aim is 75%. [87](87-where-the-time-goes.md) put a fifth of the rest in
 `malloc` and copies. Allocators had failed three times, but always before [workers kept their core](77-a-worker-keeps-to-one-core.md).
-**Nothing here was kept.**
+**No allocator was kept.**
 
 ## The profile
 
@@ -64,5 +64,17 @@ All of `malloc` is about 2 points, and all copies 3. Even if both were free, tha
 the design, and none was built: a result that is only another task's argument could go straight to that task's node, and not through
 its owner; and fewer turns of a node save CPU, at a price in latency ([09](09-pushing-or-stealing.md)).
 
-**Also seen.** Those 30,000 values were of 0.2 to 20 KB, and the node still held its 347 MB 2.5 s after their refs had gone. A second
-round used the same memory, so it is no leak. Nothing asks `malloc` to give it back.
+## Giving memory back
+
+Those 30,000 values were of 0.2 to 20 KB, and the node still held its 347 MB after their refs had gone. That looked harmless until
+`test_values_are_freed_with_their_last_ref` failed once, on a busy host. Six repeats of it ended from 65 MiB below their start to 72 above, with
+170 to 200 MiB in one idle node. With `MALLOC_MMAP_THRESHOLD_` fixed, that node ended at 21, so nothing had leaked.
+
+| option | MiB in that node afterwards | the 50 rounds, s |
+|---|---|---|
+| as it was | 171 to 207 | 3.6 to 4.0 |
+| every block over 128 KiB is a mapping | 21 | 7.5 |
+| **`malloc_trim` once a node has had a second with no work, and when a worker drops its large values** | 26 to 34 | 3.5 to 3.8 |
+
+The trim stops the node's thread for 0.1 to 0.2 s for each GiB that it returns, which is why it waits for a lull. A node that never has one keeps its
+memory, and uses it again. A client's process is the user's, and is left alone.

@@ -257,3 +257,22 @@ def test_values_are_freed_with_their_last_ref(make_cluster):
     rounds(50)
     # A leak of any one copy in half the rounds would be 25 times `size`.
     eventually(lambda: resident() - before < 20 * size)
+
+
+def test_a_node_gives_back_the_memory_of_a_burst(make_cluster):
+    cluster = make_cluster(nodes=1, workers=1)
+    node = psutil.Process(cluster.pid("n0"))
+    burst = 200 << 20
+
+    @hopstep.remote
+    def hoard(pid):
+        values = [hopstep.put(bytes(20_000)) for _ in range(burst // 20_000)]
+        hopstep.get(values[-1])
+        # The values that stay keep `malloc` from shrinking the heap by itself.
+        return psutil.Process(pid).memory_info().rss, values[::500] + values[-1:]
+
+    before = node.memory_info().rss
+    peak, kept = hopstep.get(hoard.remote(node.pid))
+    assert peak - before > 0.9 * burst
+    eventually(lambda: node.memory_info().rss - before < burst // 4)
+    assert hopstep.get(kept) == [bytes(20_000)] * len(kept)

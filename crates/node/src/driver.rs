@@ -18,6 +18,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use tracing::debug;
 
 use crate::host::NodeHost;
+use crate::lull::Lull;
 use crate::metrics::{self, Scrape};
 use crate::{Ending, admin};
 
@@ -42,6 +43,7 @@ pub struct Driver {
     from_workers: Vec<(WorkerId, FromWorker)>,
     has_lease: bool,
     born: Instant,
+    lull: Lull,
     alarm: Pin<Box<Sleep>>,
 }
 
@@ -61,6 +63,7 @@ impl Driver {
             from_workers: Vec::new(),
             has_lease: true,
             born: Instant::now(),
+            lull: Lull::new(Instant::now()),
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
         }
     }
@@ -79,6 +82,9 @@ impl Driver {
         self.runtime.settle();
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
+        if self.lull.begins(now, || self.runtime.stats()) {
+            hopstep_ring::trim_heap();
+        }
 
         let dozes = self.runtime.is_saturated();
         if dozes {

@@ -7,6 +7,7 @@ pub mod admin;
 mod driver;
 mod host;
 mod life;
+mod lull;
 mod metrics;
 mod workers;
 

@@ -10,6 +10,7 @@
 mod fork_server;
 mod forking;
 mod frames;
+mod heap;
 mod node_end;
 mod progress;
 mod recent;
@@ -20,5 +21,6 @@ mod worker_end;
 pub use fork_server::{ForkServer, Report};
 pub use forking::serve;
 pub use frames::RingError;
+pub use heap::trim_heap;
 pub use node_end::{Doorbell, NodeEnd};
 pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};

@@ -63,6 +63,7 @@ impl Recent {
     pub fn restore(&mut self, message: &mut ToWorker) -> Result<(), RingError> {
         if matches!(message, ToWorker::DropValues) {
             self.values.clear();
+            crate::trim_heap();
         }
         for value in values(message) {
             if let [place] = value[..] {

@@ -1,0 +1,32 @@
+//! Notices that a node's work has stopped, which is when freed memory is worth giving back.
+
+use std::time::Duration;
+
+use hopstep_runtime::Stats;
+use tokio::time::Instant;
+
+const LULL: Duration = Duration::from_secs(1);
+
+pub struct Lull {
+    next_look: Instant,
+    /// The tasks that had finished, and the values that were held, at the last look.
+    seen: (u64, u64),
+    has_worked: bool,
+}
+
+impl Lull {
+    pub fn new(now: Instant) -> Self {
+        Self { next_look: now + LULL, seen: (0, 0), has_worked: true }
+    }
+
+    /// True once for each lull.
+    pub fn begins(&mut self, now: Instant, stats: impl FnOnce() -> Stats) -> bool {
+        if now < self.next_look {
+            return false;
+        }
+        self.next_look = now + LULL;
+        let Stats { tasks_finished, objects, .. } = stats();
+        let works = std::mem::replace(&mut self.seen, (tasks_finished, objects)) != self.seen;
+        std::mem::replace(&mut self.has_worked, works) && !works
+    }
+}
