@@ -39,4 +39,11 @@ heir is stopped, which `test_a_returned_ref_keeps_its_value_through_a_lost_chann
 
 At first a value waited the whole minute for an evicted heir too, and in 20,000 seeds 12 hung, leaked or timed out. Dropping it at once costs a second run where the next heir would have asked in time.
 
+In 500,000 seeds at 22d61ca, two answers were wrong. Both came from the rule that the refs inside a ref go with it when it comes back to a node.
+
+| seed | what happened | fix |
+|---|---|---|
+| 120275341 | An inner ref came back, but still awaited its old heir's receipt, and was dropped when that heir was evicted. | It is taken back with the outer one. |
+| 120067136 | The rule took any inner ref whose maker had ended, even one that was only lent. Its task became a stranger's child, and was cancelled with that. This is older than receipts. | Only refs with the outer one's maker go along. |
+
 The simulation's rule that any two reads of a ref agree no longer excuses a lost channel (22d61ca). The scenes are in `scenes/loans/receipts.rs`.

@@ -134,13 +134,18 @@ impl<H: Host> Runtime<H> {
             }
         }
         // Heirlooms refer to each other, so all must exist before any is filled in.
-        let mut new = estate.heirlooms;
-        let has_been_here = |it: &&Heirloom| matches!(&it.state, HeirloomState::Pending { line, .. } if line.contains(&self.me));
-        let back: Vec<_> =
-            new.iter().filter(has_been_here).map(|it| it.object).filter(|_| from != self.me).collect();
-        new.retain(|heirloom| {
-            self.extend_line(&heirloom.state);
-            self.take_title(from, maker, heirloom.object)
+        let (mut new, mut back) = (estate.heirlooms, Vec::new());
+        new.retain(|Heirloom { object, state }| {
+            self.extend_line(state);
+            let old_maker = self.objects.get(object).and_then(|object| object.maker);
+            let is_news = self.take_title(from, maker, *object);
+            let contents = if is_news { Vec::new() } else { self.retitle_contents(*object, old_maker) };
+            if from != self.me
+                && matches!(state, HeirloomState::Pending { line, .. } if line.contains(&self.me))
+            {
+                back.extend(contents.into_iter().chain([*object]));
+            }
+            is_news
         });
         for Heirloom { object, state } in new {
             self.fill_heirloom(from, maker, object, state);
@@ -189,26 +194,28 @@ impl<H: Host> Runtime<H> {
         }
         if known && !kept {
             task.into_iter().for_each(|task| self.change_launcher(task, maker));
-            self.retitle_contents(id, maker);
         }
         !known
     }
 
     /// A ref that comes back as pending may have a value here by now, and the refs inside that go with it.
-    fn retitle_contents(&mut self, id: ObjectId, maker: Option<Ticket>) {
-        let mut unvisited = self.outcome(id).map(|outcome| outcome.refs().to_vec()).unwrap_or_default();
+    fn retitle_contents(&mut self, id: ObjectId, old_maker: Option<Ticket>) -> Vec<ObjectId> {
+        let (maker, mut retitled) = (self.objects[&id].maker, Vec::new());
+        let inner = self.outcome(id).filter(|_| old_maker.is_some() && old_maker != maker).map(Outcome::refs);
+        let mut unvisited = inner.unwrap_or_default().to_vec();
         while let Some(id) = unvisited.pop() {
-            let is_left = |it: &Object| {
-                it.owner == self.me && it.maker != maker && it.maker.is_some_and(|old| !self.is_working(old))
-            };
-            let Some(object) = self.objects.get(&id).filter(|it| is_left(it)) else { continue };
+            // Any other is only lent, and may belong to another job.
+            let is_left = |it: &&Object| it.owner == self.me && it.maker == old_maker;
+            let Some(object) = self.objects.get(&id).filter(is_left) else { continue };
             let task = object.task;
             unvisited.extend(object.outcome.iter().flat_map(Outcome::refs));
             unvisited
                 .extend(task.and_then(|it| self.owned.get(&it)).iter().flat_map(|it| it.spec.call.refs()));
             self.objects.entry(id).and_modify(|object| object.maker = maker);
             task.into_iter().for_each(|task| self.change_launcher(task, maker));
+            retitled.push(id);
         }
+        retitled
     }
 
     fn fill_heirloom(&mut self, from: PeerId, maker: Option<Ticket>, id: ObjectId, state: HeirloomState) {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Resolved, Run, Verdict};
-use hopstep_protocol::worker::{Ending, FromWorker, Launch};
+use hopstep_protocol::peer::{Abort, Estate, Heirloom, HeirloomState, Message, Resolved, Run, Verdict};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, Waiting};
 use hopstep_protocol::{
     Blob, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
 };
@@ -44,6 +44,10 @@ impl Scene {
 
     /// Starts a task, which launches `child` on the executor.
     fn start_for(&mut self, owner: PeerId, child: TaskId) -> (WorkerId, Ticket) {
+        self.start_on(owner, child, EXECUTOR.to_string())
+    }
+
+    fn start_on(&mut self, owner: PeerId, child: TaskId, childs_node: String) -> (WorkerId, Ticket) {
         let task = Mint::new(owner, WorkerId(1)).task(1);
         let spec = Spec { call: call(task), job: JobId(task), depth: 0 }.into();
         let (deps, loans) = Default::default();
@@ -52,7 +56,7 @@ impl Scene {
         self.hear(owner, Message::Blob(code));
         let (worker, by) = start_next(&mut self.node);
         let mut call = call(child);
-        call.options.node = Some(EXECUTOR.to_string().into());
+        call.options.node = Some(childs_node.into());
         self.node.on_worker(worker, FromWorker::Launch(Launch { by, call, debug: None }));
         self.node.settle();
         (worker, by)
@@ -62,16 +66,19 @@ impl Scene {
     fn inherit_for(&mut self, owner: PeerId, line: Vec<PeerId>) -> (WorkerId, Ticket) {
         let task = Mint::new(NODE, WorkerId(8)).task(1);
         let running = self.start_for(owner, task);
-        let spec = Spec { call: call(self.returned.0), job: JobId(task), depth: 2 }.into();
+        self.executor_returns(task, self.returned, line);
+        running
+    }
+
+    fn executor_returns(&mut self, task: TaskId, object: ObjectId, line: Vec<PeerId>) {
+        let spec = Spec { call: call(object.0), job: JobId(task), depth: 2 }.into();
         let state = HeirloomState::Pending { spec, line, attempt: 1, debug: Default::default() };
-        let estate =
-            Estate { heirlooms: vec![Heirloom { object: self.returned, state }], ..Estate::default() };
-        let boxed = Outcome::Value(Value::plain(0).pickle(vec![self.returned], false));
+        let estate = Estate { heirlooms: vec![Heirloom { object, state }], ..Estate::default() };
+        let boxed = Outcome::Value(Value::plain(0).pickle(vec![object], false));
         self.hear(
             EXECUTOR,
             Message::Done { task, attempt: 1, verdict: Verdict::Returned([boxed].into()), estate },
         );
-        running
     }
 
     fn returns(&mut self, (worker, ticket): (WorkerId, Ticket)) {
@@ -182,4 +189,39 @@ fn a_ref_that_comes_back_to_its_maker_waits_only_for_later_heirs() {
     assert_eq!([CLIENT, HEIR, READER].map(|peer| scene.has_value(peer)), [Some(true), None, None]);
     scene.receipt_from(CLIENT);
     assert_eq!([HEIR, READER].map(|peer| scene.has_value(peer)), [Some(true); 2]);
+}
+
+#[test]
+fn a_ref_inside_one_that_comes_back_comes_back_with_it() {
+    let mut scene = Scene::new();
+    let (outer, inner) = (scene.returned, Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0));
+    scene.executor_returns(outer.0, inner, vec![EXECUTOR]);
+    scene.inherit_for(CLIENT, vec![NODE, HEIR, EXECUTOR]);
+    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.hear(READER, Message::Fetch(inner));
+    scene.node.host.sent.clear();
+    let value = Resolved { outcome: value(), arbiter: None };
+    scene.hear(EXECUTOR, Message::Value { object: inner, value, estate: Estate::default() });
+    assert_eq!(scene.has_value(READER), Some(true));
+}
+
+#[test]
+fn a_task_that_boxes_a_returned_ref_does_not_make_it_its_callers_child() {
+    let mut scene = Scene::new();
+    let (task, object) = (Mint::new(NODE, WorkerId(8)).task(1), Mint::new(NODE, WorkerId(7)).object());
+    let (worker, by) = scene.start_on(CLIENT, task, the_node().name);
+    let objects = vec![task.result(0)];
+    let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
+    scene.node.on_worker(worker, FromWorker::Get(waiting));
+    let (worker, by) = start_next(&mut scene.node);
+    let boxed = |id| Value::plain(0).pickle(vec![id], false);
+    scene.node.on_worker(worker, FromWorker::Put { by, object, value: boxed(scene.returned) });
+    scene.node.on_worker(
+        worker,
+        FromWorker::Finished { ticket: by, ending: Ending::Returned([boxed(object)].into()) },
+    );
+    scene.node.settle();
+    scene
+        .hear(CLIENT, Message::Abort { task: Mint::new(CLIENT, WorkerId(1)).task(1), why: Abort::Cancelled });
+    assert!(!scene.node.host.sent.iter().any(|sent| matches!(sent, (EXECUTOR, Message::Abort { .. }))));
 }
