@@ -386,6 +386,7 @@ DOCTORINGS = {
         lambda d: time_out_behind(d, "n3"),
         lambda d: time_out_behind(d, "n5", "kill"),
         lambda d: restart_after(d, "kill", "n3"),
+        lambda d: restart_after(d, "kill", "n4"),
         lambda d: restart_after(d, "kill", "n0", after=-15),
         lambda d: restart_after(d, "freeze", d.pause.actor, whom="engineer"),
         lambda d: restart_a_saved_job(d, "crash"),

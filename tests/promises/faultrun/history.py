@@ -111,21 +111,22 @@ class History:
         pinned = {self.visit(label).nodes[PLACES[role]] for role in roles}
         return pinned | {row.node for row in self.of("task", label) if row.role in roles}
 
-    def job_harms(self, label: str, begun: float, ended: float) -> list[Row]:
-        """Faults in that time of a debugged job's machines or its gateways."""
+    def job_harms(self, label: str, begun: float, ended: float, *roles: str) -> list[Row]:
+        """Faults in that time of a debugged job's gateways, and of these or all roles' machines."""
         visit = self.visit(label)
-        used = self.machines(label, *ROLES.get(visit.story, PLACES)) | self.gateways(label, ended)
+        roles = roles or ROLES.get(visit.story, PLACES)
+        used = self.machines(label, *roles) | self.gateways(label, ended)
         # A saved job also depends on the voters, but not on their workers.
         return [
             fault
-            for fault in self.harms(begun, ended)
+            for fault in self.harms(max(begun, visit.at), ended)
             if not used.isdisjoint(fault.names) or (visit.saved and fault.how != "crash")
         ]
 
-    def troubles(self, label: str, until: float, since: float | None = None) -> list[Row]:
+    def troubles(self, label: str, until: float, since: float = 0) -> list[Row]:
         """The same, and faults of its engineer, since the session opened unless told otherwise."""
         visit = self.visit(label)
-        since = visit.at if since is None else since
+        since = max(since, visit.at)
         return self.job_harms(label, since, until) + self.absences(since, until, visit.actor)
 
     def lineage(self, label: str, task: str, attempt: int) -> dict[str, int]:

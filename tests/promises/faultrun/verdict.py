@@ -29,6 +29,8 @@ MOST_ATTEMPTS = 20
 """More than the longest outage can explain, at one for each timeout."""
 READS = ("get", "result", "audit", "bequeath")
 KILLS = ("kill", "crash")
+ABOVE = {"route": (), "leg": ("route",), "race": (), "slow": ("race",), "fast": ("race",)}
+"""The ancestors of each role but the leaves of a leg."""
 CAUGHT = ("caught", "rate1")
 """The mode and role of the tasks that a catch matches."""
 NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering(?: machine ([\w.-]*\w))?)")
@@ -212,7 +214,7 @@ def no_stop_is_missed(history):
     for call in _commands(history):
         waiting = call.error == "StillWaiting" and call.op != "arm"
         # A stop that never comes is judged below.
-        since = None if history.of("missed", call.label) else call.at - RESEND
+        since = 0 if history.of("missed", call.label) else call.at - RESEND
         if waiting and not history.troubles(call.label, call.ended, since):
             yield call
     for row in history.rows["missed"]:
@@ -397,7 +399,8 @@ def callers_of_a_paused_task_wait(history):
             if fired and not any(excuse(history, pause, row) for excuse in excuses):
                 yield pause, row
         for row in history.restarts(pause.label):
-            harms = history.job_harms(pause.label, row.at - BOUND, row.at)
+            above = ABOVE.get(row.role, ("route", "leg"))
+            harms = history.job_harms(pause.label, row.at - BOUND, row.at, row.role, *above)
             if begun < row.at < until and not harms:
                 yield pause, row
 
