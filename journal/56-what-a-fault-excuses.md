@@ -48,3 +48,69 @@ On real machines each node appends its tasks' rows to a file of its own, and a t
 Sending rows to the load machine as they happen was not built: it would lose the rows of a node that is cut off, and those
 show whether an evicted attempt ran on. The price is that a dead node's file must be copied, and the verdict lists those that
 are missing.
+
+## The same in the simulation
+
+[A review](82-third-review.md#the-oracle) found that several of the simulation's rules were off after any fault, anywhere in a run. Its oracle now records what each fault
+harmed and when, and which peers owned or ran each task. A rule asks only about the peers that its own case depends on. This part is model-made too, by a model that wrote none of the product.
+
+| rule | was excused by | is excused by |
+|---|---|---|
+| A task runs once | any fault | harm to a host of it or of an ancestor, or to what an ancestor with a timeout needs |
+| A short timeout fires | any fault since 24 s before it, or any pause of its task, ever | nothing: it counts anew from the last pause or harm that held it |
+| A loss, or a step's error, has a cause | any fault | harm to the machine that it names, or to the session, within 5 s |
+| A paused task is never ended | any channel that its node ever lost, once the stop was reported lost | the loss of its session, or silence to both its session and a peer, in this pause |
+| A ref has one value | any fault and any pause, below a repeated launch | a pause below that launch, which has refs in its arguments, and harm above it |
+| No breakpoint is passed | anything but a `get` by the parent at every level | that no answer rests on the run, by what was really read or waited for, and that an attempt above it can have been replaced |
+| Marked work is traced | its first second, and any channel that its session lost | a channel between the session and a host in its line |
+
+Each run prints how many cases were judged and how many excused. These are the shares that were excused, on the product at d158a14, with the rules of d158a14 and of 7359a05:
+
+| cases | 20,000 seeds | 20,000 storms |
+|---|---|---|
+| tasks whose runs are counted | 59% to 31% | 75% to 54% |
+| short timeouts | 38% to 6% | 48% to 5% |
+| reads | 1.2% to 0.1% | 9.5% to 1.0% |
+| races over a paused task | 4.8% to 1.2% | 6.9% to 2.1% |
+| waits that outlast a long timeout | 2.7% to 2.3% | 4.3% to 4.9% |
+| reports of a loss | all to none | all to none |
+
+The rise is a new excuse: nothing in a job need finish while its client is silent or dead.
+
+Five faults were planted, one at a time, each in 20,000 seeds. The first four are in the models around the product, and the last is in the session.
+
+| planted | seeds that caught it before | after |
+|---|---|---|
+| Holds are dropped while there is no leader | 14 | 18 |
+| After any fault, timeouts are 2 s late | 120 | 1,156 |
+| A healthy node is reported silent along with a dead one | 0 | 402 |
+| After any fault, one marked task starts untraced | 266 | 1,402 |
+| One run's breakpoints are passed | 683 | 1,273 |
+
+The old rules passed all 40,000 of those seeds with nothing planted. The new ones broke in 52, and showed three real faults:
+
+- **One reset of a channel ended a paused task** that had been adopted before, and reported its healthy machine lost. That was about one storm in 400.
+- **A node that lost its session ended it on other nodes too**, for work of any owner. That work passed its breakpoints, and no event named it.
+- **A run that had been let past a breakpoint, as work in vain, was adopted later.**
+
+Wrong guesses:
+
+- A `put`, or a value that is equal in every run, does not say which run made it. Taking the only run that had ended *so far* blamed replaced work.
+- A task runs twice with none of its own machines harmed, if an ancestor times out on another child.
+- Timers are held for more than pauses: by a dead session's last word, and by a cancel that waits for a step.
+
+The two largest excuses that stay are coarse in time. Harm to a host at any moment excuses a second run of its task, and a lost channel excuses untraced work in that line for good.
+
+## A second narrowing of the fault run
+
+| it used to pass | now |
+|---|---|
+| Anything from the moment that a paused task's machine was harmed | The paused attempt never moves. A copy or a timeout needs a kill, 3 s of silence or an eviction |
+| A restart in a pause, after any fault of the job or its debugger | Only within 5 s of a fault of a gateway, or of that task's or an ancestor's machine |
+| "Machine is lost", after a crash of its workers or a short freeze of the debugger | Neither is a cause |
+| `StillWaiting`, after any earlier fault of the job | Only a fault during the call. A stop that never comes has its own rule |
+| `ConnectionError` from `submit`, during any fault | Only with half the nodes out |
+
+Each has a doctored record. Four runs of 17 episodes with 12 engineers, two with `--crashes` and two with `--leader --resets`, pass the old rules and the new.
+In their 6,321 s of pauses, the paused attempt is now judged for 99.9% of the time, from 82%, and copies for 83%, from 82%. A restart of the top task would be excused
+in 69% of long pauses, from 79%. The first form of that rule excused 88%, as it reached back to before the session. Again only counting showed it.
