@@ -1,13 +1,12 @@
 //! How a step fails. `MachineLost` waits until the step can no longer move its thread.
 
-use std::sync::Arc;
-
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, StepId};
+use hopstep_protocol::limits::SUSPECT_AFTER;
 
 use super::Engine;
 use super::steps::Step;
-use crate::{Error, EventKind, Stop, StopKey, Update};
+use crate::{Error, EventKind, StopKey, Update};
 
 impl Engine {
     pub(super) fn fail_step(&mut self, id: StepId, error: Error) {
@@ -67,17 +66,22 @@ impl Engine {
         self.fail_step(id, Error::MachineLost(detail));
     }
 
-    /// It may not move its threads, and with too few voters against it, it may never be evicted either.
+    /// The node has been refused the word. With too few voters against it, it may get no lease and no eviction either.
     pub(super) fn fail_steps_stuck_on(&mut self, peer: PeerId) {
-        let is_stuck = |(id, step): &(&StepId, &Step)| {
-            let is_to_leave =
-                |stop: &Arc<Stop>| stop.at().peer == peer && self.stops.is_moving(stop.key, **id);
-            step.doom.is_none() && step.origin().is_some_and(is_to_leave)
-        };
-        let why = format!("{} is out of touch with the voters", self.peers.title(peer));
-        for id in self.steps.iter().filter(is_stuck).map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.fail_step(id, Error::MachineLost(why.clone()));
-        }
+        let refused: Vec<_> = self.steps.keys().copied().filter(|id| self.is_to_leave(*id, peer)).collect();
+        self.after(SUSPECT_AFTER, move |engine| {
+            let why = format!("{} is out of touch with the voters", engine.peers.title(peer));
+            for id in refused {
+                if engine.is_to_leave(id, peer) {
+                    engine.fail_step(id, Error::MachineLost(why.clone()));
+                }
+            }
+        });
+    }
+
+    fn is_to_leave(&self, id: StepId, peer: PeerId) -> bool {
+        let origin = self.steps.get(&id).and_then(Step::origin);
+        origin.is_some_and(|stop| stop.at().peer == peer && self.stops.is_moving(stop.key, id))
     }
 
     pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {

@@ -3,7 +3,7 @@
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::*;
 use hopstep_protocol::peer::Message;
-use hopstep_session::{Error, EventKind};
+use hopstep_session::{Error, EventKind, Request};
 
 use crate::bench::*;
 
@@ -70,14 +70,24 @@ fn an_owner_that_is_back_only_after_a_long_outage_is_still_reported() {
 }
 
 #[test]
-fn a_step_whose_node_gets_no_word_fails() {
-    let mut bench = bypassed(false);
-    let Some((N1, Command::Consult { id, .. })) = bench.sent().pop() else { panic!("nobody is consulted") };
-    let stop = bench.stop_at(&[who(1, N3)]);
-    let (call, _) = bench.step(&stop, Motion::Next);
-    bench.tell(N1, Notice::Opinion { id, agrees: false });
-    bench.pass(SECOND);
-    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(why))) if why.contains("voters")));
+fn a_step_whose_node_gets_no_word_fails_unless_that_soon_has_a_lease() {
+    for gets_a_lease in [false, true] {
+        let mut bench = bypassed(false);
+        let Some((N1, Command::Consult { id, .. })) = bench.sent().pop() else {
+            panic!("nobody is consulted")
+        };
+        let stop = bench.stop_at(&[who(1, N3)]);
+        let call = bench.ask(Request::Step { from: stop.key, motion: Motion::Next, timeout: None });
+        bench.tell(N1, Notice::Opinion { id, agrees: false });
+        bench.pass(2 * SECOND);
+        if gets_a_lease {
+            bench.tell(N3, Notice::Resumed(stop.id()));
+        }
+        bench.pass(SECOND);
+        let has_failed =
+            matches!(bench.reply(call), Some(Err(Error::MachineLost(why))) if why.contains("voters"));
+        assert_eq!(has_failed, !gets_a_lease);
+    }
 }
 
 #[test]
