@@ -104,6 +104,7 @@ impl<H: Host> Runtime<H> {
         defers_abort(Ticket, Abort) -> bool;
         drops_owner(Ticket, PeerId, TaskId) -> bool;
         finish_in_order(u64) -> bool;
+        is_claiming_for_store(&rustc_hash::FxHashSet<ObjectId>) -> bool;
         is_too_early(&Request, ObjectId) -> bool;
         must_claim_arguments(Ticket) -> bool;
         puts_off_lost_read(u64) -> bool;

@@ -59,6 +59,10 @@ impl<H: Host> Runtime<H> {
                 seal.gathered.push((id, outcome));
             }
         }
+        if self.is_claiming_for_store(&seal.seen) {
+            self.seals.insert(key, seal);
+            return;
+        }
         self.release_all(seal.roots);
         match seal.purpose {
             Purpose::Submit { mut job, worker, request } => {
@@ -66,6 +70,16 @@ impl<H: Host> Runtime<H> {
                 self.save_job(job, worker, request);
             }
             Purpose::Finish { job, outcome } => self.save_result(job, outcome, seal.gathered),
+        }
+    }
+
+    /// Those that have gathered all their values, this one among them.
+    #[cfg(feature = "debugger")]
+    pub(crate) fn advance_seals_with(&mut self, id: ObjectId) {
+        let ready =
+            self.seals.iter().filter(|(_, seal)| seal.unvisited.is_empty() && seal.seen.contains(&id));
+        for key in ready.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.advance_seal(key);
         }
     }
 

@@ -4,7 +4,7 @@ use hopstep_protocol::debug::{AgentMessage, Reason, StepError, StepId, Token};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::worker::Reply;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, Ticket};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::executor::AttemptState;
 use crate::timers::Alarm;
@@ -26,7 +26,7 @@ enum Reader {
     },
     Arguments(Ticket),
     /// The control group, which keeps it for clients.
-    Store,
+    Store(ObjectId),
     /// Anything here, unannounced, as the channel to the arbiter was lost.
     Unknown,
 }
@@ -67,8 +67,16 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn debugger_stored(&mut self, id: ObjectId, value: &Resolved) {
         if let Some(arbiter) = value.arbiter {
-            self.claim(vec![(id, arbiter)], Reader::Store);
+            self.claim(vec![(id, arbiter)], Reader::Store(id));
         }
+    }
+
+    /// A read from the store asks nobody, so the arbiter must hear of it before a value is saved.
+    pub(crate) fn is_claiming_for_store(&self, objects: &FxHashSet<ObjectId>) -> bool {
+        self.agent
+            .claims
+            .values()
+            .any(|claim| matches!(claim.reader, Reader::Store(id) if objects.contains(&id)))
     }
 
     fn claim(&mut self, arbiters: Vec<(ObjectId, PeerId)>, reader: Reader) {
@@ -148,7 +156,7 @@ impl<H: Host> Runtime<H> {
         match reader {
             Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
             Reader::Arguments(ticket) => Some(*ticket),
-            Reader::Store | Reader::Unknown => None,
+            Reader::Store(_) | Reader::Unknown => None,
         }
     }
 
@@ -161,7 +169,7 @@ impl<H: Host> Runtime<H> {
         let mut landing = None;
         for token in tokens {
             let refusal = match reader {
-                Reader::Store => Some(CLIENT_READ),
+                Reader::Store(_) => Some(CLIENT_READ),
                 Reader::Unknown => Some("the result may have been read, on a machine that was out of touch"),
                 _ if landing.is_some() => {
                     Some("the result has been read, by a task that stopped for another step")
@@ -179,7 +187,8 @@ impl<H: Host> Runtime<H> {
             }
             (Reader::Get { request, outcomes }, None) => self.reply(request, Reply::Got(outcomes)),
             (Reader::Arguments(ticket), _) => self.start_reader(ticket, landing),
-            (Reader::Store | Reader::Unknown, _) => {}
+            (Reader::Store(id), _) => self.advance_seals_with(id),
+            (Reader::Unknown, _) => {}
         }
     }
 

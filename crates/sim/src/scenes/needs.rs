@@ -1,12 +1,12 @@
-//! A node that is asked whom a step needs.
+//! The peers that a step needs, and the arbiters that a reader needs.
 
 use hopstep_protocol::debug::{
     AgentMessage, Command, Debug, Marker, Notice, Progress, SessionRoute, StepId, Token,
 };
 use hopstep_protocol::limits::SUSPECT_AFTER;
-use hopstep_protocol::peer::{Dep, Estate, Message, Resolved, Run, Verdict};
+use hopstep_protocol::peer::{Dep, Estate, Loan, Message, Resolved, Run, Standing, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
-use hopstep_protocol::{Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, WorkerId};
+use hopstep_protocol::{Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId};
 
 use super::executor::Scene;
 use super::{CLIENT, NODE, SESSION, call, the_node};
@@ -33,6 +33,14 @@ impl Scene {
         self.notices()
             .filter_map(|it| if let Notice::Progress(_, it) = it { Some(it) } else { None })
             .collect()
+    }
+
+    fn claim(&self) -> u64 {
+        let claim = self.debug_messages().find_map(|it| match it {
+            Debug::Agent(AgentMessage::Claim { claim, .. }) => Some(*claim),
+            _ => None,
+        });
+        claim.expect("it has claimed")
     }
 
     fn urge(&mut self, followed: &[ObjectId]) -> Vec<&Progress> {
@@ -106,14 +114,34 @@ fn a_step_needs_a_silent_arbiter_of_its_targets_other_argument() {
             Run { spec: spec.into(), attempt: 1, solo: false, deps: deps.into(), loans: Vec::new(), marker };
         scene.hear_from(CLIENT, Message::Run(run));
         scene.command(Command::Configure(Default::default()));
-        let claim = scene.debug_messages().find_map(|it| match it {
-            Debug::Agent(AgentMessage::Claim { claim, .. }) => Some(*claim),
-            _ => None,
-        });
-        let (claim, token) = (claim.expect("it has claimed"), Some(TOKEN).filter(|_| !is_a_child));
+        let (claim, token) = (scene.claim(), Some(TOKEN).filter(|_| !is_a_child));
         scene.agent_says(CLIENT, AgentMessage::Claimed { claim, object: ours, token });
         assert!(scene.urge(&[]).is_empty());
         scene.node.host.unanswered.insert(OTHER, SUSPECT_AFTER);
         assert_eq!(scene.urge(&[]), [&Progress::Needs(vec![OTHER]), &Progress::CutOff(vec![OTHER])]);
     }
+}
+
+#[test]
+fn a_marked_result_goes_to_the_store_only_once_its_arbiter_has_answered() {
+    let (mut scene, object) = (Scene::new(), Mint::new(OTHER, WorkerId(1)).task(1).result(0));
+    let (worker, stop) = scene.pause_a_task();
+    let task = Mint::new(NODE, worker).task(1);
+    scene.node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+    let mut child = call(task);
+    child.options.node = Some("other".into());
+    scene.worker_says(worker, FromWorker::Launch(Launch { by: stop.ticket, call: child, debug: None }));
+    let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
+    let loans = vec![Loan { object, owner: OTHER, standing: Standing::Title }];
+    let estate = Estate { loans, ..Estate::default() };
+    scene.hear_from(OTHER, Message::Done { task, attempt: 1, verdict, estate });
+
+    let call = Call { deps: vec![object], ..call(TaskId { origin: 1 << 62 | 7, serial: 1 }) };
+    let launch = Launch { by: stop.ticket, call, debug: None };
+    scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
+    let (value, estate) = (Resolved { outcome: value(), arbiter: Some(OTHER) }, Estate::default());
+    scene.hear_from(OTHER, Message::Value { object, value, estate });
+    assert!(scene.node.host.asked.is_empty());
+    scene.agent_says(OTHER, AgentMessage::Claimed { claim: scene.claim(), object, token: None });
+    assert_eq!(scene.node.host.asked.len(), 1);
 }
