@@ -243,8 +243,13 @@ impl<H: Host> Runtime<H> {
             return false;
         };
         let known_as = (run.spec.call.task, run.attempt);
+        // The session has since let a stop below it go, which the new owner's own launch will make.
+        let session = marker.route.session;
+        let knows_better = marker.version > 0 && self.config_version(session) > Some(marker.version);
+        let is_withdrawn = knows_better && !self.is_on_offer(session, ticket);
         let usable = |kept: &&Kept| {
-            kept.place == marker.place
+            !is_withdrawn
+                && kept.place == marker.place
                 && (kept.undelivered || marker.after_loss && run.attempt == 1)
                 && !self.leads_to_lost_ref(refs_in(&kept.verdict))
         };
@@ -262,10 +267,6 @@ impl<H: Host> Runtime<H> {
             .get(&ticket)
             .and_then(|it| it.debug.marker())
             .is_some_and(|it| it.place == marker.place);
-        // The session has since let a stop below it go, which the new owner's own launch will make.
-        let session = marker.route.session;
-        let knows_better = marker.version > 0 && self.config_version(session) > Some(marker.version);
-        let is_withdrawn = knows_better && !self.is_on_offer(session, ticket);
         if !same_place || !self.is_working(ticket) || is_withdrawn {
             // A kept verdict was of no use, so all that led to it is done again.
             if self.agent.kept.contains_key(&ticket) {

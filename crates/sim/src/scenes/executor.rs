@@ -411,6 +411,19 @@ fn an_adopter_gets_the_result_of_a_task_that_its_old_owner_had_cancelled() {
 }
 
 #[test]
+fn an_attempt_is_not_adopted_on_an_offer_that_has_been_withdrawn() {
+    for (owners_version, is_refused) in [(2, true), (4, false)] {
+        let mut scene = Scene::new();
+        let (_, stop) = scene.pause_a_task();
+        scene.command(Command::Configure(Config { version: 3, ..Config::default() }));
+        let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
+        scene.send_with(Marker { adopt: Some(stop.ticket), version: owners_version, ..marker });
+        let is_bounce = |it: &Message| matches!(it, Message::Done { verdict: Verdict::Bounced(None), .. });
+        assert_eq!(scene.node.host.sent.iter().any(|(_, message)| is_bounce(message)), is_refused);
+    }
+}
+
+#[test]
 fn a_maker_that_now_only_borrows_a_ref_does_not_keep_its_heir_waiting() {
     let mut scene = Scene::new();
     let (object, heir) = (Mint::new(NODE, WorkerId(9)).object(), PeerId::node(2));
