@@ -34,4 +34,4 @@ On 800 real machines two clusters joined in 13 s.
 |---|---|
 | A limit on handshakes at the listener, served in order | A caller with no credential could then hold the places. And a queue with deadlines serves those who are about to leave. |
 | A heartbeat's limit that grows after each timeout | After a long cut, TCP's own backing off would keep a node away for longer than the voters wait. |
-| Voters take no tasks in a large cluster | Nodes and clients would have to know the voters. I judged a voter at 30% to be one more slow machine. **That was too hopeful:** on the 800 they were 50 to 70% busy at the story's load, and [the first to give way](104-eight-hundred-machines.md). |
+| Voters take no tasks in a large cluster | Nodes and clients would have to know the voters. I judged a voter at 30% to be one more slow machine. **That was too hopeful:** on the 800 they were 50 to 70% busy at the story's load, and [the first to give way](104-eight-hundred-machines.md). It was [built later](110-sparing-the-voters.md). |

@@ -37,9 +37,9 @@ The first two of these were then built together, with a test.
   (`control/src/replica/feed.rs:15`), up from 0.25. So over 250 nodes, an eviction that closely follows another change can reach the gateway later than that: by up to
   0.8 s at 800. A paused attempt could then move beside its retry. It needs a lost channel to the session too.
 - **Lost nodes slow the heartbeats.** `control/src/member/heartbeat.rs:27` and `:62`, and the spacing above, count the roster's records, which include
-  every name that has ever joined. A small cluster whose machines get new names comes to beat like one of 800.
+  every name that has ever joined. A small cluster whose machines get new names comes to beat like one of 800. Mended in a0632d6.
 - **A bounced task can go back to the node that bounced it** (`runtime/src/placement.rs:113`), or to one with a full queue, as the owner picks its least busy neighbour and does not ask
-  `has_room`. That costs messages, and no retry.
+  `has_room`. That costs messages, and no retry. Mended in a0632d6.
 - **`solo` has a second meaning.** `runtime/src/agent/audit.rs:330` uses it for "has failed an audit under equal ids". So a task whose worker once crashed gets
   no free second run, and one that failed such an audit then takes a process of its own and has lost its free retry as a bystander. It wants its own flag.
 
