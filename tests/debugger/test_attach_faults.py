@@ -90,6 +90,11 @@ def uses(boxed, how, gate, log):
     return value  # @uses
 
 
+@hopstep.remote(node="n4")
+def names_in_a_box(*args):
+    return [hopstep.put(hopstep.get(names.remote(*args)))]
+
+
 @hopstep.remote(node="n2")
 def passes_on(boxed, *args):
     return hopstep.get(uses.remote(boxed, *args))
@@ -98,7 +103,10 @@ def passes_on(boxed, *args):
 @hopstep.remote(node="n2")
 def boxes(how, is_random, gate, log):
     """Its launches differ only in their refs, whose calls have ended."""
-    refs = [names.remote(letter, is_random) for letter in "ab"]
+    if how == "a child's put":
+        refs = [hopstep.get(names_in_a_box.remote(letter, is_random))[0] for letter in "ab"]
+    else:
+        refs = [names.remote(letter, is_random) for letter in "ab"]
     mine = hopstep.get(refs)
     user = passes_on if how == "passed on" else uses
     theirs = [user.remote([ref], how, gate, log) for ref in refs]
@@ -111,7 +119,7 @@ def calls_boxes(how, *args):
     return mine, hopstep.get(theirs) if how == "returned" else theirs
 
 
-@pytest.mark.parametrize("how", ["itself", "in a child", "passed on", "returned"])
+@pytest.mark.parametrize("how", ["itself", "in a child", "passed on", "returned", "a child's put"])
 @pytest.mark.parametrize("is_random", [False, True], ids=["fixed", "random"])
 def test_a_task_that_got_a_ref_before_the_attach_is_adopted(cluster, s, gate, log, how, is_random):
     ref = calls_boxes.remote(how, is_random, gate, log)

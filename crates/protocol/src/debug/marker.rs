@@ -48,8 +48,8 @@ pub struct Marker {
     pub route: SessionRoute,
     pub place: Place,
     /// Until its ref arguments have values, `place` is unfinished, and this is what the parent calls them.
-    pub unplaced: Option<Vec<Option<Place>>>,
-    /// No retry's launch will have this place, as its parent or the call behind one of its refs ended before an attach.
+    pub unplaced: Option<Vec<Place>>,
+    /// A retry's launch may not have this place, as its parent ended, or came by its refs, before an attach.
     pub is_made_up: bool,
     /// Which of its parent's launches it is, from 1, or 0 if that is not known.
     pub turn: u32,

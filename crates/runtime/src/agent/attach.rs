@@ -123,6 +123,7 @@ impl<H: Host> Runtime<H> {
         let Some(mut marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
         // Nothing says what it has read so far, so it counts as having read all that it could.
         if is_news && self.attempts[&ticket].worker().is_some() {
+            self.change_attempt(ticket, |state| state.places.is_partial = true);
             marker.values = self.values_behind(self.attempts[&ticket].given_refs().collect(), &values).into();
             self.enter_readings(ticket, marker.values.iter().map(|(id, it)| (*id, it.clone())).collect());
         }

@@ -1,6 +1,6 @@
-//! Adopting a task whose parent, or the call behind one of its refs, ended before an attach.
+//! Adopting a task whose parent ended, or came by its refs, before an attach.
 //!
-//! Its true place ended with that, so it has a made-up one. A retry's launch is the same task if it is an
+//! Its true place is not known, so it has a made-up one. A retry's launch is the same task if it is an
 //! equal call, equally deep, below a new attempt of the nearest known ancestor. Several launches can be, on several
 //! nodes, so the session gives the made-up place to one of them.
 //!
@@ -106,14 +106,27 @@ impl<H: Host> Runtime<H> {
         let Some(config) = self.agent.sessions.get(&session).and_then(|it| it.config.as_ref()) else {
             return false;
         };
-        let is_known = || self.is_made_up(session, own) || config.offers.iter().any(|offer| offer.0 == own);
+        // An attempt on an evicted node is not on offer, but those below it may be.
+        let is_known = || {
+            let mut known = config.survivors.iter().flat_map(|it| &it.path).chain(&config.offers);
+            self.is_made_up(session, own) || known.any(|(place, _)| *place == own)
+        };
         let is_open = !config.likenesses.is_empty() && !is_known();
         let Some(call) = is_open.then(|| self.digest_call(owned)).flatten() else { return false };
         let ancestors: Vec<_> = marker.lineage.iter().map(|hop| (below(hop, call), hop.who.at)).collect();
         let is_alike =
             |it: &&Likeness| ancestors.iter().any(|(call, at)| *call == it.call && *at != it.ancestor);
-        let given_to =
-            |to| config.likenesses.iter().filter(is_alike).find(|it| it.given_to == to).map(|it| it.place);
+        let siblings = owned.launcher.and_then(|launcher| self.attempt_state(launcher));
+        let is_free = |it: &&Likeness| siblings.is_none_or(|state| !state.places.given.contains(&it.place));
+        let given_to = |to| {
+            config
+                .likenesses
+                .iter()
+                .filter(is_alike)
+                .filter(is_free)
+                .find(|it| it.given_to == to)
+                .map(|it| it.place)
+        };
         match (given_to(Some(own)), given_to(None)) {
             (Some(place), _) => {
                 if let Some(launcher) = owned.launcher {

@@ -1,8 +1,8 @@
 //! Places: telling that a retried parent has launched the same child again.
 //!
 //! A retry's refs have new ids, so each counts as the way in which the parent came by it: as its n-th argument,
-//! as a result of such a call, as a `put` of such a value, or inside such a ref's value. One that it came by
-//! before an attach has no name. It counts as its id, so the call's place is made up, and `likeness` takes over.
+//! as a result of such a call, as a `put` of such a value, or inside such a ref's value. An attach cannot tell
+//! how a running parent came by its refs, so the places of its calls with refs are made up, and `likeness` takes over.
 
 use hopstep_protocol::debug::{Marker, Place};
 use hopstep_protocol::{BlobId, Call, JobId, ObjectId, Outcome, Payload, TaskId, Ticket};
@@ -17,6 +17,8 @@ pub struct Places {
     /// How often it has launched each call, as equal calls need places of their own.
     calls: FxHashMap<Place, u32>,
     pub given: FxHashSet<Place>,
+    /// It was running when an attach came by, so a retry may have other names for its refs.
+    pub is_partial: bool,
 }
 
 impl Places {
@@ -44,17 +46,17 @@ pub fn top_place(job: JobId) -> Place {
     hash(&[&job.0.to_bytes()])
 }
 
-fn digest(value: &Payload, name: impl Fn(usize) -> Option<Place>) -> [u8; 32] {
+fn digest(value: &Payload, name: impl Fn(usize, ObjectId) -> Place) -> [u8; 32] {
     let indices: FxHashMap<_, _> = value.refs.iter().zip(0..).collect();
     hopstep_pickled::digest(&value.bytes, &|bytes| {
         let id = ObjectId(TaskId::from_bytes(*bytes));
-        Some(name(*indices.get(&id)?).map_or(*bytes, |name| name.0))
+        Some(name(*indices.get(&id)?, id).0)
     })
 }
 
 /// Equal for equal values, whichever refs they hold.
 pub fn digest_of_value(value: &Payload) -> [u8; 32] {
-    digest(value, |index| Some(nth(Place::default(), index)))
+    digest(value, |index, _| nth(Place::default(), index))
 }
 
 impl<H: Host> Runtime<H> {
@@ -81,10 +83,8 @@ impl<H: Host> Runtime<H> {
         }
         self.name_arguments(by);
         for &id in objects {
-            if let Some(inner) = self.outcome(id).map(Outcome::refs).filter(|inner| !inner.is_empty())
-                && let Some(name) = self.name_of(Some(by), id)
-            {
-                self.name_refs(by, name, inner.to_vec());
+            if let Some(inner) = self.outcome(id).map(Outcome::refs).filter(|inner| !inner.is_empty()) {
+                self.name_refs(by, self.name_of(Some(by), id), inner.to_vec());
             }
         }
     }
@@ -93,41 +93,32 @@ impl<H: Host> Runtime<H> {
     pub(super) fn name_put(&mut self, by: Ticket, id: ObjectId, value: &Payload) {
         if by != Ticket::CLIENT && !value.refs.is_empty() {
             self.name_arguments(by);
-            if let (digest, true) = self.digest_by_names(Some(by), value) {
-                self.name_refs(by, hash(&[&digest]), [id]);
-            }
+            self.name_refs(by, hash(&[&digest(value, |_, inner| self.name_of(Some(by), inner))]), [id]);
         }
     }
 
-    /// Also says whether every ref in it has a name.
-    fn digest_by_names(&self, by: Option<Ticket>, value: &Payload) -> ([u8; 32], bool) {
-        let names: Vec<_> = value.refs.iter().map(|id| self.name_of(by, *id)).collect();
-        (digest(value, |index| names[index]), !names.contains(&None))
-    }
-
-    fn name_of(&self, by: Option<Ticket>, id: ObjectId) -> Option<Place> {
+    fn name_of(&self, by: Option<Ticket>, id: ObjectId) -> Place {
         let named = by.and_then(|by| self.attempt_state(by)?.places.names.get(&id).copied());
         let of_put = || {
             let put = self.objects.get(&id).filter(|object| object.task.is_none() && object.maker == by)?;
             let value = put.outcome.as_ref()?.payload().filter(|value| value.refs.is_empty())?;
-            Some(hash(&[&digest_of_value(value)]))
+            Some(hash(&[&digest(value, |_, _| Place::default())]))
         };
-        named.or_else(of_put)
+        named.or_else(of_put).unwrap_or(Place(id.0.to_bytes()))
     }
 
     /// Turns the parent's place into all that can be known of the child's before its arguments have values.
     pub(super) fn begin_place(&mut self, by: Option<Ticket>, call: &Call, marker: &mut Marker) {
         by.into_iter().for_each(|by| self.name_arguments(by));
-        let (arguments, is_named) = self.digest_by_names(by, &call.args);
+        let arguments = digest(&call.args, |_, id| self.name_of(by, id));
         let key = hash(&[self.function_name(call).as_bytes(), &arguments]);
         let deps: Vec<_> = call.deps.iter().map(|id| self.name_of(by, *id)).collect();
-        let whole_call = deps.iter().try_fold(key, |so_far, dep| Some(hash(&[&so_far.0, &(*dep)?.0])));
-        if let (Some(by), Some(whole_call), true) = (by, whole_call, is_named) {
-            self.name_refs(by, whole_call, call.results());
-        }
-        marker.turn = self.owned.get(&call.task).map_or(0, |owned| owned.turn);
-        marker.is_made_up =
-            !is_named || self.owned.get(&call.task).is_some_and(|it| self.has_lost_its_parent(it));
+        let whole_call = deps.iter().fold(key, |so_far, dep| hash(&[&so_far.0, &dep.0]));
+        by.into_iter().for_each(|by| self.name_refs(by, whole_call, call.results()));
+        let is_partial = by.and_then(|by| self.attempt_state(by)).is_some_and(|it| it.places.is_partial);
+        let owned = &self.owned[&call.task];
+        marker.is_made_up = self.has_lost_its_parent(owned) || is_partial && call.refs().next().is_some();
+        marker.turn = owned.turn;
         (marker.place, marker.unplaced) = (hash(&[&marker.place.0, &key.0]), Some(deps));
     }
 
@@ -135,24 +126,25 @@ impl<H: Host> Runtime<H> {
     pub(super) fn find_place(&mut self, task: TaskId) {
         let Some(owned) = self.owned.get(&task) else { return };
         let Some(Marker { place, unplaced: Some(names), .. }) = owned.debug.marker() else { return };
-        let (mut place, mut is_made_up) = (*place, false);
+        let mut place = *place;
         for (id, name) in owned.spec.call.deps.iter().zip(names) {
             let Some(value) = self.outcome(*id).and_then(Outcome::payload) else { return };
-            place = hash(&[&place.0, &digest(value, |index| Some(nth((*name)?, index)))]);
-            is_made_up |= name.is_none() && !value.refs.is_empty();
+            place = hash(&[&place.0, &digest(value, |index, _| nth(*name, index))]);
         }
         let launcher = owned.launcher.and_then(|launcher| self.attempts.get_mut(&launcher));
         let mut ended = Places::default();
         let places =
             launcher.and_then(|it| it.debug.0.as_mut()).map_or(&mut ended, |state| &mut state.places);
         let earlier = places.calls.entry(place).or_default();
-        let place = nth(place, std::mem::replace(earlier, *earlier + 1) as usize);
-        places.given.insert(place);
-        self.change_task(task, |state| {
-            if let Some(marker) = &mut state.marker {
-                (marker.place, marker.unplaced) = (place, None);
-                marker.is_made_up |= is_made_up;
+        // A likeness may have given the next one to a sibling.
+        let place = loop {
+            let place = nth(place, std::mem::replace(earlier, *earlier + 1) as usize);
+            if places.given.insert(place) {
+                break place;
             }
+        };
+        self.change_task(task, |state| {
+            state.marker.iter_mut().for_each(|marker| (marker.place, marker.unplaced) = (place, None));
         });
     }
 }
