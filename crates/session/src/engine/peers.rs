@@ -138,13 +138,18 @@ impl Engine {
         // A watch ends with its channel.
         self.peers.watched.remove(&peer);
         let had_work = self.peers.subscribers.remove(&peer) & !self.peers.resting.remove(&peer);
-        self.vouching.bypassers.remove(&peer);
-        if had_work && !self.peers.is_evicted(peer) {
+        let was_out_of_touch =
+            self.vouching.bypassers.remove(&peer) || self.peers.out_of_touch.contains(&peer);
+        if self.peers.is_evicted(peer) {
+            return;
+        }
+        if had_work {
             self.vouching.note_bypass();
             self.peers.out_of_touch.insert(peer);
-            if self.ending.is_none() {
-                self.probe([peer], |_, _| {});
-            }
+        }
+        // It takes the session for ended until a command comes, and the last probe may have gone with this channel.
+        if (had_work || was_out_of_touch && !peer.is_guest()) && self.ending.is_none() {
+            self.probe([peer], |_, _| {});
         }
     }
 
