@@ -184,7 +184,7 @@ The last million hold 19.7 million tasks, 268 million messages, 686,063 faults, 
 | 20024239 at 1d5f2e8, 21024224 at 2b9df6f | with no fault, each task runs once | A task that had outlived its parent lost a ref. In the first, its node's `Borrow` reached the owner after every other loan was repaid. |
 | 20599442 at 1d5f2e8 | answers are right | A client got a crash for a result. |
 | 21976786, 21428983, 21154732 at 2b9df6f | a pause decides no race, and makes no wait time out; an order that raised `MachineLost` moves nothing later | Not read here. |
-| storm 1003226999 at 1d5f2e8 | a paused task is never duplicated | Two replaced attempts had each paused the task. A launch went to the one that had just ended, before word of that came. Trying each offer in turn would mend it. |
+| storm 1003226999 at 1d5f2e8 | a paused task is never duplicated | Two replaced attempts had each paused the task. A launch went to the one that had just ended, before word of that came. [Since mended](90-offers.md#each-offer-in-turn). |
 
 The other two failures of those millions were the check's, on passed breakpoints. These were open at afc5cd8:
 

@@ -53,7 +53,7 @@ The first two of these were then built together, with a test.
 | Whether a task has a followed argument | `runtime/src/agent/follow.rs:131`, `runtime/src/agent/haunts.rs:52` |
 | The stop that a step began at | `Step::origin` and `Step::stop`, `session/src/engine/steps.rs:79` and `:87`, which now differ only in an `Arc` |
 | The event and the error for a step that has lost a peer | `session/src/engine/failures.rs:56` and `:89` |
-| The line from a place down to a stop | `offers.rs` and `survivors.rs` in `session/src/engine`. Both are published, and only the first decides an adoption |
+| The line from a place down to a stop | `offers.rs` and `survivors.rs` in `session/src/engine`. Both are published, and only the first decides an adoption. They have since come to share `lines.rs` |
 
 A search for repeated runs of six lines found nothing more in the product's code.
 
@@ -61,7 +61,7 @@ A search for repeated runs of six lines found nothing more in the product's code
 |---|---|
 | `runtime/src/agent/audit.rs` | It holds the attempt's ledger and the adopter's audit, which share only a message. |
 | `session/src/engine/stops.rs` | At 434 lines, it both admits stops and ends, loses and revives them. |
-| `runtime/src/agent/attach.rs` | Reserving a job and saving its marker is apart from sending the marker down. `pending_attaches` holds both those that wait for the store and those that wait for the session. |
+| `runtime/src/agent/attach.rs` | Reserving a job and saving its marker is apart from sending the marker down. `pending_attaches` holds both those that wait for the store and those that wait for the session. Since split, into `reservations.rs` and two lists. |
 | `Standing` | It names three enums: a loan's rank, an offer's, and one in the tracer. |
 | `Alarm::Linger` | The runtime's keeps a large value or a polled result, and the agent's keeps a hold up. |
 

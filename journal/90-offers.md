@@ -58,9 +58,38 @@ it was. If the stop's node still answers, the retry gets one try to adopt it. A 
 That was not enough for a client that is suspended for over 15 s. On real processes it had lost the session's channel too, forgot the marker, and ran the task again. A client
 with a paused task now subscribes once more before it gives up. The price is that after a debugger is killed, a retry of such a task can wait 30 s and not 15.
 
+## Taking a task back, for as long as it takes
+
+The one try did not last. Under the [stricter check](56-what-a-fault-excuses.md), a paused task on a healthy machine was discarded in about one storm of 500, and in three ways:
+
+| what happened | fix |
+|---|---|
+| An owner had two names for an adopted attempt, and reported the lost channel under both. The second counted as the second try. | Any number of tries. |
+| Two resets came within a round trip. | The same. |
+| The session had itself been out of reach, and heard of the loss before it heard from the node again. | Silence is no ground. Only an eviction, or the end of the session's own channel, is. |
+
+The reason for one try had been that a lasting cut would use up the task's retries. So the owner now *owes* the retry, and pays only when no offer is left and the task has to run.
+That also saves a paused task with `max_retries=0`, which used to fail at once. The session could have told the owner whether to pay, but it cannot know if the adoption will succeed.
+
+## Each offer in turn
+
+A launch went to the first offer at its place, and ran there if that had just ended, beside a paused second one (storm 1003226999 at 1d5f2e8). The table above rejected trying each, as it
+"needs a refusal in the task protocol". That was wrong: a bounce is one. A node that has nothing to adopt now always bounces the task, which costs a round trip for each dead offer.
+It also lets a node refuse an offer that it knows to be withdrawn, which had let a breakpoint be passed in work that counted.
+
+## Telling the engineer of a second task
+
+Unequal arguments give a second task, by design. `orphaned` came only when the retry ended, which it does not while the second task sits at the same breakpoint.
+
+| option | verdict |
+|---|---|
+| Report any launch of the same function that adopts nothing | Not built. Every sibling in a fan-out is one. |
+| Report a second stop in the same function | Not built. The same, and the second task need not stop. |
+| **Report the launch of the same function at the same [turn](95-catch-and-attach-under-faults.md#a-ref-inside-a-container)** | Chosen, as `relaunched`. Threads can change the order, so it says "may". |
+
 ## Limits
 
-- A launch goes to the first offer at its place. If two live there, and the first has just ended, it runs beside the second. That was one of 600,000 storms.
-- A task with `max_retries=0` fails when its owner loses the channel.
-- A node that gives up on the session runs its part of the job undebugged, retries too. That can give a twin, and `breakpoints_dropped` is reported.
+- A stop that is let go can belong to an attempt that is adopted after all: a launch was on its way as the offer was withdrawn, or a later stop put it on offer again. The run then counts, and has
+  passed a breakpoint unseen (storm 1201098465 at 70fdd48). Barring such an attempt from adoption would give a twin of that later stop, which is worse.
+- A node that gives up on the session runs its part of the job undebugged, retries too, until the session has called it again. That can give a twin, and `breakpoints_dropped` is reported.
 - A stop that is let go at the second look has already counted as a hit.

@@ -49,7 +49,7 @@ Unmarked work records no ancestry, and must not pay for any. Each limit was held
 | A `follow` lands in an unmarked job below a silent machine | second copy | Fixed. The landing waits up to 3 s for the attach, and is otherwise `MachineLost`. It was shown after 1 s, with no ancestors. |
 | An ancestor ended before the attach | second copy | Fixed if the retried task is a known ancestor. See below. |
 | The same, and the retried task is not known to be an ancestor | second copy | Stays. An equal call below it may be another task, and adopting it would lose an execution. |
-| A ref inside a container, from before the attach | second copy | Stays. The call that made the ref has gone, so only its value could show two calls equal. The retry's launch would have to wait for values that the task does not wait for, and that can change a race. |
+| A ref inside a container, from before the attach | second copy | Fixed. See below. |
 | Timeouts between a stray and the top task | timeout | Stays, as in [entry 6](06-tasks-that-outlive-their-parents.md). Those that wait on it are held. The others could be held only with every shallower task, and promise 3 says that unrelated timeouts fire. |
 | A value went to a queued task, or to an heir | `TaskFinished`, never a wrong landing | Stays, as in [entry 8](08-a-wait-is-not-a-read.md). It could be narrowed, by a count of hand-outs and a bit in each returned value, but both are on unmarked work's path. |
 
@@ -76,7 +76,29 @@ The simulation excuses every twin below an ancestor that had ended. As an experi
 | with it, and the usual excuse | 0 |
 
 So it removes under a third of them, and the excuse stays. Of the eight that were read, most retry a task that is not a known ancestor. In one that was a saved job's top task, which had
-ended before the attach. That case could be mended, by a made-up hop for the top task, and was not. In two the attach met what was left of an earlier attempt. Not every cause was traced.
+ended before the attach. That case has since been mended, by a made-up hop for the top task, which a backtrace shows as `<saved job>`. In two the attach met what was left of an earlier attempt. Not every cause was traced.
+
+### A ref inside a container
+
+A place names a ref by the call that made it, and before an attach nobody records that. This limit was first kept, as only the ref's value could show two calls equal, and a launch must not wait for it.
+The [audit](89-what-an-adopted-task-has-read.md) has since made it safe to adopt first and compare later. What was left was to tell `f([a])` from `f([b])`.
+
+| option | verdict |
+|---|---|
+| The first launch that is equal but for its refs | Not built. In a merge tree all are, so most paused tasks would go to the wrong launch, get a twin, and run again. |
+| **The same, at the same *turn* among the parent's launches** | Chosen. Unmarked work pays one increment and one store for each launch. Threads that launch in another order still get a twin. |
+
+Which calls need that was built twice.
+
+| option | verdict |
+|---|---|
+| Those with a ref that has no name (9066825) | Of four twins that were read, of six in 400,000 storms, three were refs with a *wrong* name: a child's `put` passed for the parent's own, and a returned ref for a direct child's. |
+| **Every call with refs by a parent that was running at the attach** (7db76b5) | Chosen, and shorter. A true place is still tried first. |
+
+The fourth was a launch whose own place led to a stop, and that took the place of an earlier attempt's leftover instead.
+
+Nothing says what a task read before the attach, or what its ended children did. So the attach carries down a digest of each value behind the task's refs, and the task counts as having read them all.
+If one differs in the retry, it runs again after it ends, even if it never read that one. A task whose parent has ended has nobody to say which values there were, so it is matched only if its owner has them all.
 
 ## Two catches of one function
 
