@@ -175,13 +175,7 @@ impl Oracle {
         let run = &self.runs[id];
         let is_sound = |session| {
             let paused_at = self.pauses.paused_at[&id];
-            // A machine that has been silent to both its session and another peer counts as lost.
-            let is_given_up = run.shown.is_none()
-                && self.severed.get(&run.peer) >= Some(&paused_at)
-                && self.last_harm(&self.hosts([]).and([session, run.peer])) >= Some(paused_at);
-            self.sessions[&session]
-                && self.lost_touch(session, run.peer).is_none_or(|at| at < paused_at)
-                && !is_given_up
+            self.sessions[&session] && self.lost_touch(session, run.peer).is_none_or(|at| at < paused_at)
         };
         run.seen_by.is_some_and(is_sound) && !self.evicted.contains(&run.peer)
     }
