@@ -47,3 +47,8 @@ In 500,000 seeds at 22d61ca, two answers were wrong. Both came from the rule tha
 | 120067136 | The rule took any inner ref whose maker had ended, even one that was only lent. Its task became a stranger's child, and was cancelled with that. This is older than receipts. | Only refs with the outer one's maker go along. |
 
 The simulation's rule that any two reads of a ref agree no longer excuses a lost channel (22d61ca). The scenes are in `scenes/loans/receipts.rs`.
+
+## What is left
+
+With the change of 8d20c6a, 900,000 fresh seeds (from 121,000,000 and 122,000,000) and 250,000 storms broke no rule about values, answers, hangs or leaks. In two of the seeds a task on a healthy
+node lost a ref and ran twice, with a right answer. In the one that was traced (121168055), its node had borrowed the ref from a machine that was then evicted, though the client had it too.
