@@ -46,9 +46,14 @@ In 500,000 seeds at 22d61ca, two answers were wrong. Both came from the rule tha
 | 120275341 | An inner ref came back, but still awaited its old heir's receipt, and was dropped when that heir was evicted. | It is taken back with the outer one. |
 | 120067136 | The rule took any inner ref whose maker had ended, even one that was only lent. Its task became a stranger's child, and was cancelled with that. This is older than receipts. | Only refs with the outer one's maker go along. |
 
+A run with more cuts showed a third fault. A later heir's receipt came just before the news that the heir between them was evicted, and the value was dropped all the same. The maker then borrowed it
+from an heir that had kept its own loan, and both leaked. One heir's receipt now outweighs another's loss.
+
 The simulation's rule that any two reads of a ref agree no longer excuses a lost channel (22d61ca). The scenes are in `scenes/loans/receipts.rs`.
 
 ## What is left
 
 With the change of 8d20c6a, 900,000 fresh seeds (from 121,000,000 and 122,000,000) and 250,000 storms broke no rule about values, answers, hangs or leaks. In two of the seeds a task on a healthy
 node lost a ref and ran twice, with a right answer. In the one that was traced (121168055), its node had borrowed the ref from a machine that was then evicted, though the client had it too.
+
+An adopted task can return one ref to two callers. If the doomed one gives its receipt and the real one is evicted after passing the ref on, the value is read early. A second value then needs the maker's loss as well.

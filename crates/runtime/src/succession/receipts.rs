@@ -13,6 +13,8 @@ use crate::{Host, Runtime};
 #[derive(Default)]
 pub struct Receipts {
     awaited: SmallVec<[PeerId; 1]>,
+    /// An heir has the value. It may have asked in the place of one whose eviction is not yet known here.
+    is_delivered: bool,
     /// The earlier owner that waits for ours.
     owed: Option<PeerId>,
 }
@@ -127,7 +129,8 @@ impl<H: Host> Runtime<H> {
         let Some(receipts) = object.and_then(|object| object.receipts.as_mut()) else { return };
         // An adopted task's ref has two heirs, and one that gives up does not speak for the other.
         receipts.awaited.retain(|other| *other != heir && !self.peers.is_gone(*other));
-        if is_lost && receipts.awaited.is_empty() {
+        receipts.is_delivered |= !is_lost;
+        if !receipts.is_delivered && receipts.awaited.is_empty() {
             self.drop_unread(id);
         } else {
             self.wake_readers(id);

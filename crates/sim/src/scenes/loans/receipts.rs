@@ -225,3 +225,13 @@ fn a_task_that_boxes_a_returned_ref_does_not_make_it_its_callers_child() {
         .hear(CLIENT, Message::Abort { task: Mint::new(CLIENT, WorkerId(1)).task(1), why: Abort::Cancelled });
     assert!(!scene.node.host.sent.iter().any(|sent| matches!(sent, (EXECUTOR, Message::Abort { .. }))));
 }
+
+#[test]
+fn a_later_heirs_receipt_counts_though_it_comes_before_the_news_of_the_eviction() {
+    let mut scene = Scene::new();
+    scene.child_ends();
+    scene.hear(CLIENT, Message::Inherit(scene.returned));
+    scene.receipt_from(CLIENT);
+    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    assert_eq!(scene.has_value(READER), Some(true));
+}
