@@ -284,3 +284,59 @@ def test_a_crash_that_a_pause_led_into_is_not_charged(s, cluster):
     cluster.kill("n3")
     cluster.up()
     assert result(ref) == "paused"
+
+
+@hopstep.remote(num_cpus=0)
+def judge(refs, after):
+    time.sleep(after)
+    return winner(*refs)
+
+
+@hopstep.remote
+def lends_a_race(node, after):
+    refs = [on("n2").remote(1.5, "slow"), on("n3").remote(0.7, "quick")]
+    verdict = judge.options(node=node).remote(refs, after)  # @lends
+    return hopstep.get(verdict)
+
+
+@pytest.mark.parametrize("node", ["n1", "n4"], ids=["same node", "other node"])
+@pytest.mark.parametrize("pause", [1.0, 2.5], ids=["one is ready", "both are ready"])
+def test_a_pause_before_the_refs_are_lent_decides_no_race(s, node, pause):
+    s.break_at(at("lends", __file__))
+    ref = launch(s, lends_a_race.options(node="n1"), node, 0)
+    stop = s.wait(PATIENCE)
+    time.sleep(pause)
+    stop.resume()
+    assert result(ref) == "quick"
+
+
+@hopstep.remote
+def lends_a_race_early(after):
+    refs = [on("n2").remote(after + 1.5, "slow"), on("n3").remote(after + 0.5, "quick")]
+    return hopstep.get(judge.options(node="n4").remote(refs, after))
+
+
+def test_a_borrower_knows_of_a_pause_that_ended_before_it_asked(s):
+    s.break_at(at("nap"), "x == 'quick'")
+    ref = launch(s, lends_a_race_early.options(node="n1"), 2.5)
+    stop = s.wait(PATIENCE)
+    time.sleep(1.8)
+    stop.resume()
+    assert result(ref) == "quick"
+
+
+@hopstep.remote
+def races_production(refs):
+    own = on("n3").remote(0.5, "slow")
+    return winner(own, *refs)  # @production
+
+
+def test_unmarked_work_that_was_ready_beats_a_child_of_a_paused_waiter(s):
+    ready = on("n2").remote(0, "quick")
+    hopstep.wait([ready])
+    s.break_at(at("production", __file__))
+    ref = launch(s, races_production.options(node="n1"), [ready])
+    stop = s.wait(PATIENCE)
+    time.sleep(1.5)
+    stop.resume()
+    assert result(ref) == "quick"

@@ -117,7 +117,8 @@ impl<H: Host> Runtime<H> {
                 };
                 let request = &self.requests[&key];
                 if request.debug.keeps_order() && read.iter().any(|id| self.is_too_early(request, *id)) {
-                    return false;
+                    self.request_timed_out(key);
+                    return true;
                 }
                 self.read(key, read)
             }

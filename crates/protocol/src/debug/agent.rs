@@ -149,11 +149,17 @@ pub enum AgentMessage {
         object: ObjectId,
         doubt: Duration,
     },
-    /// Owner to executor, behind an unmarked `Run` that a debugger may have made late. What it launches is too,
-    /// for as long as this `lasts`.
+    /// Owner to executor, after a `Run` that is late by as much as `behind`, or is unmarked and may become so.
+    /// What it launches unmarked is timed too, for as long as this `lasts`.
     KeepTime {
         task: TaskId,
+        behind: Duration,
         lasts: Duration,
+    },
+    /// Lender to borrower, before a value that has been there for a while.
+    Came {
+        object: ObjectId,
+        ago: Duration,
     },
     /// Owner to executor, in case the marker got there after the session had gone.
     Ended(PeerId),

@@ -27,9 +27,7 @@ impl<H: Host> Runtime<H> {
             OwnedState::Needs(_) | OwnedState::Ready => None,
             OwnedState::Inherited(_) => return,
         };
-        let (now, mut is_new) = (self.now, false);
-        let unmarked = owned.debug.state.as_ref().filter(|state| state.marker.is_none());
-        let timed_for = unmarked.and_then(|state| state.timed_until.checked_sub(now));
+        let (now, mut behind) = (self.now, None);
         for id in owned.spec.call.results() {
             let watch = self.objects.get(&id).map(|object| object.debug.watch.as_deref());
             let Some((lag, launcher)) =
@@ -40,7 +38,6 @@ impl<H: Host> Runtime<H> {
             if lag.source() == source {
                 continue;
             }
-            is_new = true;
             let is_evicted = lag.source().is_some_and(|(executor, _)| self.peers.is_gone(executor));
             // With no debugger it would have set out when its last argument came.
             let owned = &self.owned[&task];
@@ -57,11 +54,25 @@ impl<H: Host> Runtime<H> {
                         now,
                     );
                     lag.begin_at(source, now);
+                    behind = Some(lag.exact(now));
                 }
             });
         }
-        if let (true, Some((executor, _)), Some(lasts)) = (is_new, source, timed_for) {
-            self.tell_agent(executor, AgentMessage::KeepTime { task, lasts });
+        if let Some(((executor, _), behind)) = source.zip(behind) {
+            self.tell_lateness(executor, task, behind);
+        }
+    }
+
+    /// With this, the lags of all that an attempt borrows and launches count from the same run with no debugger.
+    fn tell_lateness(&mut self, executor: PeerId, task: TaskId, behind: Duration) {
+        let Some(state) = &self.owned[&task].debug.state else { return };
+        let lasts = state.timed_until.saturating_sub(self.now);
+        let is_news = match &state.marker {
+            Some(marker) => marker.adopt.is_none() && behind > NEGLIGIBLE,
+            None => !lasts.is_zero(),
+        };
+        if is_news {
+            self.tell_agent(executor, AgentMessage::KeepTime { task, behind, lasts });
         }
     }
 
@@ -77,7 +88,7 @@ impl<H: Host> Runtime<H> {
         let task = self.objects.get(&id).and_then(|object| self.owned.get(&object.task?));
         if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {
             let now = self.now;
-            self.correct_lag(id, |lag| lag.hear((from, 0), theirs, now));
+            self.correct_lag(id, |lag| lag.hear_lender(from, theirs, now));
         }
     }
 
@@ -133,6 +144,28 @@ impl<H: Host> Runtime<H> {
             }
         }
         dependents
+    }
+
+    /// A borrower may ask long after a pause, or after the result has come.
+    pub(super) fn tell_history(&mut self, peer: PeerId, id: ObjectId) {
+        let Some(watch) = self.objects.get(&id).and_then(|object| object.debug.watch.as_ref()) else {
+            return;
+        };
+        let ago = watch.resolved_at.filter(|_| !self.is_pending(id)).map(|at| self.now - at);
+        if watch.lag.pace == Pace::Normal && watch.lag.source().is_some() {
+            self.tell_pace(peer, id, Pace::Normal);
+            if let Some(ago) = ago.filter(|ago| *ago > NEGLIGIBLE) {
+                self.tell_agent(peer, AgentMessage::Came { object: id, ago });
+            }
+        }
+    }
+
+    pub(super) fn take_came(&mut self, from: PeerId, id: ObjectId, ago: Duration) {
+        if let Some(object) =
+            self.objects.get_mut(&id).filter(|it| it.outcome.is_none() && it.asked == Some(from))
+        {
+            object.debug.watch_mut().lag.came_at = Some(self.now.saturating_sub(ago));
+        }
     }
 
     pub(super) fn tell_borrowers_lag(&mut self, id: ObjectId, waiters: &[Waiter]) {

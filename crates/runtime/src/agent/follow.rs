@@ -150,6 +150,9 @@ impl<H: Host> Runtime<H> {
 
     /// A peer that gets a followed result, or asks for it, may hold its reader.
     pub(crate) fn debugger_sent_value(&mut self, id: ObjectId, to: PeerId) {
+        if !self.agent.is_dormant() {
+            self.tell_history(to, id);
+        }
         if self.agent.followed.is_empty() {
             return;
         }

@@ -233,7 +233,7 @@ impl<H: Host> Runtime<H> {
         let Some(watch) = self.objects.get_mut(&id).map(|object| object.debug.watch_mut()) else { return };
         let was_late = watch.lag.is_of_note(self.now);
         watch.lag.set_pace(Pace::Normal, self.now);
-        watch.resolved_at = Some(self.now);
+        watch.resolved_at = Some(watch.lag.came_at.take().unwrap_or(self.now));
         if let Some(token) = watch.token {
             self.report_waiting(token, None, "a reader of the result, which is ready".into());
             self.report_if_produced(token);

@@ -101,6 +101,8 @@ pub struct Lag {
     pub inherited: Duration,
     /// How long an adopted attempt had run before its new launch.
     pub head_start: Duration,
+    /// When its lender had the value that is on its way.
+    pub came_at: Option<Duration>,
 }
 
 impl Lag {
@@ -119,6 +121,11 @@ impl Lag {
     /// What the debugger really cost it. Races go by this.
     pub fn exact(&self, now: Duration) -> Duration {
         self.at(now).saturating_sub(self.excess)
+    }
+
+    /// What it has lost since it began.
+    pub fn own(&self, now: Duration) -> Duration {
+        self.at(now).saturating_sub(self.inherited)
     }
 
     pub fn set(&mut self, lag: Duration, now: Duration) {
@@ -169,6 +176,14 @@ impl Lag {
         let (clock, assurance) = (now.saturating_sub(self.exact(now)), last.map(|last| last.assurance));
         let (theirs, assurance) = (Some(lost), assurance.unwrap_or_default());
         self.anchor = Some(Anchor { source, ours, theirs, has_spoken: true, promptest, clock, assurance });
+    }
+
+    /// A lender's first figure is all that the result has lost so far.
+    pub fn hear_lender(&mut self, lender: PeerId, report: LagReport, now: Duration) {
+        if self.source() != Some((lender, 0)) {
+            self.set_exact(self.exact(now).max(report.lost), now);
+        }
+        self.hear((lender, 0), report, now);
     }
 
     /// Until when its source has said that it would have been pending. `None` if that is silent for too long.

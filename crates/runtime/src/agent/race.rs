@@ -99,7 +99,7 @@ impl<H: Host> Runtime<H> {
     /// For how long an attempt would have run by now with no debugger.
     pub(super) fn undebugged_age(&self, ticket: Ticket) -> Duration {
         let lag = self.attempt_state(ticket).map(|state| state.lag).unwrap_or_default();
-        (self.now - self.attempts[&ticket].arrived).saturating_sub(lag.at(self.now))
+        (self.now - self.attempts[&ticket].arrived).saturating_sub(lag.own(self.now))
     }
 
     /// A failure has no time of its own, as it may be a cancellation that the pause delayed.
@@ -192,14 +192,24 @@ impl<H: Host> Runtime<H> {
             let pending = self.is_pending(*id);
             let lag = watch.map(|watch| watch.lag).unwrap_or_default();
             let real = if pending { Some(self.now) } else { watch.and_then(|watch| watch.resolved_at) };
-            let time =
-                real.unwrap_or_default().saturating_add(lag.head_start).saturating_sub(lag.exact(self.now));
+            let real = real.unwrap_or_default();
+            // A lender says nothing of unmarked work. If that comes at once, it would have with no pause too.
+            let is_untold =
+                lag.source().is_none() && self.objects.get(id).is_some_and(|it| it.task.is_none());
+            let is_prompt = real <= began.saturating_add(state.behind).saturating_add(TOLERANCE);
+            let lost = if is_untold && is_prompt { state.behind } else { lag.exact(self.now) };
+            let time = real.saturating_add(lag.head_start).saturating_sub(lost);
             // What was ready when the wait began goes in list order, as it does with no debugger.
             order.push((time.max(began), pending && time >= began, index, pending.then_some(lag.pace)));
         }
         order.retain(|(.., pending)| !state.urged || pending.is_none());
         if order.len() < request.objects.len().min(count as usize) {
-            return false;
+            // All that it lacks has come, but too late.
+            let is_over = !request.objects.iter().any(|id| self.is_pending(*id));
+            if is_over {
+                self.request_timed_out(key);
+            }
+            return is_over;
         }
         order.sort_unstable();
         order.truncate(count as usize);

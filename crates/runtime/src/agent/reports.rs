@@ -134,7 +134,7 @@ impl<H: Host> Runtime<H> {
         let Some(state) = &mut attempt.debug.0 else { return };
         let (hold, lag) = (
             state.hold_to_report(),
-            LagReport { lost: state.lag.at(self.now), taken_at: self.now - attempt.arrived },
+            LagReport { lost: state.lag.own(self.now), taken_at: self.now - attempt.arrived },
         );
         let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
         state.report.note(hold, owner, self.now);

@@ -75,13 +75,17 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// An unmarked attempt has been launched late, by one that was debugged.
-    pub(super) fn keep_time(&mut self, owner: PeerId, task: TaskId, lasts: Duration) {
-        if let Some(&ticket) = self.tickets.get(&(owner, task)) {
-            let until = self.now.saturating_add(lasts.min(AFTERMATH));
-            self.change_attempt(ticket, |state| state.pulse.passes_on_until = Some(until));
-            self.begin_keeping_order(ticket);
-        }
+    /// The attempt has been launched by one that was debugged.
+    pub(super) fn keep_time(&mut self, owner: PeerId, task: TaskId, behind: Duration, lasts: Duration) {
+        let Some(&ticket) = self.tickets.get(&(owner, task)) else { return };
+        // Our clock may not go back that far.
+        let (now, behind) = (self.now, behind.min(self.attempts[&ticket].arrived));
+        self.change_attempt(ticket, |state| {
+            state.pulse.passes_on_until = Some(now.saturating_add(lasts.min(AFTERMATH)));
+            state.lag.set(state.lag.own(now).saturating_add(behind), now);
+            state.lag.inherited = behind;
+        });
+        self.begin_keeping_order(ticket);
     }
 
     fn read_progress(&self, ticket: Ticket) -> Option<(WorkerId, Duration)> {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Notice, Pace, ReaderSearch, Round, StepId, Token};
 use hopstep_protocol::limits::ASSURANCE;
-use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use rustc_hash::FxHashSet;
 
 use super::state::AttemptRecord;
 use crate::executor::Attempt;
@@ -116,12 +117,26 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// Whether a worker has the ref, or one to a value with it inside.
+    fn can_reach(&self, worker: WorkerId, id: ObjectId) -> bool {
+        let Some(grants) = self.workers.get(&worker).map(|worker| &worker.grants) else { return false };
+        let (mut unvisited, mut seen) = (Vec::from_iter(grants.keys().copied()), FxHashSet::default());
+        while let Some(other) = unvisited.pop().filter(|_| !seen.contains(&id)) {
+            if seen.insert(other) {
+                unvisited.extend(self.outcome(other).into_iter().flat_map(Outcome::refs));
+            }
+        }
+        seen.contains(&id)
+    }
+
     /// The attempts and the unsent tasks here that have the ref, and so may come to read it.
     fn holders(&self, id: ObjectId) -> (Vec<Ticket>, Vec<TaskId>) {
         let maker = self.objects.get(&id).and_then(|object| object.maker);
         let has_it = |ticket: Ticket, attempt: &Attempt| {
             let was_seen = attempt.debug.0.as_ref().is_some_and(|state| state.places.knows(id));
-            maker == Some(ticket) || was_seen || attempt.spec.call.refs().any(|other| other == id)
+            let may_keep = || attempt.worker().is_some_and(|worker| self.can_reach(worker, id));
+            (maker == Some(ticket) || was_seen) && may_keep()
+                || attempt.spec.call.refs().any(|other| other == id)
         };
         // No step lands in a client that is not under `hopstep debug`.
         let can_land =

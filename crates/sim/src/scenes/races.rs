@@ -8,7 +8,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Member, Mint, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Call, Member, Mint, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
@@ -100,15 +100,18 @@ impl Scene {
     fn urge(&mut self) -> Message {
         let (object, round) = (self.tasks[SLOW].result(0), Round { token: STEP, number: 1 });
         self.hear_agent(AgentMessage::UrgeHolders { object, round });
-        let asked = self.client.host.sent.iter().find_map(|(_, message)| match message {
+        let (request, asked_at) = self.stuck_wait().expect("the session is asked");
+        Message::Debug(Box::new(Debug::Command(Command::GoFirst { request, asked_at })))
+    }
+
+    fn stuck_wait(&self) -> Option<(u64, Duration)> {
+        self.client.host.sent.iter().find_map(|(_, message)| match message {
             Message::Debug(debug) => match **debug {
                 Debug::Notice(Notice::Stuck { request, asked_at, .. }) => Some((request, asked_at)),
                 _ => None,
             },
             _ => None,
-        });
-        let (request, asked_at) = asked.expect("the session is asked");
-        Message::Debug(Box::new(Debug::Command(Command::GoFirst { request, asked_at })))
+        })
     }
 
     fn retry_elsewhere(&mut self) {
@@ -213,6 +216,33 @@ fn a_follow_whose_session_says_no_more_decides_no_race() {
     scene.hear_agent(AgentMessage::Arm { objects, token: STEP, origin: NODE, has_value: false });
     scene.urge();
     assert_eq!(scene.at(14).winner(), None);
+}
+
+#[test]
+fn a_follow_decides_no_race_of_a_task_that_has_dropped_the_ref() {
+    let mut scene = Scene::stuck();
+    let mut mint = Mint::new(CLIENT, WorkerId(1));
+    let (maker, reader) = (mint.task(1), mint.task(1));
+    let (by, object) = (Ticket::CLIENT, maker.result(0));
+    for call in [call(maker), Call { args: Value::plain(0).pickle(vec![object], false), ..call(reader) }] {
+        scene.client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call, debug: None }));
+    }
+    scene.client.on_worker(WorkerId::CLIENT, FromWorker::Release(object));
+    scene.client.settle();
+    scene.hear_agent(AgentMessage::UrgeHolders { object, round: Round { token: STEP, number: 1 } });
+    assert_eq!(scene.stuck_wait(), None);
+}
+
+#[test]
+fn a_get_whose_value_came_too_late_does_not_sit_out_its_timeout() {
+    let mut scene = Scene::stuck();
+    scene.at(20).goes(QUICK, Pace::Normal, SECOND * 19);
+    scene.returns(QUICK);
+    let (by, objects, timeout) = (Ticket::CLIENT, vec![scene.tasks[SLOW].result(0)], Some(SECOND / 2));
+    let waiting = Waiting { by, request: 2, objects, timeout, aside: false, marking: true };
+    scene.client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
+    let last = scene.client.host.told.last();
+    assert!(matches!(last, Some((_, ToWorker::Reply { reply: Reply::TimedOut, .. }))), "{last:?}");
 }
 
 #[test]
