@@ -309,7 +309,6 @@ impl Generator<'_> {
 
     fn cancel(&mut self, draft: &Draft) {
         let (launch, results) = self.launch(draft, false, false);
-        results.iter().for_each(|thing| self.plan.things[*thing].inner.clear());
         results.iter().for_each(|thing| self.plan.things[*thing].fate = Fate::Unsure);
         let vars: Vec<_> = results.into_iter().map(|thing| self.private_var(draft, thing)).collect();
         for op in [launch, self.work(), Op::Cancel(vars[0]), Op::Get { vars: vec![vars[0]], timeout: None }] {

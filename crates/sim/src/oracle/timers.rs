@@ -52,10 +52,12 @@ impl Oracle {
     }
 
     fn faults_explain_wait(&self, run: RunId) -> bool {
-        // After a pause of its own, a wait is timed from when it would have begun.
-        let Run { started, first_shown, wait, .. } = &self.runs[run];
+        // After a pause of its own, or of what it has waited for, a wait is timed from when it would have begun.
+        let Run { started, script, wait, .. } = &self.runs[run];
+        let is_late =
+            self.plan.needed_by(vec![*script]).iter().any(|it| self.pauses.touched.contains_key(it));
         let makers = wait.on.iter().map(|thing| self.plan.things[*thing].maker).collect();
-        self.faults_explain(run, makers, if first_shown.is_some() { *started } else { wait.since })
+        self.faults_explain(run, makers, if is_late { *started } else { wait.since })
     }
 
     pub fn check_timed_out_wait(&mut self, run: RunId) {
