@@ -162,6 +162,11 @@ impl<H: Host> Runtime<H> {
     pub(super) fn shift_child(&mut self, launcher: Option<Ticket>, from: Pace, to: Pace) {
         if let Some(launcher) = launcher.filter(|_| from != to) {
             self.change_attempt(launcher, |state| state.children.shift(from, to));
+            // A catch holds its match before the job is marked, and may then let it go.
+            if launcher != Ticket::CLIENT && self.attempt_state(launcher).is_some_and(|state| !state.ordered)
+            {
+                self.begin_keeping_order(launcher);
+            }
         }
     }
 

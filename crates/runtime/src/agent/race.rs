@@ -69,10 +69,14 @@ impl<H: Host> Runtime<H> {
     pub(super) fn begin_keeping_order(&mut self, ticket: Ticket) {
         self.change_attempt(ticket, |state| state.ordered = true);
         if self.attempts.get(&ticket).is_some_and(|attempt| attempt.waits > 0) {
-            for request in self.requests.values_mut().filter(|request| request.by == ticket && request.blocks)
-            {
+            let waits =
+                self.requests.iter_mut().filter(|(_, request)| request.by == ticket && request.blocks);
+            let mut keys = Vec::new();
+            for (key, request) in waits {
                 request.debug.0.get_or_insert_default().ordered_from.get_or_insert(self.now);
+                keys.push(*key);
             }
+            keys.into_iter().for_each(|key| self.debugger_waiting(key));
         }
     }
 

@@ -8,7 +8,7 @@ use hopstep_protocol::peer::{
     Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
 };
 use hopstep_protocol::saved::{Assigned, SavedJob};
-use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{
     Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
 };
@@ -188,6 +188,30 @@ fn a_launch_that_has_been_given_a_place_asks_for_no_second() {
     scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Retry(task, 0)))));
     scene.node.settle();
     assert!(scene.node.host.sent.iter().any(|sent| matches!(sent, (OTHER, Message::Run(_)))));
+}
+
+#[test]
+fn a_match_that_a_catch_holds_does_not_lose_its_unmarked_parents_race() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let judge @ (worker, by) = scene.start();
+    let [slow, quick] = [(); 2].map(|()| scene.launch(judge, Vec::new()));
+    let objects = vec![slow.result(0), quick.result(0)];
+    let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
+    scene.node.on_worker(worker, FromWorker::Wait { waiting, count: 1 });
+    let hold = Hold { below: Pace::Stopped, result: Pace::Stopped };
+    let held = AgentMessage::Hold { task: quick, attempt: 1, hold, lag: Default::default() };
+    scene.hear(Message::Debug(Box::new(Debug::Agent(held))));
+    scene.node.set_time(SECOND);
+    for task in [slow, quick] {
+        let (verdict, estate) = (Verdict::Returned([boxed(Vec::new())].into()), Estate::default());
+        scene.hear(Message::Done { task, attempt: 1, verdict, estate });
+    }
+    let ready = scene.node.host.told.iter().find_map(|(_, message)| match message {
+        ToWorker::Reply { reply: Reply::Ready(ready), .. } => Some(&ready[..]),
+        _ => None,
+    });
+    assert_eq!(ready, Some(&[1][..]));
 }
 
 #[test]
