@@ -6,6 +6,7 @@ use hopstep_protocol::{PeerId, WorkerId};
 
 use crate::context::Event;
 use crate::oracle::{Harm, Run};
+use crate::plan::SHORT_RACER;
 use crate::world::World;
 
 /// A stall that is no death, one that may be, and one that outlasts every channel.
@@ -36,6 +37,7 @@ enum Fault {
 #[derive(Clone, Copy)]
 enum Action {
     Strike,
+    Freeze(PeerId),
     Heal(Fault),
     /// Starts a new life of this node.
     Restart(usize),
@@ -73,11 +75,23 @@ impl World {
         }
     }
 
+    /// A short racer has little time left in which to meet a fault, so chance alone seldom finds it.
+    pub fn plan_freeze(&mut self, peer: PeerId) {
+        if self.faults.budget > 0 && self.cx.chance(0.5) {
+            self.faults.budget -= 1;
+            let at = self.cx.within(SHORT_RACER);
+            self.plan_action(at, Action::Freeze(peer));
+        }
+    }
+
     pub fn act_on_faults(&mut self) {
         for (at, action) in std::mem::take(&mut self.faults.due) {
             match action {
                 _ if at > self.cx.now => self.plan_action(at, action),
                 Action::Strike => self.strike(),
+                Action::Freeze(peer) => {
+                    self.begin(Fault::Freeze(peer), "faults: frozen after a racer's resume")
+                }
                 Action::Heal(fault) => self.apply(fault, -1),
                 Action::Restart(_) if self.control.outages > 0 => {
                     self.plan_action(self.cx.now + Duration::from_secs(1), action);

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::plan::{
-    Audience, BRIEF, FUNCTIONS, Fate, GENEROUS, LONG_RACER, Op, Plan, SHORT_RACER, Script, ScriptId, Thing,
+    Audience, BRIEF, FUNCTIONS, Fate, GENEROUS, LONG_RACERS, Op, Plan, SHORT_RACER, Script, ScriptId, Thing,
     ThingId, Var,
 };
 
@@ -302,7 +302,8 @@ impl Generator<'_> {
     }
 
     fn race(&mut self, draft: &Draft) {
-        let (_, slow) = self.leaf(draft, Op::Work(LONG_RACER), Fate::Value);
+        let length = LONG_RACERS[self.rng.random_range(0..LONG_RACERS.len())];
+        let (_, slow) = self.leaf(draft, Op::Work(length), Fate::Value);
         let (_, fast) = self.leaf(draft, Op::Work(SHORT_RACER), Fate::Value);
         self.line(draft, Op::Race { slow, fast });
     }

@@ -18,7 +18,8 @@ pub const GENEROUS: Duration = Duration::from_secs(24);
 /// The timeout on a task that never ends.
 pub const BRIEF: Duration = Duration::from_millis(200);
 pub const SHORT_RACER: Duration = Duration::from_millis(20);
-pub const LONG_RACER: Duration = Duration::from_secs(8);
+/// A stall can outlast the first without an eviction.
+pub const LONG_RACERS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)];
 pub const CODE: BlobId = BlobId([1; 16]);
 pub const FUNCTIONS: [&str; 4] = ["f0", "f1", "f2", "f3"];
 

@@ -16,7 +16,7 @@ use crate::context::{Context, Event};
 use crate::control::Control;
 use crate::engineer::Engineer;
 use crate::faults::{Ailments, Faults};
-use crate::host::{SimHost, identity};
+use crate::host::{SimHost, clock_offset, identity};
 use crate::net::End;
 use crate::oracle::Harm;
 use crate::plan::Plan;
@@ -250,8 +250,7 @@ impl World {
         let has_lease = me.is_guest() || now < self.peers[&me].lease_until;
         if let Some(runtime) = self.peer(me).runtime() {
             runtime.set_time(now);
-            // Each machine's clock starts somewhere else.
-            (runtime.host.has_lease, runtime.host.now) = (has_lease, now + Duration::from_secs(me.0 % 1000));
+            (runtime.host.has_lease, runtime.host.now) = (has_lease, now + clock_offset(me));
         }
     }
 
@@ -337,7 +336,11 @@ impl World {
     fn work(&mut self, peer: PeerId, id: WorkerId) {
         let awake = self.peers.get_mut(&peer).filter(|peer| peer.is_awake());
         if let Some(worker) = awake.and_then(|peer| peer.worker(id)) {
+            let was_paused = worker.has_paused_racer(&self.cx.plan);
             worker.work(&mut self.cx);
+            if was_paused && !worker.has_paused_racer(&self.cx.plan) {
+                self.plan_freeze(peer);
+            }
         }
     }
 

@@ -2,17 +2,20 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
+use hopstep_protocol::limits::{ASSURANCE, GRACE, VOUCHES_AFTER_END};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
 use super::{Oracle, Run, RunId};
-use crate::plan::{Audience, BRIEF, GENEROUS, LONG_RACER, Op, ScriptId, ThingId};
+use crate::plan::{Audience, BRIEF, GENEROUS, Op, ScriptId, ThingId};
 
 /// What late messages can add to a timeout.
 pub(super) const LATENESS: Duration = Duration::from_secs(1);
 
 /// For how long a lost session's word may still move a thread, which its retry waits out.
 const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
+
+/// A wait does not ask after a task that is less late than this.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 
 /// A run's latest `get` or `wait`.
 #[derive(Default)]
@@ -120,10 +123,21 @@ impl Oracle {
         }
     }
 
-    pub fn check_race(&mut self, run: RunId, slow: ObjectId, fast: ScriptId, fast_won: bool) {
-        let Run { started, peer, .. } = self.runs[run];
-        let is_late_by_faults = self.time_harmed(&self.hosts_and_suppliers([fast]), started) > LONG_RACER / 2
-            || self.evicted.contains(&peer);
+    /// A fault that only a pause has led the fast task into is no excuse, unless the wait gives up on its machine.
+    fn faults_explain_race(&self, run: RunId, slow: ScriptId, fast: ScriptId) -> bool {
+        let Op::Work(lead) = self.plan.scripts[slow].lines[0][0] else { return false };
+        let harmed = |since| self.time_harmed(&self.hosts_and_suppliers([fast]), since);
+        let attempts = || self.runs.iter().filter(|it| it.script == fast);
+        let shown = attempts().filter_map(|it| Some(it.first_shown?.1)).min();
+        let paused = shown.filter(|at| self.pauses.touched[&fast].min(self.now) > *at + SHORTEST_PAUSE);
+        let (all, since_pause) = (harmed(self.runs[run].started), paused.map(harmed).unwrap_or_default());
+        all.saturating_sub(since_pause) > lead / 2
+            || all > GRACE / 2
+            || self.evicted.contains(&self.runs[run].peer)
+    }
+
+    pub fn check_race(&mut self, run: RunId, slow: ObjectId, [rival, fast]: [ScriptId; 2], fast_won: bool) {
+        let is_late_by_faults = self.faults_explain_race(run, rival, fast);
         if self.pauses.touched.contains_key(&fast) {
             self.count("races over a paused task");
             excuse!(self, "races over a paused task", is_late_by_faults);

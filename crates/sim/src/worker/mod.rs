@@ -12,7 +12,7 @@ use hopstep_protocol::{Blob, BlobId, Mint, ObjectId, Outcome, PeerId, Ticket, Wo
 
 use self::thread::{State, Thread, Turn};
 use crate::context::{Context, Event};
-use crate::plan::{Audience, CODE, FUNCTIONS};
+use crate::plan::{Audience, CODE, FUNCTIONS, Op, Plan, SHORT_RACER};
 use crate::value::Value;
 
 const GROUP: BlobId = BlobId([2; 16]);
@@ -84,6 +84,11 @@ impl Worker {
 
     pub fn progress(&self, now: Duration) -> Duration {
         self.worked.saturating_sub(self.works_until.saturating_sub(now))
+    }
+
+    pub fn has_paused_racer(&self, plan: &Plan) -> bool {
+        let is_racer = |it: &Thread| matches!(plan.scripts[it.script].lines[0][0], Op::Work(SHORT_RACER));
+        self.threads.iter().any(|thread| thread.trace.is_paused() && is_racer(thread))
     }
 
     pub fn take_output(&mut self) -> Vec<FromWorker> {

@@ -251,9 +251,9 @@ impl Turn<'_> {
                 }
             }
             (Op::Race { slow, fast }, Reply::Ready(ready)) => {
-                let fast = self.cx.plan.things[self.script().vars[fast]].maker;
+                let racers = [slow, fast].map(|var| self.cx.plan.things[self.script().vars[var]].maker);
                 self.cx.oracle.note_ready(run, &ready);
-                self.cx.oracle.check_race(run, self.thread.vars[slow], fast, ready == [1]);
+                self.cx.oracle.check_race(run, self.thread.vars[slow], racers, ready == [1]);
             }
             (op, reply) => self.cx.oracle.broken("answers are right", format!("{op:?} got {reply:?}")),
         }
