@@ -38,6 +38,11 @@ Three more ways into a fault came with it:
 I expected a child's stall to need nothing more, as its credit reaches the parent with its result. All three tests of it still failed. The waiter had asked the parent's node
 whether the parent would still be running, and that had said yes by its own clock. A source now vouches only for what its own sources have, and asks them in turn.
 
+## In the simulation
+
+A fault after the quick task's pause began is no longer an excuse, unless faults last over 7.5 s in all. That rule alone caught nothing: with the credit taken out again, none of 50,000
+seeds failed, as a racer has only 20 ms left to meet a fault in. With a freeze aimed there, 3 of 20,000 fail without the credit, and none of 100,000 with it.
+
 ## What is left
 
 - A blocking call other than `time.sleep` that *ends* during a stall may have ended at any time in it. It counts as ending with the stall, or at its start if it began within 100 ms of that.

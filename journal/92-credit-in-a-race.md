@@ -74,9 +74,19 @@ only what tracing really cost was not built, as it would not mend that. A loop t
 passes when traced (five pairs, median 6.2, on a busy machine). So tracing did cost it five sixths of its time, just as it does a loop that counts.
 The two differ only in why they end, which no tracer can see. Of the two errors, a timeout that the debugger causes is the worse.
 
+## Borrowed results
+
+Lag counted from each attempt's own start, and a borrower's from when it asked. So a parent that paused, and then lent two refs to the task that raced them,
+got the first in the list. No fault was needed, and 4 of 6 new tests failed. Now an executor is told how late a task set out, and a lender tells a result's whole lag
+and how long it has had the value. Of unmarked work it says nothing, so a value that comes within 100 ms of the wait counts as having been ready.
+
+## A match that waits for its session
+
+Once half of the simulation's slow racers took 1 s, not 8, three seeds of 100,000 failed alike. A catch held the quick task for up to 2 s, for a session that did not answer,
+and its parent was not yet marked. A task now keeps order from when the debugger holds up anything below it.
+
 ## What is left
 
-- A cold worker's loading of the function counts as set-up, though a production worker might have been cold too.
-- A worker that is frozen alone, on a live node, looks like slow set-up.
-- A borrower knows only of the lag that a result gained after it asked for that.
+- A cold worker's loading of the function counts as set-up. That gives the order of an undebugged run on warm workers.
+- A result that is ready when its maker returns the ref has no time, so it counts as ready before the caller's wait.
 - An attempt has one clock, so with several threads its lag is that of the last wait to end.

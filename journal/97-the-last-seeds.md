@@ -69,6 +69,17 @@ freed the disk before the next look, 250 ms later. With a second's wait it faile
   back the interrupts of all traced tasks would let an evicted node's running ones go on for longer. My first change missed the landing of a step.
 - After a lost channel, a session's release of a stop that it had forgotten was taken for the order that had raised `MachineLost`.
 
+## Timers and races
+
+| seed | wrong | what happened |
+|---|---|---|
+| 1003222390 at 1d5f2e8 | the system | A `get` held a value that had come too late, and sat out its timer while an adopter's timeout ran. It now times out at once. |
+| 78136246, 1077410429 at 67864b7 | both | The same. The timeout was right, as the task had been made late by another's pause, and the check knew only of its own. |
+| 1073309459 at d83e5d3 | the system | A `pause` that was slow to land let a wait through. That had since been mended. |
+| 77629403 at 67864b7 | the system | A `follow` let a wait through for a task that had no way to the ref. A reader's worker must now hold it, or a value with it inside. |
+| 71635274 at d83e5d3, 76219261 at 67864b7 | the check | A task was cancelled too late and returned the followed ref. The plan had forgotten what such a result holds. |
+| 21428983 at 2b9df6f | the check | The wait was for a ref of a client that had been killed, and no pause held it up. |
+
 ## What is left
 
 At 67864b7, with all but one of these fixes, 7 of 1,400,000 fresh ordinary seeds failed, and 6 of 700,000 storms. For ordinary seeds that is no better than
@@ -76,13 +87,10 @@ before, though the checks changed in between. One of the storms led to the last 
 
 | seed | rule | what is known |
 |---|---|---|
-| 1003222390 at 1d5f2e8 | a pause makes no task time out | After an outage of 24 s a result came later than its `get` would have waited. The `get` rightly times out, but only after the rest of its held timer, and an adopter's timeout runs meanwhile. 1073900964 at 4608f78 looks the same. |
 | 1072515682 at d83e5d3 | a step ends within 5 s | A followed result was read from the store. The link from the saved job's owner to the arbiter was cut, with no detour, and the step does not depend on that owner. |
-| 71635274, 1073309459 at d83e5d3; 76219261 at 67864b7 | a pause decides no race | A live step went first, and the check saw no way from that step to the wait. I did not find out which is wrong. |
 | 1075818971 at 67864b7 | an evicted machine's paused attempt never moves | The node released the thread while it had a lease, and froze before the worker had read that. The check still counts it as paused. |
 | 78730162 at 67864b7 | a step ends within 5 s | A `follow`'s reader was on the producer's node. That node's `Left` came after the arbiter had named it for the reader, and ended the step's dependence on it. It had been killed. |
 | 78921023 at 67864b7 | a step ends within 5 s | A link to the reader's client was cut, with no detour. Not traced. |
-| 77331480, 77629403, 78136246, 78821017, 1077410429, 1077708379, 1078407715 at 67864b7 | several | Not traced. In the first, a task never ran though there was no fault, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
-| 21428983 at 2b9df6f | a pause makes no wait time out | In the job of a client that had been killed. Not traced. |
+| 77331480, 78821017, 1077708379, 1078407715 at 67864b7 | several | Not traced. In the first, a task never ran though there was no fault, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
 
 A session that is cut off together with an evicted node cannot tell that from a lost majority, and goes on giving its word.
