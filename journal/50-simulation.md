@@ -169,7 +169,7 @@ Each row is a million seeds that no fix had been made on, which take 3 to 8 minu
 | 20,000,000 | 1d5f2e8 | 3 |
 | 21,000,000 | 2b9df6f | 5 |
 | 22,000,000 | af72d0f | 1 |
-| 90,000,000 | 8cd202b | 2, not traced: in 90860472 a step did not end within 5 s, and 90026877 leaks a ref |
+| 90,000,000 | 8cd202b | 2: in 90860472 the check of a step was wrong (46bb3d1), and 90026877 leaks a ref |
 
 **No fresh million has passed.** The aim was one that did. Up to afc5cd8, each round mended most of its five, and the next found five others, mostly where several
 ancestors of one paused task are retried at once. The session matched those attempts by place and by node, with a case for each order that had been seen. [Offers](90-offers.md)

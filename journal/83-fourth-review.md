@@ -35,7 +35,7 @@ The first two of these were then built together, with a test.
 - **A margin that another change used up.** A session that an owner has lost waits 250 ms for news of an eviction before it vouches for a node
   (`session/src/engine/vouching.rs:13`, [97](97-the-last-seeds.md)). But the leader now spaces its pushes to a node by 1 ms for each member
   (`control/src/replica/feed.rs:15`), up from 0.25. So over 250 nodes, an eviction that closely follows another change can reach the gateway later than that: by up to
-  0.8 s at 800. A paused attempt could then move beside its retry. It needs a lost channel to the session too.
+  0.8 s at 800. A paused attempt could then move beside its retry. It needs a lost channel to the session too. The margin is [gone](97-the-last-seeds.md#a-word-with-no-margin).
 - **Lost nodes slow the heartbeats.** `control/src/member/heartbeat.rs:27` and `:62`, and the spacing above, count the roster's records, which include
   every name that has ever joined. A small cluster whose machines get new names comes to beat like one of 800. Mended in a0632d6.
 - **A bounced task can go back to the node that bounced it** (`runtime/src/placement.rs:113`), or to one with a full queue, as the owner picks its least busy neighbour and does not ask
@@ -55,7 +55,7 @@ The first two of these were then built together, with a test.
 | The event and the error for a step that has lost a peer | `session/src/engine/failures.rs:56` and `:89` |
 | The line from a place down to a stop | `offers.rs` and `survivors.rs` in `session/src/engine`. Both are published, and only the first decides an adoption. They have since come to share `lines.rs` |
 
-A search for repeated runs of six lines found nothing more in the product's code.
+The first three are now written once, and `stops.rs` is split (d158a14). A search for repeated runs of six lines found nothing more in the product's code.
 
 | two jobs, or two meanings | |
 |---|---|
@@ -65,7 +65,7 @@ A search for repeated runs of six lines found nothing more in the product's code
 | `Standing` | It names three enums: a loan's rank, an offer's, and one in the tracer. |
 | `Alarm::Linger` | The runtime's keeps a large value or a polled result, and the agent's keeps a hold up. |
 
-No comment keeps a diary. These are out of date:
+No comment keeps a diary. These were out of date, and are mended:
 
 | comment | now |
 |---|---|

@@ -14,7 +14,7 @@ only if no retry starts while the word holds, and no word follows a retry. There
 |---|---|
 | The session gave its word and detached, which freed the retry at once. | An ended session gives its word for one more second, and owners hold back a retry after an eviction for two (cdb18f0). |
 | The session came back from an outage, allowed an heir's retry, and gave its word before its own news of the eviction came. | An owner names the latest evictions before it asks. The session gives those nodes no word, and waits out any that it has given (3750398). |
-| The owner had lost the session, and retried without asking. | Such a session waits 250 ms for news before each word (3750398). This one is a margin, not a proof. |
+| The owner had lost the session, and retried without asking. | Such a session waited 250 ms for news before each word (3750398). That margin is [gone](#a-word-with-no-margin). |
 
 Only these were built. The others:
 
@@ -25,6 +25,31 @@ Only these were built. The others:
 | Ask every subscriber before each word | A round trip to all for each second of stepping, and it waits for the very nodes whose loss took the majority. |
 
 The cost is that a machine which is evicted within two seconds of a detach has its formerly marked tasks retried up to two seconds later, with timers held.
+
+### A word with no margin
+
+News of an eviction can take over 250 ms in a large cluster ([83](83-fourth-review.md#where-two-changes-meet)). And no wait would be enough, as the node can be evicted just after
+the word is given. Only the last of these was built (64756d0).
+
+| option | verdict |
+|---|---|
+| Scale the wait with the cluster | Still a margin. |
+| A session that has lost a peer gives no word | It cannot tell a dead peer from one that is cut off. Debugging with no majority would end after 15 s. |
+| Always ask the gateway | Simpler. But a node that reaches too few voters for a lease, and too many to be evicted, could then never be stepped. |
+| **Such a session asks first** | Chosen. |
+
+It asks its gateway, and each peer that lost it and has been heard since. One that has a lease refuses, as a majority is then at work and the node
+needs no word. So does one that knows of the eviction. An owner that agrees holds back its retries from that node until the word has run out. What remains needs a gateway
+with no lease, and an owner that the session cannot reach.
+
+At first a refusal failed the node's steps at once. The simulation showed that just after a majority returns, the gateway can have its lease first. The node now gets 3 s.
+
+## A session that only some peers lost
+
+| fault | fix |
+|---|---|
+| An owner that lost a live session told its executors. One that had no breakpoints yet then unmarked every owner's tasks, unreported. | The word frees only the sender's tasks (812a2f5). |
+| A node that lost the session came back after the session's one probe had failed. Its tasks passed their breakpoints with no event (78821017 at 67864b7). | `breakpoints_dropped` comes whenever it is next heard (64756d0). |
 
 ## A ref that reached the client as a loan
 
@@ -67,6 +92,8 @@ freed the disk before the next look, 250 ms later. With a second's wait it faile
 - A lost machine's five seconds counted from its silence, though a deaf machine can pause a task six seconds later.
 - A thread that paused while an interrupt was on its way counted as a paused attempt that moved. No node or session had heard of that pause. Holding
   back the interrupts of all traced tasks would let an evicted node's running ones go on for longer. My first change missed the landing of a step.
+- A node released a thread while it had a lease, and froze before the worker had read that (1075818971 at 67864b7). The check still counted the thread as paused (8e05614). No fence
+  can close this, as a freeze can follow any test of a lease.
 - After a lost channel, a session's release of a stop that it had forgotten was taken for the order that had raised `MachineLost`.
 
 ## Timers and races
@@ -87,10 +114,11 @@ before, though the checks changed in between. One of the storms led to the last 
 
 | seed | rule | what is known |
 |---|---|---|
-| 1072515682 at d83e5d3 | a step ends within 5 s | A followed result was read from the store. The link from the saved job's owner to the arbiter was cut, with no detour, and the step does not depend on that owner. |
-| 1075818971 at 67864b7 | an evicted machine's paused attempt never moves | The node released the thread while it had a lease, and froze before the worker had read that. The check still counts it as paused. |
-| 78730162 at 67864b7 | a step ends within 5 s | A `follow`'s reader was on the producer's node. That node's `Left` came after the arbiter had named it for the reader, and ended the step's dependence on it. It had been killed. |
-| 78921023 at 67864b7 | a step ends within 5 s | A link to the reader's client was cut, with no detour. Not traced. |
-| 77331480, 78821017, 1077708379, 1078407715 at 67864b7 | several | Not traced. In the first, a task never ran though there was no fault, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
+| 77331480 at 67864b7 | with no fault, each task runs once | Not traced. A task never ran, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
+| 1077708379 at 67864b7 | a paused task is never duplicated | Not traced. |
+| 1078407715 at 67864b7 | no breakpoint is passed | A caught saved job lost its owner. The session counted the next owner's attempt 2 as failed, but its own `Leave` had already freed the task to run under that number. The catch matched it, and its stops were let go. |
+| 1000102726 at 1566004 | a step fails only for a reason | A node with no lease lost the session, which came back and attached anew. With its lease, the node then acted on the old loss and dropped the new work too. The step failed explicitly, but the attach was dropped with no event of its own. |
+
+Three steps that did not end are mended in [107](107-what-a-step-needs.md).
 
 A session that is cut off together with an evicted node cannot tell that from a lost majority, and goes on giving its word.

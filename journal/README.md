@@ -98,4 +98,5 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 104 [Eight hundred machines](104-eight-hundred-machines.md)
 - 105 [A stall in a race](105-a-stall-in-a-race.md)
 - 106 [Receipts for returned refs](106-receipts-for-returned-refs.md)
+- 107 [What a step needs](107-what-a-step-needs.md)
 - 110 [Sparing the voters](110-sparing-the-voters.md)
