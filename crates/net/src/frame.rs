@@ -30,8 +30,7 @@ impl Frame {
     /// A bare acknowledgement gets none, which would be one more packet for every exchange on a quiet link.
     /// If it is lost, a ping follows, and the answer to that does get one.
     pub fn needs_receipt(&self, body: &[u8]) -> bool {
-        !matches!(self, Self::Packet(Packet { signal: Signal::Segment(segment), .. })
-            if body.is_empty() && segment.only_acknowledges())
+        !matches!(self, Self::Packet(packet) if body.is_empty() && packet.only_acknowledges())
     }
 }
 
@@ -80,6 +79,10 @@ pub(crate) enum Signal {
 impl Packet {
     pub fn new(from: Place, to: Place, signal: Signal) -> Self {
         Self { from, to, moves: 0, detoured: false, redirected: false, identity: None, signal }
+    }
+
+    pub fn only_acknowledges(&self) -> bool {
+        matches!(self.signal, Signal::Segment(segment) if segment.only_acknowledges())
     }
 }
 

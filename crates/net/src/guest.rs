@@ -370,7 +370,7 @@ impl Guest {
 
     pub fn transmit(&self, Shared { links, peers, .. }: &mut Shared) {
         peers.transmit(|packet, body| {
-            if let Some(link) = self.shortcuts.link_for(packet.to.peer, body, links).or(self.link) {
+            if let Some(link) = self.shortcuts.link_for(&packet, body, links).or(self.link) {
                 links.send(link, &Frame::Packet(packet), body);
             }
         });

@@ -216,7 +216,7 @@ impl Node {
 
     fn shortcut_for(&self, packet: &Packet, body: &[u8], links: &Links) -> Option<LinkId> {
         let link = *self.shortcuts.get(&packet.to.peer)?;
-        (packet.from.peer == self.me && can_carry(links, link, body)).then_some(link)
+        (packet.from.peer == self.me && can_carry(links, link, packet, body)).then_some(link)
     }
 
     pub fn transmit(&mut self, Shared { links, peers, members }: &mut Shared) {

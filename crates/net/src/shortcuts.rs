@@ -1,7 +1,8 @@
 //! Shortcuts: a guest's own links to a few nodes besides its gateway. A round trip is two crossings, not four or six.
 //!
-//! They carry only data, and only while their receipts are prompt. Pings and their answers go by the gateway, and
-//! show a gap if a shortcut has lost anything. So a guest that can reach only its gateway loses nothing but speed.
+//! They carry only data and its acknowledgements, and only while their receipts are prompt. Pings and their answers go
+//! by the gateway, and show a gap if a shortcut has lost anything. So a guest that can reach only its gateway loses
+//! nothing but speed.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use hopstep_protocol::PeerId;
 use rustc_hash::FxHashMap;
 
 use crate::credential::Credential;
-use crate::frame::Frame;
+use crate::frame::{Frame, Packet};
 use crate::handshake::Hello;
 use crate::link::{Input, LinkId, Links};
 use crate::peers::PROBE_EVERY;
@@ -32,9 +33,10 @@ struct Shortcut {
 pub(crate) struct Shortcuts(FxHashMap<PeerId, Shortcut>);
 
 /// For both sides. Whatever a ping has found missing is sent again by the gateway.
-pub(crate) fn can_carry(links: &Links, link: LinkId, body: &[u8]) -> bool {
-    !body.is_empty()
-        && links.get(link).is_some_and(|it| it.is_open() && it.waited(links.now) < Some(PROBE_EVERY))
+pub(crate) fn can_carry(links: &Links, link: LinkId, packet: &Packet, body: &[u8]) -> bool {
+    let prompt = links.get(link).filter(|it| it.is_open() && it.waited(links.now) < Some(PROBE_EVERY));
+    // An acknowledgement would never show that the link is dead, so it only joins a receipt that goes there anyway.
+    prompt.is_some_and(|it| !body.is_empty() || packet.only_acknowledges() && it.owes_receipt)
 }
 
 impl Shortcuts {
@@ -61,8 +63,8 @@ impl Shortcuts {
         true
     }
 
-    pub fn link_for(&self, to: PeerId, body: &[u8], links: &Links) -> Option<LinkId> {
-        self.0.get(&to)?.link.filter(|link| can_carry(links, *link, body))
+    pub fn link_for(&self, packet: &Packet, body: &[u8], links: &Links) -> Option<LinkId> {
+        self.0.get(&packet.to.peer)?.link.filter(|link| can_carry(links, *link, packet, body))
     }
 
     pub fn far_end(&self, link: LinkId) -> Option<PeerId> {

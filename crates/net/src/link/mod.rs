@@ -67,7 +67,7 @@ pub(crate) struct Link {
     sent: u32,
     receipted: u32,
     received: u32,
-    owes_receipt: bool,
+    pub owes_receipt: bool,
     waiting_since: Option<Duration>,
     /// When a receipt last made progress.
     pub answered: Duration,

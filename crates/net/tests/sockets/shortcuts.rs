@@ -54,6 +54,32 @@ async fn a_shortcut_passes_the_gateway_by_and_moves_nobody() {
 }
 
 #[tokio::test]
+async fn an_acknowledgement_goes_back_by_the_shortcut() {
+    let (gateway, mut far, mut guest, _proxy) = start(Flow::Open).await;
+    until_it_carries_both_ways(&gateway, &mut guest, &mut far).await;
+    let node = far.id;
+    guest.tell(move |net| net.watch(node, false));
+    let relayed = || gateway.ask(|net| net.counters().packets_relayed);
+    // Longer than a tick, so that no acknowledgement can ride on the next message.
+    let gap = Duration::from_millis(300);
+    let rounds = async {
+        loop {
+            let before = relayed().await;
+            guest.send(far.id, 0..1);
+            far.receive(guest.id, 0..1).await;
+            sleep(gap).await;
+            far.send(guest.id, 0..1);
+            guest.receive(far.id, 0..1).await;
+            sleep(gap).await;
+            if relayed().await == before {
+                break;
+            }
+        }
+    };
+    timeout(PATIENCE, rounds).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_shortcut_that_falls_silent_loses_nothing_and_casts_no_suspicion() {
     for flow in [Flow::Silent, Flow::SilentInwards] {
         let (gateway, mut far, mut guest, proxy) = start(Flow::Open).await;
