@@ -87,6 +87,18 @@ Unequal arguments give a second task, by design. `orphaned` came only when the r
 | Report a second stop in the same function | Not built. The same, and the second task need not stop. |
 | **Report the launch of the same function at the same [turn](95-catch-and-attach-under-faults.md#a-ref-inside-a-container)** | Chosen, as `relaunched`. Threads can change the order, so it says "may". |
 
+## What the seeds show
+
+None of these runs had a fix made on it before it ran.
+
+| run | at | twins | paused tasks ended | breakpoints passed |
+|---|---|---|---|---|
+| 400,000 storms from 1,201,000,000 | 70fdd48 | 6 | 0 | 5 |
+| 400,000 storms from 1,202,000,000 | 7db76b5, before a rebase | 0 | 0 | 6 |
+| 600,000 seeds from 120,000,000 | e1280b6 | 0 | 0 | 0 |
+
+The four twins that were read were of [places after an attach](95-catch-and-attach-under-faults.md#a-ref-inside-a-container). Those are no longer excused, unless an ancestor had ended.
+
 ## Limits
 
 - A stop that is let go can belong to an attempt that is adopted after all: a launch was on its way as the offer was withdrawn, or a later stop put it on offer again. The run then counts, and has

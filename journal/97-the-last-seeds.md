@@ -115,8 +115,8 @@ before, though the checks changed in between. One of the storms led to the last 
 | seed | rule | what is known |
 |---|---|---|
 | 77331480 at 67864b7 | with no fault, each task runs once | Not traced. A task never ran, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
-| 1077708379 at 67864b7 | a paused task is never duplicated | Not traced. |
-| 1078407715 at 67864b7 | no breakpoint is passed | A caught saved job lost its owner. The session counted the next owner's attempt 2 as failed, but its own `Leave` had already freed the task to run under that number. The catch matched it, and its stops were let go. |
+| 1077708379 at 67864b7 | a paused task is never duplicated | The check's. The copy was the earlier attempt, which was queued on a node that its owner had lost, and started late. |
+| 1078407715 at 67864b7 | no breakpoint is passed | A caught saved job lost its owner. The session counted the next owner's attempt 2 as failed, but its own `Leave` had already freed the task to run under that number. The catch matched it, and its stops were let go. Mended in 9066825. |
 | 1000102726 at 1566004 | a step fails only for a reason | A node with no lease lost the session, which came back and attached anew. With its lease, the node then acted on the old loss and dropped the new work too. The step failed explicitly, but the attach was dropped with no event of its own. |
 
 Three steps that did not end are mended in [107](107-what-a-step-needs.md).
