@@ -78,7 +78,7 @@ The two differ only in why they end, which no tracer can see. Of the two errors,
 
 Lag counted from each attempt's own start, and a borrower's from when it asked. So a parent that paused, and then lent two refs to the task that raced them,
 got the first in the list. No fault was needed, and 4 of 6 new tests failed. Now an executor is told how late a task set out, and a lender tells a result's whole lag
-and how long it has had the value. Of unmarked work it says nothing, so a value that comes within 100 ms of the wait counts as having been ready.
+and how long it has had the value. So does a task that returns the ref. Of unmarked work it says nothing, so a value that comes within 100 ms of the wait counts as having been ready.
 
 ## A match that waits for its session
 
@@ -88,5 +88,4 @@ and its parent was not yet marked. A task now keeps order from when the debugger
 ## What is left
 
 - A cold worker's loading of the function counts as set-up. That gives the order of an undebugged run on warm workers.
-- A result that is ready when its maker returns the ref has no time, so it counts as ready before the caller's wait.
 - An attempt has one clock, so with several threads its lag is that of the last wait to end.

@@ -340,3 +340,23 @@ def test_unmarked_work_that_was_ready_beats_a_child_of_a_paused_waiter(s):
     time.sleep(1.5)
     stop.resume()
     assert result(ref) == "quick"
+
+
+@hopstep.remote
+def returns_a_race():
+    refs = [on("n2").remote(1.5, "slow"), on("n3").remote(0.7, "quick")]
+    return refs  # @returns
+
+
+@hopstep.remote
+def judges_returned_refs():
+    return winner(*hopstep.get(returns_a_race.options(node="n4").remote()))
+
+
+def test_a_pause_before_the_refs_are_returned_decides_no_race(s):
+    s.break_at(at("returns", __file__))
+    ref = launch(s, judges_returned_refs.options(node="n1"))
+    stop = s.wait(PATIENCE)
+    time.sleep(2.5)
+    stop.resume()
+    assert result(ref) == "quick"

@@ -167,6 +167,8 @@ pub struct Estate {
 pub struct Heirloom {
     pub object: ObjectId,
     pub state: HeirloomState,
+    #[cfg(feature = "debugger")]
+    pub history: Option<Box<debug::History>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

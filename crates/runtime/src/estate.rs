@@ -121,7 +121,12 @@ impl<H: Host> Runtime<H> {
                 state
             }
         };
-        estate.heirlooms.push(Heirloom { object: id, state });
+        estate.heirlooms.push(Heirloom {
+            object: id,
+            state,
+            #[cfg(feature = "debugger")]
+            history: self.history_of(id).map(Box::new),
+        });
     }
 
     /// Takes over an estate on behalf of `maker`, the attempt that launched the task that it comes from.
@@ -135,7 +140,7 @@ impl<H: Host> Runtime<H> {
         }
         // Heirlooms refer to each other, so all must exist before any is filled in.
         let (mut new, mut back) = (estate.heirlooms, Vec::new());
-        new.retain(|Heirloom { object, state }| {
+        new.retain(|Heirloom { object, state, .. }| {
             self.extend_line(state);
             let old_maker = self.objects.get(object).and_then(|object| object.maker);
             let is_news = self.take_title(from, maker, *object);
@@ -147,8 +152,12 @@ impl<H: Host> Runtime<H> {
             }
             is_news
         });
-        for Heirloom { object, state } in new {
-            self.fill_heirloom(from, maker, object, state);
+        for heirloom in new {
+            #[cfg(feature = "debugger")]
+            if let Some(history) = heirloom.history {
+                self.take_history(from, heirloom.object, *history);
+            }
+            self.fill_heirloom(from, maker, heirloom.object, heirloom.state);
         }
         estate.blobs.into_iter().for_each(|blob| self.store_blob(blob));
         back.into_iter().for_each(|id| self.take_ref_back(id));

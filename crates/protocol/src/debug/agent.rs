@@ -40,6 +40,14 @@ pub struct LagReport {
     pub taken_at: Duration,
 }
 
+/// What a race needs to know of a result that is passed on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct History {
+    pub lag: LagReport,
+    /// For how long the sender has had the value.
+    pub ready_for: Option<Duration>,
+}
+
 /// A step, anywhere in the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
@@ -156,10 +164,10 @@ pub enum AgentMessage {
         behind: Duration,
         lasts: Duration,
     },
-    /// Lender to borrower, before a value that has been there for a while.
-    Came {
+    /// Lender to borrower, on being asked for a debugged result, and before its value.
+    History {
         object: ObjectId,
-        ago: Duration,
+        history: History,
     },
     /// Owner to executor, in case the marker got there after the session had gone.
     Ended(PeerId),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, LagReport, Pace};
+use hopstep_protocol::debug::{AgentMessage, History, LagReport, Pace};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
 use super::holds::Timed;
@@ -146,25 +146,24 @@ impl<H: Host> Runtime<H> {
         dependents
     }
 
+    pub(crate) fn history_of(&self, id: ObjectId) -> Option<History> {
+        let watch = self.objects.get(&id)?.debug.watch.as_ref().filter(|it| it.lag.source().is_some())?;
+        let ready_for = watch.resolved_at.filter(|_| !self.is_pending(id)).map(|at| self.now - at);
+        Some(History { lag: LagReport { lost: watch.lag.exact(self.now), taken_at: self.now }, ready_for })
+    }
+
     /// A borrower may ask long after a pause, or after the result has come.
     pub(super) fn tell_history(&mut self, peer: PeerId, id: ObjectId) {
-        let Some(watch) = self.objects.get(&id).and_then(|object| object.debug.watch.as_ref()) else {
-            return;
-        };
-        let ago = watch.resolved_at.filter(|_| !self.is_pending(id)).map(|at| self.now - at);
-        if watch.lag.pace == Pace::Normal && watch.lag.source().is_some() {
-            self.tell_pace(peer, id, Pace::Normal);
-            if let Some(ago) = ago.filter(|ago| *ago > NEGLIGIBLE) {
-                self.tell_agent(peer, AgentMessage::Came { object: id, ago });
-            }
+        if let Some(history) = self.history_of(id) {
+            self.tell_agent(peer, AgentMessage::History { object: id, history });
         }
     }
 
-    pub(super) fn take_came(&mut self, from: PeerId, id: ObjectId, ago: Duration) {
-        if let Some(object) =
-            self.objects.get_mut(&id).filter(|it| it.outcome.is_none() && it.asked == Some(from))
-        {
-            object.debug.watch_mut().lag.came_at = Some(self.now.saturating_sub(ago));
+    pub(crate) fn take_history(&mut self, from: PeerId, id: ObjectId, History { lag, ready_for }: History) {
+        let object = self.objects.get_mut(&id).filter(|it| it.outcome.is_none() && it.asked == Some(from));
+        if let Some(object) = object {
+            object.debug.watch_mut().lag.came_at = ready_for.map(|time| self.now.saturating_sub(time));
+            self.hear_lenders_lag(from, id, lag);
         }
     }
 

@@ -186,7 +186,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Ended(session) => self.take_word_of_end(from, session),
             AgentMessage::Pending { object, doubt } => self.take_pending(from, object, doubt),
             AgentMessage::KeepTime { task, behind, lasts } => self.keep_time(from, task, behind, lasts),
-            AgentMessage::Came { object, ago } => self.take_came(from, object, ago),
+            AgentMessage::History { object, history } => self.take_history(from, object, history),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),
             AgentMessage::HaltJob { job, halt } => self.await_job(job, halt),

@@ -81,7 +81,8 @@ impl Scene {
 
     fn child_returns(&mut self, task: TaskId, object: ObjectId, state: HeirloomState) {
         let verdict = Verdict::Returned([boxed(vec![object])].into());
-        let estate = Estate { heirlooms: vec![Heirloom { object, state }], ..Estate::default() };
+        let estate =
+            Estate { heirlooms: vec![Heirloom { history: None, object, state }], ..Estate::default() };
         self.hear(Message::Done { task, attempt: 1, verdict, estate });
     }
 

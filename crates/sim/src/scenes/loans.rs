@@ -122,7 +122,8 @@ fn an_heir_keeps_a_ref_at_the_old_owner_that_its_own_loans_have_named() {
     node.on_message(OTHER, Message::Fetch(outer));
     let resolved =
         |refs| Resolved { outcome: Outcome::Value(Value::plain(0).pickle(refs, false)), arbiter: None };
-    let heirlooms = vec![Heirloom { object, state: HeirloomState::Ready(resolved(Vec::new())) }];
+    let heirlooms =
+        vec![Heirloom { history: None, object, state: HeirloomState::Ready(resolved(Vec::new())) }];
     let estate = Estate { heirlooms, ..Estate::default() };
     node.on_message(MAKER, Message::Value { object: outer, value: resolved(vec![object]), estate });
     let repaid = node.host.sent.iter().filter(|(_, it)| matches!(it, Message::Repay(id) if *id == object));

@@ -46,7 +46,10 @@ impl Scene {
         let state =
             HeirloomState::Pending { spec, line: vec![MAKER, NODE], attempt: 1, debug: Default::default() };
         let (inherited, lent) = refs.split_at(refs.len() - lent);
-        let heirlooms = inherited.iter().map(|&object| Heirloom { object, state: state.clone() }).collect();
+        let heirlooms = inherited
+            .iter()
+            .map(|&object| Heirloom { history: None, object, state: state.clone() })
+            .collect();
         let loans =
             lent.iter().map(|&object| Loan { object, owner: NODE, standing: Standing::Title }).collect();
         let estate = Estate { heirlooms, loans, ..Estate::default() };

@@ -287,7 +287,8 @@ fn an_heirloom_replaces_an_alias() {
     scene.send(CLIENT, object, OWNER, None);
     let reader = scene.start();
     scene.hear(CLIENT, Message::Fetch(object));
-    let heirlooms = vec![Heirloom { object: inside, state: HeirloomState::Ready(resolved(REAL)) }];
+    let heirlooms =
+        vec![Heirloom { history: None, object: inside, state: HeirloomState::Ready(resolved(REAL)) }];
     let value = Resolved { outcome: Outcome::Value(boxed(vec![inside])), arbiter: None };
     scene.hear(OWNER, Message::Value { object, value, estate: Estate { heirlooms, ..Estate::default() } });
     assert_eq!(scene.get(reader), Some(REAL));

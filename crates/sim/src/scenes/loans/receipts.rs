@@ -73,7 +73,8 @@ impl Scene {
     fn executor_returns(&mut self, task: TaskId, object: ObjectId, line: Vec<PeerId>) {
         let spec = Spec { call: call(object.0), job: JobId(task), depth: 2 }.into();
         let state = HeirloomState::Pending { spec, line, attempt: 1, debug: Default::default() };
-        let estate = Estate { heirlooms: vec![Heirloom { object, state }], ..Estate::default() };
+        let estate =
+            Estate { heirlooms: vec![Heirloom { history: None, object, state }], ..Estate::default() };
         let boxed = Outcome::Value(Value::plain(0).pickle(vec![object], false));
         self.hear(
             EXECUTOR,
