@@ -89,6 +89,11 @@ is too poor to replace the alias. A flag in each `Run` would spare tasks that ho
 Storm 1081141588 at ab256da was no fault of the runtime. The adopted task read its ref once, and got its adopter's value, as it should. The check compared that with what the doomed parent had read under the same id,
 and has since learnt about aliases. Storm 1000231085 was described in the same way, and was not replayed.
 
+## A ring of aliases
+
+In one storm, a node lost the same owner several times, and two retries adopted each other's tasks. Each of two refs became the other's spare, and when the owner died, its alias. Neither then counted as lost, so
+the next adoption gave them no value and the job hung. A ref no longer takes a spare that waits for it.
+
 ## Exceptions, and renaming
 
 All exceptions used to count as equal, as their text names tasks and machines. Their type and message do not, and are now compared, as is the kind of a runtime's failure.

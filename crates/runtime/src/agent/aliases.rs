@@ -59,6 +59,10 @@ impl<H: Host> Runtime<H> {
         let Some(new) = holders.last().and_then(|ticket| spare_in(self.attempt_state(*ticket)?)) else {
             return false;
         };
+        // Two retries can adopt each other's tasks. Neither ref would ever have a value, or count as lost.
+        if self.is_pending_alias_of(new, old) {
+            return false;
+        }
         self.end_unaudited_readers(old, self.me);
         holders.retain(|ticket| self.attempts.contains_key(ticket));
         holders.iter().for_each(|ticket| self.note_if_passed_on(*ticket, old));
@@ -74,6 +78,12 @@ impl<H: Host> Runtime<H> {
             self.relend(ticket, &[old]);
         }
         true
+    }
+
+    fn is_pending_alias_of(&self, alias: ObjectId, of: ObjectId) -> bool {
+        let mut waiters = self.objects.get(&of).into_iter().flat_map(|object| &object.waiters);
+        waiters
+            .any(|it| matches!(*it, Waiter::Alias(id) if id == alias || self.is_pending_alias_of(alias, id)))
     }
 
     /// A value that comes for a ref that was lent as lost may be an alias's too.

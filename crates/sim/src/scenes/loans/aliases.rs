@@ -63,11 +63,16 @@ impl Scene {
         scene.job = JobId(scene.send(OWNER, old, OWNER, marker(None)));
         let configure = Command::Configure(Config { version: 1, ..Config::default() });
         scene.hear(SESSION, Message::Debug(Box::new(Debug::Command(configure))));
-        let (worker, ticket) = scene.start();
+        let (worker, ticket) = scene.start_and_pause();
+        Self { paused: ticket, worker, ..scene }
+    }
+
+    fn start_and_pause(&mut self) -> Running {
+        let (worker, ticket) = self.start();
         let (stop, reason) = (StopId { ticket, serial: 1 }, Reason::Hardcoded);
         let paused = Paused { stop, reason, step: None, frames: Vec::new(), args: String::new() };
-        scene.worker_says(worker, FromWorker::Debug(Box::new(FromTracer::Paused(paused))));
-        Self { paused: ticket, worker, ..scene }
+        self.worker_says(worker, FromWorker::Debug(Box::new(FromTracer::Paused(paused))));
+        (worker, ticket)
     }
 
     fn hear(&mut self, from: PeerId, message: Message) {
@@ -356,4 +361,20 @@ fn a_task_that_keeps_meeting_an_alias_is_not_retried_for_ever() {
         .iter()
         .filter_map(|(_, it)| if let Message::Run(run) = it { Some(run.solo) } else { None });
     assert_eq!(runs.collect::<Vec<_>>(), [false, false, true, true]);
+}
+
+#[test]
+fn two_refs_never_stand_in_for_each_other() {
+    let mut scene = Scene::new();
+    scene.send(ADOPTER, scene.new, OWNER, marker(None));
+    let (_, second) = scene.start_and_pause();
+    scene.send(ADOPTER, scene.new, OWNER, marker(Some(scene.paused)));
+    scene.send(ADOPTER, scene.old, OWNER, marker(Some(second)));
+    scene.node.on_peer_lost(OWNER);
+    let third = scene.mint.object();
+    for adopted in [scene.paused, second] {
+        scene.send(CLIENT, third, ADOPTER, marker(Some(adopted)));
+    }
+    scene.hear(ADOPTER, Message::Value { object: third, value: resolved(RETRYS), estate: Estate::default() });
+    assert_eq!(scene.get((scene.worker, scene.paused)), Some(RETRYS));
 }
