@@ -27,8 +27,6 @@ use crate::tcp;
 
 /// Packets beyond this backlog are dropped, and their channels send them again.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// The most that one link reads before the others and the driver get a turn.
-const READ_PER_TURN_BYTES: usize = 512 << 10;
 /// Behind this much that the socket has not taken, packets wait in the `Queue`. That costs a copy, which
 /// a channel that has the link to itself never pays.
 const FULL_BYTES: usize = WINDOW_BYTES + 2 * CHUNK_BYTES;
@@ -166,11 +164,11 @@ impl Link {
         }
     }
 
-    /// Returns how many bytes it read.
-    fn read(&mut self, now: Duration, input: &mut impl FnMut(Input)) -> io::Result<usize> {
+    /// Stops after about `share` bytes, and returns how many it read.
+    fn read(&mut self, now: Duration, share: usize, input: &mut impl FnMut(Input)) -> io::Result<usize> {
         let mut total = 0;
         while let State::Open(socket) = &mut self.state {
-            if total >= READ_PER_TURN_BYTES {
+            if total >= share {
                 self.waker.wake_by_ref();
                 break;
             }
@@ -221,7 +219,13 @@ impl Link {
     }
 
     /// False if the link has ended.
-    fn poll(&mut self, now: Duration, read_bytes: &mut u64, mut input: impl FnMut(Input)) -> bool {
+    fn poll(
+        &mut self,
+        now: Duration,
+        share: usize,
+        read_bytes: &mut u64,
+        mut input: impl FnMut(Input),
+    ) -> bool {
         if let State::Dialing(dial) = &mut self.state {
             match poll_freely(&self.waker, |cx| dial.as_mut().poll(cx)) {
                 Poll::Pending => return true,
@@ -237,7 +241,7 @@ impl Link {
                 }
             }
         }
-        self.read(now, &mut input)
+        self.read(now, share, &mut input)
             .map(|count| *read_bytes += count as u64)
             .map_err(|error| input(Input::Closed(error)))
             .is_ok()

@@ -19,6 +19,10 @@ use crate::handshake::{self, Hello, Refusal, Socket, Welcome};
 
 /// A backlog of this size is written without waiting for the end of the turn, while it is in the cache.
 const WRITE_AT_BYTES: usize = CHUNK_BYTES;
+/// The links that have news share this. The driver handles all of it before any ping is answered again.
+const READ_PER_TURN_BYTES: usize = 512 << 10;
+/// With less, a busy link would be answered so often that its backlog grew.
+const LEAST_SHARE_BYTES: usize = 16 << 10;
 const FREE_BUFFERS_AFTER: Duration = Duration::from_secs(2);
 
 /// The links whose sockets have something to say, and the task to wake for them.
@@ -180,9 +184,10 @@ impl Links {
         drop(woken);
         self.polling.sort_unstable();
         self.polling.dedup();
+        let share = (READ_PER_TURN_BYTES / self.polling.len().max(1)).max(LEAST_SHARE_BYTES);
         for id in self.polling.drain(..) {
             let Some(link) = self.table.get_mut(&id) else { continue };
-            if !link.poll(self.now, &mut self.bytes_received, |input| inputs.push_back((id, input))) {
+            if !link.poll(self.now, share, &mut self.bytes_received, |input| inputs.push_back((id, input))) {
                 self.table.remove(&id);
                 continue;
             }
