@@ -96,8 +96,9 @@ None of these runs had a fix made on it before it ran.
 | 400,000 storms from 1,201,000,000 | 70fdd48 | 6 | 0 | 5 |
 | 400,000 storms from 1,202,000,000 | 7db76b5, before a rebase | 0 | 0 | 6 |
 | 600,000 seeds from 120,000,000 | e1280b6 | 0 | 0 | 0 |
+| 400,000 storms from 1,203,000,000 | 94ee6e0 | 1 | 0 | 6 |
 
-The four twins that were read were of [places after an attach](95-catch-and-attach-under-faults.md#a-ref-inside-a-container). Those are no longer excused, unless an ancestor had ended.
+The last twin (1203344658) was an earlier attempt that reached a frozen node late, which happens with no debugger too. The four others that were read were of [places after an attach](95-catch-and-attach-under-faults.md#a-ref-inside-a-container). Those are no longer excused, unless an ancestor had ended.
 
 ## Limits
 

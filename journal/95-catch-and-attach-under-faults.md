@@ -100,6 +100,9 @@ The fourth was a launch whose own place led to a stop, and that took the place o
 Nothing says what a task read before the attach, or what its ended children did. So the attach carries down a digest of each value behind the task's refs, and the task counts as having read them all.
 If one differs in the retry, it runs again after it ends, even if it never read that one. A task whose parent has ended has nobody to say which values there were, so it is matched only if its owner has them all.
 
+That missed a ref that got its value just after the attach had passed its owner. A child read it and ended unmarked, and two values reached one answer (storm 1203069528 at 94ee6e0).
+So a task that has launched anything also asks for the values that it lacks, and counts as having read those. What is left needs the ref's owner to be lost within that round trip too.
+
 ## Two catches of one function
 
 An outside check found this with no fault. A task was tested once, so a match that a full catch turned down never reached a second session's, which got 0 to 2 of its 3 stops in 6 of 12 tries.

@@ -121,11 +121,10 @@ impl<H: Host> Runtime<H> {
             self.relay(ticket, Notice::Traced { who, lineage });
         }
         let Some(mut marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
-        // Nothing says what it has read so far, so it counts as having read all that it could.
         if is_news && self.attempts[&ticket].worker().is_some() {
             self.change_attempt(ticket, |state| state.places.is_partial = true);
             marker.values = self.values_behind(self.attempts[&ticket].given_refs().collect(), &values).into();
-            self.enter_readings(ticket, marker.values.iter().map(|(id, it)| (*id, it.clone())).collect());
+            self.assume_readings(ticket, &marker.values);
         }
         let children = self.attempts[&ticket].children.clone();
         children.into_iter().filter_map(|child| self.mark_running_task(child, marker.clone())).collect()

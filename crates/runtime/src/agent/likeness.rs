@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use hopstep_protocol::debug::{Hop, Likeness, Notice, Place, Reading};
-use hopstep_protocol::{BlobId, Call, ObjectId, Outcome, PeerId, TaskId};
+use hopstep_protocol::{BlobId, Call, ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::ledger::{reading_of, refs_of};
 use super::places::digest_of_value;
@@ -48,7 +48,7 @@ impl<H: Host> Runtime<H> {
         call.args.refs.iter().chain(in_values).copied().collect()
     }
 
-    /// The value of each ref that these lead to, if it is here or in `known`.
+    /// The value of each ref that these lead to, or `Unknown` if it is neither here nor in `known`.
     pub(super) fn values_behind(
         &self,
         mut refs: Vec<ObjectId>,
@@ -57,13 +57,28 @@ impl<H: Host> Runtime<H> {
         let mut values = BTreeMap::new();
         while let Some(id) = refs.pop() {
             values.entry(id).or_insert_with(|| {
-                let reading = known.get(&id).cloned().unwrap_or_else(|| reading_of(self.outcome(id)));
+                let reading = known
+                    .get(&id)
+                    .filter(|it| **it != Reading::Unknown)
+                    .cloned()
+                    .unwrap_or_else(|| reading_of(self.outcome(id)));
                 refs.extend(refs_of(&reading));
                 reading
             });
         }
-        values.retain(|_, reading| *reading != Reading::Unknown);
         values
+    }
+
+    /// Nothing says what an attempt has read before an attach, so it counts as having read all that it could.
+    pub(super) fn assume_readings(&mut self, ticket: Ticket, values: &BTreeMap<ObjectId, Reading>) {
+        let mut read: Vec<_> = values.iter().map(|(id, it)| (*id, it.clone())).collect();
+        // A value can overtake the attach, and reach a child that then ends unmarked.
+        let has_children = self.attempts[&ticket].launches > 0;
+        read.retain(|(_, it)| has_children || *it != Reading::Unknown);
+        for (id, _) in read.iter().filter(|(_, it)| *it == Reading::Unknown) {
+            self.fetch(*id, None);
+        }
+        self.enter_readings(ticket, read);
     }
 
     /// With no parent, only what is known here can tell the audit what the task may have read.

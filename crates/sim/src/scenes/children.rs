@@ -152,6 +152,26 @@ fn a_lost_heirs_ref_is_let_go_though_it_has_been_borrowed_again() {
     assert_eq!(scene.node.stats().objects, 0);
 }
 
+/// The ref had no value as the attach passed its owner. A child read it, and ended, before the attach came here.
+#[test]
+fn what_a_child_may_have_read_just_ahead_of_an_attach_is_audited() {
+    let mut scene = Scene::new();
+    let (task, object) = (scene.mint.task(1), Mint::new(OTHER, WorkerId(1)).object());
+    let call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(task) };
+    let spec = Spec { call, job: JobId(task), depth: 2 }.into();
+    let loans = vec![Loan { object, owner: OTHER, standing: Standing::Title }];
+    scene.hear(Message::Run(Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans, marker: None }));
+    let parent = scene.start();
+    scene.launch(parent, Vec::new());
+    let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
+    scene.hear(Message::Debug(Box::new(Debug::Agent(AgentMessage::Mark { job: JobId(task), task, marker }))));
+    scene.returns(parent, Vec::new());
+    let names_it = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Read { readings, .. }) if readings.read[0].0 == object);
+    assert!(
+        scene.node.host.sent.iter().any(|sent| matches!(sent, (OTHER, Message::Debug(it)) if names_it(it)))
+    );
+}
+
 #[test]
 fn a_launch_that_has_been_given_a_place_asks_for_no_second() {
     let mut scene = Scene::new();
