@@ -67,4 +67,4 @@ lose one of its two ancestors. There was no time for another 600 s on the 800.
 ## What gives way next
 
 The voters. They are 50 to 70% busy at a load that takes 23% of the others. They also run tasks, relay for the backbone, and are every client's gateway if `cluster.json` lists them.
-Those three jobs are [now kept off them](110-sparing-the-voters.md) in a large cluster. Why a kill doubles other jobs' p99 for 9 s was not found.
+Those three jobs are [now kept off them](110-sparing-the-voters.md) in a large cluster. Why a kill doubles other jobs' p99 for 9 s was not found, [nor on 300 local nodes](109-links-after-an-outage.md), where two causes of a busy node's silence were.

@@ -80,7 +80,7 @@ No landing was wrong, and no saved result was lost or changed. The only wrong an
 | 31 | With a flaky leader, an `attach` raised `MachineLost` for a healthy machine, and then took effect | b3638c3 is meant to stop the late effect. It was seen once, and has no script |
 | 32 | With a flaky machine, a step took up to 7.5 s | **a limit** |
 | 33 | A saved job's reader timed out 5.5 s after its owner died with the paused task's parent | **not explained**. Three direct tries missed it. 0a5d47b closed a gap nearby, and it has not come back |
-| 34 | On the worst links, an `attach` to a saved job returned 6.7 s after two machines were lost | **open**. It was seen once, and has no script |
+| 34 | On the worst links, an `attach` to a saved job returned 6.7 s after two machines were lost | seen once; its likely cause is [fixed](109-links-after-an-outage.md) in a55ec72 |
 
 These probes found nothing: 100 MB values crossing links of 40 Mbit/s while tasks at both ends were stepped (no eviction, and no step over 0.5 s); six sessions
 attaching at once, 60 times; `hits=` and `temporary=` under 60 hits at once; polling refs with `timeout=0`; and `into` and `follow` with no majority of voters.
@@ -153,4 +153,4 @@ The 70 tests of `tests/promises` passed on both builds. Five probes ran at 3d38e
 | Timeouts on a parent that overload blocks | none fired, in 3 |
 | A failed command moves its task later (25) | 0 of 36 |
 
-Finding 34 stays open. The links on which it was seen, with 40 ms and 2% loss, were not run again.
+[Entry 109](109-links-after-an-outage.md) reproduces and mends the backing off, and has later runs on the links of finding 34.

@@ -99,4 +99,5 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 105 [A stall in a race](105-a-stall-in-a-race.md)
 - 106 [Receipts for returned refs](106-receipts-for-returned-refs.md)
 - 107 [What a step needs](107-what-a-step-needs.md)
+- 109 [Links after an outage, and on a busy node](109-links-after-an-outage.md)
 - 110 [Sparing the voters](110-sparing-the-voters.md)
