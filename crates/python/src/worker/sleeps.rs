@@ -23,7 +23,8 @@ fn sleep(seconds: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
     let py = seconds.py();
     let sleep = || ORIGINAL.get(py).expect("set before this can be called").call1(py, (seconds,));
     let length = seconds.extract().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    match Worker::get().zip(length) {
+    // A forked copy is not the worker, and an expression's has no ring.
+    match Worker::get().filter(|worker| worker.link().is_open()).zip(length) {
         Some((worker, length)) => worker.signals.sleeping(length, sleep),
         None => sleep(),
     }
