@@ -19,6 +19,8 @@ const MATCH_HELD_FOR: Duration = Duration::from_secs(10);
 pub struct Pauses {
     /// Every script that has ever paused or matched a catch, and until when that may have held it.
     pub touched: BTreeMap<ScriptId, Duration>,
+    /// The sessions that have traced each script.
+    pub traced: BTreeSet<(ScriptId, PeerId)>,
     /// The runs that are paused, and when each run last paused.
     paused: BTreeSet<RunId>,
     paused_at: BTreeMap<RunId, Duration>,
@@ -50,6 +52,7 @@ impl Oracle {
 
     pub fn note_traced(&mut self, run: RunId, session: Option<PeerId>) {
         self.runs[run].traced = session;
+        self.pauses.traced.extend(session.map(|it| (self.runs[run].script, it)));
         if session.is_some() && self.audience(&self.runs[run]) == Audience::Nobody {
             self.broken("production is never traced", self.name(run));
         }

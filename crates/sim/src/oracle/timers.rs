@@ -56,9 +56,11 @@ impl Oracle {
 
     fn faults_explain_wait(&self, run: RunId) -> bool {
         // After a pause of its own, or of what it has waited for, a wait is timed from when it would have begun.
-        let Run { started, script, wait, .. } = &self.runs[run];
-        let is_late =
-            self.plan.needed_by(vec![*script]).iter().any(|it| self.pauses.touched.contains_key(it));
+        let Run { started, script, wait, first_shown, .. } = &self.runs[run];
+        let needed = self.plan.needed_by(vec![*script]);
+        let came_before =
+            |it: &Run| needed.contains(&it.script) && it.first_shown.is_some_and(|it| it.1 <= wait.since);
+        let is_late = first_shown.is_some() || self.runs.iter().any(came_before);
         let makers = wait.on.iter().map(|thing| self.plan.things[*thing].maker).collect();
         self.faults_explain(run, makers, if is_late { *started } else { wait.since })
     }
@@ -95,7 +97,16 @@ impl Oracle {
         let mut times = vec![silent.copied(), paused, unheard, own_pause.copied()];
         // Setting up for a session that has gone silent counts as the debugger's time, and so does its last word.
         let launched = self.launches.values().filter_map(|it| Some((it.script, it.marked_by?)));
-        for (_, session) in self.sent_marked.iter().copied().chain(launched).filter(|it| it.0 == script) {
+        // An attach marks a task that is still with its owner, as it traces the task's parent.
+        let parent = self.plan.scripts[script].parent;
+        let attached = self
+            .pauses
+            .traced
+            .iter()
+            .filter(|it| Some(it.0) == parent || it.0 == script)
+            .map(|it| (script, it.1));
+        let marked = self.sent_marked.iter().copied().chain(launched).chain(attached);
+        for (_, session) in marked.filter(|it| it.0 == script) {
             let harm = self.last_harm(&self.hosts_and_suppliers([script]).and([session]));
             times.push(harm.map(|at| at + LAST_WORD));
         }
