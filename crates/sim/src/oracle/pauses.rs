@@ -40,7 +40,8 @@ impl Oracle {
     }
 
     pub fn note_matched(&mut self, script: ScriptId) {
-        self.pauses.touched.insert(script, self.now + MATCH_HELD_FOR);
+        let held_until = self.pauses.touched.entry(script).or_default();
+        *held_until = (self.now + MATCH_HELD_FOR).max(*held_until);
     }
 
     pub fn note_attach_answer(&mut self, session: PeerId, job: JobId, reply: &Result<Reply, Error>) {
