@@ -59,7 +59,7 @@ harmed and when, and which peers owned or ran each task. A rule asks only about 
 | A task runs once | any fault | harm to a host of it or of an ancestor, or to what an ancestor with a timeout needs |
 | A short timeout fires | any fault since 24 s before it, or any pause of its task, ever | nothing: it counts anew from the last pause or harm that held it |
 | A loss, or a step's error, has a cause | any fault | harm to the machine that it names, or to the session, within 5 s |
-| A paused task is never ended | any channel that its node ever lost, once the stop was reported lost | the loss of its session, or silence to both its session and a peer, in this pause |
+| A paused task is never ended | any channel that its node ever lost, once the stop was reported lost | its eviction, or the loss of its session in this pause |
 | A ref has one value | any fault and any pause, below a repeated launch | a pause below that launch, which has refs in its arguments, and harm above it |
 | No breakpoint is passed | anything but a `get` by the parent at every level | that no answer rests on the run, by what was really read or waited for, and that an attempt above it can have been replaced |
 | Marked work is traced | its first second, and any channel that its session lost | a channel between the session and a host in its line |
@@ -87,7 +87,7 @@ Five faults were planted, one at a time, each in 20,000 seeds. The first four ar
 | After any fault, one marked task starts untraced | 266 | 1,402 |
 | One run's breakpoints are passed | 683 | 1,273 |
 
-The old rules passed all 40,000 of those seeds with nothing planted. The new ones broke in 52, and showed three real faults:
+The old rules passed all 40,000 of those seeds with nothing planted. The new ones broke in 52. One was a wrong check, and those that were read showed three real faults. The first two are mended:
 
 - **One reset of a channel ended a paused task** that had been adopted before, and reported its healthy machine lost. That was about one storm in 400.
 - **A node that lost its session ended it on other nodes too**, for work of any owner. That work passed its breakpoints, and no event named it.

@@ -134,3 +134,22 @@ faults are not shifted, so they must be given by the recording machine's clock.
 Overload does not excuse all of the first record. Sessions reported three voters lost that kept starting tasks and were never evicted. And one race was
 lost after the detach, while the quick task's machine wrote no row for 2.6 s. That fits [a known limit](92-credit-in-a-race.md#what-is-left), which
 a freeze of 2 s showed in 3 tries of 3. An undebugged run would probably have had the right answer.
+
+## Checks that changed after 0a84c82
+
+A model-made check, by reading, of each commit up to a1ac37d that changed a line of an existing test or rule. Its author wrote none of the product, but did write the
+[narrowed rules](56-what-a-fault-excuses.md#the-same-in-the-simulation), so those commits, with 46bb3d1, have had no second reader. Commits that only add cases or share a helper are left out.
+
+| commit | change | verdict |
+|---|---|---|
+| 6bae021, 22d61ca | No excuse for a twin with refs in its arguments, or for a second value after a lost channel | Stricter. |
+| 1ee4515 | A fault after a pause excuses no race | Stricter, and it adds a shorter race. |
+| 70fdd48 | A paused task is taken back until its eviction, not once | Stricter. |
+| 2fe9c65 | A scene's executor answers in a new message | The same assertions. |
+| 0d64107 | A scene's stray is launched before the attach | The same assertion, in a case that can happen. |
+| ad9a492, 64756d0 | Tests of a removed message and of a removed wait are replaced | Sound. Each old case has a new one, and there are more. |
+| f7365c4 | A step whose node gets no word fails after 3 s, not 1 s | It follows the product, within the promised 5 s, and adds the case that succeeds. |
+| 1aedbda | A task that keeps meeting an alias runs four times, not three | It follows the product. It is still bounded, and now says what each run is. It was not changed in a commit of its own. |
+| f362742 | A returned ref's reader waits for a stopped client | As strict about the value. It gives up that the reader runs meanwhile, which no promise asks. |
+| 8e05614 | The fence ignores an interrupt behind a release | Sound where the release was itself checked. The release of a pause that no session saw is not, as before. |
+| 6bbc17b | A cancelled task may return refs; a wait after a pause is timed from its task's start | The first is sound. **The second was wider than it need be:** a pause that came after the wait began counted too. It is narrowed, and no seed of 200,000 needed the width. |
