@@ -1,6 +1,7 @@
 """Tasks for `test_promise_corners.py`. `log` is a file that gets a line for each execution."""
 
 import ctypes
+import os
 import time
 
 import hopstep
@@ -55,3 +56,26 @@ def race():
 def read_by_future(log):
     ref = leaf.remote(log)
     return ref.future().result()  # @future
+
+
+@hopstep.remote
+def draw(log):
+    """A different value on each run, once the test has made the file `log.go`."""
+    started(log)
+    deadline = time.monotonic() + 60
+    while not os.path.exists(f"{log}.go") and time.monotonic() < deadline:
+        time.sleep(0.01)
+    return os.urandom(8).hex()
+
+
+@hopstep.remote
+def witness(log, value):
+    with open(f"{log}.read", "a") as file:
+        file.write(value + "\n")
+    return value
+
+
+@hopstep.remote
+def bequeath_with_a_witness(log):
+    ref = draw.options(node="n2").remote(log)
+    return [ref, witness.options(node="n3").remote(log, ref)]

@@ -1,5 +1,6 @@
 """Corners of the promises in which a check from outside once found a fault."""
 
+import inspect
 import signal
 import subprocess
 import sys
@@ -210,3 +211,40 @@ def test_a_node_that_is_cut_off_does_not_run_marked_work_past_its_breakpoint(
             assert runs(log) == 0
         finally:
             debugger.kill()
+
+
+READS_RETURNED_REFS = """
+    import sys
+
+    import corner_tasks as tasks
+
+    import hopstep
+
+    hopstep.init(node="n5")
+    refs = hopstep.get(tasks.bequeath_with_a_witness.options(node="n1").remote(sys.argv[1]))
+    print("returned")
+    print(*hopstep.get(refs, timeout=40))
+"""
+
+
+def test_a_returned_ref_has_one_value_though_its_client_is_stopped_as_its_machines_die(
+    make_cluster, write_script, log
+):
+    cluster = make_cluster(6, connect=False)
+    write_script(inspect.getsource(tasks), "corner_tasks.py")
+    command = [sys.executable, "-u", write_script(READS_RETURNED_REFS), log]
+    read = log.with_suffix(".read")
+    with subprocess.Popen(command, env=environment(cluster), stdin=PIPE, stdout=PIPE) as client:
+        try:
+            assert b"returned" in client.stdout.readline()
+            eventually(lambda: runs(log) == 1)
+            client.send_signal(signal.SIGSTOP)
+            log.with_suffix(".go").touch()
+            time.sleep(2)
+            assert not read.exists()
+            cluster.kill("n1", "n2")
+            client.send_signal(signal.SIGCONT)
+            value, witnessed = client.communicate(timeout=60)[0].decode().split()
+        finally:
+            client.kill()
+    assert {witnessed, *read.read_text().split()} == {value}
