@@ -101,3 +101,4 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 107 [What a step needs](107-what-a-step-needs.md)
 - 109 [Links after an outage, and on a busy node](109-links-after-an-outage.md)
 - 110 [Sparing the voters](110-sparing-the-voters.md)
+- 117 [A fifth check from outside](117-a-fifth-check.md)
