@@ -96,11 +96,12 @@ impl Engine {
         if self.peers.is_lost(stop.at().peer) {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
         }
-        if let Worth::HangsOn(above) = worth {
-            return self.vet(&stop, above, move |engine, counts| {
-                if counts || engine.stops.lost.contains_key(&key) {
+        if worth == Worth::InDoubt {
+            return self.vet(stop, move |engine, counts| {
+                if counts {
                     engine.show(key, landing);
                 } else if let Some(held) = engine.stops.held.remove(&key) {
+                    engine.retries.note_change();
                     engine.drop_stale(&held.stop);
                 }
             });

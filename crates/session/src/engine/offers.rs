@@ -22,6 +22,15 @@ pub(super) enum Tie {
     InHand,
 }
 
+/// Whether an offer was out in time for every launch at its place.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Trust {
+    Sound,
+    /// It was made for a stop that is being vetted, and vouches for no other.
+    OnTrial,
+    Withdrawn,
+}
+
 #[derive(Default)]
 pub(super) struct Offers {
     all: BTreeMap<AttemptAt, Offer>,
@@ -30,6 +39,7 @@ pub(super) struct Offers {
 struct Offer {
     place: Place,
     tie: Tie,
+    trust: Trust,
     /// The newest stop at or below it.
     stop: StopKey,
     /// It is on a line that leads to a stop, and so is on offer even when it is over: its result may have been kept.
@@ -49,18 +59,20 @@ impl Offers {
             for &Who { at, place, .. } in line.hops() {
                 let (stop, tie) = (line.stop.key, if at == line.stop.at() { tie } else { Tie::Above });
                 let (is_on_a_line, is_over, is_unwanted) = Default::default();
-                let new = Offer { place, tie, stop, is_on_a_line, is_over, is_unwanted };
+                let new = Offer { place, tie, trust: Trust::Sound, stop, is_on_a_line, is_over, is_unwanted };
                 let offer = self.all.entry(at).or_insert(new);
                 (offer.place, offer.is_on_a_line) = (place, true);
                 (offer.tie, offer.stop) = (offer.tie.max(tie), offer.stop.max(stop));
             }
         }
-        self.all.retain(|at, offer| offer.is_on_a_line || !offer.is_over && may_have_work(at.peer));
+        self.all.retain(|at, offer| {
+            offer.is_on_a_line || offer.trust != Trust::Withdrawn && !offer.is_over && may_have_work(at.peer)
+        });
     }
 
     /// By place, and the one to adopt first.
     pub fn list(&self, may_have_work: impl Fn(PeerId) -> bool) -> Vec<(Place, AttemptAt)> {
-        let mut all: Vec<_> = self.all.iter().collect();
+        let mut all: Vec<_> = self.all.iter().filter(|(_, it)| it.trust != Trust::Withdrawn).collect();
         all.sort_by_key(|(at, offer)| {
             let is_there = !offer.is_over && may_have_work(at.peer);
             (offer.place, Reverse((is_there, offer.tie, offer.stop)))
@@ -84,12 +96,17 @@ impl Offers {
         self.all.entry(at).and_modify(|offer| offer.is_unwanted = true);
     }
 
-    pub fn withdraw(&mut self, at: AttemptAt) {
-        self.all.remove(&at);
+    pub fn is_sound(&self, at: AttemptAt) -> bool {
+        self.all.get(&at).is_some_and(|it| it.trust == Trust::Sound)
+    }
+
+    pub fn set_trust(&mut self, attempts: &[AttemptAt], trust: Trust) {
+        attempts.iter().for_each(|at| _ = self.all.entry(*at).and_modify(|offer| offer.trust = trust));
     }
 
     /// Whether the attempt is still there, for all that is known, and a retry or the user may yet want it.
     pub fn is_open(&self, at: AttemptAt) -> bool {
-        self.all.get(&at).is_some_and(|it| !it.is_over && (!it.is_unwanted || it.tie > Tie::Above))
+        self.is_sound(at)
+            && self.all.get(&at).is_some_and(|it| !it.is_over && (!it.is_unwanted || it.tie > Tie::Above))
     }
 }

@@ -10,7 +10,7 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 use super::Engine;
 use super::fates::Fates;
 use super::lines::Line;
-use super::offers::{Offers, Tie};
+use super::offers::{Offers, Tie, Trust};
 use super::steps::Step;
 use super::survivors::Survivors;
 use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED, VET_WITHIN};
@@ -30,8 +30,8 @@ pub(super) struct Failure {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Worth {
     Counts,
-    /// It counts if a retry takes over this attempt, or one below it.
-    HangsOn(AttemptAt),
+    /// It counts if a retry takes over an attempt that is on offer.
+    InDoubt,
     /// It is in work that a retry does again.
     Stale,
 }
@@ -104,7 +104,7 @@ impl Engine {
             None if fates.is_adopted(who.at) || above == Worth::Counts => Worth::Counts,
             _ if self.is_to_be_adopted(who.at) && who.at == stop.at() => Worth::Counts,
             None if above != Worth::Stale => above,
-            _ if self.is_to_be_adopted(who.at) => Worth::HangsOn(who.at),
+            _ if self.is_to_be_adopted(who.at) => Worth::InDoubt,
             _ => Worth::Stale,
         })
     }
@@ -113,25 +113,33 @@ impl Engine {
         self.retries.offers.is_open(at) && self.may_have_work(at.peer)
     }
 
-    /// Offers a new stop below an attempt that awaits adoption, and tells `then` whether that was still there.
+    /// Offers a new stop that is in doubt, and tells `then` whether it counts.
     ///
-    /// If it was, an earlier launch went to it and a later one sees the offer, so none can have made a twin.
-    pub(super) fn vet(
+    /// If an offer above it is still there once the nodes know, an earlier launch went to that and a later one sees
+    /// the new offers, so none can have made a twin. If not, these are withdrawn, but one may have been taken.
+    pub(super) fn vet(&mut self, stop: Arc<Stop>, then: impl FnOnce(&mut Self, bool) + Send + 'static) {
+        self.try_offers(stop.clone(), Trust::OnTrial, move |engine, counts| match counts {
+            true => then(engine, true),
+            false => engine.try_offers(stop, Trust::Withdrawn, then),
+        });
+    }
+
+    /// Gives this trust to the offers that rest on the stop, and judges it again once the nodes know.
+    fn try_offers(
         &mut self,
-        stop: &Stop,
-        above: AttemptAt,
+        stop: Arc<Stop>,
+        trust: Trust,
         then: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
-        let line: Vec<_> = stop.chain().map(|who| who.at).skip_while(|at| *at != above).collect();
-        let open: Vec<_> = line.iter().copied().filter(|at| self.is_to_be_adopted(*at)).collect();
+        let line = stop.chain().map(|who| who.at);
+        let new: Vec<_> = line.filter(|at| !self.retries.offers.is_sound(*at)).collect();
+        self.renew_offers();
+        self.retries.offers.set_trust(&new, trust);
         self.renew_offers();
         self.push_config_within(VET_WITHIN, move |engine| {
-            let counts = open.iter().any(|at| engine.is_to_be_adopted(*at))
-                || line.iter().any(|at| engine.retries.fates.is_adopted(*at));
-            if !counts {
-                line.iter()
-                    .filter(|at| !open.contains(at))
-                    .for_each(|at| engine.retries.offers.withdraw(*at));
+            let counts = engine.judge(&stop) != Worth::Stale || engine.stops.lost.contains_key(&stop.key);
+            if counts {
+                engine.retries.offers.set_trust(&new, Trust::Sound);
                 engine.retries.note_change();
             }
             then(engine, counts);

@@ -249,8 +249,39 @@ fn a_stop_runs_on_if_the_offer_above_it_ends_before_the_nodes_know_of_it() {
     bench.tell(N3, paused(&[top, parent.clone(), who(4, N3)], 1, Reason::Hardcoded, None));
     bench.tell(N2, Notice::Over(parent.at.ticket));
     bench.acknowledge(&[N1, N2, N3]);
+    bench.acknowledge(&[N1, N2, N3]);
     assert!(bench.collect().is_none());
     assert!(bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Move { .. }))));
+}
+
+#[test]
+fn a_stop_is_shown_if_its_offer_is_taken_while_it_is_being_withdrawn() {
+    let (mut bench, [top, parent, child], late) = (Bench::new(), family(), who(4, N3));
+    bench.stop_at(&[top.clone(), parent.clone(), child]);
+    bench.tell(N3, retrying(&top));
+    bench.tell(N3, paused(&[top, parent.clone(), late.clone()], 1, Reason::Hardcoded, None));
+    bench.tell(N2, Notice::Over(parent.at.ticket));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(bench.collect().is_none());
+    bench.tell(N3, Notice::Adopted(late.at.ticket, who(5, N3).task, 1));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(stop))) if stop.task == late.task));
+    assert_eq!(first_offer(&bench.sent(), &late), Some(late.at));
+}
+
+#[test]
+fn an_offer_that_is_on_trial_vouches_for_no_other_stop() {
+    let (mut bench, [top, parent, child], late) = (Bench::new(), family(), who(4, N3));
+    bench.stop_at(&[top.clone(), parent.clone(), child]);
+    bench.tell(N3, retrying(&top));
+    let line = [top, parent.clone(), late.clone(), who(5, N3)];
+    bench.tell(N3, paused(&line, 1, Reason::Hardcoded, None));
+    bench.tell(N3, paused(&line[..3], 1, Reason::Hardcoded, None));
+    bench.tell(N2, Notice::Over(parent.at.ticket));
+    bench.acknowledge(&[N1, N2, N3]);
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(bench.collect().is_none());
+    assert_eq!(first_offer(&bench.sent(), &late), None);
 }
 
 #[test]
