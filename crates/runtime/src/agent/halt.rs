@@ -10,6 +10,9 @@ use crate::{Host, Runtime};
 
 impl<H: Host> Runtime<H> {
     pub(super) fn free_launches(&mut self, ticket: Ticket, chosen: Option<(TaskId, StepId)>) {
+        // The step may have ended while its tracer's word was on the way.
+        let chosen = chosen
+            .filter(|it| self.attempt_state(ticket).is_some_and(|state| state.landings.contains(&it.1)));
         if let (Some((task, step)), Some(route)) = (chosen, self.route_of(ticket)) {
             self.forget_landing(ticket, step);
             let halt = Halt { token: Token { route, step }, reason: Reason::Into, origin: None };

@@ -148,3 +148,19 @@ fn a_probe_ends_at_an_ancestor_whose_own_hold_has_passed() {
     assert!(is_passed_on(AgentMessage::Probed(ProbeId { rises: own.rises + 1, ..own })));
     assert!(!is_passed_on(AgentMessage::Probed(own)));
 }
+
+#[test]
+fn a_child_is_not_stopped_for_a_step_that_has_ended() {
+    for has_ended in [false, true] {
+        let mut scene = Scene::below_a_node();
+        let (worker, StopId { ticket, .. }) = scene.begin_a_step();
+        let task = Mint::new(NODE, worker).task(1);
+        scene.worker_says(worker, FromWorker::Launch(Launch { by: ticket, call: call(task), debug: None }));
+        if has_ended {
+            scene.command(Command::Disarm(STEP));
+        }
+        scene.node.host.sent.clear();
+        scene.tracer_says(worker, FromTracer::Free { ticket, chosen: Some((task, STEP)) });
+        assert_eq!(scene.notices().any(|it| matches!(it, Notice::Progress(STEP, _))), !has_ended);
+    }
+}
