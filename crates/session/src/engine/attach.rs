@@ -123,6 +123,7 @@ impl Engine {
             }
             Ok(owner) => {
                 engine.retries.note_attach(job);
+                engine.peers.attached_anew.extend(&engine.vouching.bypassers);
                 engine.command(owner, Command::Attach { job, passive });
                 engine.attaching.extend((!passive).then_some(job));
                 let expect = Expect::Attached(job, Coverage { is_early: !passive, ..Coverage::new([owner]) });

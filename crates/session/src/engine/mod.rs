@@ -226,7 +226,7 @@ impl Engine {
                 self.event(EventKind::CancelWaits, Some(who.task), Some(who.node), detail);
             }
             Notice::Unsure(serial) => self.on_unsure(from, serial),
-            Notice::Evicted(nodes) => self.vouching.note_evicted(nodes),
+            Notice::Evicted(nodes) => nodes.into_iter().for_each(|node| self.on_evicted(node)),
             Notice::Stuck { step, request, asked_at } if self.steps.contains_key(&step) => {
                 self.command(from, Command::GoFirst { request, asked_at });
             }

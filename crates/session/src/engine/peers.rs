@@ -21,6 +21,8 @@ pub(super) struct Peers {
     quiet: BTreeSet<PeerId>,
     /// They had work when their channels ended, and have not been heard since.
     out_of_touch: BTreeSet<PeerId>,
+    /// An attach has come to them since. One with no lease may have yet to act on the loss, and then drops that too.
+    pub attached_anew: BTreeSet<PeerId>,
     watched: BTreeSet<PeerId>,
     /// The needed peers to which a shortcut has been asked for, since the last change of gateway.
     near: BTreeSet<PeerId>,
@@ -40,6 +42,7 @@ impl Peers {
             evicted: BTreeSet::new(),
             quiet: BTreeSet::new(),
             out_of_touch: BTreeSet::new(),
+            attached_anew: BTreeSet::new(),
             watched: BTreeSet::new(),
             near: BTreeSet::new(),
             thawed: None,
@@ -86,8 +89,15 @@ impl Engine {
         let is_new = self.peers.names.insert(member.peer, member.name.clone()).is_none();
         if member.up && is_new {
             self.send_catches_to_newcomer(member.peer);
-        } else if !member.up && self.peers.evicted.insert(member.peer) {
-            self.on_peer_lost(member.peer);
+        } else if !member.up {
+            self.on_evicted(member.peer);
+        }
+    }
+
+    /// An owner may know of it before the gateway does.
+    pub(super) fn on_evicted(&mut self, node: PeerId) {
+        if self.peers.evicted.insert(node) {
+            self.on_peer_lost(node);
         }
     }
 
@@ -137,6 +147,7 @@ impl Engine {
         self.peers.quiet.remove(&peer);
         // A watch ends with its channel.
         self.peers.watched.remove(&peer);
+        self.peers.attached_anew.remove(&peer);
         let had_work = self.peers.subscribers.remove(&peer) & !self.peers.resting.remove(&peer);
         let was_out_of_touch =
             self.vouching.bypassers.remove(&peer) || self.peers.out_of_touch.contains(&peer);
@@ -159,6 +170,10 @@ impl Engine {
             return;
         }
         self.vouching.bypassers.insert(peer);
+        self.report_dropped(peer);
+    }
+
+    fn report_dropped(&mut self, peer: PeerId) {
         if self.ending.is_none() {
             let title = self.peers.title(peer);
             let detail = format!("{title} lost touch with the session, and its tasks ran on undebugged");
@@ -170,6 +185,9 @@ impl Engine {
         if peer == from {
             // It takes the session for ended, and would run its next tasks unmarked, until it gets a command.
             self.probe([from], |_, _| {});
+            if self.peers.attached_anew.remove(&from) {
+                self.report_dropped(from);
+            }
         }
         self.fail_steps_between(from, peer);
     }

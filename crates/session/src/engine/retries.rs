@@ -198,7 +198,7 @@ impl Engine {
         if let Some(evicted) = on.filter(|_| failure.fate == Fate::Lost) {
             self.retries.offers.note_all_over(evicted);
         }
-        let assured = self.vouching.runs_out(lost_on);
+        let assured = self.word_runs_out(lost_on);
         let allow = move |engine: &mut Self| {
             let left = assured.saturating_sub(engine.now);
             engine.after(left, move |engine| engine.command(owner, Command::Retry(task, last)));

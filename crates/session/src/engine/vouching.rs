@@ -18,8 +18,6 @@ use crate::limits::ACK_WITHIN;
 pub(super) struct Vouching {
     /// Until when each peer may move threads.
     assured_until: BTreeMap<PeerId, Duration>,
-    /// Nodes that an owner knows to be evicted, whether or not the session does.
-    condemned: BTreeSet<PeerId>,
     /// After that, owners hold back retries only for a time.
     ended_at: Option<Duration>,
     /// A peer has lost its channel to the session, and if it lives it retries without asking.
@@ -33,23 +31,19 @@ impl Vouching {
         self.ended_at = Some(now);
     }
 
-    pub fn note_evicted(&mut self, nodes: Vec<PeerId>) {
-        self.condemned.extend(nodes);
-    }
-
     pub fn note_bypass(&mut self) {
         self.is_bypassed = true;
-    }
-
-    /// When nothing can move any more on an evicted node, nor on `lost_on`.
-    pub fn runs_out(&self, lost_on: Option<PeerId>) -> Duration {
-        let lost =
-            self.assured_until.iter().filter(|(it, _)| self.condemned.contains(it) || Some(**it) == lost_on);
-        lost.map(|(_, until)| *until).max().unwrap_or_default()
     }
 }
 
 impl Engine {
+    /// When nothing can move any more on an evicted node, nor on `lost_on`.
+    pub(super) fn word_runs_out(&self, lost_on: Option<PeerId>) -> Duration {
+        let assured = self.vouching.assured_until.iter();
+        let lost = assured.filter(|(it, _)| self.peers.is_evicted(**it) || Some(**it) == lost_on);
+        lost.map(|(_, until)| *until).max().unwrap_or_default()
+    }
+
     pub(super) fn on_unsure(&mut self, peer: PeerId, serial: u64) {
         // After a freeze, news of an eviction or a lost channel may be further down the same backlog.
         self.after(Duration::ZERO, move |engine| engine.consult(peer, serial));
@@ -75,9 +69,9 @@ impl Engine {
 
     /// Any attempt of this peer's that was replaced has been discarded, earlier on the same channel.
     fn vouch(&mut self, peer: PeerId, serial: u64) {
-        let Vouching { assured_until, condemned, ended_at, .. } = &mut self.vouching;
+        let Vouching { assured_until, ended_at, .. } = &mut self.vouching;
         let is_too_late = ended_at.is_some_and(|at| self.now >= at + VOUCHES_AFTER_END);
-        if !is_too_late && !condemned.contains(&peer) && !self.peers.is_evicted(peer) {
+        if !is_too_late && !self.peers.is_evicted(peer) {
             assured_until.insert(peer, self.now + ASSURANCE);
             self.command(peer, Command::Sure(serial));
         }

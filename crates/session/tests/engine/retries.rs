@@ -462,3 +462,13 @@ fn an_owners_news_of_an_eviction_ends_the_sessions_word_before_a_retry() {
     bench.pass(SECOND);
     assert!(matches!(bench.sent()[..], [(N1, Command::Retry(..))]));
 }
+
+#[test]
+fn no_thread_is_moved_on_a_node_that_an_owner_knows_to_be_evicted() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    bench.tell(N1, Notice::Evicted(vec![N3]));
+    bench.ask(Request::ResumeAll);
+    assert!(bench.sent().iter().all(|(peer, _)| *peer != N3));
+    assert!(bench.events().contains(&EventKind::MachineLost));
+}

@@ -97,3 +97,13 @@ fn a_question_waits_for_the_news_that_came_with_it() {
     bench.engine.on_peer_lost(N2);
     assert!(!bench.sent().iter().any(|(_, command)| matches!(command, Command::Sure(_))));
 }
+
+#[test]
+fn a_node_that_acts_on_an_old_loss_after_a_new_attach_is_reported_again() {
+    let mut bench = bypassed(false);
+    bench.tell(N2, Notice::Clock(SECOND));
+    bench.tell(JOB.client().unwrap(), Notice::Subscribe);
+    bench.ask(Request::Attach(JOB));
+    bench.tell(N2, Notice::LostTouch(N2));
+    assert_eq!(bench.events(), [EventKind::BreakpointsDropped; 2]);
+}
