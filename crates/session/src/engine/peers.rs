@@ -185,7 +185,10 @@ impl Engine {
         if peer == from {
             // It takes the session for ended, and would run its next tasks unmarked, until it gets a command.
             self.probe([from], |_, _| {});
-            if self.peers.attached_anew.remove(&from) {
+            // Any stop that it has reported since its channel ended has run on too.
+            let had_stops = self.silence_stops(from, &format!("{} has lost touch", self.peers.title(from)));
+            self.forget_stops(from);
+            if self.peers.attached_anew.remove(&from) || had_stops {
                 self.report_dropped(from);
             }
         }

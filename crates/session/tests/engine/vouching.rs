@@ -107,3 +107,13 @@ fn a_node_that_acts_on_an_old_loss_after_a_new_attach_is_reported_again() {
     bench.tell(N2, Notice::LostTouch(N2));
     assert_eq!(bench.events(), [EventKind::BreakpointsDropped; 2]);
 }
+
+#[test]
+fn a_stop_ends_when_its_node_acts_on_an_old_loss() {
+    let mut bench = bypassed(false);
+    let stop = bench.stop_at(&[who(1, N2)]);
+    bench.tell(N2, Notice::LostTouch(N2));
+    assert!(bench.events().contains(&EventKind::MachineLost));
+    let call = bench.ask(Request::Resume(stop.key));
+    assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
+}
