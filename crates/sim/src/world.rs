@@ -249,8 +249,8 @@ impl World {
         let now = self.cx.now;
         let has_lease = me.is_guest() || now < self.peers[&me].lease_until;
         if let Some(runtime) = self.peer(me).runtime() {
-            runtime.set_time(now);
             (runtime.host.has_lease, runtime.host.now) = (has_lease, now + clock_offset(me));
+            runtime.set_time(now);
         }
     }
 
