@@ -33,8 +33,8 @@ pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
 /// A channel that is silent for this long ends. So does a silent session, and its tasks resume.
 pub const GRACE: Duration = Duration::from_secs(15);
 
-/// A runtime does work for each result of a call, so a message that names too many is malformed.
-pub(crate) fn returns_within_limit<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
-    let returns = u32::deserialize(from)?;
-    if returns <= MAX_RETURNS { Ok(returns) } else { Err(Error::custom("too many results")) }
+/// For a count that a runtime works through or adds to. A message that has it past its limit is malformed.
+pub(crate) fn at_most<'de, const LIMIT: u32, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+    let count = u32::deserialize(from)?;
+    if count <= LIMIT { Ok(count) } else { Err(Error::custom("a count is past its limit")) }
 }

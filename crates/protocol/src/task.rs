@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_WAITING_PRINT_BYTES;
+use crate::limits::{MAX_DEPTH, MAX_RETURNS, MAX_WAITING_PRINT_BYTES, at_most};
 use crate::{BlobId, JobId, ObjectId, TaskId};
 
 /// A pickle, and the refs inside it. Each ref is pickled as the 16 bytes of its id.
@@ -79,7 +79,7 @@ pub struct Options {
     pub max_retries: u32,
     /// Which exceptions to retry. Only workers read it.
     pub retry_exceptions: Option<Bytes>,
-    #[serde(deserialize_with = "crate::limits::returns_within_limit")]
+    #[serde(deserialize_with = "at_most::<MAX_RETURNS, _>")]
     pub returns: u32,
     /// Thousandths of a slot.
     pub milli_cpus: u32,
@@ -136,6 +136,7 @@ pub struct Spec {
     pub call: Call,
     pub job: JobId,
     /// 0 for a job's top-level task.
+    #[serde(deserialize_with = "at_most::<MAX_DEPTH, _>")]
     pub depth: u32,
 }
 

@@ -104,7 +104,7 @@ impl<H: Host> Runtime<H> {
         let unwanted = parent.as_ref().is_some_and(|parent| parent.given_up);
         let (job, depth) = parent.map_or((JobId(task), 0), |parent| (parent.spec.job, parent.spec.depth + 1));
         for id in launch.call.results() {
-            self.objects.insert(id, Object { maker: Some(by), task: Some(task), ..Object::new(self.me) });
+            self.add_result(id, task, Some(by));
             self.grant(worker, id);
         }
         self.own(Owned {
@@ -124,6 +124,15 @@ impl<H: Host> Runtime<H> {
             self.mark_launch(by, task, launch.debug);
         }
         self.await_arguments(task);
+    }
+
+    /// A faulty peer can have named the id already, and what holds that object will still let go of it.
+    #[inline]
+    pub(crate) fn add_result(&mut self, id: ObjectId, task: TaskId, maker: Option<Ticket>) {
+        let result = Object { maker, task: Some(task), ..Object::new(self.me) };
+        if let Some(Object { holds, .. }) = self.objects.insert(id, result) {
+            self.objects.entry(id).and_modify(|result| result.holds = holds);
+        }
     }
 
     pub(crate) fn own(&mut self, owned: Owned) {

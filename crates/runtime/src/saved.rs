@@ -9,7 +9,7 @@ use hopstep_protocol::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, 
 use rustc_hash::FxHashMap;
 
 use crate::estate::{MAX_CARGO_BYTES, too_large};
-use crate::objects::{Object, Waiter};
+use crate::objects::Waiter;
 use crate::owner::Owned;
 use crate::seal::Purpose;
 use crate::timers::Alarm;
@@ -283,7 +283,8 @@ impl<H: Host> Runtime<H> {
         #[cfg(feature = "debugger")]
         (running.user = saved.user);
         self.unseal(saved.objects);
-        self.objects.insert(task.result(0), Object { holds: 1, task: Some(task), ..Object::new(self.me) });
+        self.add_result(task.result(0), task, None);
+        self.hold(task.result(0));
         self.wait_for(task.result(0), Waiter::Job(job));
         let spec = Spec { call: saved.call, job, depth: 0 }.into();
         self.own(Owned { attempt: takeovers + 1, ..Owned::new(spec, None) });
