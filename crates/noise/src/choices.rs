@@ -5,8 +5,8 @@
 use hopstep_protocol::{TaskId, wire};
 use serde::de::value::Error;
 use serde::de::{
-    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, SeqAccess, VariantAccess,
-    Visitor,
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Expected, IntoDeserializer, MapAccess,
+    SeqAccess, VariantAccess, Visitor,
 };
 
 use crate::PEERS;
@@ -34,6 +34,10 @@ impl Choices<'_> {
             choice @ ..250 => choice - 236,
             choice => most >> (255 - choice),
         }
+    }
+
+    fn length(&mut self) -> usize {
+        [0, 0, 1, 1, 2][self.below(5)]
     }
 
     /// The choices that spell an id, if `name` is a type of id.
@@ -68,21 +72,28 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
     type Error = Error;
 
     methods! {
-        deserialize_any() |_it, visitor| visitor.visit_unit();
+        // An error would quietly leave out every message that holds such a field.
+        deserialize_any() |_it, visitor| panic!("no choices stand for {}", &visitor as &dyn Expected);
         deserialize_bool() |it, visitor| visitor.visit_bool(it.below(2) == 1);
         deserialize_u8() |it, visitor| visitor.visit_u8(it.below(256) as u8);
         deserialize_u32() |it, visitor| visitor.visit_u64(it.number(u32::MAX.into()));
         deserialize_u64() |it, visitor| visitor.visit_u64(it.number(u64::MAX));
         deserialize_f64() |it, visitor| visitor.visit_f64(f64::from_le_bytes([(); 8].map(|()| it.below(256) as u8)));
         deserialize_string() |it, visitor| visitor.visit_str(TEXTS[it.below(TEXTS.len())]);
-        deserialize_byte_buf() |it, visitor| visitor.visit_bytes(TEXTS[it.below(TEXTS.len())].as_bytes());
+        deserialize_unit() |_it, visitor| visitor.visit_unit();
+        deserialize_bytes() |it, visitor| visitor.visit_borrowed_bytes(TEXTS[it.below(TEXTS.len())].as_bytes());
+        deserialize_byte_buf() |it, visitor| it.deserialize_bytes(visitor);
         deserialize_option() |it, visitor| match it.below(2) {
             0 => visitor.visit_none(),
             _ => visitor.visit_some(it),
         };
         deserialize_seq() |it, visitor| {
-            let length = [0, 0, 1, 1, 2][it.below(5)];
+            let length = it.length();
             it.deserialize_tuple(length, visitor)
+        };
+        deserialize_map() |it, visitor| {
+            let length = it.length();
+            visitor.visit_map(Counted(it, length))
         };
         deserialize_tuple(length: usize) |it, visitor| visitor.visit_seq(Counted(it, length));
         deserialize_newtype_struct(name: &'static str) |it, visitor| match it.id(name) {
@@ -99,7 +110,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 u16 f32 char str bytes unit unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i32 i64 u16 f32 char str unit_struct tuple_struct identifier ignored_any
     }
 }
 
@@ -113,6 +124,18 @@ impl<'de> SeqAccess<'de> for Counted<'_, '_> {
         let Some(left) = self.1.checked_sub(1) else { return Ok(None) };
         self.1 = left;
         seed.deserialize(&mut *self.0).map(Some)
+    }
+}
+
+impl<'de> MapAccess<'de> for Counted<'_, '_> {
+    type Error = Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        self.next_element_seed(seed)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        seed.deserialize(&mut *self.0)
     }
 }
 
@@ -139,5 +162,17 @@ impl<'de> VariantAccess<'de> for &mut Choices<'_> {
     methods! {
         tuple_variant(length: usize) |it, visitor| it.deserialize_tuple(length, visitor);
         struct_variant(fields: Names) |it, visitor| it.deserialize_tuple(fields.len(), visitor);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopstep_protocol::peer::Run;
+
+    #[test]
+    fn there_are_marked_tasks_among_the_values() {
+        let bytes: Vec<_> =
+            (0..20_000u32).map(|n| (n.wrapping_mul(n).wrapping_mul(2_654_435_761) >> 24) as u8).collect();
+        assert!(super::values::<Run>(&bytes).filter(|run| run.marker.is_some()).count() > 10);
     }
 }

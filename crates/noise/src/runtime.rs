@@ -107,6 +107,10 @@ impl Host for World {
         self.running.iter().rfind(|running| running.0 == worker).map(|running| running.1)
     }
 
+    fn progress(&self, worker: WorkerId) -> Option<Duration> {
+        self.running(worker).map(|_| self.now / 2)
+    }
+
     fn ask_control(&mut self, request: JobRequest) {
         self.asked.push(request);
     }
