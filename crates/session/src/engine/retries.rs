@@ -241,6 +241,7 @@ impl Engine {
 
     pub(super) fn on_adopted(&mut self, at: AttemptAt, task: TaskId, attempt: u32) {
         self.retries.fates.note_adoption(at, (task, attempt));
+        self.retries.offers.set_trust(&[at], Trust::Sound);
         let safe = self.retries.survivors.settle_adopted(at);
         self.report_fates(safe, EventKind::Adopted, "was taken over by its retried caller");
     }

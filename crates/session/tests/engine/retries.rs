@@ -264,9 +264,9 @@ fn a_stop_is_shown_if_its_offer_is_taken_while_it_is_being_withdrawn() {
     bench.acknowledge(&[N1, N2, N3]);
     assert!(bench.collect().is_none());
     bench.tell(N3, Notice::Adopted(late.at.ticket, who(5, N3).task, 1));
-    bench.acknowledge(&[N1, N2, N3]);
+    assert_eq!(first_offer(&bench.sent(), &late), Some(late.at), "another launch may be about to come");
+    bench.pass(SECOND);
     assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(stop))) if stop.task == late.task));
-    assert_eq!(first_offer(&bench.sent(), &late), Some(late.at));
 }
 
 #[test]
