@@ -7,6 +7,7 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
 use super::{Oracle, Run, RunId};
 use crate::plan::{Audience, BRIEF, GENEROUS, Op, ScriptId, ThingId};
+use crate::world::TICK;
 
 /// What late messages can add to a timeout.
 pub(super) const LATENESS: Duration = Duration::from_secs(1);
@@ -138,10 +139,15 @@ impl Oracle {
     fn faults_explain_race(&self, run: RunId, slow: ScriptId, fast: ScriptId) -> bool {
         let Op::Work(lead) = self.plan.scripts[slow].lines[0][0] else { return false };
         let harmed = |since| self.time_harmed(&self.hosts_and_suppliers([fast]), since);
-        let attempts = || self.runs.iter().filter(|it| it.script == fast);
-        let shown = attempts().filter_map(|it| Some(it.first_shown?.1)).min();
+        let started = self.runs[run].started;
+        let attempts =
+            self.runs.iter().filter(|it| it.script == fast && it.ended.is_none_or(|at| at > started));
+        let shown = attempts.filter_map(|it| Some(it.first_shown?.1)).min();
         let paused = shown.filter(|at| self.pauses.touched[&fast].min(self.now) > *at + SHORTEST_PAUSE);
-        let (all, since_pause) = (harmed(self.runs[run].started), paused.map(harmed).unwrap_or_default());
+        // A fault that was already under way would have been met with no pause too.
+        let paused =
+            paused.map(|at| at.max(started)).filter(|at| harmed(at.saturating_sub(TICK)) == harmed(*at));
+        let (all, since_pause) = (harmed(started), paused.map(harmed).unwrap_or_default());
         all.saturating_sub(since_pause) > lead / 2
             || all > GRACE / 2
             || self.evicted.contains(&self.runs[run].peer)
