@@ -169,7 +169,7 @@ impl Engine {
             return;
         }
         let fate = match fate {
-            Fate::CutOff if on.is_some_and(|on| self.can_be_taken_back(on, task)) => Fate::Ownerless,
+            Fate::CutOff if on.is_some_and(|on| self.can_be_taken_back(on, task, place)) => Fate::Ownerless,
             Fate::CutOff => Fate::Lost,
             fate => fate,
         };
@@ -209,10 +209,11 @@ impl Engine {
     /// Whether the task is paused or above a stop, on a machine that the session still has a channel to.
     ///
     /// Silence alone may be the session's own, and a machine that is dead will be evicted.
-    fn can_be_taken_back(&self, on: PeerId, task: TaskId) -> bool {
-        let fates = &self.retries.fates;
-        let is_it =
-            |who: &Who| who.at.peer == on && fates.is_known_as(who, task) && !self.retries.has_failed(who);
+    fn can_be_taken_back(&self, on: PeerId, task: TaskId, place: Place) -> bool {
+        let Retries { fates, offers, .. } = &self.retries;
+        // This report can overtake the news that the task has taken an offer.
+        let is_its = |who: &Who| fates.is_known_as(who, task) || who.place == place && offers.has(who.at);
+        let is_it = |who: &Who| who.at.peer == on && is_its(who) && !self.retries.has_failed(who);
         let leads_through_it = |(stop, tie): &(Arc<Stop>, Tie)| {
             stop.chain().any(|who| is_it(who) && (who.at != stop.at() || *tie == Tie::InHand))
         };

@@ -472,3 +472,23 @@ fn no_thread_is_moved_on_a_node_that_an_owner_knows_to_be_evicted() {
     assert!(bench.sent().iter().all(|(peer, _)| *peer != N3));
     assert!(bench.events().contains(&EventKind::MachineLost));
 }
+
+#[test]
+fn a_paused_task_is_taken_back_though_its_adopter_is_cut_off_before_the_adoption_is_heard_of() {
+    let (mut bench, [top, parent, child]) = (Bench::new(), family());
+    bench.stop_at(&[top, parent.clone(), child.clone()]);
+    bench.tell(N1, ended(&parent));
+    let cut_off = |task, place| Notice::Retrying {
+        task,
+        place,
+        failed: 1,
+        on: Some(N3),
+        fate: Fate::CutOff,
+        why: String::new(),
+    };
+    let (adopter, stranger) = (who(4, N3), who(5, N3));
+    bench.tell(N2, cut_off(adopter.task, child.place));
+    bench.tell(N3, Notice::Adopted(child.at.ticket, adopter.task, 1));
+    bench.tell(N1, cut_off(stranger.task, stranger.place));
+    assert!(!bench.sent().iter().any(|(_, command)| matches!(command, Command::Discard(_))));
+}
