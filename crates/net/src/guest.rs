@@ -66,6 +66,8 @@ pub(crate) struct Guest {
     /// Of the gateway, as it was dialled.
     address: String,
     steady_since: Duration,
+    /// When the gateway was last missing, or late with a receipt.
+    doubted: Duration,
     search: Option<Search>,
     /// The most telling reason why a dial failed.
     trouble: Option<Error>,
@@ -98,6 +100,7 @@ impl Guest {
             shortcuts: Shortcuts::default(),
             address: String::new(),
             steady_since: Duration::ZERO,
+            doubted: Duration::ZERO,
             search: None,
             trouble: None,
             unreachable: false,
@@ -337,9 +340,11 @@ impl Guest {
             shared.links.ping(id);
         }
         if waited.is_none_or(|waited| waited >= DOUBT_AFTER) {
-            self.steady_since = now;
+            (self.steady_since, self.doubted) = (now, now);
         }
-        let findings = shared.peers.on_tick(now - self.steady_since >= DOUBT_AFTER);
+        // One that has just taken over may need a detour before it reaches a node.
+        let is_reliable = now - self.steady_since >= DOUBT_AFTER && now - self.doubted >= STAY_FOR;
+        let findings = shared.peers.on_tick(is_reliable);
         if self.stopped {
             return false;
         }

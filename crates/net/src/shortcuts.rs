@@ -2,7 +2,7 @@
 //!
 //! They carry only data and its acknowledgements, and only while their receipts are prompt. Pings and their answers go
 //! by the gateway, and show a gap if a shortcut has lost anything. So a guest that can reach only its gateway loses
-//! nothing but speed.
+//! nothing but speed, and a second opinion on a node that has fallen silent.
 
 use std::time::Duration;
 
@@ -95,8 +95,11 @@ impl Shortcuts {
             if !is_kept || link.waited(now) >= Some(KEEP_ALIVE_AFTER) {
                 links.close(id);
                 shortcut.link = None;
-            } else if link.is_open() && now - link.answered >= KEEP_ALIVE_AFTER {
-                links.ping(id);
+            } else if link.is_open() {
+                let is_missed = peers.note_direct_answer(*node, link.answered);
+                if is_missed || now - link.answered >= KEEP_ALIVE_AFTER {
+                    links.ping(id);
+                }
             }
             is_kept
         });

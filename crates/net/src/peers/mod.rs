@@ -38,6 +38,8 @@ struct Peer {
     idle: bool,
     watched_since: Option<Duration>,
     suspected: bool,
+    /// When its shortcut last gave a receipt, which shows that it lives whatever the gateway does.
+    answered_directly: Duration,
     /// Nothing listens at its address.
     gone: bool,
 }

@@ -19,8 +19,8 @@ const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
 /// Two nodes stop pinging after this long without data, so that their link can close. Eviction covers them.
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
 const QUIET_AFTER: Duration = Duration::from_secs(1);
-/// Added to `SUSPECT_AFTER` while our own gateway is in doubt.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(500);
+/// Added to `SUSPECT_AFTER` while the silence may be our own gateway's. A session waits 4 s for a verdict.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(750);
 const HINT_LIFE: Duration = Duration::from_secs(600);
 /// While a node has been silent for this long, the fault may lie with our own gateway.
 const TRY_ELSEWHERE: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(5);
@@ -46,7 +46,6 @@ impl Peers {
             self.doubted_self = now;
         }
         let ping_nodes_for = self.ping_nodes_for();
-        let suspect_after = if steady { SUSPECT_AFTER } else { SUSPECT_AFTER + BENEFIT_OF_DOUBT };
         let mut findings = Findings::default();
         let (mut lost, mut strayed) = (Vec::new(), Vec::new());
         let (mut heard, mut silent, mut is_news) = (0, 0, false);
@@ -68,6 +67,8 @@ impl Peers {
             if peer.channel.has_output() {
                 peer.mark_dirty(id, &mut self.dirty);
             }
+            let is_own_silence = steady && now - peer.answered_directly >= SUSPECT_AFTER;
+            let suspect_after = if is_own_silence { SUSPECT_AFTER } else { SUSPECT_AFTER + BENEFIT_OF_DOUBT };
             // However late it was asked, it has the time to answer by another route.
             if peer.watched_since.is_some_and(|since| now - since.max(peer.channel.answered) >= suspect_after)
                 && waited >= Some(suspect_after - PROBE_EVERY)
@@ -105,6 +106,13 @@ impl Peers {
         }
         self.hints.retain(|_, (_, heard)| now - *heard < HINT_LIFE);
         findings
+    }
+
+    /// Notes when a node's shortcut last answered. True if that should be asked again, as the gateway brings no word.
+    pub fn note_direct_answer(&mut self, node: PeerId, at: Duration) -> bool {
+        let Some(peer) = self.table.get_mut(&node) else { return false };
+        peer.answered_directly = at;
+        peer.watched_since.is_some() && !peer.suspected && peer.channel.waited(self.now) >= Some(QUIET_AFTER)
     }
 
     pub fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
