@@ -170,6 +170,17 @@ def time_out_on_links(d, after, **links):
     d.add("timeout", d.pause.begun + after, role="client")
 
 
+def expire_task(d, role, after):
+    task = d.find(kind="task", role=role).task
+    d.add("event", d.pause.begun + after, event="retrying", task=task, detail="ran out of its 2 s")
+
+
+def cut_after_an_expiry(d, role="route", heard=0.4, cut=0.7, lost=1):
+    expire_task(d, role, heard)
+    time_out_on_links(d, 3, lost=lost)
+    d.fault("freeze", "n5", after=cut)
+
+
 def time_out_in_a_retry(d, how, takes=1.5, **when):
     d.fault("kill", "n0")
     d.fault(how, "n3", **when)
@@ -399,6 +410,11 @@ DOCTORINGS = {
         lambda d: (lose_packets(d), time_out_in_a_retry(d, "crash", takes=3)),
         lambda d: (time_out_on_links(d, 3, lost=0), d.fault("freeze", "n5", after=0.3)),
         lambda d: (time_out_on_links(d, 3), d.fault("freeze", "n5", after=0.6)),
+        lambda d: cut_after_an_expiry(d, cut=1),
+        lambda d: cut_after_an_expiry(d, heard=0.6),
+        lambda d: cut_after_an_expiry(d, lost=0),
+        lambda d: cut_after_an_expiry(d, role="rate0"),
+        lambda d: expire_task(d, "route", after=2),
         lambda d: (
             time_out_in_a_retry(d, "flaky"),
             d.add("timeout", d.during + 1.5, role="client"),
@@ -470,6 +486,7 @@ ALLOWED = [
     lambda d: time_out_in_a_retry(d, "flaky"),
     lambda d: (lose_packets(d), time_out_in_a_retry(d, "crash")),
     lambda d: (time_out_on_links(d, 3), d.fault("freeze", "n5", after=0.3)),
+    cut_after_an_expiry,
     lambda d: zombie(d, after=d.pause.ended - d.pause.begun + 0.01),
     lambda d: restart_after(d, "kill", "n0"),
     lambda d: restart_a_saved_job(d, "kill"),

@@ -340,9 +340,23 @@ def a_paused_task_stands_still_and_is_not_copied(history):
                 yield pause, row
 
 
+def _news_sets_out(history: History, pause: Pause) -> float:
+    """No hold passes an ancestor that has just timed out, until its owner hears of that."""
+    above = history.lineage(pause.label, pause.task, pause.attempt).keys() - {pause.task}
+    heard = (row.at for row in _expiries(history, pause) if row.task in above)
+    return max([pause.begun, *(at for at in heard if at < pause.begun + IN_FLIGHT)])
+
+
+def _expiries(history: History, pause: Pause) -> list[Row]:
+    """The session's reports of task timeouts."""
+    events = history.of("event", pause.label)
+    return [row for row in events if row.event == "retrying" and "ran out of" in (row.detail or "")]
+
+
 def _way_blocked(history: History, pause: Pause, timeout: Row) -> bool:
     """Whether a fault kept news of the pause from a caller. It would keep the result away too."""
-    span = pause.begun - RESEND, pause.begun + (IN_FLIGHT if history.lossy else 0)
+    arrives = _news_sets_out(history, pause) + IN_FLIGHT if history.lossy else pause.begun
+    span = pause.begun - RESEND, arrives
     faults = history.harms(*span, history.machines(pause.label, "route", "leg"))
     faults = [fault for fault in faults if fault.begun < pause.begun or fault.how not in KILLS]
     # A caller that is retried has yet to hear of the pause.
@@ -402,6 +416,12 @@ def callers_of_a_paused_task_wait(history):
             above = ABOVE.get(row.role, ("route", "leg"))
             harms = history.job_harms(pause.label, row.at - BOUND, row.at, row.role, *above)
             if begun < row.at < until and not harms:
+                yield pause, row
+        # A retry that starts only after the pause shows its timeout in no other way.
+        line = history.lineage(pause.label, pause.task, pause.attempt)
+        for row in _expiries(history, pause):
+            troubles = history.troubles(pause.label, row.at, since=row.at - BOUND)
+            if row.task in line and begun < row.at < until and not troubles:
                 yield pause, row
 
 
