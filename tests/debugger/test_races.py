@@ -169,12 +169,19 @@ def test_waiting_for_a_task_that_an_earlier_pause_made_late_is_not_charged(s, ho
     assert result(ref) == "quick"
 
 
+def compute(seconds):
+    began = time.thread_time()
+    while time.thread_time() < began + seconds:
+        sum(range(10_000))
+
+
 @hopstep.remote(num_cpus=0)
 def racer(name, how, seconds):
     if how == "computes":  # @racer
-        began = time.thread_time()
-        while time.thread_time() < began + seconds:
-            sum(range(10_000))
+        compute(seconds)
+    elif how == "computes beside a sleeper":
+        threading.Thread(target=time.sleep, args=(60,), daemon=True).start()
+        compute(seconds)
     elif how == "sleeps":
         time.sleep(seconds)
     elif how == "blocks":
@@ -220,6 +227,11 @@ def test_a_stall_that_a_pause_led_into_is_not_charged(s, cluster, how, stalls, d
         s, cluster, (how, 0.3), ("sleeps", 1.5), detaches=detaches, stalls=stalls, after=0.15
     )
     assert won == "paused"
+
+
+def test_a_sleeping_background_thread_hides_no_stall(s, cluster):
+    paused = ("computes beside a sleeper", 0.3)
+    assert race_into_a_stall(s, cluster, paused, ("sleeps", 1.5), after=0.15) == "paused"
 
 
 @hopstep.remote
