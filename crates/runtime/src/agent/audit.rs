@@ -84,9 +84,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn take_readings(&mut self, from: PeerId, task: TaskId, attempt: u32, readings: Readings) {
         let is_current = |it: &Owned| it.peer() == Some(from) && (it.is_inherited() || it.attempt == attempt);
         let Some(owned) = self.owned.get(&task).filter(|owned| is_current(owned)) else { return };
-        let call = &owned.spec.call;
-        let in_values = call.deps.iter().filter_map(|id| self.outcome(*id)).flat_map(Outcome::refs);
-        let pairs = zip(readings.given, call.args.refs.iter().chain(in_values).copied());
+        let pairs = zip(readings.given, self.refs_inside(&owned.spec.call));
         // An alias can be inside the value of a ref that has none.
         let unchecked: Vec<_> =
             pairs.filter(|(old, new)| old != new || !readings.aliases.is_empty()).collect();
