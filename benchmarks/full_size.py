@@ -16,9 +16,10 @@ import subprocess
 import time
 from collections.abc import Iterator
 from fnmatch import fnmatch
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, NamedTuple
+
+from metrics import scrape
 
 ROOT = Path(__file__).resolve().parent.parent
 FLEET = ROOT / "benchmarks" / "fleet.py"
@@ -69,7 +70,7 @@ def phases(story: float = 50, sessions: int = 60) -> Iterator[Phase]:
 
 
 def faults(phase: str, nodes: int) -> list[Fault]:
-    """The last node holds the long pause, and is spared."""
+    """The last node holds the long pause, and is never harmed."""
     others = [index for index in range(nodes - 5) if index not in VOTERS]
     crowd = random.Random(1).sample(others, max(2, nodes // 20))
     return {
@@ -127,12 +128,8 @@ class Server(Machine):
     def metrics(self, build: str) -> dict[str, float]:
         """Empty while the node is down."""
         port = PORTS[build] + self.args.index + METRICS_ABOVE
-        server = HTTPConnection("127.0.0.1", port, timeout=3)
-        with contextlib.suppress(OSError), contextlib.closing(server):
-            server.request("GET", "/metrics")
-            lines = server.getresponse().read().decode().splitlines()
-            pairs = (line.split() for line in lines if line.startswith("hopstep_"))
-            return {name[len("hopstep_") :].removesuffix("_total"): int(it) for name, it in pairs}
+        with contextlib.suppress(OSError):
+            return scrape("127.0.0.1", port, timeout=3)
         return {}
 
     def reading(self, build: str, pid: int) -> dict[str, float]:
@@ -195,10 +192,10 @@ class Loader(Machine):
         if phase.name != "outages" or shard != self.args.loaders - 1:
             return
         paused, target, _, killed, frozen = faults(phase.name, self.args.nodes)
-        spared = ["--through", f"n{self.args.nodes - 1}"]
+        unharmed = ["--through", f"n{self.args.nodes - 1}"]
         for drill, fault in (("paused", paused), ("target", target)):
             when = (f"lose-{drill}", f"n{fault.nodes[0]}", opens + fault.second)
-            yield self.python("debugger", f"lose-{drill}.json", FLEET, *spared, *when)
+            yield self.python("debugger", f"lose-{drill}.json", FLEET, *unharmed, *when)
         on = {*VOTERS, *range(self.args.nodes - 8, self.args.nodes)}
         on |= {*killed.nodes[:2], *frozen.nodes[:2]}
         sleep_until(opens - 2)
@@ -223,8 +220,8 @@ class Loader(Machine):
         sleep_until(args.at)
         if shard == 0:
             self.python("debugger", "first.status", "-m", "hopstep", "status", "--json").wait()
-            spared = f"n{args.nodes - 1}"
-            pause = ["--through", spared, "--outside-faults", "pause", spared, args.pause_s]
+            unharmed = f"n{args.nodes - 1}"
+            pause = ["--through", unharmed, "--outside-faults", "pause", unharmed, args.pause_s]
             running.append(self.python("debugger", "pause.json", FLEET, *pause))
         for phase, opens in timetable(args):
             if 0 < phase.rate < 1:

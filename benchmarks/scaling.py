@@ -15,9 +15,10 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
+
+from metrics import scrape
 
 from hopstep.kestrel.bench import cpu
 from hopstep.kestrel.local import HOPSTEP, cores
@@ -39,7 +40,10 @@ def _of_threads(pid: int, *files: str) -> list[list[str]]:
 
 
 def _pss_kib(pid: int) -> int:
-    """Of a process and its descendants. Shared pages are divided among those who share them."""
+    """Of a process and its descendants. Shared pages are divided among those who share them.
+
+    psutil would read every process on the host to find the children of each node.
+    """
     children = [child for [line] in _of_threads(pid, "children") for child in line.split()]
     with contextlib.suppress(OSError):
         own = Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss:")[2].split()[0]
@@ -63,11 +67,7 @@ class Node:
         self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True)
 
     def metrics(self) -> Reading:
-        with contextlib.closing(HTTPConnection(self.host, METRICS_PORT, timeout=60)) as server:
-            server.request("GET", "/metrics")
-            lines = server.getresponse().read().decode().splitlines()
-        pairs = (line.split() for line in lines if line.startswith("hopstep_"))
-        return {name[len("hopstep_") :].removesuffix("_total"): float(it) for name, it in pairs}
+        return scrape(self.host, METRICS_PORT, timeout=60)
 
     def wait(self) -> None:
         while self.process.poll() is None:

@@ -1,0 +1,12 @@
+"""A node's `--metrics`, by their short names."""
+
+import contextlib
+from http.client import HTTPConnection
+
+
+def scrape(host: str, port: int, timeout: float) -> dict[str, float]:
+    with contextlib.closing(HTTPConnection(host, port, timeout=timeout)) as server:
+        server.request("GET", "/metrics")
+        lines = server.getresponse().read().decode().splitlines()
+    pairs = (line.split() for line in lines if line.startswith("hopstep_"))
+    return {name.removeprefix("hopstep_").removesuffix("_total"): int(it) for name, it in pairs}
