@@ -71,14 +71,17 @@ impl Oracle {
         })
     }
 
-    /// For how long the steps that lately went through these scripts may keep timers on them from firing.
-    pub(super) fn held_by_steps(&self, scripts: [ScriptId; 2]) -> Duration {
+    /// For how long the steps that lately went through a waiter or what it awaits may keep its timer from firing.
+    pub(super) fn held_by_steps(&self, waiter: ScriptId, awaited: ScriptId) -> Duration {
+        let scripts = [waiter, awaited];
         let is_recent = |step: &&Step| step.armed_in.is_some() || step.last_armed + LATENESS > self.now;
         let leads_there =
             |step: &&Step| step.through.iter().any(|run| scripts.contains(&self.runs[*run].script));
         let holds = self.steps.values().filter(is_recent).filter(leads_there).map(|step| match step.goal {
             // A task that hangs has no next line, at which a real one would stop.
-            Goal::Child { .. } if step.landings == 0 => self.now,
+            Goal::Child { task, .. } if step.landings == 0 && self.script_of(task) == Some(awaited) => {
+                self.now
+            }
             _ => CANCEL_WAITS,
         });
         holds.max().unwrap_or_default()

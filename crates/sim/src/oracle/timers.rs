@@ -52,7 +52,9 @@ impl Oracle {
         let client = task.and_then(|(job, _)| job.client());
         self.time_harmed(&self.reliance_of(scripts).and([peer]), since) > GENEROUS / 2
             || self.evicted.contains(&peer)
-            || client.is_some_and(|client| self.silent_since.contains_key(&client))
+            || client
+                .and_then(|it| self.silent_since.get(&it))
+                .is_some_and(|at| self.now > *at + GENEROUS / 2)
     }
 
     fn faults_explain_wait(&self, run: RunId) -> bool {
@@ -92,8 +94,13 @@ impl Oracle {
         // An evicted machine never hears that a pause has ended.
         let is_deaf = self.evicted.contains(&self.runs[run].peer);
         let paused = self.pauses.touched.get(&script).map(|at| if is_deaf { self.now } else { *at });
-        // The end of a pause is not heard of while its machine is harmed.
-        let unheard = paused.and_then(|_| self.last_harm(&self.hosts([script])));
+        // The end of a pause is not heard of if its machine is harmed just then.
+        let hosts = self.hosts([script]);
+        let was_harmed_around = |end: &Duration| {
+            self.time_harmed(&hosts, end.saturating_sub(LATENESS))
+                > self.time_harmed(&hosts, end.saturating_add(LATENESS))
+        };
+        let unheard = paused.filter(was_harmed_around).and_then(|_| self.last_harm(&hosts));
         let own_pause = self.pauses.touched.get(&self.runs[run].script);
         let mut times = vec![silent.copied(), paused, unheard, own_pause.copied()];
         // Setting up for a session that has gone silent counts as the debugger's time, and so does its last word.
@@ -109,9 +116,10 @@ impl Oracle {
         let marked = self.sent_marked.iter().copied().chain(launched).chain(attached);
         for (_, session) in marked.filter(|it| it.0 == script) {
             let harm = self.last_harm(&self.hosts_and_suppliers([script]).and([session]));
-            times.push(harm.map(|at| at + LAST_WORD));
+            let is_lost = hosts.peers().any(|host| self.lost_touch(session, host).is_some());
+            times.push(harm.map(|at| if is_lost { at + LAST_WORD } else { at }));
         }
-        let by_steps = self.held_by_steps([self.runs[run].script, script]);
+        let by_steps = self.held_by_steps(self.runs[run].script, script);
         times.into_iter().flatten().max().unwrap_or_default().min(self.now) + by_steps
     }
 
