@@ -81,5 +81,23 @@ Each had 17 episodes and 12 engineers. Seeds 505 and 506 had the shared read wit
 | 507 | a1ac37d | 40 ms, 10 ms, 2%, 2% | clean |
 | 508 | a1ac37d | `--flaky --leader` | clean |
 
-No step took over 4.4 s, and no attach over 4.9 s. In 505 a paused task's parent had timed out before the pause, just after a flaky spell. The client was cut off 0.68 s into
-the pause, and its timeouts went on firing. The rule allows for a cut in the first 0.5 s. That resembles seed 417, but was not proved to be the same.
+No step took over 4.4 s, and no attach over 4.9 s.
+
+### Seed 505
+
+| seconds | |
+|---|---|
+| -1.96 | A flaky spell of n0 ends. `leg` waits for `add`, which is to run there |
+| -0.62 | `leg`'s `get` times out. Its own 2 s run out next |
+| 0 | `add` is shown paused |
+| 0.49 | The session hears that `leg` ran out of time. `route`'s timers, on `leg`'s owner, are held for the rest of the pause |
+| 0.68 | The client is cut off for 5.5 s. Its timeout fires in the same instant, so it had not heard of the hold |
+| 2.18 | It fires again, which broke the rule |
+
+The hold could not pass `leg`, and so set out from its owner about 0.2 s before the cut. With no debugger, `leg`'s retry would have needed at least eight crossings of 40 ms and
+a write to the store in that time. So these timeouts would have fired anyway, which is a stated limit, and no change to the system can reach a client that is cut off. Why two crossings took over 0.2 s is not
+recorded; one lost packet would do it.
+
+The rule gave a hold 0.5 s to pass before a cut, counted from the stop. Since 65cd99f it counts from the report of an ancestor's timeout, if that comes in the first 0.5 s. That passes this
+one case more. It also blames a task timeout above a pause whose retry starts only afterwards, which it used to miss. That found nothing in the 965 pauses of seeds 445 and 505.
+Seed 417 was not judged again.

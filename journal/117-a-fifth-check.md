@@ -35,7 +35,7 @@ No command failed and no promise about tasks was broken, but the notice was fals
 | 35 | `time.sleep` crashed the copy that evaluates an expression. So a property that sleeps gave `EvaluationError`, a repr that sleeps was not shown, and a false condition that sleeps stopped its task. 0a84c82 has none of this | fixed in 08ac0e5; `test_task_sleep.py` |
 | 36 | A task returns its child's ref to the client, the child is paused, and the parent's machine is lost. With `max_retries=0` the ref becomes `WorkerCrashedError` while the child is still paused, in 4 of 4 tries. An undebugged run fails too, but a paused task is promised not to | **open** |
 | 37 | The same with retries, in a job that was attached after the parent had returned: the paused child gets a twin, in 2 of 2 tries. One that is marked from the start, or in a saved job, is adopted | **open** |
-| 38 | A false `machine_lost`, above | **open**. It was seen once, and has no script |
+| 38 | A false `machine_lost`, above | [fixed](12-gateways-and-suspicion.md#a-gateway-that-had-just-taken-over) in 0332263, as far as the record shows its cause |
 
 0a84c82 has 36 and 37 too.
 
@@ -57,7 +57,7 @@ No command failed and no promise about tasks was broken, but the notice was fals
 
 - **A stall in a race.** The manual now takes a stall out, but `every_answer_is_right` still excuses any race whose fast task's machine was harmed: 136 of these runs' 513.
   The slow task won only two of those. In both, a fault kept the fast one from starting, so there was no pause before the result.
-- **Marked work that never pauses** is not corrected, though the manual reads as if it were. With no breakpoint, a stall gave the race to the slow task in 5 of 9 tries, as it might undebugged.
+- **Marked work that never pauses** is not corrected, as the manual now says. With no breakpoint, a stall gave the race to the slow task in 5 of 9 tries, as it might undebugged.
 - **Retries.** The run's tasks have no limit on them, so it cannot see a retry that is wrongly used up, or finding 36.
 - **`relaunched`, and spared voters.** The run has equal arguments and six nodes. The table of promises has no row for spared voters.
 - **The 50 ms for a step** has no row either. The benchmark reports it.

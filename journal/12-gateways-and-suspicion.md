@@ -15,7 +15,7 @@ Rather than work out who is at fault, every layer tries another way well before 
 | 0.6 s | the gateway | routes around its link |
 | 1 s without a receipt | the guest | moves to another gateway |
 | 1.5 s of a node's silence | the guest | moves even though its gateway answers |
-| 3 s | the guest | suspects the node; at 3.5 s if its own link is still in doubt |
+| 3 s | the guest | suspects the node; at 3.75 s if [the silence may be its gateway's](#a-gateway-that-had-just-taken-over) |
 
 The alternative to the third row was for a gateway to tell its guests that it is isolated. But it cannot tell a
 minority's side from a cluster with no majority at all, where every guest would then wander. A move loses nothing, so
@@ -40,6 +40,22 @@ Four nodes in one process, on loopback, with a proxy to cut links; five runs eac
 | watched node killed | `Suspected` | 451, 401, 337, 408, 491 |
 | watched node frozen | `Suspected` | 2964, 2922, 2860, 2919, 3015 |
 | it and the gateway frozen | `Suspected` | 2967, 3004, 2854, 2879, 3012 |
+
+## A gateway that had just taken over
+
+In [seed 445](117-a-fifth-check.md) a session reported healthy n4 lost, 2.77 s after n2 went deaf. A session whose gateway was in doubt needed a ping unanswered for 3.26 s.
+So I had guessed wrong that it was still on n2: almost surely its gateway was answering, and had been for the 0.5 s that made it a judge. The record lists addresses and not
+connections, so it cannot tell which of two cases this was. Each has a test on sockets, which failed 3 times of 3 before 0332263.
+
+| case | now |
+|---|---|
+| The gateway had just taken over. It takes 0.6 s to begin a detour, and 0.7 s to change a relay | It is a judge only 1.5 s after the last doubt of a gateway |
+| The gateway was sound, but its way to the node was not. The session's own shortcut to that node was never asked | After 1 s of silence the shortcut is pinged, and its receipt speaks for the node |
+
+Either raises the wait to 3.75 s, and no further. A step must still fail if nothing gets through, and a session waits 4 s for a probe's verdict. So a gateway
+that is out of order for longer than that still gets a healthy node reported. A move that the guest makes only to try elsewhere is no doubt, or every frozen node would be reported late.
+
+Not built: making the silent node the next gateway. That takes three round trips, and puts sessions on the nodes most likely to fail.
 
 ## Two guests that move at once
 

@@ -153,3 +153,23 @@ A model-made check, by reading, of each commit up to a1ac37d that changed a line
 | f362742 | A returned ref's reader waits for a stopped client | As strict about the value. It gives up that the reader runs meanwhile, which no promise asks. |
 | 8e05614 | The fence ignores an interrupt behind a release | Sound where the release was itself checked. The release of a pause that no session saw is not, as before. |
 | 6bbc17b | A cancelled task may return refs; a wait after a pause is timed from its task's start | The first is sound. **The second was wider than it need be:** a pause that came after the wait began counted too. It is narrowed, and no seed of 200,000 needed the width. |
+
+## Six commits that loosened the oracle
+
+A model-made check, by a model that wrote neither the product nor these commits. Each excuse was held against the promises and their stated limits.
+
+| commit | excuse | verdict |
+|---|---|---|
+| 46bb3d1 | The end of an attempt on a machine that was evicted before a step does not start that step's 5 s | Sound. The step means the retry. |
+| 7359a05 | A long timeout may fire while the job's client is silent | **Too wide:** one tick of silence excused 24 s. It now takes 12 s, as other harm does. |
+| | A timer counts anew from any harm to the machine of a task that has ever paused | **Too wide.** There must now be harm within 1 s of the pause's end. |
+| | A timer counts anew from its own task's pause | Sound, by the third promise. |
+| ccc40dc, b77551e | For marked work that has not left its owner, a timer counts anew 2 s after any harm to its machines or session | **Too wide, and no stated limit.** The 2 s are a lost session's last word, and now need a lost channel to it. The manual now says that such work holds timers. |
+| 1566004 | A paused task may end once its machine was silent to its session and another peer | No promise allows it. 434396b had already removed it. |
+| | An evicted machine's timers need not fire for a task that has paused | Sound. Its work has been replaced. |
+| | No timer need fire beside an `into` that has not landed | **Too wide, and no stated limit.** It covered every timer of the parent. It now covers those on the chosen child, and the manual states it, with the 2 s that a cancel waits for a step. |
+| b77551e | A wait is timed from its task's start only after an earlier pause | Stricter. |
+| 07d8636 | A catch's match does not shorten the record of another run's pause | Sound. The old record was wrong. |
+
+With the four narrowings, 40,000 seeds and 50,000 storms broke no rule. Two are still coarse in time: once there is harm at a pause's end,
+or a lost channel to the session, later harm counts too.
