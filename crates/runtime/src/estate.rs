@@ -129,8 +129,14 @@ impl<H: Host> Runtime<H> {
         });
     }
 
-    /// Takes over an estate on behalf of `maker`, the attempt that launched the task that it comes from.
-    pub(crate) fn inherit(&mut self, from: PeerId, maker: Option<Ticket>, estate: Estate) {
+    /// Takes over an estate on behalf of `maker`, the attempt that launched `source`, the task that it comes from.
+    pub(crate) fn inherit(
+        &mut self,
+        from: PeerId,
+        source: Option<TaskId>,
+        maker: Option<Ticket>,
+        estate: Estate,
+    ) {
         for loan in estate.loans {
             self.borrow(from, loan);
             // A ref can overtake the value that would have brought its title. No retry mends a client's refs.
@@ -152,6 +158,8 @@ impl<H: Host> Runtime<H> {
             }
             is_news
         });
+        let objects: Vec<_> =
+            new.iter().take_while(|_| !self.agent.is_dormant()).map(|it| it.object).collect();
         for heirloom in new {
             #[cfg(feature = "debugger")]
             if let Some(history) = heirloom.history {
@@ -161,6 +169,9 @@ impl<H: Host> Runtime<H> {
         }
         estate.blobs.into_iter().for_each(|blob| self.store_blob(blob));
         back.into_iter().for_each(|id| self.take_ref_back(id));
+        if let Some(source) = source.filter(|_| !objects.is_empty()) {
+            self.debugger_inherited(source, &objects);
+        }
     }
 
     /// A ref that comes back has had more owners meanwhile. They may still need it, and then later heirs ask them.

@@ -82,6 +82,7 @@ impl<H: Host> Runtime<H> {
         debugger_disowned(&Owned);
         debugger_failing(TaskId, &Outcome);
         debugger_freed(&Object);
+        debugger_inherited(TaskId, &[ObjectId]);
         debugger_launcher_waits(Ticket, Option<crate::room::Crowd>);
         debugger_lost_peer(PeerId);
         debugger_lost_worker(WorkerId);

@@ -300,13 +300,12 @@ impl<H: Host> Runtime<H> {
             self.objects.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
         let Some(object) = awaited else { return self.decline(from, estate) };
         let (maker, is_shared, borrowed) = (object.maker, object.is_shared, object.owner != self.me);
-        if is_lost(&value.outcome)
-            && (self.takes_over_lost(object.task, from) || borrowed && self.takes_spare(id))
-        {
+        let task = object.task;
+        if is_lost(&value.outcome) && (self.takes_over_lost(task, from) || borrowed && self.takes_spare(id)) {
             return;
         }
         let shared: Vec<_> = estate.heirlooms.iter().take_while(|_| is_shared).map(|it| it.object).collect();
-        self.inherit(from, maker, estate);
+        self.inherit(from, task, maker, estate);
         shared.into_iter().for_each(|id| _ = self.objects.entry(id).and_modify(|it| it.is_shared = true));
         let Some(value) = self.unless_early(from, id, value) else { return };
         if borrowed

@@ -209,7 +209,7 @@ impl<H: Host> Runtime<H> {
             return self.decline(from, estate);
         };
         let launcher = owned.launcher;
-        self.inherit(from, launcher, estate);
+        self.inherit(from, Some(task), launcher, estate);
         if self.agent.is_dormant() {
             self.act_on_verdict(from, task, verdict);
         } else if let Some(verdict) = self.unless_audited(task, verdict) {
@@ -312,8 +312,6 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn retry_or_fail(&mut self, task: TaskId, mishap: Mishap, error: Outcome) {
-        #[cfg(feature = "debugger")]
-        let is_deferred = self.defers_retry(task, mishap, &error);
         let Some(owned) = self.owned.get_mut(&task) else { return };
         if owned.cancelled {
             return self.fail(task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
@@ -322,8 +320,11 @@ impl<H: Host> Runtime<H> {
         // Only once, or a child that always crashes would have its parent retried for ever.
         let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
         #[cfg(feature = "debugger")]
-        let free = free || is_deferred || mishap == Mishap::Outdated;
-        let retry = free || owned.retries_used < max_retries;
+        let free = free || mishap == Mishap::Outdated;
+        let has_retries = owned.retries_used < max_retries;
+        #[cfg(feature = "debugger")]
+        let free = self.defers_retry(task, mishap, (!free).then_some(&error)) || free;
+        let retry = free || has_retries;
         self.debugger_mishap(task, mishap, &error, retry);
         let Some(owned) = self.owned.get_mut(&task).filter(|_| retry) else { return self.fail(task, error) };
         owned.retries_used += u32::from(!free && max_retries != u32::MAX);

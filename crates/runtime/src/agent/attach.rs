@@ -1,11 +1,12 @@
 //! Attaching: sending the marker down the tree of a job that is already running.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Place, Refusal, SessionRoute, Who,
+    AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Refusal, SessionRoute, Who,
 };
-use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use super::places::top_place;
 use crate::owner::{Owned, OwnedState};
@@ -13,6 +14,11 @@ use crate::{Host, Runtime};
 
 /// No runtime gives out this ticket.
 const NO_ATTEMPT: Ticket = Ticket(0);
+
+/// Orders unmarked, passive and debugged work.
+pub(super) fn reach(marker: Option<&Marker>) -> Option<bool> {
+    marker.map(|marker| !marker.passive)
+}
 
 impl<H: Host> Runtime<H> {
     /// The top-level task may have ended while the refs in its result are still awaited.
@@ -55,9 +61,6 @@ impl<H: Host> Runtime<H> {
         let parents = marker.clone();
         let known = std::mem::take(&mut marker.values);
         let is_news = old.as_ref().is_none_or(|old| old.unattached);
-        if self.has_lost_its_parent(owned) {
-            marker.place = Place(task.to_bytes());
-        }
         match old.filter(|old| !old.unattached) {
             Some(old) => {
                 self.change_task(task, |state| state.marker = Some(Marker { passive: marker.passive, ..old }))
@@ -78,6 +81,23 @@ impl<H: Host> Runtime<H> {
         };
         self.tell_agent(peer, AgentMessage::Mark { job, task, marker });
         Some((peer, task))
+    }
+
+    /// For the refs in a marked task's result. An attach can pass that result on its way here, and so miss them.
+    #[cold]
+    pub(crate) fn debugger_inherited(&mut self, source: TaskId, objects: &[ObjectId]) {
+        let Some(source) = self.owned.get(&source) else { return };
+        let Some(Marker { route, passive, lineage, .. }) = source.debug.marker().cloned() else { return };
+        let (job, marker) = (source.spec.job, Marker { passive, lineage, ..Marker::new(route) });
+        let is_missed = |owned: &Owned| {
+            owned.is_inherited()
+                && owned.spec.job == job
+                && reach(owned.debug.marker()) < reach(Some(&marker))
+        };
+        let tasks = objects.iter().filter_map(|id| self.objects.get(id)?.task);
+        let missed: BTreeSet<_> =
+            tasks.filter(|task| self.owned.get(task).is_some_and(|it| is_missed(it))).collect();
+        missed.into_iter().for_each(|task| _ = self.mark_running_task(task, marker.clone()));
     }
 
     pub(super) fn take_mark(&mut self, from: PeerId, job: JobId, task: TaskId, marker: Marker) {

@@ -22,9 +22,10 @@ fn below(ancestor: &Hop, call: BlobId) -> Place {
 }
 
 impl<H: Host> Runtime<H> {
-    /// A task whose ref was returned has a launcher, but a higher one.
+    /// A task whose ref was returned has a launcher, but a higher one. A client is as deep as its top-level tasks.
     pub(super) fn has_lost_its_parent(&self, owned: &Owned) -> bool {
-        let launcher = owned.launcher.and_then(|launcher| self.attempts.get(&launcher));
+        let launcher =
+            owned.launcher.filter(|by| *by != Ticket::CLIENT).and_then(|by| self.attempts.get(&by));
         owned.spec.depth > 0 && launcher.is_none_or(|it| it.spec.depth + 1 != owned.spec.depth)
     }
 

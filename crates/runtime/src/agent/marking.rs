@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{
-    AttemptAt, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Reason, SessionRoute, ToTracer, Who,
+    AttemptAt, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Place, Reason, SessionRoute, ToTracer, Who,
 };
 use hopstep_protocol::{ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
 
@@ -62,6 +62,9 @@ impl<H: Host> Runtime<H> {
         let Some(owned) = self.owned.get(&task) else { return };
         if owned.spec.depth == 0 {
             marker.place = top_place(owned.spec.job);
+        } else if self.has_lost_its_parent(owned) {
+            // Each of a returned ref's owners marks the task, and all must come to the same place.
+            (marker.place, marker.is_made_up, marker.turn) = (Place(task.to_bytes()), true, owned.turn);
         } else {
             self.begin_place(owned.launcher, &owned.spec.call.clone(), &mut marker);
         }

@@ -116,10 +116,17 @@ impl<H: Host> Runtime<H> {
         let whole_call = deps.iter().fold(key, |so_far, dep| hash(&[&so_far.0, &dep.0]));
         by.into_iter().for_each(|by| self.name_refs(by, whole_call, call.results()));
         let is_partial = by.and_then(|by| self.attempt_state(by)).is_some_and(|it| it.places.is_partial);
-        let owned = &self.owned[&call.task];
-        marker.is_made_up = self.has_lost_its_parent(owned) || is_partial && call.refs().next().is_some();
-        marker.turn = owned.turn;
-        (marker.place, marker.unplaced) = (hash(&[&marker.place.0, &key.0]), Some(deps));
+        marker.is_made_up = is_partial && call.refs().next().is_some();
+        marker.turn = self.owned[&call.task].turn;
+        // The parent may have ended before the arguments have values, and then nothing counts equal calls.
+        let earlier = if deps.is_empty() { 0 } else { self.count_call(by, whole_call) };
+        (marker.place, marker.unplaced) = (nth(hash(&[&marker.place.0, &key.0]), earlier), Some(deps));
+    }
+
+    fn count_call(&mut self, by: Option<Ticket>, call: Place) -> usize {
+        let Some(state) = by.and_then(|by| self.attempts.get_mut(&by)?.debug.0.as_mut()) else { return 0 };
+        let count = state.places.calls.entry(call).or_default();
+        std::mem::replace(count, *count + 1) as usize
     }
 
     /// Completes a marked task's place, if its arguments have values.

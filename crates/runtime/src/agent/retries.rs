@@ -51,17 +51,15 @@ impl<H: Host> Runtime<H> {
         self.offers(session).iter().any(|(_, at)| (at.peer, at.ticket) == (self.me, ticket))
     }
 
-    /// After a lost channel the attempt may be taken back, so its retry is paid for only if it has to run again.
-    pub(crate) fn defers_retry(&mut self, task: TaskId, mishap: Mishap, error: &Outcome) -> bool {
+    /// An attempt outlives a lost channel or an earlier owner, and only the session knows if it is paused.
+    /// So a retry that has a `cost` is paid for only once there is nothing to adopt.
+    pub(crate) fn defers_retry(&mut self, task: TaskId, mishap: Mishap, cost: Option<&Outcome>) -> bool {
         let Some(owned) = self.owned.get_mut(&task) else { return false };
-        let is_cut_off = mishap == Mishap::MachineLost
-            && matches!(owned.state, OwnedState::Sent(on) if !self.peers.is_gone(on));
-        let has_retries = owned.retries_used < owned.spec.call.options.max_retries;
+        let may_live = owned.is_inherited()
+            || mishap == Mishap::MachineLost && owned.peer().is_some_and(|on| !self.peers.is_gone(on));
         let Some(state) = &mut owned.debug.state else { return false };
-        let defers =
-            is_cut_off && state.marker.is_some() && (has_retries || state.reported.below == Pace::Paused);
-        state.owed = defers.then(|| error.clone());
-        defers
+        state.owed = cost.filter(|_| may_live && state.marker.is_some()).cloned();
+        state.owed.is_some()
     }
 
     /// For a task that is to run. It fails if it owes a retry and has none left.

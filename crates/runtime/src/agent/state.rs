@@ -102,7 +102,7 @@ pub struct TaskRecord {
     pub asking: bool,
     /// The offers that its present attempt has been sent to. It comes back from each that is over.
     pub tried: Vec<AttemptAt>,
-    /// It has yet to pay for a retry after a lost channel, and fails with this if it cannot.
+    /// It has yet to pay for a retry that may adopt its last attempt, and fails with this if it cannot.
     pub owed: Option<Outcome>,
     /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
     pub was_evicted: bool,

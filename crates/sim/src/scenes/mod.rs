@@ -4,6 +4,7 @@ mod attaching;
 mod bounces;
 mod children;
 mod executor;
+mod heirs;
 mod landings;
 mod last_word;
 mod loans;
