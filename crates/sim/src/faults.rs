@@ -141,7 +141,9 @@ impl World {
 
     /// The workers that run a task. A storm prefers any attempt of a task that has led to a stop.
     fn targets(&self) -> Vec<(PeerId, WorkerId)> {
-        let on_nodes = |run: &Run| (!run.peer.is_guest()).then_some((run.peer, run.worker));
+        let on_nodes = |run: &Run| {
+            (!run.peer.is_guest() && !self.peers[&run.peer].is_dead()).then_some((run.peer, run.worker))
+        };
         let above = self.faults.is_storm.then(|| self.cx.oracle.runs_above_stops().filter_map(on_nodes));
         let above: Vec<_> = above.into_iter().flatten().collect();
         if above.is_empty() { self.cx.oracle.live_runs().filter_map(on_nodes).collect() } else { above }

@@ -34,6 +34,7 @@ enum Feature {
     Drops,
     Pinned,
     Saved,
+    NoRetries,
 }
 
 struct Generator<'a> {
@@ -157,6 +158,8 @@ impl Generator<'_> {
             self.race(draft);
         } else if may_launch && self.maybe(Feature::Cancels, 0.12) {
             self.cancel(draft);
+        } else if may_launch && self.maybe(Feature::NoRetries, 0.15) {
+            self.inherit_without_retries(draft);
         } else if self.maybe(Feature::Puts, 0.15) {
             let nested = self.pick_if(Feature::NestedRefs, 0.4, draft);
             let thing = self.thing(draft.id, Fate::Value, self.things(draft, &nested));
@@ -306,6 +309,34 @@ impl Generator<'_> {
         let (_, slow) = self.leaf(draft, Op::Work(length), Fate::Value);
         let (_, fast) = self.leaf(draft, Op::Work(SHORT_RACER), Fate::Value);
         self.line(draft, Op::Race { slow, fast });
+    }
+
+    fn inherit_without_retries(&mut self, draft: &Draft) {
+        let var = self.ref_without_retries(draft);
+        self.line(draft, Op::Get { vars: vec![var], timeout: None });
+    }
+
+    /// The ref of a task that has no retries, as one or more tasks have returned it.
+    fn ref_without_retries(&mut self, heir: &Draft) -> Var {
+        let saved = heir.depth == 0 && self.maybe(Feature::Saved, 0.3);
+        let draft = self.child(heir, true);
+        let var = if draft.depth < MAX_DEPTH && self.rng.random_bool(0.3) {
+            self.ref_without_retries(&draft)
+        } else {
+            let work = self.work();
+            let (leaf, var) = self.leaf(&draft, work, Fate::Unsure);
+            let options = &mut self.script(leaf).options;
+            (options.max_retries, options.timeout) = (0, None);
+            var
+        };
+        let inner = self.things(&draft, &[var]);
+        let result = self.thing(draft.id, Fate::Value, inner.clone());
+        self.script(draft.id).is_saved = saved;
+        self.line(&draft, Op::Return(vec![(result, vec![var])]));
+        self.line(heir, Op::Launch { script: draft.id, deps: Vec::new(), nested: Vec::new(), saved });
+        let vars = vec![self.private_var(heir, result)];
+        self.line(heir, Op::Get { vars, timeout: None });
+        self.private_var(heir, inner[0])
     }
 
     fn cancel(&mut self, draft: &Draft) {

@@ -48,7 +48,7 @@ pub enum Fate {
     RaisedBy(ScriptId),
     /// Its task never ends, and is cancelled or times out.
     Fails,
-    /// Its task is cancelled, perhaps too late.
+    /// Its task is cancelled, perhaps too late, or has no retries.
     Unsure,
 }
 

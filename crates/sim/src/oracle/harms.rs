@@ -131,6 +131,10 @@ impl Oracle {
         self.harm_times(on).filter_map(|times| times.last().copied()).max()
     }
 
+    pub(super) fn first_harm(&self, on: &Reliance) -> Option<Duration> {
+        self.harm_times(on).filter_map(|times| times.first().copied()).min()
+    }
+
     pub(super) fn was_harmed(&self, on: &Reliance) -> bool {
         self.last_harm(on).is_some()
     }

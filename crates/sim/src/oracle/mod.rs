@@ -314,6 +314,7 @@ impl Oracle {
             return;
         }
         self.check_value(run, object, outcome);
+        self.check_failure(run, object, outcome);
         self.note_use(run, thing, outcome);
         let may_be_alias = excuse!(self, "reads", self.may_read_an_alias(run));
         self.check_reader(run, object, landing, may_be_alias);

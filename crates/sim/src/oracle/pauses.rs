@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, TaskId};
 use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 
 use super::{DEADLINE, Harm, Launch, Oracle, Run, RunId};
@@ -190,12 +190,33 @@ impl Oracle {
         let Some(&paused) = copies.iter().find(|run| self.is_in_safe_hands(**run)) else {
             return;
         };
-        let is_rival = |run: &&RunId| self.replaces(**run, paused);
-        if let Some(&copy) = copies.iter().find(is_rival).filter(|_| self.has_a_known_place(paused)) {
+        let is_rival = |run: &&RunId| self.replaces(**run, paused) && self.has_a_known_place(paused, **run);
+        if let Some(&copy) = copies.iter().find(is_rival) {
             self.broken(
                 "a paused task is never duplicated",
                 format!("run {copy} repeats {}", self.name(paused)),
             );
+        }
+    }
+
+    /// The fault must have come after the stop was shown, or the task may have failed before it paused.
+    pub(super) fn check_failure(&mut self, reader: RunId, object: ObjectId, outcome: &Outcome) {
+        let Outcome::Failed(Failure::Crashed, why) = outcome else { return };
+        let Some(task) = self.producer_of(object) else { return };
+        let is_its_run = |run: &RunId| self.runs[*run].task.is_some_and(|it| it.1 == task);
+        let Some(paused) = self.live.iter().copied().find(|it| is_its_run(it) && self.is_in_safe_hands(*it))
+        else {
+            return;
+        };
+        let Some((session, shown)) = self.runs[paused].first_shown else { return };
+        let line = self.hosts(self.line_of(self.runs[paused].script));
+        let is_excused = self.evicted.contains(&self.runs[reader].peer)
+            || line
+                .peers()
+                .any(|peer| !self.evicted.contains(&peer) && self.lost_touch(session, peer).is_some())
+            || self.first_harm(&line).is_some_and(|at| at <= shown);
+        if !excuse!(self, "failures of paused tasks", is_excused) {
+            self.broken("a paused task is never declared failed", format!("{}: {why}", self.name(paused)));
         }
     }
 
@@ -205,24 +226,27 @@ impl Oracle {
         std::iter::successors(launch_of(run), move |launch| launch_of(launch.by))
     }
 
-    /// Every live run of a script that is above a shown stop.
+    /// Every live run of a script that is above a shown stop, and those that have ended and may still own a task.
     pub fn runs_above_stops(&self) -> impl Iterator<Item = &Run> {
         let shown = self.live.iter().filter(|run| self.runs[**run].shown.is_some());
-        let above: BTreeSet<_> =
-            shown.flat_map(|run| self.ancestry(*run)).map(|launch| self.runs[launch.by].script).collect();
-        self.live_runs().filter(move |run| above.contains(&run.script))
+        let above: Vec<_> = shown.flat_map(|run| self.ancestry(*run)).map(|it| &self.runs[it.by]).collect();
+        let scripts: BTreeSet<_> = above.iter().map(|run| run.script).collect();
+        let may_own = |run: &&Run| run.ended.is_some() && !self.evicted.contains(&run.peer);
+        self.live_runs()
+            .filter(move |run| scripts.contains(&run.script))
+            .chain(above.into_iter().filter(may_own))
     }
 
-    /// An attach knows nothing of ancestors that have ended.
-    fn has_a_known_place(&self, run: RunId) -> bool {
+    /// An attach knows nothing of ancestors that have ended. Those above the retried task do not matter.
+    fn has_a_known_place(&self, run: RunId, copy: RunId) -> bool {
         let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
         let Run { task, seen_by, started, .. } = self.runs[run];
         let reached = task.zip(seen_by).and_then(|((job, _), it)| self.pauses.reached.get(&(job.0, it)));
-        is_from_the_start || reached.is_some_and(|at| self.is_reachable(run, started.max(*at)))
-    }
-
-    fn is_reachable(&self, run: RunId, at: Duration) -> bool {
-        self.ancestry(run).all(|launch| self.runs[launch.by].ended.is_none_or(|ended| ended > at))
+        let is_retried = |launch: &Launch| self.ancestry(copy).any(|it| std::ptr::eq(it, launch));
+        let mut below = self.ancestry(run).take_while(|launch| !is_retried(launch));
+        let is_reachable =
+            |at: &Duration| below.all(|it| self.runs[it.by].ended.is_none_or(|end| end > started.max(*at)));
+        is_from_the_start || reached.is_some_and(is_reachable)
     }
 
     /// What is left of an older attempt, or runs on a machine that has been cut off, replaces nothing.

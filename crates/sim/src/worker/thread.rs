@@ -306,6 +306,9 @@ impl Turn<'_> {
                 self.cx.oracle.may_have_crashed(thing.maker)
             }
             (Fate::Fails, Outcome::Failed(Failure::TimedOut | Failure::Cancelled, _)) => true,
+            (Fate::Unsure, Outcome::Failed(Failure::Crashed, _)) => {
+                self.cx.plan.scripts[thing.maker].options.max_retries == 0
+            }
             (Fate::Unsure, Outcome::Failed(failure, _)) => *failure == Failure::Cancelled,
             (Fate::Unsure, _) => true,
             _ => false,
