@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Pace, Place, SessionRoute, Sought,
+    AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Pace, SessionRoute, Sought,
 };
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
+use super::attach::reach;
 use super::holds::Timed;
 use crate::owner::Owned;
 use crate::{Host, Runtime};
@@ -29,7 +30,6 @@ pub struct Told {
 impl<H: Host> Runtime<H> {
     /// A stray, or one that was a stray as the attach came by, and whose ref has been returned to this node since.
     fn was_passed_by(&self, owned: &Owned, session: PeerId) -> bool {
-        let reach = |marker: Option<&Marker>| marker.map(|marker| !marker.passive);
         match owned.launcher.and_then(|launcher| self.attempts.get(&launcher)).filter(|it| !it.given_up) {
             // The attach goes on from there when the other session ends, and gives the task its true place.
             Some(parent) if parent.debug.session().is_some_and(|other| other != session) => false,
@@ -67,11 +67,7 @@ impl<H: Host> Runtime<H> {
         let lineage: Vec<_> =
             sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
         let marker = Marker { lineage, passive: sought.passive, ..Marker::new(route) };
-        let mark = |task: TaskId| {
-            let marker = Marker { place: Place(task.to_bytes()), ..marker.clone() };
-            self.mark_running_task(task, marker)
-        };
-        strays.into_iter().filter_map(mark).collect()
+        strays.into_iter().filter_map(|task| self.mark_running_task(task, marker.clone())).collect()
     }
 
     /// The attempt is about to end, which makes strays of its children.
