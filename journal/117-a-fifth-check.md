@@ -33,8 +33,8 @@ No command failed and no promise about tasks was broken, but the notice was fals
 | | what happened | outcome |
 |---|---|---|
 | 35 | `time.sleep` crashed the copy that evaluates an expression. So a property that sleeps gave `EvaluationError`, a repr that sleeps was not shown, and a false condition that sleeps stopped its task. 0a84c82 has none of this | fixed in 08ac0e5; `test_task_sleep.py` |
-| 36 | A task returns its child's ref to the client, the child is paused, and the parent's machine is lost. With `max_retries=0` the ref becomes `WorkerCrashedError` while the child is still paused, in 4 of 4 tries. An undebugged run fails too, but a paused task is promised not to | **open** |
-| 37 | The same with retries, in a job that was attached after the parent had returned: the paused child gets a twin, in 2 of 2 tries. One that is marked from the start, or in a saved job, is adopted | **open** |
+| 36 | A task returns its child's ref to the client, the child is paused, and the parent's machine is lost. With `max_retries=0` the ref becomes `WorkerCrashedError` while the child is still paused, in 4 of 4 tries. An undebugged run fails too, but a paused task is promised not to | [fixed](118-heirs-of-a-paused-task.md); `test_heirs.py` |
+| 37 | The same with retries, in a job that was attached after the parent had returned: the paused child gets a twin, in 2 of 2 tries. One that is marked from the start, or in a saved job, is adopted | the same |
 | 38 | A false `machine_lost`, above | [fixed](12-gateways-and-suspicion.md#a-gateway-that-had-just-taken-over) in 0332263, as far as the record shows its cause |
 
 0a84c82 has 36 and 37 too.
