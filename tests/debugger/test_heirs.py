@@ -31,7 +31,7 @@ def leaf(gate, log, boxed):
 
 @hopstep.remote
 def hands_on(through, retries, gate, log, boxed):
-    """Each node of `through` returns the next one's ref. With no `boxed`, the last makes a ref for it."""
+    """The ref is returned on each node of `through`, from the last to the first."""
     if through:
         return hopstep.get(
             hands_on.options(node=through[0]).remote(through[1:], retries, gate, log, boxed)
