@@ -69,10 +69,21 @@ impl<H: Host> Runtime<H> {
     }
 
     fn pass_probe(&mut self, through: Option<Ticket>, origin: PeerId, id: ProbeId) {
-        match through.and_then(|ticket| self.next_to_probe(ticket)) {
+        match through
+            .filter(|ticket| !self.is_in_a_ring(*ticket))
+            .and_then(|ticket| self.next_to_probe(ticket))
+        {
             Some((owner, task)) => self.tell_agent(owner, AgentMessage::Probe { task, origin, id }),
             None => self.tell_agent(origin, AgentMessage::Probed(id)),
         }
+    }
+
+    /// A faulty peer can make a task its own ancestor here, and a probe would then keep this turn from ending.
+    fn is_in_a_ring(&self, ticket: Ticket) -> bool {
+        let Some(attempt) = self.attempts.get(&ticket).filter(|it| it.owner == self.me) else { return false };
+        let parent =
+            self.owned.get(&attempt.known_as.0).and_then(|owned| self.attempts.get(&owned.launcher?));
+        parent.is_some_and(|parent| parent.spec.depth >= attempt.spec.depth)
     }
 
     /// The attempt's owner and its name for the task, unless there is nothing to find out above it.

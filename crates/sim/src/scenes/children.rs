@@ -2,7 +2,7 @@
 
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Command, Config, Debug, Halt, Hold, Hop, Likeness, Marker, Notice, Pace, Place,
-    Reason, SessionRoute, StepId, Token, Who,
+    ProbeId, Reason, SessionRoute, StepId, Token, Who,
 };
 use hopstep_protocol::peer::{
     Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
@@ -278,4 +278,27 @@ fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_aba
     scene.returns(holder, vec![object]);
     let Estate { loans, heirlooms, .. } = scene.last_estate();
     assert_eq!((loans.len(), heirlooms.len()), (1, 0));
+}
+
+#[test]
+fn a_probe_ends_though_a_faulty_peer_has_made_a_task_its_own_parent() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let (worker, by) = scene.start();
+    let task = scene.mint.task(1);
+    let mut call = call(task);
+    call.options.node = Some(the_node().name.into());
+    scene.node.on_worker(worker, FromWorker::Launch(Launch { by, call: call.clone(), debug: None }));
+    scene.returns((worker, by), vec![task.result(0)]);
+    let running = scene.start();
+    let child = scene.launch(running, Vec::new());
+    let spec = Spec { call, job: JobId(task), depth: 3 }.into();
+    let state = HeirloomState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
+    scene.child_returns(child, task.result(0), state);
+
+    scene.node.host.sent.clear();
+    let probe = AgentMessage::Probe { task, origin: OTHER, id: ProbeId { ticket: Ticket(1), rises: 0 } };
+    scene.hear(Message::Debug(Box::new(Debug::Agent(probe))));
+    let is_answer = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Probed(_)));
+    assert!(matches!(&scene.node.host.sent[..], [(OTHER, Message::Debug(it))] if is_answer(it)));
 }
