@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     FromTracer, LaunchDebug, Paused, Reason, SessionRoute, StepId, StopId, ToTracer,
 };
-use hopstep_protocol::peer::{Message, Run};
+use hopstep_protocol::peer::{Estate, Message, Run, Verdict};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Seat, ToWorker, Waiting};
 use hopstep_protocol::{Blob, BlobId, Call, Identity, ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
@@ -17,11 +17,15 @@ use crate::{MAX_OUTPUTS, PEERS, Sent, choices, member, oncall, pick};
 #[derive(Debug, Deserialize)]
 enum Event {
     Any(PeerId, Sent),
-    // These two are among `Any`, but lead the furthest.
+    // These three are among `Any`, but lead the furthest.
     Run(PeerId, Run),
     Debug(PeerId, hopstep_protocol::debug::Debug),
+    Done(u8, Verdict, Estate),
     Pass(u8),
     Lost { peer: PeerId, is_evicted: bool },
+    Quiet(PeerId, bool),
+    Spared(Vec<PeerId>),
+    Lease(bool),
     Start,
     Do(u8, Deed),
     Stored(JobStatus),
@@ -32,6 +36,8 @@ enum Event {
 enum Deed {
     Launch(Call, Option<SessionRoute>),
     Wait { objects: Vec<ObjectId>, count: Option<u32>, timeout: Option<Duration> },
+    Put(Payload),
+    Cancel(ObjectId),
     Release(ObjectId),
     Finish(Ending),
     Crash,
@@ -48,7 +54,10 @@ struct World {
     answers: Vec<(WorkerId, FromTracer)>,
     killed: Vec<WorkerId>,
     asked: Vec<JobRequest>,
-    launches: u64,
+    /// The attempts that were sent to peers.
+    sent: Vec<(PeerId, TaskId, u32)>,
+    minted: u64,
+    lacks_lease: bool,
     now: Duration,
 }
 
@@ -57,11 +66,20 @@ impl World {
         self.outputs += 1;
         assert!(self.outputs < MAX_OUTPUTS, "it sends without end");
     }
+
+    fn mint(&mut self, me: PeerId, count: u32) -> TaskId {
+        let serial = self.minted;
+        self.minted += u64::from(count.max(1));
+        TaskId { origin: me.0, serial }
+    }
 }
 
 impl Host for World {
-    fn send(&mut self, _to: PeerId, _message: Message) {
+    fn send(&mut self, to: PeerId, message: Message) {
         self.count_output();
+        if let Message::Run(run) = message {
+            self.sent.push((to, run.spec.call.task, run.attempt));
+        }
     }
 
     fn tell(&mut self, worker: WorkerId, message: ToWorker) {
@@ -111,6 +129,10 @@ impl Host for World {
         self.running(worker).map(|_| self.now / 2)
     }
 
+    fn has_lease(&self) -> bool {
+        !self.lacks_lease
+    }
+
     fn ask_control(&mut self, request: JobRequest) {
         self.asked.push(request);
     }
@@ -151,9 +173,17 @@ fn happen(runtime: &mut Runtime<World>, me: PeerId, event: Event) {
         Event::Any(from, sent) => sent.arrive().into_iter().for_each(|it| runtime.on_message(from, it)),
         Event::Run(from, run) => runtime.on_message(from, Message::Run(run)),
         Event::Debug(from, message) => runtime.on_message(from, Message::Debug(message.into())),
+        Event::Done(choice, verdict, estate) => {
+            if let Some(&(from, task, attempt)) = pick(&runtime.host.sent, choice) {
+                runtime.on_message(from, Message::Done { task, attempt, verdict, estate });
+            }
+        }
         Event::Pass(_) => {}
         Event::Lost { peer, is_evicted: true } if !peer.is_guest() => runtime.on_member(&member(peer, false)),
         Event::Lost { peer, .. } => runtime.on_peer_lost(peer),
+        Event::Quiet(peer, quiet) => runtime.on_peer_quiet(peer, quiet),
+        Event::Spared(nodes) => runtime.on_spared(nodes),
+        Event::Lease(is_held) => runtime.host.lacks_lease = !is_held,
         Event::Start if runtime.host.offers.is_empty() => {}
         Event::Start => {
             let (worker, _, ticket) = runtime.host.offers.remove(0);
@@ -183,8 +213,7 @@ fn act(world: &mut World, me: PeerId, (worker, by): (WorkerId, Ticket), deed: De
     let debug = |message: FromTracer| FromWorker::Debug(message.into());
     Some(match deed {
         Deed::Launch(call, marking) => {
-            let task = TaskId { origin: me.0, serial: world.launches };
-            world.launches += u64::from(call.options.returns.max(1));
+            let task = world.mint(me, call.options.returns);
             let debug = marking.map(|_| LaunchDebug { marking, frames: Vec::new(), held: false }.into());
             let args = Payload { refs: call.args.refs, ..Payload::default() };
             FromWorker::Launch(Launch { by, call: Call { task, args, ..call }, debug })
@@ -196,6 +225,8 @@ fn act(world: &mut World, me: PeerId, (worker, by): (WorkerId, Ticket), deed: De
                 None => FromWorker::Get(waiting),
             }
         }
+        Deed::Put(value) => FromWorker::Put { by, object: world.mint(me, 1).result(0), value },
+        Deed::Cancel(object) => FromWorker::Cancel(object),
         Deed::Release(object) => FromWorker::Release(object),
         Deed::Finish(_) | Deed::Crash if by == Ticket::CLIENT => return None,
         Deed::Finish(ending) => {

@@ -23,6 +23,7 @@ enum Event {
     Pass(u8),
     Peer(PeerId, Fate),
     Guests(Vec<Guest>),
+    Thaw(Duration),
     Ask(Ask),
     AtStop(u64, u32, AtStop),
 }
@@ -30,6 +31,7 @@ enum Event {
 #[derive(Debug, Deserialize)]
 enum Fate {
     Quiet(bool),
+    Gateway,
     Lost,
     Evicted,
 }
@@ -97,9 +99,11 @@ fn happen(engine: &mut Engine, event: Event) -> Option<Request> {
         Event::Paused(from, stopped) => hear(from, notice(Notice::Paused(stopped.into()))),
         Event::Pass(_) => {}
         Event::Peer(peer, Fate::Quiet(quiet)) => engine.on_peer_quiet(peer, quiet),
+        Event::Peer(peer, Fate::Gateway) if !peer.is_guest() => engine.on_gateway(peer),
         Event::Peer(peer, Fate::Evicted) if !peer.is_guest() => engine.on_member(&member(peer, false)),
         Event::Peer(peer, _) => engine.on_peer_lost(peer),
         Event::Guests(guests) => engine.on_guests(guests),
+        Event::Thaw(frozen) => engine.on_thaw(frozen),
         Event::Ask(Ask::Detach(200..)) => engine.detach(),
         Event::Ask(ask) => return Some(ask.request()),
         Event::AtStop(stop, frame, ask) => return Some(ask.request(StopKey(stop), frame as usize)),
