@@ -22,7 +22,7 @@ So a marked task can win a race that the same stall would have lost it with no d
 
 ## What a stall cost
 
-A worker has a clock of *progress*, which its node reads: its CPU time, and the time that it has spent in `time.sleep`. A stall cost what that clock did not count.
+A worker has a clock of *progress*, which its node reads: its CPU time, and the time that a task's own thread has spent in `time.sleep`. A stall cost what that clock did not count.
 This also covers a node that stalls while its workers run on. The end of a sleep cannot be seen from outside, so a worker's `time.sleep` is a wrapper that writes it to shared memory.
 
 The end of any other blocking call is unknown. One that was blocked for a whole beat before the stall, or still is for a beat after it, earns nothing.

@@ -41,5 +41,6 @@ The control group's own messages, which only a node's credential can send, have 
 | Reading, for the harness | A call could name 2^32 results, and a saved job would have stored that. | It does not decode. |
 | `expression`, after 394,139 runs | `True.pair(len(1))` gave `TypeError`, and Python gives `AttributeError`. | The function is checked before its arguments. |
 
-The first hang took 1,736 executions. I had expected panics, from the runtime's indexing and counting, and there were none. One report was false:
+The first hang took 1,736 executions. I had expected panics, from the runtime's indexing and counting, and there were none.
+But as committed, the harness made no message that holds a value. Once it did, it [found three more faults](84-fifth-review.md#the-fuzzer-had-never-made-a-task). One report was false:
 whether `'km' is 'km'` holds is the compiler's choice, so `is` is no longer compared.
