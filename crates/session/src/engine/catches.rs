@@ -57,7 +57,14 @@ impl Engine {
         self.catches.set.insert(point.id, (point.clone(), expires));
         self.catches.refusal = None;
         self.push_catches_if_changed();
-        self.probe(self.catches.holders.clone(), move |engine, _| {
+        self.probe(self.catches.holders.clone(), move |engine, gathered| {
+            // The session itself is probably cut off. Work that its user starts next could outrun the catch.
+            if gathered.answers.is_empty() && !gathered.lost.is_empty() {
+                engine.catches.set.remove(&point.id);
+                engine.review_matches();
+                let why = "no machine answers, so the catch is not set".into();
+                return engine.reply(call, Err(Error::MachineLost(why)));
+            }
             let refusal = engine.catches.refusal.clone();
             engine.reply(call, refusal.map_or(Ok(Reply::Catch(point)), |why| Err(Error::Forbidden(why))));
         });

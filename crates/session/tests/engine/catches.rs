@@ -1,6 +1,6 @@
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::*;
-use hopstep_session::{CatchSpec, EventKind, Request};
+use hopstep_session::{CatchSpec, Error, EventKind, Reply, Request};
 
 use crate::bench::*;
 
@@ -47,6 +47,22 @@ fn attach_reaches(bench: &mut Bench, node: PeerId) {
 
 fn stops(bench: &mut Bench, node: PeerId) {
     bench.tell(node, paused(&[who(1, node)], 1, Reason::Caught, None));
+}
+
+#[test]
+fn a_catch_that_no_node_has_confirmed_fails_and_is_not_set() {
+    for answering in [&[][..], &[N1]] {
+        let mut bench = Bench::new();
+        let call = bench.ask(Request::Catch(CatchSpec::next("price")));
+        bench.acknowledge(answering);
+        [N1, N2, N3].into_iter().for_each(|node| bench.quiet(node, true));
+        match bench.reply(call) {
+            Some(Err(Error::MachineLost(_))) => assert!(answering.is_empty()),
+            Some(Ok(Reply::Catch(_))) => assert!(!answering.is_empty()),
+            other => panic!("{other:?}"),
+        }
+        assert_eq!(bench.engine.catches().len(), answering.len());
+    }
 }
 
 #[test]
