@@ -101,3 +101,12 @@ recorded; one lost packet would do it.
 The rule gave a hold 0.5 s to pass before a cut, counted from the stop. Since 65cd99f it counts from the report of an ancestor's timeout, if that comes in the first 0.5 s. That passes this
 one case more. It also blames a task timeout above a pause whose retry starts only afterwards, which it used to miss. That found nothing in the 965 pauses of seeds 445 and 505.
 Seed 417 was not judged again.
+
+### Seed 445 again
+
+It ran once at 65cd99f, with 34 episodes and 12 engineers, a development build, and a load average of up to 87. No healthy machine was [reported lost](12-gateways-and-suspicion.md#a-gateway-that-had-just-taken-over). Two other rules broke.
+
+- **`no_stop_is_missed`.** A session set a catch while it was cut off. Every node fell silent, and the call succeeded after 3.8 s. The job that was submitted next got to the nodes before
+  the catch did. A catch that no node confirms now fails. One that only some confirm still succeeds, as one silent machine must not stop it.
+- **`callers_of_a_paused_task_wait`, twice in one pause. This is open.** The leader and another node were killed 0.27 s before the pause, and one of them owned the saved job. The client's timeouts
+  fired until a new owner took over, 5.8 s later. No result could have come in that time, so it looks like the stated limit. But the rule allows 3 s, and was left as it is.

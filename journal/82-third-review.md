@@ -171,5 +171,6 @@ A model-made check, by a model that wrote neither the product nor these commits.
 | b77551e | A wait is timed from its task's start only after an earlier pause | Stricter. |
 | 07d8636 | A catch's match does not shorten the record of another run's pause | Sound. The old record was wrong. |
 
-With the four narrowings, 40,000 seeds and 50,000 storms broke no rule. Two are still coarse in time: once there is harm at a pause's end,
+With the four narrowings, 100,000 seeds and 110,000 storms broke no rule on timers, with the product of 65cd99f. Two storms broke rules that were not changed, and were not traced:
+1000101891 (a pause decides no race) and 1000102726 (a step fails only for a reason). Two excuses are still coarse in time: once there is harm at a pause's end,
 or a lost channel to the session, later harm counts too.
