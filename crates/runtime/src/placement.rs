@@ -159,7 +159,8 @@ impl<H: Host> Runtime<H> {
         )
     }
 
-    /// The better of two neighbours. Without `spread`, a task stays here unless that is clearly worse.
+    /// The next neighbour if it has a free slot, or else the better of two. Without `spread`, a task stays here
+    /// unless that is clearly worse.
     fn least_loaded(&mut self, depth: u32, spread: bool) -> Option<PeerId> {
         let neighbours = &self.peers.neighbours;
         if neighbours.is_empty() {
@@ -171,6 +172,11 @@ impl<H: Host> Runtime<H> {
             return Some(self.me);
         }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
+        let next = neighbours[self.peers.turn];
+        // Reports are older than a short job. In plain turn, owners that place at once fill the nodes evenly.
+        if self.has_free_slot(next) && self.has_room(next, depth) {
+            return Some(next);
+        }
         // Two different ones, or a node that has fallen silent would now and then have no rival.
         let other = self.peers.turn + self.random.random_range(1..neighbours.len().max(2));
         let pair = [self.peers.turn, other].map(|index| neighbours[index % neighbours.len()]);
