@@ -84,9 +84,21 @@ impl<H: Host> Runtime<H> {
         };
         match choice {
             Choice::Node(node) => self.dispatch(task, node),
+            Choice::NoRoom if self.gathers_here(task) => self.dispatch(task, self.me),
             Choice::NoRoom => self.backlog.push(depth, task),
             Choice::Impossible(_) => _ = self.timers.set(Alarm::Unplaceable(task), self.now + JOIN_PATIENCE),
         }
+    }
+
+    /// A task that reads several values stays with them, unless a neighbour has a free slot and less to do.
+    fn gathers_here(&self, task: TaskId) -> bool {
+        let Some(owned) = self.owned.get(&task).filter(|it| it.spec.call.deps.len() > 1) else {
+            return false;
+        };
+        let (neighbours, here) = (&self.peers.neighbours, self.pressure(self.me).min(crate::balance::FULL));
+        neighbours.first() == Some(&self.me)
+            && self.has_room(self.me, owned.spec.depth)
+            && neighbours.iter().all(|peer| self.pressure(*peer) >= here)
     }
 
     pub(crate) fn place_for_the_last_time(&mut self, task: TaskId) {
