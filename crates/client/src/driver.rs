@@ -32,9 +32,6 @@ struct ClientHost {
 
 impl Host for ClientHost {
     fn send(&mut self, to: PeerId, message: Message) {
-        if matches!(message, Message::Run(_)) {
-            self.net.open_shortcut(to);
-        }
         self.net.queue(to, &message);
     }
 

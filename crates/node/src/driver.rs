@@ -80,8 +80,8 @@ impl Driver {
         self.drain_workers(context);
         self.serve_tools(context);
         self.runtime.settle();
-        self.runtime.host.net.flush();
         self.runtime.host.workers.flush();
+        self.runtime.host.net.flush();
         if self.lull.begins(now, || self.runtime.stats()) {
             hopstep_ring::trim_heap();
         }

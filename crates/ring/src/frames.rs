@@ -114,11 +114,7 @@ impl Frames {
             return self.pop_large(body.len()).map(Some);
         }
         let message = wire::decode(body).next().ok_or(RingError::Corrupt)??;
-        if body.len() < rest.len() && self.consumed < KEPT_BYTES {
-            self.consumed += PREFIX_BYTES + length as usize;
-        } else {
-            consume(&mut self.bytes, &mut self.consumed, PREFIX_BYTES + length as usize);
-        }
+        consume(&mut self.bytes, &mut self.consumed, PREFIX_BYTES + length as usize);
         Ok(Some(message))
     }
 

@@ -136,10 +136,6 @@ impl<H: Host> Runtime<H> {
         (reported + u64::from(link.unreported()) * weight * FULL) / u64::from(self.slots_of(peer).max(1))
     }
 
-    pub(crate) fn has_free_slot(&self, peer: PeerId) -> bool {
-        self.pressure(peer) + FULL / u64::from(self.slots_of(peer).max(1)) <= FULL
-    }
-
     /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
     pub(crate) fn has_room(&self, peer: PeerId, depth: u32) -> bool {
         self.balance.links.get(&peer).is_none_or(|link| {

@@ -84,21 +84,9 @@ impl<H: Host> Runtime<H> {
         };
         match choice {
             Choice::Node(node) => self.dispatch(task, node),
-            Choice::NoRoom if self.gathers_here(task) => self.dispatch(task, self.me),
             Choice::NoRoom => self.backlog.push(depth, task),
             Choice::Impossible(_) => _ = self.timers.set(Alarm::Unplaceable(task), self.now + JOIN_PATIENCE),
         }
-    }
-
-    /// A task that reads several values stays with them, unless a neighbour has a free slot and less to do.
-    fn gathers_here(&self, task: TaskId) -> bool {
-        let Some(owned) = self.owned.get(&task).filter(|it| it.spec.call.deps.len() > 1) else {
-            return false;
-        };
-        let (neighbours, here) = (&self.peers.neighbours, self.pressure(self.me).min(crate::balance::FULL));
-        neighbours.first() == Some(&self.me)
-            && self.has_room(self.me, owned.spec.depth)
-            && neighbours.iter().all(|peer| self.pressure(*peer) >= here)
     }
 
     pub(crate) fn place_for_the_last_time(&mut self, task: TaskId) {
@@ -171,8 +159,7 @@ impl<H: Host> Runtime<H> {
         )
     }
 
-    /// The next neighbour if it has a free slot, or else the better of two. Without `spread`, a task stays here
-    /// unless that is clearly worse.
+    /// The better of two neighbours. Without `spread`, a task stays here unless that is clearly worse.
     fn least_loaded(&mut self, depth: u32, spread: bool) -> Option<PeerId> {
         let neighbours = &self.peers.neighbours;
         if neighbours.is_empty() {
@@ -184,11 +171,6 @@ impl<H: Host> Runtime<H> {
             return Some(self.me);
         }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
-        let next = neighbours[self.peers.turn];
-        // Reports are older than a short job. In plain turn, owners that place at once fill the nodes evenly.
-        if self.has_free_slot(next) && self.has_room(next, depth) {
-            return Some(next);
-        }
         // Two different ones, or a node that has fallen silent would now and then have no rival.
         let other = self.peers.turn + self.random.random_range(1..neighbours.len().max(2));
         let pair = [self.peers.turn, other].map(|index| neighbours[index % neighbours.len()]);

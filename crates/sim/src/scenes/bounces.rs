@@ -18,16 +18,12 @@ fn client_with(tasks: usize) -> Runtime<SimHost> {
     for number in 1..=NODES {
         client.on_member(&Member { name: format!("n{number}"), peer: PeerId::node(number), ..the_node() });
     }
-    launch(&mut client, tasks);
-    client
-}
-
-fn launch(client: &mut Runtime<SimHost>, tasks: usize) {
     let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
     for _ in 0..tasks {
         let launch = Launch { by: Ticket::CLIENT, call: call(mint.task(1)), debug: None };
         client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
     }
+    client
 }
 
 fn placements(client: &mut Runtime<SimHost>) -> Vec<(PeerId, TaskId)> {
@@ -110,17 +106,4 @@ fn spared_nodes_get_only_the_tasks_that_no_other_can_take() {
 fn a_bounced_task_stays_among_the_neighbours_until_they_all_have_queues() {
     assert!(!goes_to_the_stranger(10));
     assert!(goes_to_the_stranger(1000));
-}
-
-#[test]
-fn nodes_with_a_free_slot_take_turns_whatever_they_last_reported() {
-    let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
-    let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
-    for (number, runnable) in [(1, 0), (2, 3), (3, 3), (4, 4)] {
-        let peer = PeerId::node(number);
-        client.on_member(&Member { name: format!("n{number}"), peer, slots: 4, ..the_node() });
-        client.on_message(peer, Message::Load(Load { runnable, nested: 0, received: 0 }));
-    }
-    launch(&mut client, 4);
-    assert_eq!(nodes_of(&placements(&mut client)), [1, 2, 3].map(PeerId::node).into());
 }
