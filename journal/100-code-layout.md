@@ -55,3 +55,6 @@ So the shipped build is faster, but the plain one gains too. **The cost on empty
 Instructions are 1.8% to 3.6% above the plain build's, in single runs on a busy host. Much of that is inlining: a function such as `act_on_verdict` or
 `send_verdict` is inlined in the plain build and not in the other. Profile-guided optimisation might even that out, and would split
 the large hot functions too, but it needs a profile for each compiler version. The idle node misses the aim of 20 MiB.
+
+The timing of stalls added nothing that shows. In one run each on a busy host, an empty task took 41,326 instructions at 0a84c82 and 40,957 at 7db76b5,
+against 39,758 and 39,408 without the debugger: 3.9% more both times. The workers' part, which varies least, was 263 and 243 more.

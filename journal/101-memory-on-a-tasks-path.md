@@ -62,7 +62,8 @@ The runs with spares also had the unpickler compare short strings as three words
 
 All of `malloc` is about 2 points, and all copies 3. Even if both were free, that would barely reach 75%. The ways that remain change
 the design, and none was built: a result that is only another task's argument could go straight to that task's node, and not through
-its owner; and fewer turns of a node save CPU, at a price in latency ([09](09-pushing-or-stealing.md)).
+its owner; and fewer turns of a node save CPU, at a price in latency ([09](09-pushing-or-stealing.md)). Running a task where its
+arguments are gained about 2%, and was not kept ([114](114-one-job-hop-by-hop.md)).
 
 ## Giving memory back
 
