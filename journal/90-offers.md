@@ -102,7 +102,6 @@ The last twin (1203344658) was an earlier attempt that reached a frozen node lat
 
 ## Limits
 
-- A stop that is let go can belong to an attempt that is adopted after all: a launch was on its way as the offer was withdrawn, or a later stop put it on offer again. The run then counts, and has
-  passed a breakpoint unseen (storm 1201098465 at 70fdd48). Barring such an attempt from adoption would give a twin of that later stop, which is worse.
+- A doubted stop is let go only once its offers are [withdrawn](116-late-news.md#a-stop-that-is-let-go-and-then-adopted). Its work can still come to count, if a later stop puts it on offer again.
 - A node that gives up on the session runs its part of the job undebugged, retries too, until the session has called it again. That can give a twin, and `breakpoints_dropped` is reported.
 - A stop that is let go at the second look has already counted as a hit.

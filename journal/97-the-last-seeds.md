@@ -117,10 +117,10 @@ before, though the checks changed in between. One of the storms led to the last 
 | 77331480 at 67864b7 | with no fault, each task runs once | Not traced. A task never ran, as when a ref was freed before its borrower reached the owner (since mended, 9fdb0dd). |
 | 1077708379 at 67864b7 | a paused task is never duplicated | The check's. The copy was the earlier attempt, which was queued on a node that its owner had lost, and started late. |
 | 1078407715 at 67864b7 | no breakpoint is passed | A caught saved job lost its owner. The session counted the next owner's attempt 2 as failed, but its own `Leave` had already freed the task to run under that number. The catch matched it, and its stops were let go. Mended in 9066825. |
-| 1000102726 at 1566004 | a step fails only for a reason | A node with no lease lost the session, which came back and attached anew. With its lease, the node then acted on the old loss and dropped the new work too. The step failed explicitly, but the attach was dropped with no event of its own. |
+| 1000102726 at 1566004 | a step fails only for a reason | A node with no lease lost the session, which came back and attached anew. With its lease, the node then acted on the old loss and dropped the new work too. That is [now reported](116-late-news.md#the-others). |
 | 1107223192, 1107151287 at e57c956 | a paused task is never duplicated | Not traced. |
-| 1107209115, 1107134453 at e57c956 | no breakpoint is passed | The session let a stop go below a retry, and that work then counted. Not traced further. |
-| 107127162, 1107112417 at e57c956 | other timeouts fire as usual | Not traced. |
+| 1107209115, 1107134453 at e57c956 | no breakpoint is passed | The session let a stop go below a retry, and that work then counted. Two ways to that are [closed](116-late-news.md#a-stop-that-is-let-go-and-then-adopted). |
+| 107127162, 1107112417 at e57c956 | other timeouts fire as usual | The first was the check's, which allowed no time for a lost session's last word after a catch. The second was not traced. |
 
 Three steps that did not end are mended in [107](107-what-a-step-needs.md). After that, at e57c956 and with stricter checks, 2 of 300,000 fresh seeds failed (`--from 107100000`)
 and 5 of 150,000 storms (`--from 1107100000`). None broke a rule for steps or for the fence.

@@ -76,6 +76,7 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 81 [A second review](81-second-review.md)
 - 82 [A third review](82-third-review.md)
 - 83 [A fourth review](83-fourth-review.md)
+- 84 [A fifth review](84-fifth-review.md)
 - 85 [The debugger's cost in instructions](85-instruction-counts.md)
 - 86 [Timing a cost of 3%](86-timing-three-percent.md)
 - 87 [Where a task's time goes in 0.2.0](87-where-the-time-goes.md)
@@ -101,4 +102,7 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 - 107 [What a step needs](107-what-a-step-needs.md)
 - 109 [Links after an outage, and on a busy node](109-links-after-an-outage.md)
 - 110 [Sparing the voters](110-sparing-the-voters.md)
+- 114 [One job, hop by hop](114-one-job-hop-by-hop.md)
+- 116 [News that comes late](116-late-news.md)
 - 117 [A fifth check from outside](117-a-fifth-check.md)
+- 118 [Heirs of a paused task](118-heirs-of-a-paused-task.md)

@@ -1,0 +1,65 @@
+# News that comes late
+
+## The problem
+
+With the [stricter checks](97-the-last-seeds.md#what-is-left), a few storms in 100,000 broke a rule. In most that were the system's fault, the session acted on
+something that a message then on its way made false. Each fix has a test that fails without it.
+
+## A stop that is let go, and then adopted
+
+The session [offers a doubted stop](90-offers.md#which-new-stops-count), and lets it go if the offer above it has ended by the time that the nodes know. About one storm in 70,000
+then used that work after all, in two ways.
+
+| storm at d0dc2bf | order of events |
+|---|---|
+| 1120015317 | A launch took the new offer just before the session withdrew it. |
+| 1000010400 | A second stop trusted an offer that had been made only for the first, and kept it out. |
+
+| option | verdict |
+|---|---|
+| Show every doubted stop | Not built. It gives twins, which is why the second look exists. |
+| The node refuses to let an adopted attempt go | Not built. It cannot know of an ancestor's adoption on another node. |
+| Never offer an attempt again once a stop below it was let go | Not built. The second stop would be shown, and have a twin. |
+| **Withdraw first, and look a third time** | Chosen (e59e134). A node's acknowledgement follows its news of any adoption. Until then the offers vouch for no other stop. |
+
+It costs a round trip, and only a stop that is about to be let go pays it. At first a taken offer stayed withdrawn until that round ended, which I took for harmless.
+Another owner launched a twin in that time (1121255723). The offer now goes back when the adoption is heard of (151af13), so the gap is one message long.
+
+## The others
+
+| storm | fault | fix |
+|---|---|---|
+| 1121555726 | An adopter reported a lost channel before its adoption was heard of. The paused task counted as lost, and was later discarded. | A launch at an offer's place counts as its adopter (9d512b0). |
+| 1203221852 | An owner had named an eviction, but the session went on moving threads there under its last word. | The owner's word is the eviction, which removes the set of condemned nodes (ac6fc40). |
+| 1000135529 | A tracer chose a child for a step that had ended, and the node stopped that child late. | The step must still be waiting (d47ceee). |
+| 1000102726, 1121129669 | A node with no lease lost its session, and acted on that only once it had one. It dropped a new attach unreported, and the session showed a stop that had run on. | Both are reported (ac6fc40, acd7cd5). |
+
+That last node still drops the new work. I built neither way to avoid it. Acting at once, on the session's word, would resume threads unasked on an evicted node that is cut off together with
+its session. Calling the loss off needs every notice that went with the channel to be sent again.
+
+## Where the simulation was wrong
+
+- A node that thawed read its workers' progress as of its last turn, so a stall seemed to cost all of its length (14c46da).
+- A race was blamed on the pause of an attempt that had ended, or on a pause during a fault that was already under way (9a6996b). With the [credit for stalls](105-a-stall-in-a-race.md)
+  taken out, the mended rule fails 8 of 40,000 seeds.
+
+## What is left
+
+At 8200e08, with no fix made on them, 2 of 150,000 seeds failed (`--from 123000000`), and 2 of 170,000 storms (`--from 1123000000`). Three of the four are the node that
+drops new work. Its report is true, but the rule sees no fault in the five seconds before it.
+
+These were not mended. Some were found in builds between two commits, so they may not replay.
+
+| seeds | rule | what happens |
+|---|---|---|
+| 1121260463, 1121527116 | a paused task is never duplicated | A node has lost the session, and a cut link keeps it from being called again. It runs a retry undebugged, as [90](90-offers.md#limits) says. |
+| 1122571583 | the same | After an attach, two earlier attempts had different places for one call, and the retry went to the one with no stop. Not traced further. |
+| 123088468, 123102661, 1123146276 | only what was harmed is reported lost | The node above, which drops new work when its lease returns. |
+| 1122126880, 1121512842 | all of a debugged job is traced | Two sessions attach to a job whose top-level task has ended. The second misses a task, and is not told. |
+| 1123145128 | no breakpoint is passed | A stop was let go just before an attempt above it was adopted. Three seconds later a second retry adopted its task. Not traced further. |
+| 1202227480 | the same | A saved job's owner lost the session, unmarked the job and was evicted. No `breakpoints_dropped` came, and a stop in the next attempt was let go. |
+| 1122577327 | a pause decides no race | A pause of 34 ms led a task into a freeze. A wait does not ask after so short a delay. |
+| 122584942 | a task that no fault touches runs once | Its node had first borrowed a ref from another task's owner, which died. |
+| 1121375402 | an evicted machine's paused attempt never moves | The node let it go under a lease, and froze before the worker was told. |
+| 1122563027 | the same | The check's. It moved before anyone knew of the eviction, and an older copy was taken for its retry. |
+| 122325357 | a paused task is never ended | The check's. A cancelled task had been told to move, and its next pause was taken for the one that was shown. |
