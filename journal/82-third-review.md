@@ -89,12 +89,12 @@ and crashed on one with a missing key.
 ## What was left
 
 - **A guest keeps no spare link.** If its gateway freezes and a new connection takes over about 2.5 s, a session suspects the nodes that it
-  watches. This is from the timers, and was not tried.
+  watches. This is from the timers. [109](109-links-after-an-outage.md#a-spare-gateway) timed the search, and built no spare.
 - **Up to 64 nodes there is no backbone**, so there a relay may still have to dial.
 - `a_killed_node_is_suspected_before_its_silence_would_tell` failed once among the other socket tests on a crowded host, and then passed
   600 times alone. The cause is not known. Another test may have taken the dead node's port.
 - `link.rs` held both one connection and the table of them, and `mesh.rs` held detours too. Both are split. No logic in these parts is written
-  twice, except that two benchmarks each parse the metrics.
+  twice, except that two benchmarks each parsed the metrics, until 8200e08.
 
 ## Checks that changed after d8ecc0c
 
@@ -132,7 +132,7 @@ allowance. With offsets chosen that way from the causal bounds, the later record
 faults are not shifted, so they must be given by the recording machine's clock.
 
 Overload does not excuse all of the first record. Sessions reported three voters lost that kept starting tasks and were never evicted. And one race was
-lost after the detach, while the quick task's machine wrote no row for 2.6 s. That fits [a known limit](92-credit-in-a-race.md#what-is-left), which
+lost after the detach, while the quick task's machine wrote no row for 2.6 s. That fits a limit of the time, [since removed](105-a-stall-in-a-race.md), which
 a freeze of 2 s showed in 3 tries of 3. An undebugged run would probably have had the right answer.
 
 ## Checks that changed after 0a84c82
@@ -172,5 +172,21 @@ A model-made check, by a model that wrote neither the product nor these commits.
 | 07d8636 | A catch's match does not shorten the record of another run's pause | Sound. The old record was wrong. |
 
 With the four narrowings, 100,000 seeds and 110,000 storms broke no rule on timers, with the product of 65cd99f. Two storms broke rules that were not changed, and were not traced:
-1000101891 (a pause decides no race) and 1000102726 (a step fails only for a reason). Two excuses are still coarse in time: once there is harm at a pause's end,
+1000101891 (a pause decides no race) and 1000102726 (a step fails only for a reason; [since traced](116-late-news.md#the-others)). Two excuses are still coarse in time: once there is harm at a pause's end,
 or a lost channel to the session, later harm counts too.
+
+## Checks that changed after 2b8fc36
+
+A model-made check, by reading, by a model that wrote neither the product nor its tests. No seed was run. Commits that only add cases are left out.
+
+| commit | change | verdict |
+|---|---|---|
+| 5d8cd2f | Four excuses for timers are narrowed | Stricter. |
+| 14c46da | A simulated host's clock is set before its runtime wakes | Sound. It mends the model, and changes no rule. |
+| b1dcc15 | A hundred plain seeds replace five rare ones | Sound. The five no longer named their runs. |
+| b5bb7f9 | A test's loop becomes a function | The same assertions. |
+| e59e134 | An engine test answers a second round before a stop is let go | It follows the product, with the same assertions. It was not changed in a commit of its own. |
+| 151af13 | An engine test expects an offer back at once | Stricter about the offer. **Looser about the stop,** which now has a second to be shown, where it had to come with the nodes' answers. That is within the promises. It was not changed in a commit of its own. |
+| 65cd99f | A hold's half second counts from the report of an ancestor's timeout | Looser by up to 0.5 s, on lossy links alone, and made after the run that broke the rule. It is within the stated limit, as a result could not have left earlier. Its new case for task timeouts is stricter. |
+| 9a6996b | A race is not blamed on an ended attempt's pause, or on a pause during a fault | The old check was wrong. **The new one is wider than it need be:** any harm in the 125 ms before a pause makes every later fault an excuse for that race, and not only that one. |
+| 9366ab9 | Plans have tasks with no retries; a paused one must not fail; fewer twins are excused | Stricter for every old plan. **The new tasks are judged too loosely:** one that is not paused may come back as crashed with no fault at all, and its runs are not counted. Any harm to a paused one's line before its stop excuses its failure, however long before. |
