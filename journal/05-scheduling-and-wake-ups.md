@@ -86,3 +86,5 @@ The target of 100 times Ray needs about 43 µs of wall time a task on each core,
 are idle at saturation, and six slots a node instead of four recover some of that (276,556 tasks a second), so workers
 still wait for their node. Greenlets would take a third off a worker's time, and break `threading.local`
 ([67](67-threads-or-greenlets.md)). The node's profile is flat: no function of ours has more than 4% of it.
+
+The target was met later, [mostly in the workers](87-where-the-time-goes.md).

@@ -12,7 +12,7 @@ The 800 were held for 47 minutes, of which 14 went on starting them and copying 
 | B | 49661f3 without 2b9df6f: [workers made ready](98-a-worker-before-the-step.md) and [fewer probes](99-crossings-in-a-step.md) | sessions, 70% load, outages |
 | C | af72d0f with fa50921 to 4cd64af: fewer links | saturation, outages, short tasks |
 
-**The release itself ran on 62 machines, not on 800.** It passed every check there, with the ten-minute pause. It also has a session's own links, which should shorten steps further.
+**A later build, 8cd202b, ran on 62 machines, not on 800.** It passed every check there, with the ten-minute pause. It also has a session's own links, which should shorten steps further.
 
 ## Steps
 

@@ -59,8 +59,8 @@ No command failed and no promise about tasks was broken, but the notice was fals
   The slow task won only two of those. In both, a fault kept the fast one from starting, so there was no pause before the result.
 - **Marked work that never pauses** is not corrected, as the manual now says. With no breakpoint, a stall gave the race to the slow task in 5 of 9 tries, as it might undebugged.
 - **Retries.** The run's tasks have no limit on them, so it cannot see a retry that is wrongly used up, or finding 36.
-- **`relaunched`, and spared voters.** The run has equal arguments and six nodes. The table of promises has no row for spared voters.
-- **The 50 ms for a step** has no row either. The benchmark reports it.
+- **`relaunched`, and spared voters.** The run has equal arguments and six nodes. The table of promises had no row for spared voters.
+- **The 50 ms for a step** had no row either. The benchmark reports it. Both [now have one](../docs/promises.md).
 
 ## Not checked
 

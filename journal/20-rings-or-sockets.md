@@ -42,7 +42,8 @@ clock, as the node refills the queue while the worker drains it.
 The first version let a worker write lazily whenever its own queue was not empty. That queue cannot show that the node
 has taken the offers back, so a long task's launches could have stayed unread until the task ended. It was found by
 reading, while the worker loop was being written. The rule now looks at the seats, and whichever side empties the last
-seat makes the node read once more. `a_lazy_write_is_read_whichever_side_empties_the_last_seat` holds it.
+seat makes the node read once more. A test held that until ba9d3f3 changed the rule, and
+`a_lazy_write_wakes_only_a_node_that_would_not_look_by_itself` holds the new one.
 
 ## Doorbells
 

@@ -181,9 +181,9 @@ The last million hold 19.7 million tasks, 268 million messages, 686,063 faults, 
 | seed | rule | what is known |
 |---|---|---|
 | 22803102 at af72d0f | a step fails only for a reason | With no fault, a ref read as lost. It may be of the next row's kind. |
-| 20024239 at 1d5f2e8, 21024224 at 2b9df6f | with no fault, each task runs once | A task that had outlived its parent lost a ref. In the first, its node's `Borrow` reached the owner after every other loan was repaid. |
+| 20024239 at 1d5f2e8, 21024224 at 2b9df6f | with no fault, each task runs once | A task that had outlived its parent lost a ref. In the first, its node's `Borrow` reached the owner after every other loan was repaid, which 9fdb0dd mended. |
 | 20599442 at 1d5f2e8 | answers are right | A client got a crash for a result. |
-| 21976786, 21428983, 21154732 at 2b9df6f | a pause decides no race, and makes no wait time out; an order that raised `MachineLost` moves nothing later | Not read here. |
+| 21976786, 21428983, 21154732 at 2b9df6f | a pause decides no race, and makes no wait time out; an order that raised `MachineLost` moves nothing later | Not read here. The second was [the check's](97-the-last-seeds.md#timers-and-races). |
 | storm 1003226999 at 1d5f2e8 | a paused task is never duplicated | Two replaced attempts had each paused the task. A launch went to the one that had just ended, before word of that came. [Since mended](90-offers.md#each-offer-in-turn). |
 
 The other two failures of those millions were the check's, on passed breakpoints. These were open at afc5cd8:
@@ -191,10 +191,10 @@ The other two failures of those millions were the check's, on passed breakpoints
 | seed, at afc5cd8 unless said | rule | what is known |
 |---|---|---|
 | 8073139 | a paused task is never duplicated | Two sessions had attached to one job. One caught a task, whose ancestor then raised and was retried. [Two faults of that kind](91-storms.md#two-sessions) are mended. |
-| 8113235 | a pause decides no race | The session left while the racing task's node was frozen, with a `follow` of the slow result on its way there. It seems to have gone first, 15 s later. |
+| 8113235 | a pause decides no race | The session left while the racing task's node was frozen, with a `follow` of the slow result on its way there. It seems to have gone first, 15 s later. [Since mended](92-credit-in-a-race.md#a-step-of-a-session-that-has-gone). |
 | 6743490, 6957626 at 65dfb47 | a paused task is never duplicated | Several ancestors were retried close together. [A cause](90-offers.md) of that kind is mended. |
 | 6263094 at 65dfb47 | a pause makes no task time out | A lost task's hold outlived it. [Since mended](93-what-else-waits-on-a-pause.md). |
-| 6705213 at 7dbe840 | a step ends within 5 s | A link on the `follow`'s way was cut, with no detour. |
+| 6705213 at 7dbe840 | a step ends within 5 s | A link on the `follow`'s way was cut, with no detour. [Since mended](94-orders-that-run-out.md#a-cut-that-the-session-cannot-see). |
 | 2522990 at 899d679 | nothing leaks | A node kept a loan after an adoption. It was not understood then. A [likely cause](88-one-value-for-a-returned-ref.md#the-leak-of-seed-2522990) is mended. |
 
 These were mended:
@@ -218,7 +218,7 @@ These were mended:
 One fix made a new bug, which took two million seeds to show: a maker that had freed a ref and borrowed it back waited for the heir that was asking it.
 
 One change to the checks was wrong. Duplicates of caught tasks were excused if a fault came near the attach. A model-made review objected that the promise has no such
-exception, and the product was fixed instead. These excuses stay: two values of a ref in [two cases](52-two-copies-of-a-ref.md); a job whose top task has ended being split between two sessions, which is reported;
+exception, and the product was fixed instead. These excuses stayed, until they were [narrowed](56-what-a-fault-excuses.md#the-same-in-the-simulation): two values of a ref in [two cases](52-two-copies-of-a-ref.md); a job whose top task has ended being split between two sessions, which is reported;
 a step whose own machine has a cut link, as the model has no detours; and a timeout in a task that was paused, if faults would have fired it with no pause.
 
 A seed names a run only at one commit, as any change in the messages draws other numbers. So these faults are pinned by scenes and by tests of the

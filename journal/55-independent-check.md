@@ -70,7 +70,7 @@ third and fourth narrowed. The narrower third then found finding 15, which the f
 Another model, which read none of the product's source, ran seeds 4, 22 and 23, and 17 and 20 with 20 engineers. Each ran
 once, for 34 episodes, on a development build. All five ran side by side on 16 of the host's 32 cores, at load averages of up
 to 49, and a sleeping thread woke at most 0.07 s late. **No rule was broken.** A seed does not fix timing, so one clean run
-of seed 17 does not close finding 15, and finding 17 stays open too.
+of seed 17 does not close finding 15, and finding 17 stayed open too. Both were fixed later, in [14](14-giving-up-on-a-session.md) and [23](23-locks-at-the-fork.md).
 
 It also reviewed the fifth change of rule, `_disturbed_races` (7080660). Its model-made verdict:
 
@@ -118,8 +118,8 @@ builds. They shared a 32-core host, and a sleeping thread woke at most 0.15 s la
 | 21 | `attach` returned before running tasks had the breakpoints. With no fault, 16 of 900 stops were missed, and 24 on Python 3.14 | fixed, with a test; then 0 of 1,200 |
 | 22 | A debugger that was frozen past its grace in the middle of an expression blamed the worker | fixed |
 | 23 | A caught task got a twin if an ancestor was lost as the catch attached | fixed |
-| 24 | After a freeze during set-up, a pause decided a race. It repeats in 1 of 8 tries | **open**, stated as a limit |
-| 25 | A step that raised `MachineLost` released its task when the machine woke, in 11 of 24 tries. Once, `machine_back` said that it was still paused | **open**, stated as a limit |
+| 24 | After a freeze during set-up, a pause decided a race. It repeats in 1 of 8 tries | open in 0.2.0, and [since fixed](92-credit-in-a-race.md) |
+| 25 | A step that raised `MachineLost` released its task when the machine woke, in 11 of 24 tries. Once, `machine_back` said that it was still paused | open in 0.2.0, and [since fixed](94-orders-that-run-out.md) |
 | 26 | With no node answering, `jobs` said that none was running. An adopted task was listed twice. An attach just after a kill took 4 s | fixed |
 
 These probes found nothing: a full store and full disks, under load, while leaders died and disks were emptied; values of up to 30 MB
@@ -158,7 +158,7 @@ rules and options, and seed 301 in place of 20. `pytest tests/promises` passed i
 
 - **Seed 201 is the skipped catch again.** The match ran on, on a healthy node, while a sibling was bound for a node that had been deaf for 3 s.
   The manual allows that and the rule does not, so the rule blames too much. But the product misleads: the session got `attached`, `retrying` and
-  `breakpoints_kept`, and no word that the match had run on. Neither was changed.
+  `breakpoints_kept`, and no word that the match had run on. Neither was changed until [95](95-catch-and-attach-under-faults.md).
 - **Finding 27 did not come back.** In 56 saved jobs a paused leaf lost its machine, the top task ran again, and the session got its stop again. The rule
   excused 15 other missed stops. Each is finding 25: the leaf ran once, released by a resume that had raised `MachineLost`.
 - A seed does not fix timing, and the direct tries of finding 27 were not repeated. The rules that blamed too much in seeds 202 and 203 are as they were.
@@ -166,4 +166,4 @@ rules and options, and seed 301 in place of 20. `pytest tests/promises` passed i
 ## Not checked
 
 Speed and the two 3% figures; pauses of more than about two minutes; a real power cut, as a killed process keeps its unsynced writes; links
-that are slow or lossy; credentials.
+that are slow or lossy; credentials. [96](96-slow-links-and-a-fourth-check.md) has since tried such links, and a pause of an hour.

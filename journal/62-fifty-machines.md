@@ -2,7 +2,7 @@
 
 The plan was 16 real machines, then 64, then 800. Four requests for 7 to 18 machines were refused in 45 minutes. The fifth was
 granted, and grew to 50 of the 64 asked for, with a quarter of an hour left. The script had been rehearsed on 80 loopback nodes,
-and every phase ran at the first try. Nothing could be fixed and run again, so `docs/scale.md` has first runs, misses included.
+and every phase ran at the first try. Nothing could be fixed and run again, so these were first runs, misses included. The 800 came [later](104-eight-hundred-machines.md).
 
 ## What I expected, and what happened
 
@@ -14,7 +14,7 @@ and every phase ran at the first try. Nothing could be fixed and run again, so `
 | A lost machine would slow the other jobs. | Not on 50 machines (145 ms before, 150 after). On 8 nodes it doubled their p99, mostly just after the eviction. |
 
 The difference between `into` and `next` holds the new worker, the subscription, and more round trips of 2 ms. Their shares were not
-measured there. A spare debug worker, forked ahead of need, is what I would try first.
+measured there. A spare debug worker, forked ahead of need, is what I would try first. It was [built later](98-a-worker-before-the-step.md).
 
 Sixty sessions raised the machines' load from 21% to 28%, and job p99 by 22% and 36%. On one core a debug worker competes with
 production as an equal. A lower priority would help production and hurt the steps; it was not tried.

@@ -33,12 +33,12 @@ Workers also default to `OMP_NUM_THREADS=1`, as Ray's do. I expected that alone 
 - **Instances of a script's class**, 300 to 400 µs an echo, as the class travels with each. A cache can be checked by
   comparing the referents of all that the class reaches. But the class would then be pickled apart from the value, so a
   list or sentinel that both hold would arrive as two objects, and two threads that load two versions could cache the
-  wrong one. It was designed and not built: a class in a module avoids the cost.
+  wrong one. It was later [built, and taken out](69-script-classes.md): a class in a module avoids the cost.
 - **A forked evaluation**: median 5.7 ms and p99 7.6 ms over 200, but 7.8 and **11.7 ms** beside a million-item list.
   Copying page tables is a fifth of the profile, and the faults after the fork are a third.
 - **An idle node alone on a host** is 13.7 + 5.5 + 5.5 MiB, over the target of 20. 11 MiB of that is the extension's own
   file, which every process on the host shares: beside four other nodes the figure is 17. Dropping those pages after
-  start-up would meet the target and free nothing, so it was not done.
+  start-up would meet the target and free nothing, so it was not done. [100](100-code-layout.md) took 3 MiB off by another way.
 - **Saved jobs** cost CPU everywhere: 24% of the samples are on the stores' threads, 17% on the control threads, and
   nearly all the rest in the clients and the nodes' loops, led by thread switches.
 - **Marked code on Python 3.11** runs recursive calls 4 to 8 times slower while its session has any breakpoint, as that

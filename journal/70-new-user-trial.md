@@ -56,7 +56,7 @@ Then came the rest of the manual: conditions, hit counts, logpoints, `pause`, `c
 
 - A breakpoint on a blank line says that it has moved only once its function first runs.
 - A numpy array shows its repr, and does not expand in the editor. Slices work in expressions.
-- `into` does not see launches that the line hands to another thread.
+- `into` does not see launches that the line hands to another thread. In a task it [now does](19-back-pressure-in-tasks.md#into-beyond-remote).
 - Ids cannot be shortened, though Tab completes them. There is no `until` or `restart`.
 - If the script ends while the prompt is showing, the debugger stays until `continue` or `quit`.
 - Ray's `available_resources()` is missing, and `max_calls` and a task's `runtime_env` are refused.

@@ -42,7 +42,7 @@ clean and shared by every process on the host. The aim of 20 stays missed.
 - **Marked code on Python 3.11**, with any breakpoint set, runs recursive calls 6 to 11 times slower and a plain loop 3 times.
   The tracer's lock is a quarter of the profile, and most of the rest is the interpreter's own tracing mode.
 - **Memory after a burst** is not given back. A client that had 600,000 results held 452 MiB, and no less once it dropped them.
-  Its nodes stayed at 7 MiB.
+  Its nodes stayed at 7 MiB. Nodes and workers [now give it back](101-memory-on-a-tasks-path.md#giving-memory-back); a client still does not.
 - **The peer benchmark's flat workload** with 64 in flight now usually ends: 4 runs of 5 on undisturbed cores, one of them with
   a p99 of 2.3 s. Its open loop is offered 50,000 tasks a second, so a pass has 20 µs, and takes 15 with 200 refs pending. Each
   pass also copies its list of pending refs, which alone takes 48 µs at 10,000. So after one stall of tens of milliseconds no

@@ -54,6 +54,6 @@ Slowing the printing task would lose no text, but needs credit to flow down a pa
 
 **Still short.**
 - An error that climbs a deep chain of `get`s costs the square of the depth, as each level adds to its text: 0.9 s for 300 levels, 5.7 s for 1,000.
-- A task's own launches are not held back.
+- A task's own launches were not held back. They [now are](19-back-pressure-in-tasks.md).
 - A node whose fork server cannot start stays up. Its tasks fail at once, with the exit code.
 - `node.log` is only set aside when its node starts.

@@ -51,7 +51,7 @@ first (0 of 6 tries wrong, against 4 of 6), and wrong if it came 10 ms after the
 | Each report carries the sender's clock. The promptest one sets the offset, and any later one's delay is credited until the next. The last goes with the verdict. | Mended the freeze before the resume. After it, still 6 of 6 wrong: on waking, the wait's alarm rang before the socket was read. |
 | **That, and a result that is over 100 ms late loses only on its source's word** | 0 of 12 wrong. It costs such a wait one round trip, and up to 15 s if no answer comes. |
 
-Seed 40237381 at 58dc468 showed one more: a catch that let a task go also cleared its wait for another session's breakpoints, as the two shared a flag.
+Seed 40237381, in a build on the way to 86c9aba, showed one more: a catch that let a task go also cleared its wait for another session's breakpoints, as the two shared a flag.
 
 ## Two figures
 

@@ -75,7 +75,7 @@ The simulation excuses every twin below an ancestor that had ended. As an experi
 | with it | 42 |
 | with it, and the usual excuse | 0 |
 
-So it removes under a third of them, and the excuse stays. Of the eight that were read, most retry a task that is not a known ancestor. In one that was a saved job's top task, which had
+So it removes under a third of them, and the excuse stayed until [118](118-heirs-of-a-paused-task.md#why-the-simulation-missed-them) narrowed it. Of the eight that were read, most retry a task that is not a known ancestor. In one that was a saved job's top task, which had
 ended before the attach. That case has since been mended, by a made-up hop for the top task, which a backtrace shows as `<saved job>`. In two the attach met what was left of an earlier attempt. Not every cause was traced.
 
 ### A ref inside a container

@@ -6,6 +6,30 @@ entries, each as things stood at the time. The [manual](../README.md#manual) has
 The *starting design* is the sketch that the work began from, and the *interface* and *promises* are what it had to meet.
 The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *flat* one launches single tasks from a client.
 
+## Start here
+
+| entry | what it settles |
+|---|---|
+| [01](01-the-marker.md) | How a step crosses machines, while unmarked work pays almost nothing |
+| [02](02-ownership-and-refs.md) | How a ref outlives its maker, with no central directory |
+| [03](03-holds.md) | Which timers a pause stops, and why that needs no acknowledgement |
+| [04](04-adoption.md), [90](90-offers.md) | How a retried parent gets its paused child back, and the rule that replaced the first design |
+| [32](32-looking-without-touching.md) | Why nothing that is typed can change a job |
+| [09](09-pushing-or-stealing.md) | Pushing tasks or stealing them, with both built and timed |
+| [15](15-old-disks.md) | Raft on disks that come back old or empty |
+| [50](50-simulation.md) | The simulation, and what a million seeds at a time found |
+| [55](55-independent-check.md) | The fault run on real processes, and what it found |
+| [87](87-where-the-time-goes.md) | Where a task's time goes, and the aims that are missed |
+| [104](104-eight-hundred-machines.md) | What happened on 800 real machines |
+| [116](116-late-news.md) | The rare faults that are still open |
+
+In the entries, a *twin* is a second copy of a paused task, a *stray* is a task whose parent has ended, and a *storm* is a simulation seed with many faults.
+[The architecture](../docs/architecture.md) defines the other terms.
+
+## Every entry
+
+The numbers have gaps, and are not in order of time.
+
 - 01 [How debug context travels](01-the-marker.md)
 - 02 [Who owns a ref, and how it survives](02-ownership-and-refs.md)
 - 03 [Stopping the right timers](03-holds.md)
