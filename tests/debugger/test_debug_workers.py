@@ -7,7 +7,9 @@ from debugging import at, result
 
 import hopstep
 from hopstep.debug import Session
-from support import launch, stop_in
+from support import eventually, is_running, launch, stop_in
+
+SPREAD = {"scheduling_strategy": "SPREAD"}
 
 
 @hopstep.remote
@@ -68,12 +70,23 @@ def test_the_end_of_a_session_leaves_a_worker_that_it_handed_on(sessions):
     assert result(ref) == pid
 
 
+def test_an_ended_sessions_worker_serves_the_others_and_ends_with_the_last(sessions):
+    first, second = sessions
+    _, held = stop_in(second, at("launches", __file__), launches.options(**SPREAD))
+    ref, stop = stop_in(first, at("process", __file__), process.options(**SPREAD))
+    pid = int(stop.eval("pid"))
+    first.detach()
+    assert result(ref) == pid != result(process.remote())
+    assert int(held.into().next().eval("pid")) == pid
+    second.detach()
+    eventually(lambda: not is_running(pid), what="the debug worker's end")
+
+
 def test_the_last_empty_worker_of_a_busy_node_is_kept_for_a_step(sessions):
     first, second = sessions
     # A spread task's spare would be on another node, so here there is only the reserve.
-    spread = {"scheduling_strategy": "SPREAD"}
-    spread_process = process.options(**spread)
-    _, parent = stop_in(second, at("launches", __file__), launches.options(**spread))
+    spread_process = process.options(**SPREAD)
+    _, parent = stop_in(second, at("launches", __file__), launches.options(**SPREAD))
     stops = [stop_in(first, at("process", __file__), spread_process) for _ in range(5)]
     ref, stop = stops.pop()
     stop.resume()

@@ -119,6 +119,7 @@ pub enum Alarm {
     Sought(JobId),
     Prepare(Ticket),
     Spares(BlobId),
+    Dismiss,
 }
 
 impl<H: Host> Runtime<H> {
@@ -255,6 +256,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Stranded(object) => self.give_up_on_adoption(object),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
             Alarm::Untaken(ticket) => self.give_up_on_taker(ticket),
+            Alarm::Dismiss => self.dismiss_worker(),
             Alarm::Spares(code) => self.top_up_spares(code),
             Alarm::Prepare(ticket) => self.prepare_next_step(ticket),
             Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
@@ -271,7 +273,7 @@ impl<H: Host> Runtime<H> {
             if !self.calls_session_again(peer) {
                 self.pass_fence(peer, fence::Release::Lost);
             }
-        } else if !self.peers.is_gone(peer) {
+        } else if !self.peers.is_gone(peer) && !self.agent.ended.contains(&peer) {
             for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
                 self.notify(session, Notice::LostTouch(peer));
             }

@@ -259,9 +259,7 @@ impl<H: Host> Runtime<H> {
         for &worker in subscription.tracers.keys() {
             self.tell_tracer(worker, ToTracer::End { session });
         }
-        for worker in self.lane_mut(Some(session)).workers.clone() {
-            self.drain(worker);
-        }
+        self.leave_workers_behind(session);
         self.resume_attaches();
     }
 

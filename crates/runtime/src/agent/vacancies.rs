@@ -3,14 +3,19 @@
 //! A debug worker serves one session at a time. While it is empty, any session with the same code may take it, so a
 //! node forks as many as it has marked tasks at once, however many sessions pass through.
 
+use std::time::Duration;
+
 use hopstep_protocol::debug::ToTracer;
 use hopstep_protocol::{PeerId, Ticket, WorkerId};
 
+use super::Alarm;
 use crate::{Host, Runtime};
 
 /// One in this many of a node's debug workers is kept empty for a task that a step waits for, up to a limit.
 const RESERVE_ONE_IN: usize = 6;
 const MOST_RESERVED: usize = 3;
+/// Ending a process takes milliseconds of CPU, and production would feel dozens at once.
+const DISMISS_EVERY: Duration = Duration::from_millis(20);
 
 impl<H: Host> Runtime<H> {
     /// Moves another session's empty worker to this lane, unless that is production's.
@@ -34,6 +39,29 @@ impl<H: Host> Runtime<H> {
         self.tell_tracer(id, ToTracer::End { session });
         self.forget_tracer(session, id);
         Some(id)
+    }
+
+    /// An ended session's workers go to a lane under this node's own id, where no task is ever queued. So what runs
+    /// on unmarked in them shares no process with marked work, even if the session comes back.
+    pub(super) fn leave_workers_behind(&mut self, session: PeerId) {
+        let workers = std::mem::take(&mut self.lane_mut(Some(session)).workers);
+        workers.iter().for_each(|id| self.tell_tracer(*id, ToTracer::End { session }));
+        self.lane_mut(Some(self.me)).workers.extend(workers);
+        // Other sessions would only fork them again.
+        if self.agent.sessions.is_empty() {
+            for id in self.lane_mut(Some(self.me)).workers.clone() {
+                self.workers.entry(id).and_modify(|worker| worker.draining = true);
+            }
+            self.dismiss_worker();
+        }
+    }
+
+    pub(super) fn dismiss_worker(&mut self) {
+        let mut debug_workers = self.lanes[1..].iter().flat_map(|lane| &lane.workers).copied();
+        if let Some(id) = debug_workers.find(|id| self.workers[id].draining && self.workers[id].alive == 0) {
+            self.drain(id);
+            self.set_alarm(Alarm::Dismiss, DISMISS_EVERY);
+        }
     }
 
     /// Whether an attempt's worker has its function loaded, so that its callers' timers need not stop meanwhile.

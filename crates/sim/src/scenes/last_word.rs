@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Debug, LaunchDebug, SessionRoute};
+use hopstep_protocol::debug::{Command, Debug, LaunchDebug, Notice, SessionRoute};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, PeerId, Ticket, WorkerId};
@@ -36,8 +36,7 @@ fn wait_long(client: &mut Client) {
     client.set_time(10 * SECOND);
 }
 
-/// When a marked task is sent to the spare node, to a quarter of a second.
-fn time_of_retry(events: &[fn(&mut Client)], from: Duration) -> Option<Duration> {
+fn client_with_marked_task() -> Client {
     let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
     let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
     client.on_member(&the_node());
@@ -46,6 +45,12 @@ fn time_of_retry(events: &[fn(&mut Client)], from: Duration) -> Option<Duration>
     let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call, debug }));
     client.settle();
+    client
+}
+
+/// When a marked task is sent to the spare node, to a quarter of a second.
+fn time_of_retry(events: &[fn(&mut Client)], from: Duration) -> Option<Duration> {
+    let mut client = client_with_marked_task();
     client.on_member(&Member { name: "spare".into(), peer: SPARE, ..the_node() });
     for event in events {
         event(&mut client);
@@ -74,4 +79,20 @@ fn a_later_eviction_is_retried_at_once() {
 #[test]
 fn an_owner_that_has_agreed_to_a_word_waits_that_out_too() {
     assert_eq!(time_of_retry(&[lose_the_session, wait_long, consult, evict], 10 * SECOND), Some(12 * SECOND));
+}
+
+#[test]
+fn a_session_hears_of_a_lost_node_but_not_of_another_sessions_goodbye() {
+    let (mut client, other) = (client_with_marked_task(), PeerId::guest(0xe2));
+    client.on_message(other, Message::Debug(Box::new(Debug::Command(Command::End))));
+    client.on_peer_lost(other);
+    client.on_peer_lost(NODE);
+    let lost = client.host.sent.iter().filter_map(|sent| match sent {
+        (SESSION, Message::Debug(debug)) => match **debug {
+            Debug::Notice(Notice::LostTouch(peer)) => Some(peer),
+            _ => None,
+        },
+        _ => None,
+    });
+    assert_eq!(lost.collect::<Vec<_>>(), [NODE]);
 }
