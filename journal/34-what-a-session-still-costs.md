@@ -48,3 +48,4 @@ was 5.40 to 5.48 cores. `make sessions` prints both.
 The last comparison, of 3f69c8f on 16 cores, is in `docs/benchmarks.md`. Job p99 at 70% was 19% higher with sessions, down from about double.
 The host disturbed its saturation rounds, and there was no time to repeat them. Three earlier pairs of 9 s on 12 cores lost 5, 6 and 9% of their
 time in task code. So 3% is not reached on a cluster this small.
+[112](112-when-sessions-leave.md) has a later account, and what a session's end cost.

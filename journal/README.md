@@ -126,6 +126,7 @@ The numbers have gaps, and are not in order of time.
 - 107 [What a step needs](107-what-a-step-needs.md)
 - 109 [Links after an outage, and on a busy node](109-links-after-an-outage.md)
 - 110 [Sparing the voters](110-sparing-the-voters.md)
+- 112 [When sessions leave](112-when-sessions-leave.md)
 - 114 [One job, hop by hop](114-one-job-hop-by-hop.md)
 - 116 [News that comes late](116-late-news.md)
 - 117 [A fifth check from outside](117-a-fifth-check.md)
