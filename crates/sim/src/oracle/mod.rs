@@ -375,6 +375,11 @@ impl Oracle {
         self.was_harmed(&self.hosts([script]))
     }
 
+    /// A result can also be lost with an owner.
+    pub fn may_have_been_lost(&self, script: ScriptId) -> bool {
+        self.was_harmed(&self.reliance_of(vec![script]))
+    }
+
     pub fn note_surprise(&mut self, run: RunId, what: &str) {
         let text = format!("{}: {}", self.name(run), what.chars().take(300).collect::<String>());
         if self.runs[run].task.is_none() {

@@ -308,6 +308,7 @@ impl Turn<'_> {
             (Fate::Fails, Outcome::Failed(Failure::TimedOut | Failure::Cancelled, _)) => true,
             (Fate::Unsure, Outcome::Failed(Failure::Crashed, _)) => {
                 self.cx.plan.scripts[thing.maker].options.max_retries == 0
+                    && self.cx.oracle.may_have_been_lost(thing.maker)
             }
             (Fate::Unsure, Outcome::Failed(failure, _)) => *failure == Failure::Cancelled,
             (Fate::Unsure, _) => true,
