@@ -190,3 +190,5 @@ A model-made check, by reading, by a model that wrote neither the product nor it
 | 65cd99f | A hold's half second counts from the report of an ancestor's timeout | Looser by up to 0.5 s, on lossy links alone, and made after the run that broke the rule. It is within the stated limit, as a result could not have left earlier. Its new case for task timeouts is stricter. |
 | 9a6996b | A race is not blamed on an ended attempt's pause, or on a pause during a fault | The old check was wrong. **The new one is wider than it need be:** any harm in the 125 ms before a pause makes every later fault an excuse for that race, and not only that one. |
 | 9366ab9 | Plans have tasks with no retries; a paused one must not fail; fewer twins are excused | Stricter for every old plan. **The new tasks are judged too loosely:** one that is not paused may come back as crashed with no fault at all, and its runs are not counted. Any harm to a paused one's line before its stop excuses its failure, however long before. |
+| fb7d727 | Such a task may come back as crashed only after harm to its own machines, an ancestor's, or those that supplied its code | Stricter, and it closes the first gap of the row above. Any earlier harm counts. |
+| e77bc99 | A scene's set-up and a test's options are shared | The same assertions. |
