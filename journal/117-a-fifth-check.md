@@ -65,3 +65,49 @@ No command failed and no promise about tasks was broken, but the notice was fals
 ## Not checked
 
 Speed, Python 3.12 and later, a real power cut, credentials, and faults on over 100 nodes beyond the kill of two voters.
+
+## The check repeated
+
+This too is model-made, and its author read none of the product's source. The build is a release build of 545a640, with that commit's rules.
+Five runs of the same size ran side by side, once each. The load average reached 70, and a sleeping thread woke at most 0.01 s late.
+
+| seed | options | pauses, and those lost | outcome |
+|---|---|---|---|
+| 451 | none | 1,029, 136 | clean |
+| 452 | `--leader --crashes` | 1,343, 253 | clean |
+| 453 | `--resets --saturate` | 1,405, 152 | clean |
+| 454 | `--flaky` | 1,466, 47 | clean |
+| 455 | 40 ms, 10 ms, 2%, 2% | 710, 82 | **`callers_of_a_paused_task_wait` and `no_stop_is_missed`, once each** |
+
+No answer or landing was wrong, no saved result was lost or changed, nothing hung, and no healthy machine was reported lost. No rule was changed.
+
+The probes of findings 36 and 37 now give one run, an `adopted` and the right answer, in 4 of 4 tries each. An expression can sleep (35). All 79 tests of `tests/promises` pass.
+Each promise has a row in the table, and every test and rule that the table names exists. The gaps above, for stalls in races and for retries, remain.
+
+### A timeout after an adoption
+
+**This breaks the promise that callers wait, and is open.** Each caller has a timeout of 1.5 s.
+
+| seconds | |
+|---|---|
+| 0 | A task of a saved job pauses on n1. Its parent and grandparent are on n0 |
+| 1.75 | n0 is killed. Nothing else is harmed during the pause |
+| 2.76 | Both have started again on n2. The paused task's new siblings have run by 2.86 |
+| 3.03 | `adopted` |
+| 4.30, 4.49, 4.54 | The timeouts of the parent, the client and the grandparent fire |
+| 9.33 | The task resumes. None has fired again, the task has run once, and the answer is right |
+
+So the timers ran for about 1.5 s after the adoption, and were stopped before they could fire again. Lost packets may have delayed the hold, but the record does not show
+messages, so that is a guess. On lossy links the rule excuses a retried caller for 2 s, and so it blamed only the client's timeout. The run had 43 adoptions.
+
+### A catch and a node that was restarting
+
+| seconds | |
+|---|---|
+| 0 | `catch` is called. n0 was killed 5.5 s ago |
+| 0.33 | The call returns, and the job is submitted |
+| 1.53 | n0 serves again |
+| 2.20 | The match runs on n0 without stopping, and no event says so |
+
+The manual says that a silent node gets a catch when it is back, and may start a match first. So this is within a stated limit, and the job's answer was right.
+But the engineer waited for a stop that never came. The rule does not excuse it, and the run counts as broken.
