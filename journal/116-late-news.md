@@ -32,10 +32,15 @@ Another owner launched a twin in that time (1121255723). The offer now goes back
 | 1121555726 | An adopter reported a lost channel before its adoption was heard of. The paused task counted as lost, and was later discarded. | A launch at an offer's place counts as its adopter (9d512b0). |
 | 1203221852 | An owner had named an eviction, but the session went on moving threads there under its last word. | The owner's word is the eviction, which removes the set of condemned nodes (ac6fc40). |
 | 1000135529 | A tracer chose a child for a step that had ended, and the node stopped that child late. | The step must still be waiting (d47ceee). |
+| 1122126880, 1121512842 | A job's top-level task had ended. The marker of a second session came to a task of the first's after the sweep had passed that node, so nobody reported the clash. | The node adds the refusal to the sweep. With that change on 8200e08, both storms pass. |
+| 1202227480 | A saved job's owner lost the session, erased the saved marker and was evicted before the session heard. The next owner ran the job undebugged, with no event. | After a loss, the saved marker stays for 15 s. Only a scene shows it, as the storm then takes another course. |
 | 1000102726, 1121129669 | A node with no lease lost its session, and acted on that only once it had one. It dropped a new attach unreported, and the session showed a stop that had run on. | Both are reported (ac6fc40, acd7cd5). |
 
-That last node still drops the new work. I built neither way to avoid it. Acting at once, on the session's word, would resume threads unasked on an evicted node that is cut off together with
-its session. Calling the loss off needs every notice that went with the channel to be sent again.
+I did not keep a lost session's marker for good. A job's next owner would then wait out the grace time for a debugger that was killed hours before.
+Nor does the session report every evicted owner that it had lost first, as it cannot tell that from a machine that died while there was no leader.
+
+The node with no lease still drops the new work. I built neither way to avoid it. Acting at once, on the session's word, would resume threads unasked on an evicted node that is cut off together with
+its session. Calling the loss off needs every notice that went with the channel to be sent again. Dropping only the old work would need each attempt, task and tracer to record which channel it came under.
 
 ## Where the simulation was wrong
 
@@ -48,17 +53,21 @@ its session. Calling the loss off needs every notice that went with the channel 
 At 8200e08, with no fix made on them, 2 of 150,000 seeds failed (`--from 123000000`), and 2 of 170,000 storms (`--from 1123000000`). Three of the four are the node that
 drops new work. Its report is true, but the rule sees no fault in the five seconds before it.
 
+With the sweep and the saved marker mended, none of 100,000 seeds failed (`--from 141000000`), and 5 of 150,000 storms (50,000 from 1141000000, 100,000 from 1142000000). All five fail alike without those two changes.
+
 These were not mended. Some were found in builds between two commits, so they may not replay.
 
 | seeds | rule | what happens |
 |---|---|---|
 | 1121260463, 1121527116 | a paused task is never duplicated | A node has lost the session, and a cut link keeps it from being called again. It runs a retry undebugged, as [90](90-offers.md#limits) says. |
 | 1122571583 | the same | After an attach, two earlier attempts had different places for one call, and the retry went to the one with no stop. Not traced further. |
-| 123088468, 123102661, 1123146276 | only what was harmed is reported lost | The node above, which drops new work when its lease returns. |
-| 1122126880, 1121512842 | all of a debugged job is traced | Two sessions attach to a job whose top-level task has ended. The second misses a task, and is not told. |
+| 1141046233 | the same | A second session catches a task just after the first has gone, and a lost worker then has two attempts retried. Not traced further. |
+| 123088468, 123102661, 1123146276, 1142027512 | only what was harmed is reported lost | The node above, which drops new work when its lease returns. |
 | 1123145128 | no breakpoint is passed | A stop was let go just before an attempt above it was adopted. Three seconds later a second retry adopted its task. Not traced further. |
-| 1202227480 | the same | A saved job's owner lost the session, unmarked the job and was evicted. No `breakpoints_dropped` came, and a stop in the next attempt was let go. |
+| none | the same | A saved job's owner that stays out of the session's reach for 15 s after losing it erases the marker. If it is then evicted, no event comes. |
 | 1122577327 | a pause decides no race | A pause of 34 ms led a task into a freeze. A wait does not ask after so short a delay. |
+| 1142028210, 1142051696 | the same | Not traced. |
+| 1142060288 | answers are right | A debugged task is told at each attempt that a ref is lost, and fails when its retries run out. Not traced further. |
 | 122584942 | a task that no fault touches runs once | Its node had first borrowed a ref from another task's owner, which died. |
 | 1121375402 | an evicted machine's paused attempt never moves | The node let it go under a lease, and froze before the worker was told. |
 | 1122563027 | the same | The check's. It moved before anyone knew of the eviction, and an older copy was taken for its retry. |

@@ -114,6 +114,7 @@ impl<H: Host> Runtime<H> {
             },
             None => Vec::new(),
         };
+        self.report_late_rival(session, job);
         self.notify(session, Notice::Attached { job, task: Some(task), next });
     }
 

@@ -189,12 +189,12 @@ impl<H: Host> Runtime<H> {
             }
             Release::Discard(ticket) => self.discard(session, ticket),
             Release::Lost => {
-                self.end_session(session);
+                self.end_session(session, true);
                 // If it lives, it may have heard of the loss before it knew that a step had come here.
                 self.notify(session, Notice::LostTouch(self.me));
             }
             Release::End => {
-                self.end_session(session);
+                self.end_session(session, false);
                 self.notify(session, Notice::Ended);
             }
         }

@@ -16,7 +16,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn leave_job(&mut self, session: PeerId, job: JobId) {
         self.agent
             .sought
-            .retain(|_, (route, it)| (route.session, it.job, it.passive) != (session, job, true));
+            .retain(|_, (route, it, _)| (route.session, it.job, it.passive) != (session, job, true));
         let has_parent =
             |owned: &Owned| owned.launcher.is_some_and(|by| by != Ticket::CLIENT && self.is_working(by));
         let roots = self.tasks_where(|owned| {

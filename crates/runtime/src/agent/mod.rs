@@ -89,8 +89,8 @@ pub struct Agent {
     reservations: reservations::Reservations,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
-    /// The jobs that were swept for lately.
-    sought: FxHashMap<JobId, (SessionRoute, Sought)>,
+    /// The jobs that were swept for lately, and each one's last sweep.
+    sought: FxHashMap<JobId, (SessionRoute, Sought, u64)>,
 }
 
 impl Agent {
@@ -117,6 +117,7 @@ pub enum Alarm {
     Catches(PeerId),
     Untaken(Ticket),
     Sought(JobId),
+    Unsave(JobId),
     Prepare(Ticket),
     Spares(BlobId),
     Dismiss,
@@ -259,6 +260,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Dismiss => self.dismiss_worker(),
             Alarm::Spares(code) => self.top_up_spares(code),
             Alarm::Prepare(ticket) => self.prepare_next_step(ticket),
+            Alarm::Unsave(job) => self.unsave_marker(job),
             Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Pace, SessionRoute, Sought,
 };
-use hopstep_protocol::{PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::attach::reach;
@@ -43,7 +43,8 @@ impl<H: Host> Runtime<H> {
         let mut swept = Vec::new();
         for mut sought in jobs {
             let job = sought.job;
-            let is_whole = |(earlier, it): &(SessionRoute, Sought)| earlier.session == session && !it.passive;
+            let is_whole =
+                |(earlier, it, _): &(SessionRoute, Sought, _)| earlier.session == session && !it.passive;
             sought.passive &= !self.agent.sought.get(&job).is_some_and(is_whole);
             let strays =
                 self.tasks_where(|owned| owned.spec.job == job && self.was_passed_by(owned, session));
@@ -52,11 +53,21 @@ impl<H: Host> Runtime<H> {
                 swept.push((job, taken.map_or_else(|| Ok(self.mark_strays(strays, route, &sought)), Err)));
             }
             swept.extend(self.rival_for(session, job).map(|taken| (job, Err(taken))));
-            self.agent.sought.insert(job, (route, sought));
+            self.agent.sought.insert(job, (route, sought, id));
             self.cancel_alarm(Alarm::Sought(job));
             self.set_alarm(Alarm::Sought(job), SOUGHT_FOR);
         }
         self.answer_broadcast(session, Notice::Swept(id, swept));
+    }
+
+    /// A stray's marker comes from its owner, and so can meet another session after the sweep has been here.
+    pub(super) fn report_late_rival(&mut self, session: PeerId, job: JobId) {
+        let sweep = self.agent.sought.get(&job).filter(|(route, ..)| route.session == session);
+        if let Some(&(_, _, id)) = sweep
+            && let Some(taken) = self.rival_for(session, job)
+        {
+            self.notify(session, Notice::Swept(id, vec![(job, Err(taken))]));
+        }
     }
 
     fn mark_strays(&mut self, strays: Vec<TaskId>, route: SessionRoute, sought: &Sought) -> Vec<Due> {
@@ -77,7 +88,7 @@ impl<H: Host> Runtime<H> {
         let children: Vec<_> = attempt.children.iter().copied().filter(is_left).collect();
         self.agent.unsettled.extend(children.iter().copied().map(Timed::Task));
         let sought = self.agent.sought.get(&attempt.spec.job).filter(|_| attempt.debug.lane().is_none());
-        if let Some((route, sought)) = sought.cloned() {
+        if let Some((route, sought, _)) = sought.cloned() {
             self.mark_strays(children, route, &sought);
         }
     }
@@ -128,7 +139,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn strays_lost_peer(&mut self, peer: PeerId) {
-        self.agent.sought.retain(|_, (route, _)| route.session != peer);
+        self.agent.sought.retain(|_, (route, ..)| route.session != peer);
         for ticket in self.attempts_where(|state| !state.strays.is_empty()) {
             self.change_attempt(ticket, |state| {
                 for (_, pace) in state.strays.extract_if(|(owner, _), _| *owner == peer) {

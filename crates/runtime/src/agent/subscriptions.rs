@@ -232,7 +232,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Lets all of the session's work run on as if it had never been marked.
-    pub(super) fn end_session(&mut self, session: PeerId) {
+    pub(super) fn end_session(&mut self, session: PeerId, may_live: bool) {
         if !self.agent.ended.contains(&session) {
             self.agent.ended.truncate(ENDED_REMEMBERED - 1);
             self.agent.ended.push_front(session);
@@ -242,7 +242,7 @@ impl<H: Host> Runtime<H> {
         for ticket in self.attempts_where(|state| state.is_marked_by(session)) {
             self.unmark_attempt(ticket);
         }
-        self.unmark_tasks(session);
+        self.unmark_tasks(session, may_live);
         for step in self
             .agent
             .followed
@@ -283,11 +283,15 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn unmark_tasks(&mut self, session: PeerId) {
+    fn unmark_tasks(&mut self, session: PeerId, may_live: bool) {
         let (mut executors, vouched_until) = (Vec::new(), self.now + LAST_WORD);
         for task in self.tasks_where(|owned| owned.debug.session() == Some(session)) {
             executors.extend(self.owned[&task].peer());
-            self.save_marker(task, None);
+            if may_live {
+                self.unsave_marker_later(JobId(task));
+            } else {
+                self.save_marker(task, None);
+            }
             self.change_task(task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
             self.open_gates(task, |state| (state.held, state.asking) = (false, false));
         }

@@ -6,7 +6,7 @@ use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
 use hopstep_protocol::{JobId, Member, PeerId, TaskId, Ticket};
 use hopstep_runtime::{Runtime, Settings};
 
-use super::{NODE, SESSION, call, the_node};
+use super::{NODE, SECOND, SESSION, call, the_node};
 use crate::host::SimHost;
 
 const JOB: JobId = JobId(TaskId { origin: 1 << 62 | 7, serial: 1 });
@@ -34,6 +34,18 @@ impl Scene {
     fn store_answers(&mut self) {
         self.0.on_job_status(JOB, JobStatus::Running { owner: NODE });
         self.0.settle();
+    }
+
+    fn attach(&mut self, session: PeerId) {
+        self.command(session, Command::Attach { job: JOB, passive: false });
+        self.store_answers();
+        self.command(session, Command::Confirm { job: JOB, is_wanted: true });
+    }
+
+    fn has_saved_marker_at(&mut self, second: u32) -> bool {
+        self.0.set_time(second * SECOND);
+        self.0.settle();
+        matches!(self.0.host.asked.last(), Some(JobRequest::Mark(JOB, Some(_))))
     }
 
     fn has_sent(&self, test: impl Fn(&Debug) -> bool) -> bool {
@@ -77,6 +89,29 @@ fn a_job_that_is_left_before_the_store_answers_keeps_no_marker() {
     scene.store_answers();
     assert!(!scene.has_marked());
     assert!(matches!(scene.0.host.asked.last(), Some(JobRequest::Mark(JOB, None))));
+}
+
+#[test]
+fn a_lost_session_stays_with_the_job_until_it_has_had_time_to_hear_of_the_loss() {
+    for is_attached_anew in [false, true] {
+        let mut scene = Scene::new();
+        scene.attach(SESSION);
+        scene.0.on_peer_lost(SESSION);
+        assert!(scene.has_sent(|it| matches!(it, Debug::Notice(Notice::LostTouch(NODE)))));
+        assert!(scene.has_saved_marker_at(14));
+        if is_attached_anew {
+            scene.attach(PeerId::guest(0xe2));
+        }
+        assert_eq!(scene.has_saved_marker_at(16), is_attached_anew);
+    }
+}
+
+#[test]
+fn a_session_that_detaches_leaves_the_job_at_once() {
+    let mut scene = Scene::new();
+    scene.attach(SESSION);
+    scene.command(SESSION, Command::End);
+    assert!(!scene.has_saved_marker_at(0));
 }
 
 /// The job's node is lost, and the session offers these attempts to its retry.

@@ -12,6 +12,7 @@ mod lost_holds;
 mod needs;
 mod owner;
 mod races;
+mod rivals;
 
 use std::time::Duration;
 
