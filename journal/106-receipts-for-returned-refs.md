@@ -56,4 +56,10 @@ The simulation's rule that any two reads of a ref agree no longer excuses a lost
 With the change of 8d20c6a, 900,000 fresh seeds (from 121,000,000 and 122,000,000) and 250,000 storms broke no rule about values, answers, hangs or leaks. In two of the seeds a task on a healthy
 node lost a ref and ran twice, with a right answer. In the one that was traced (121168055), its node had borrowed the ref from a machine that was then evicted, though the client had it too.
 
-An adopted task can return one ref to two callers. If the doomed one gives its receipt and the real one is evicted after passing the ref on, the value is read early. A second value then needs the maker's loss as well.
+An adopted task can return one ref to two callers. Each becomes an heir, and receipts assume one line of heirs. One-node scenes showed two faults, but no seed has.
+
+- If the doomed caller gives its receipt and the real one is evicted after passing the ref on, the value is read early. A second value then needs the maker's loss as well.
+- The doomed caller has the value at once. If the maker is lost before the real one has it, that makes another. Its tasks on the doomed caller's node then read the first, as one title does not give way to another.
+
+Dropping the value when either heir is evicted was tried in those scenes. It ends the early read, but the evicted caller's heir is then told that the ref is lost, and runs the call beside the other caller's value.
+So it needs one loss fewer for a second value, and it leaves the second fault. A fix has to give the ref one line of heirs, and the maker does not know which caller is doomed.

@@ -39,4 +39,5 @@ So the simulation finds them, but seldom. A further 25,000 storms (from 1,302,00
 ## What is left
 
 - Two equal calls whose arguments are different refs with equal values, which come after their parent has ended, still share a place at their maker. If both are paused, one can get a twin. This is from reading, and was not run.
+  Counting them at the maker is not enough: an heir that retries only the second would count it as the first. Counting them at launch would tie their places to the order of launches.
 - A parent with no retries fails when its machine is lost. Its paused child stays paused, but no `orphaned` event says that nobody will read it.
