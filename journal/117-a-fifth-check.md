@@ -86,7 +86,7 @@ Each promise has a row in the table, and every test and rule that the table name
 
 ### A timeout after an adoption
 
-**This breaks the promise that callers wait, and is open.** Each caller has a timeout of 1.5 s.
+**This broke the promise that callers wait.** Each caller has a timeout of 1.5 s.
 
 | seconds | |
 |---|---|
@@ -99,6 +99,9 @@ Each promise has a row in the table, and every test and rule that the table name
 
 So the timers ran for about 1.5 s after the adoption, and were stopped before they could fire again. Lost packets may have delayed the hold, but the record does not show
 messages, so that is a guess. On lossy links the rule excuses a retried caller for 2 s, and so it blamed only the client's timeout. The run had 43 adoptions.
+
+The code has a gap that fits these times. A *retry* above a pause counts as held until its executor speaks, but a retried parent's *launch* is a first attempt, and did not. So the parent's timer ran from
+the launch, and the others' from the adoption, until the paused task's hold came. Such a launch now counts as held too. A scene shows the gap and the fix; why the hold was late is still a guess.
 
 ### A catch and a node that was restarting
 

@@ -4,7 +4,7 @@
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
 //! have fired with no debugger too.
 
-use hopstep_protocol::debug::{AgentMessage, Hold, LagReport, Pace};
+use hopstep_protocol::debug::{AgentMessage, AttemptAt, Hold, LagReport, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use crate::objects::{Object, Waiter};
@@ -112,6 +112,18 @@ impl<H: Host> Runtime<H> {
         };
         let pace = pace_if(is_above_a_pause, Pace::Paused);
         Some(Hold { below: pace, result: pace }).filter(|hold| *hold != state.reported)
+    }
+
+    /// The same for a first attempt that goes to an `offer`, or has come back from the last.
+    pub(super) fn hold_of_first_attempt(
+        &self,
+        session: PeerId,
+        task: TaskId,
+        offer: Option<AttemptAt>,
+    ) -> Option<Hold> {
+        let mut hops = self.survivors(session).iter().filter(|it| it.paused).flat_map(|it| &it.path);
+        let pace = pace_if(hops.any(|(_, at)| Some(*at) == offer), Pace::Paused);
+        (self.owned[&task].attempt == 1).then_some(Hold { below: pace, result: pace })
     }
 
     fn settle_task(&mut self, task: TaskId) {

@@ -189,8 +189,10 @@ impl<H: Host> Runtime<H> {
         }
         let next = self.next_offer(session, task);
         let version = next.and(self.config_version(session)).unwrap_or_default();
+        let expected = self.hold_of_first_attempt(session, task, next);
         self.change_task(task, |state| {
             state.tried.extend(next);
+            state.reported = expected.unwrap_or(state.reported);
             if let Some(marker) = &mut state.marker {
                 (marker.adopt, marker.version) = (next.map(|at| at.ticket), marker.version.max(version));
             }

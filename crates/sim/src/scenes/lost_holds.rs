@@ -5,7 +5,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{Estate, Loan, Message, Standing, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Mint, ObjectId, Outcome, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{Mint, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
@@ -31,6 +31,14 @@ fn get(client: &mut Runtime<SimHost>, object: ObjectId) {
     client.settle();
 }
 
+fn launch_marked(client: &mut Runtime<SimHost>, task: TaskId) {
+    let marking = Some(SessionRoute { session: SESSION, via: NODE });
+    let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
+    let launch = Launch { by: Ticket::CLIENT, call: call(task), debug };
+    client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
+    client.settle();
+}
+
 fn times_out(mut client: Runtime<SimHost>) -> bool {
     client.set_time(2 * SECOND);
     client.settle();
@@ -40,10 +48,8 @@ fn times_out(mut client: Runtime<SimHost>) -> bool {
 /// Whether a `get` for a second times out while the retry, sent to the same node, says nothing.
 fn get_times_out(last_word: Pace, has_paused_descendant: bool) -> bool {
     let mut client = a_client();
-    let (by, task) = (Ticket::CLIENT, Mint::new(CLIENT, WorkerId::CLIENT).task(1));
-    let marking = Some(SessionRoute { session: SESSION, via: NODE });
-    let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
-    client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
+    let task = Mint::new(CLIENT, WorkerId::CLIENT).task(1);
+    launch_marked(&mut client, task);
     get(&mut client, task.result(0));
     let hold = Hold { below: last_word, result: last_word };
     hear(
@@ -84,6 +90,41 @@ fn a_lost_task_above_a_paused_one_still_holds_them() {
 #[test]
 fn it_does_so_for_an_owner_that_had_not_heard_of_the_pause() {
     assert!(!get_times_out(Pace::Normal, true));
+}
+
+/// A client in a `get` of a first attempt that it has sent to adopt another, and has heard nothing of.
+fn adopter(paused: bool) -> (Runtime<SimHost>, TaskId) {
+    let last_marker = |client: &Runtime<SimHost>| {
+        let mut sent = client.host.sent.iter().rev();
+        sent.find_map(|(_, it)| if let Message::Run(run) = it { run.marker.clone() } else { None }).unwrap()
+    };
+    let (mut rehearsal, mut client, mut mint) = (a_client(), a_client(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let (subscriber, task) = (mint.task(1), mint.task(1));
+    launch_marked(&mut rehearsal, task);
+    let offer = (last_marker(&rehearsal).place, AttemptAt { peer: NODE, ticket: Ticket(2) });
+    let survivors = vec![Survivor { path: vec![offer], paused }];
+    let config = Config { version: 1, survivors, offers: vec![offer], ..Config::default() };
+    launch_marked(&mut client, subscriber);
+    hear(&mut client, SESSION, Debug::Command(Command::Configure(config)));
+    launch_marked(&mut client, task);
+    assert_eq!(last_marker(&client).adopt, Some(Ticket(2)));
+    get(&mut client, task.result(0));
+    (client, task)
+}
+
+#[test]
+fn an_adopters_timers_stop_before_the_paused_task_has_answered() {
+    assert!(!times_out(adopter(true).0));
+    assert!(times_out(adopter(false).0));
+}
+
+#[test]
+fn they_run_again_if_the_offer_is_over() {
+    let (mut client, task) = adopter(true);
+    let (verdict, estate) = (Verdict::Bounced(None), Estate::default());
+    client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
+    client.settle();
+    assert!(times_out(client));
 }
 
 #[test]
