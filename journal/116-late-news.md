@@ -60,7 +60,7 @@ These were not mended. Some were found in builds between two commits, so they ma
 | seeds | rule | what happens |
 |---|---|---|
 | 1121260463, 1121527116 | a paused task is never duplicated | A node has lost the session, and a cut link keeps it from being called again. It runs a retry undebugged, as [90](90-offers.md#limits) says. |
-| 1122571583 | the same | After an attach, two earlier attempts had different places for one call, and the retry went to the one with no stop. Its node was an earlier owner of the ref, and its copy held one that was lost there, though the client had it. `drop_spoilt_copy` spares a node that takes itself for the owner. |
+| 1122571583 | the same | After an attach, two earlier attempts had different places for one call, and the retry went to the one with no stop. Its node was an earlier owner of the ref, and its copy held one that was lost there, though the client had it. Mended since: such a copy now gives way to the heir's loan. |
 | 1141046233 | the same | A second session catches a task just after the first has gone, and a lost worker then has two attempts retried. Not traced further. |
 | 123088468, 123102661, 1123146276, 1142027512 | only what was harmed is reported lost | The node above, which drops new work when its lease returns. |
 | 1123145128 | no breakpoint is passed | A stop was let go just before an attempt above it was adopted. Three seconds later a second retry adopted its task. Not traced further. |

@@ -8,7 +8,7 @@ use hopstep_protocol::peer::{Loan, Message, Standing};
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
-use crate::objects::lost;
+use crate::objects::{Object, lost};
 use crate::{Host, Runtime};
 
 /// Takes one from a count, and says whether there was one to take.
@@ -37,7 +37,13 @@ impl<H: Host> Runtime<H> {
     }
 
     fn standing(&self, id: ObjectId) -> Standing {
+        // An earlier owner's value is only a copy, and its heir may have made again a ref that is lost in it.
+        let is_spoilt = |it: &Object| {
+            let inner = it.outcome.iter().flat_map(Outcome::refs).copied();
+            it.has_heirs && it.is_readable() && self.leads_to_lost_ref(inner)
+        };
         match self.objects.get(&id) {
+            Some(object) if is_spoilt(object) => Standing::Lost,
             Some(object) if !object.stranded => object.standing,
             Some(object) if !self.leads_to_lost_ref([id].into_iter()) => match object.standing {
                 Standing::Alias => Standing::Alias,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Abort, Estate, Heirloom, HeirloomState, Message, Resolved, Run, Verdict};
+use hopstep_protocol::peer::{
+    Abort, Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
+};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Waiting};
 use hopstep_protocol::{
     Blob, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
@@ -235,4 +237,30 @@ fn a_later_heirs_receipt_counts_though_it_comes_before_the_news_of_the_eviction(
     scene.receipt_from(CLIENT);
     scene.node.on_member(&Member { up: false, ..member(HEIR) });
     assert_eq!(scene.has_value(READER), Some(true));
+}
+
+#[test]
+fn a_maker_whose_copy_holds_a_lost_ref_reads_its_heirs() {
+    let mut scene = Scene::new();
+    let (returned, inner) = (scene.returned, Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0));
+    let loan = |object, owner| Loan { object, owner, standing: Standing::Title };
+    let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![inner], false))].into());
+    let estate = Estate { loans: vec![loan(inner, EXECUTOR)], ..Estate::default() };
+    scene.hear(EXECUTOR, Message::Done { task: returned.0, attempt: 1, verdict, estate });
+    scene.receipt_from(HEIR);
+    scene.node.on_member(&Member { up: false, ..member(EXECUTOR) });
+
+    let task = Mint::new(HEIR, WorkerId(1)).task(2);
+    let mut call = call(task);
+    call.args = Value::plain(0).pickle(vec![returned], false);
+    let spec = Spec { call, job: JobId(task), depth: 0 }.into();
+    let (deps, loans) = (Default::default(), [loan(returned, HEIR)].into_iter().collect());
+    scene.hear(HEIR, Message::Run(Run { spec, attempt: 1, solo: false, deps, loans, marker: None }));
+    let ((worker, by), objects) = (start_next(&mut scene.node), vec![returned]);
+    let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
+    scene.node.on_worker(worker, FromWorker::Get(waiting));
+    scene.node.settle();
+    assert!(
+        scene.node.host.sent.iter().any(|it| matches!(it, (HEIR, Message::Fetch(id)) if *id == returned))
+    );
 }
