@@ -65,8 +65,17 @@ Four more runs, three of them of the old build, were read too late to count. Onl
 I expected 40% off a voter at rest. It was 30% at 400 nodes and 21% at 800, as its other work stays. Between machines a beat costs several times more, so the saving should be nearer 40% there.
 In the simulation's `fleet 800` a voter has no peers, and a task takes 3.09 messages, against 3.10.
 
+## On real machines
+
+At 7db76b5, 800 nodes ran on 60 one-core machines, where each voter had one to itself, with 3,200 tasks a second and 60 sessions. A voter's machine was 18 to 20% busy, and 29% through the four outages.
+The 800 machines' voters had been 50 to 70% busy, but at twelve times the task rate, so that is not a like comparison. Every check passed. At 545a640 on 120 machines, a voter stayed at
+15 to 21% while short tasks took the others from 44 to 98%. [The manual](../docs/scale.md#this-release-on-120-machines) has that run.
+
+An earlier build, 8cd202b, had played the timetable on 62 machines with no voter spared. Sessions raised job p99 by 2, 1 and 12% there, and `into` had a p99 of 29, 33 and 73 ms.
+Against the debugger-free build, job p99 was 8% higher, 1% lower and 5% higher.
+
 ## What is left
 
-- None of this has run on real machines.
+- This has not run on 800 real machines.
 - A voter can still inherit a lost node's saved jobs, as any node can. Heirs are chosen while the log is applied, so another rule would make replicas disagree on an old log.
 - An attach or a catch still speaks to every node, and a task that a step lands in stays with a parent that was pinned to a voter.

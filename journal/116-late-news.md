@@ -72,3 +72,20 @@ These were not mended. Some were found in builds between two commits, so they ma
 | 1121375402 | an evicted machine's paused attempt never moves | The node let it go under a lease, and froze before the worker was told. |
 | 1122563027 | the same | The check's. It moved before anyone knew of the eviction, and an older copy was taken for its retry. |
 | 122325357 | a paused task is never ended | The check's. A cancelled task had been told to move, and its next pause was taken for the one that was shown. |
+
+## The last million
+
+At 900e8b7, with the [stricter rules](56-what-a-fault-excuses.md): a million seeds from 150,000,000, and 300,000 storms from 1,150,000,000. No fix was made on them. Only the first row was read, and not to its cause.
+
+| rule | seeds | storms |
+|---|---|---|
+| answers are right: a retry adopts paused children, returns a ref that it was given, and is told 31 times that a ref is lost | 150936532 | |
+| a paused task is never duplicated | | 1150004059, 1150062986, 1150116787, 1150249502 |
+| a pause decides no race | 150091175, 150624334 | 1150261071 |
+| an order that raised `MachineLost` moves nothing later | | 1150265065 |
+| no breakpoint is passed in work that counts | | 1150040793, 1150198822 |
+| only what was harmed is reported lost | 150431598, 150775148 | 1150060600, 1150097702, 1150236188 |
+| a task that no fault touches runs once | 150672541, 150877079, 150922501 | |
+| other timeouts fire as usual | 150284440, 150411584, 150639220 | |
+
+Seed 25515 broke the last rule at 0435989, and was read. A child's machine died, the session detached, and the child's retry waited out [the session's last word](97-the-last-seeds.md#a-sessions-word-and-a-retry) with its caller's timer stopped.
