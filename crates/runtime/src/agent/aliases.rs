@@ -171,9 +171,11 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn take_relent(&mut self, owner: PeerId, task: TaskId, loans: Vec<Loan>) {
         for &loan in &loans {
-            // News of the old owner's loss may not have got here yet.
-            let old =
-                self.objects.get_mut(&loan.object).filter(|it| it.outcome.is_none() && it.owner != self.me);
+            // News of the old owner's loss may not have got here yet. Our own loan, come round, is no such news.
+            let old = self
+                .objects
+                .get_mut(&loan.object)
+                .filter(|it| it.outcome.is_none() && it.owner != self.me && loan.owner != self.me);
             old.into_iter().for_each(|object| object.stranded = true);
             // The new owner may have asked here first, and the two would pass its pace round for ever.
             self.objects.entry(loan.object).and_modify(|object| {

@@ -378,3 +378,16 @@ fn two_refs_never_stand_in_for_each_other() {
     scene.hear(ADOPTER, Message::Value { object: third, value: resolved(RETRYS), estate: Estate::default() });
     assert_eq!(scene.get((scene.worker, scene.paused)), Some(RETRYS));
 }
+
+#[test]
+fn a_ref_is_not_lost_when_this_nodes_own_loan_of_it_comes_round() {
+    let mut scene = Scene::new();
+    let object = scene.new;
+    let task = scene.send(CLIENT, object, CLIENT, None);
+    let running = scene.start();
+    let loans = vec![Loan { object, owner: NODE, standing: Standing::Title }];
+    let relend = AgentMessage::Relend { task: scene.job.0, loans };
+    scene.hear(OWNER, Message::Debug(Box::new(Debug::Agent(relend))));
+    scene.returns(running, vec![object]);
+    assert!(matches!(scene.end_of(task), Some((Verdict::Returned(_), _))));
+}
