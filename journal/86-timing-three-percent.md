@@ -14,7 +14,7 @@ would take 4,800 rounds. The noise had to be designed out.
 | Saturation differs from round to round | Each round finds its own 70% |
 
 A round takes 21 s, so 32 cores do 168 in 7.5 minutes. The intervals are now about 0.7% either way on throughput and 1% on a slice's p99. The figures are in
-[the benchmarks](../docs/benchmarks.md#with-no-session), from 068ef0c.
+[the benchmarks](../docs/benchmarks.md#with-no-session), from 545a640. The results below are from 068ef0c.
 
 ## Pilots, on 975fec6
 
@@ -38,5 +38,5 @@ Smaller tracks were no more precise. On a host that other work shared, 7 rounds 
 ## What is open
 
 On empty tasks the control differed from zero twice: by -0.8% in throughput, and +4.9% in a round's p99. Two of eight is more than chance
-should give. The four clusters were always started in the same order, which may be the cause, and could then bias the costs too. The order is now shuffled, and the figures
-have not been taken again since. The two rows that say "no" have clean controls.
+should give. The four clusters were always started in the same order, which may be the cause, and could then bias the costs too. With the order shuffled, at 545a640,
+one of eight still did: a round's p99 on empty tasks, by -4.9%. The row that says "no" has a clean control.

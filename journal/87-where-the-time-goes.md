@@ -46,4 +46,20 @@ decide much, and only alternated runs can be compared.
 
 A job passes through about twenty sleeping threads in a row, by a count of the code's path. Between two threads of a small C program,
 waking one on an idle core took 32 µs and 22 µs of CPU; on the waker's core it took 2.4. Nothing here moved that, and the job takes as
-long as it did. Spinning would, at a price in CPU below saturation ([09](09-pushing-or-stealing.md)). The 2.5 ms were not traced hop by hop.
+long as it did. Spinning would, at a price in CPU below saturation ([09](09-pushing-or-stealing.md)). [114](114-one-job-hop-by-hop.md) traces it hop by hop.
+
+## 0.3.0 against 0.2.0
+
+Three alternated runs on 16 cores, of f91593f and 545a640, with Kestrel as above but for 15 s. In the third pair the host took CPU away.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| empty nested tasks a second | 460,547; 460,194; 392,751 | 519,771; 497,926; 282,833 |
+| Kestrel, tasks a second per core | 3,936; 4,120; 3,006 | 4,486; 4,346; 3,320 |
+| share in task code, % | 65.5, 66.0, 61.1 | 65.5, 65.3, 62.8 |
+| `follow` p50; p99, ms | 14.9, 15.3, 21.7; 31, 29, 41 | 10.5, 10.6, 13.4; 19, 21, 30 |
+| `next` p50, ms | 9.2, 9.5, 14.7 | 5.1, 4.9, 6.7 |
+
+Steps at saturation have won back much of what they had lost, probably by [crossing the network less](99-crossings-in-a-step.md). Follows changed node as often in both, about 72% of the time.
+The rate per core rose in each pair, but the share in task code did not, and the work is fixed. So the task code itself ran faster, and no gain in the runtime is shown there.
+Both aims are still missed ([101](101-memory-on-a-tasks-path.md), [114](114-one-job-hop-by-hop.md)).
