@@ -75,7 +75,9 @@ These were not mended. Some were found in builds between two commits, so they ma
 
 ## The last million
 
-At 900e8b7, with the [stricter rules](56-what-a-fault-excuses.md): a million seeds from 150,000,000, and 300,000 storms from 1,150,000,000. No fix was made on them. Only the first row was read, and not to its cause.
+At 900e8b7, with the [stricter rules](56-what-a-fault-excuses.md): a million seeds from 150,000,000, and 300,000 storms from 1,150,000,000. Only the first row led to a fix (f688de9): a node's own loan came round
+from an adopted child, and was taken for news that the ref's owner was lost. Two of the second copies were read, and came after an attach and several retried ancestors. In 150624334 the
+quick task's machine, which also had the waiter, froze during a step.
 
 | rule | seeds | storms |
 |---|---|---|
@@ -89,3 +91,21 @@ At 900e8b7, with the [stricter rules](56-what-a-fault-excuses.md): a million see
 | other timeouts fire as usual | 150284440, 150411584, 150639220 | |
 
 Seed 25515 broke the last rule at 0435989, and was read. A child's machine died, the session detached, and the child's retry waited out [the session's last word](97-the-last-seeds.md#a-sessions-word-and-a-retry) with its caller's timer stopped.
+
+After that fix, at f688de9: a million from 160,000,000, and 300,000 storms from 1,160,000,000. None was traced to its cause.
+
+| rule | seeds | storms |
+|---|---|---|
+| a ref's value never changes, for a task; both after an adoption and a lost channel | | 1160011499, 1160261142 |
+| a paused task is never duplicated | | 1160154545, 1160193191 |
+| a pause decides no race | 160587538, 160613525, 160646494 | |
+| an evicted machine's paused attempt never moves | | 1160177338 |
+| no breakpoint is passed in work that counts | | 1160004532, 1160299125 |
+| a step fails only for a reason | 160858141 | |
+| only what was harmed is reported lost | 160324013, 160588192 | 1160000628, 1160013896, 1160020803, 1160251709 |
+| a task that no fault touches runs once | 160584814 | |
+| nothing leaks | 160710657 | |
+| other timeouts fire as usual | 160077175, 160234568, 160709320, 160991204 | 1160172404 |
+
+The leak is probably the price of 900e8b7. Without that commit the seed passes, and its run parts from this one just where an earlier owner now borrows from its heir. If the heir has kept a loan from there,
+the two are a ring. The commit stays, as what it mends fails a job.
