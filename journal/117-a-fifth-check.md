@@ -114,3 +114,40 @@ the launch, and the others' from the adoption, until the paused task's hold came
 
 The manual says that a silent node gets a catch when it is back, and may start a match first. So this is within a stated limit, and the job's answer was right.
 But the engineer waited for a stop that never came. The rule does not excuse it, and the run counts as broken.
+
+## The check after the last fixes
+
+This too is model-made, and its author read none of the product's source. The build is a release build of 900e8b7, with that commit's rules.
+Five runs of the same size ran side by side, once each. The load average reached 77, and a sleeping thread woke at most 0.01 s late.
+
+| seed | options | pauses, and those lost | outcome |
+|---|---|---|---|
+| 461 | none | 1,040, 136 | clean |
+| 462 | `--leader --crashes` | 1,344, 207 | clean |
+| 463 | `--resets --saturate` | 1,545, 118 | clean |
+| 464 | `--flaky` | 1,453, 91 | clean |
+| 465 | 40 ms, 10 ms, 2%, 2% | 702, 83 | **`no_stop_is_missed`, once** |
+
+No answer or landing was wrong, no saved result was lost or changed, and nothing hung. No rule was changed.
+The timeout after an adoption did not come back in seed 465's 29 adoptions. It had been seen once in 43, so that is weak evidence for its fix.
+
+Seven of the nine earlier runs with 2% loss broke a rule, by the rules of their time. The six of 34 episodes all did: 406, 409 and 418 in [entry 96](96-slow-links-and-a-fourth-check.md#runs),
+445 and 455 above, and [445 again](109-links-after-an-outage.md#seed-445-again). Of [the three of 17 episodes](109-links-after-an-outage.md#fault-runs), 505 did, and 502 and 507 were clean.
+
+### An attach that returned while cut off
+
+**This broke the promise that `attach` acts as documented**: it is to return once the job's running tasks have the breakpoints. It is open.
+
+| seconds | |
+|---|---|
+| 0 | `attach` is called on a saved job, whose top-level task is on n5. The breakpoint is in its child on n3, which waits at a gate |
+| 0.86 | The engineers' machine is cut off from every node. No node is harmed |
+| 4.71 | `attach` returns with no error. The engineer sends the task that opens the gate |
+| 6.37 | The cut ends |
+| 6.99 | The gate has opened, and the child passes the breakpoint, in a production worker |
+| 7.17 | n5 logs that the session has attached to the job |
+| 7.98 | The job's answer arrives, and is right. The session's only event is `attached` |
+
+The manual lets an attach go on without a silent node, which joins in later. Here every node was silent, and the attach was logged 2.5 s after the call had returned.
+So the engineer got neither a stop nor an error. A catch [had the same fault](109-links-after-an-outage.md#seed-445-again), and now fails if no node confirms it.
+The record has no messages, so it does not show what the attach had heard before the cut. It was seen once, and has no script.
