@@ -63,3 +63,7 @@ Three alternated runs on 16 cores, of f91593f and 545a640, with Kestrel as above
 Steps at saturation have won back much of what they had lost, probably by [crossing the network less](99-crossings-in-a-step.md). Follows changed node as often in both, about 72% of the time.
 The rate per core rose in each pair, but the share in task code did not, and the work is fixed. So the task code itself ran faster, and no gain in the runtime is shown there.
 Both aims are still missed ([101](101-memory-on-a-tasks-path.md), [114](114-one-job-hop-by-hop.md)).
+
+Many times from `wide.py` were well above those published for 0.2.0 on another host, one nearly threefold. So five of its cases were run three times on both
+releases in turn, on 12 cores of a busy host. The ranges overlapped in all 24 measures. 0.3.0's median was the slower in 18, by up to 28% (a client's fan-out), and by 10% in
+`fibonacci(30)`, which is only Python. So most of the gap was the host, and a loss of a tenth or two on small tasks from one client is not ruled out.
