@@ -131,7 +131,14 @@ impl Engine {
                 engine.gather([owner], expect, within, move |engine, gathered| {
                     let sought = Sought { top: top_in(&gathered), ..sought };
                     let has_gaps = has_gaps(&gathered);
+                    let has_begun = has_begun(&gathered);
                     let judged = engine.judge_attach(job, owner, passive, gathered);
+                    // The order to go ahead is on its way, so the attach can no longer fail.
+                    if judged.is_ok() && !has_begun {
+                        let title = engine.peers.title(owner);
+                        let detail = format!("{title} has not confirmed the attach, and job {job} may pass breakpoints until it does");
+                        engine.event(EventKind::BreakpointsDropped, Some(job.0), None, detail);
+                    }
                     if !passive {
                         engine.end_attaching(job, owner, judged.is_ok());
                     }
@@ -238,6 +245,10 @@ fn refused(job: JobId, refusal: Refusal) -> Error {
             "job {job} is {user}'s, and attaching to others' jobs needs the oncall role"
         )),
     }
+}
+
+fn has_begun(gathered: &Gathered) -> bool {
+    gathered.answers.iter().any(|(_, heard)| matches!(heard, Heard::Notice(Notice::Attached { .. })))
 }
 
 fn has_gaps(gathered: &Gathered) -> bool {

@@ -303,3 +303,19 @@ fn a_shortcut_is_asked_for_when_a_node_subscribes_and_again_when_it_has_a_stop()
     bench.settle();
     assert_eq!(bench.shortcuts, [N2, N2]);
 }
+
+#[test]
+fn an_attach_that_its_owner_has_not_confirmed_says_so() {
+    for is_confirmed in [false, true] {
+        let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
+        bench.tell(client, Notice::Subscribe);
+        let call = bench.ask(Request::Attach(JOB));
+        bench.tell(client, Notice::Reserved(JOB));
+        if is_confirmed {
+            bench.tell(client, Notice::Attached { job: JOB, task: None, next: Vec::new() });
+        }
+        (0..6).for_each(|_| bench.pass(SECOND));
+        assert!(matches!(bench.reply(call), Some(Ok(_))));
+        assert_eq!(bench.events().contains(&EventKind::BreakpointsDropped), !is_confirmed);
+    }
+}
