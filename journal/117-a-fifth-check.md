@@ -136,7 +136,7 @@ Seven of the nine earlier runs with 2% loss broke a rule, by the rules of their 
 
 ### An attach that returned while cut off
 
-**This broke the promise that `attach` acts as documented**: it is to return once the job's running tasks have the breakpoints. It is open.
+**This broke the promise that `attach` acts as documented**: it is to return once the job's running tasks have the breakpoints.
 
 | seconds | |
 |---|---|
@@ -151,3 +151,30 @@ Seven of the nine earlier runs with 2% loss broke a rule, by the rules of their 
 The manual lets an attach go on without a silent node, which joins in later. Here every node was silent, and the attach was logged 2.5 s after the call had returned.
 So the engineer got neither a stop nor an error. A catch [had the same fault](109-links-after-an-outage.md#seed-445-again), and now fails if no node confirms it.
 The record has no messages, so it does not show what the attach had heard before the cut. It was seen once, and has no script.
+
+It is answered in 20fa645. The attach's order to go ahead cannot be recalled, so the call still returns, but with a `breakpoints_dropped` event. The job can still pass a breakpoint, and the manual says so.
+
+## The check after the attach's notice
+
+This too is model-made, and its author read none of the product's source. The build is a release build of 20fa645, with that commit's rules.
+Five runs of the same size ran side by side, once each, on a host shared with the test suite. The load average reached 68, and a sleeping thread woke at most 0.04 s late.
+
+| seed | options | pauses, and those lost | outcome |
+|---|---|---|---|
+| 471 | none | 888, 132 | clean |
+| 472 | `--leader --crashes` | 1,300, 241 | clean |
+| 473 | `--resets --saturate` | 1,420, 138 | clean |
+| 474 | `--flaky` | 1,409, 94 | clean |
+| 475 | 40 ms, 10 ms, 2%, 2% | 640, 71 | clean |
+
+No rule was changed. With seed 465, eight of the ten earlier runs with 2% loss broke a rule, and all seven of this length did. So one clean run does not show that the next will be.
+
+The new notice came in 2 of seed 475's 50 attaches, and in none of the other runs' 362. Neither had its debugger cut off, so seed 465's case was not repeated.
+
+| the attach returned after | what happened |
+|---|---|
+| 4.5 s | Every node was killed during the call. The job's retry stopped at the breakpoint |
+| 4.8 s | The notice named n5, which was unharmed. n0 had just come back with an old disk. The engineer detached without waiting for a stop |
+
+Three stops never came in seed 475, all around one freeze of every node for 5.5 s, and the rule excuses them. A catch let its match go, with `breakpoints_dropped`.
+Two `submit` calls took about 11 s, so their jobs' gates had opened by themselves before `attach` was called.
