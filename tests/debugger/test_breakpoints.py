@@ -270,6 +270,8 @@ def test_detaching_ends_another_threads_wait(s):
 
 
 def test_ctrl_c_ends_a_wait_and_leaves_the_step_armed(s, gate):
+    # A shell starts its background jobs with this signal ignored.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     _, stop = stop_in(s, "gated", gated, gate, 1)
     threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
     with pytest.raises(KeyboardInterrupt):
