@@ -1,6 +1,5 @@
-"""In a race, a task is credited with what the debugger or a stall cost it, and with no more."""
+"""In a race, a task is credited with what the debugger cost it, and with no more."""
 
-import threading
 import time
 
 import pytest
@@ -90,28 +89,6 @@ def test_late_word_of_a_resume_is_no_head_start(s, cluster):
     assert result(ref) == "quick"
 
 
-@hopstep.remote
-def races_briefly():
-    return winner(on("n2").remote(1.0, "slow"), on("n3").remote(0.2, "quick"))
-
-
-@pytest.mark.parametrize("freezes", ["before", "after"])
-def test_a_result_that_a_pause_sent_into_a_freeze_keeps_its_place(s, cluster, freezes):
-    s.break_at(at("nap"), "x == 'quick'")
-    ref = launch(s, races_briefly.options(node="n1"))
-    stop = s.wait(PATIENCE)
-    time.sleep(1.5)
-    if freezes == "before":
-        cluster.freeze("n1")
-    stop.resume()
-    if freezes == "after":
-        time.sleep(0.05)
-        cluster.freeze("n1")
-    time.sleep(FREEZE)
-    cluster.thaw("n1")
-    assert result(ref) == "quick"
-
-
 @hopstep.remote(num_cpus=0)
 def gets_both(refs=None):
     return hopstep.get(refs or [on("n3").remote(0.05, "paused"), on("n3").remote(2.5, "long")])
@@ -167,135 +144,6 @@ def test_waiting_for_a_task_that_an_earlier_pause_made_late_is_not_charged(s, ho
     time.sleep(2.5)
     stop.resume()
     assert result(ref) == "quick"
-
-
-def compute(seconds):
-    began = time.thread_time()
-    while time.thread_time() < began + seconds:
-        sum(range(10_000))
-
-
-@hopstep.remote(num_cpus=0)
-def racer(name, how, seconds):
-    if how == "computes":  # @racer
-        compute(seconds)
-    elif how == "computes beside a sleeper":
-        threading.Thread(target=time.sleep, args=(60,), daemon=True).start()
-        compute(seconds)
-    elif how == "sleeps":
-        time.sleep(seconds)
-    elif how == "blocks":
-        threading.Event().wait(seconds)
-    else:
-        hopstep.get(racer.options(node=how).remote("child", "sleeps", seconds))
-    return name
-
-
-@hopstep.remote
-def races(paused, rival):
-    slow, quick = sorted(
-        [("n3", "paused", *paused), ("n2", "rival", *rival)], key=lambda it: -it[-1]
-    )
-    return winner(*[racer.options(node=node).remote(*args) for node, *args in (slow, quick)])
-
-
-def stall(cluster, *nodes):
-    cluster.freeze(*nodes)
-    time.sleep(FREEZE)
-    cluster.thaw(*nodes)
-
-
-def race_into_a_stall(s, cluster, paused, rival, *, detaches=False, stalls="n3", after=0.05):
-    s.break_at(at("racer", __file__), "name == 'paused'")
-    ref = launch(s, races.options(node="n1"), paused, rival)
-    stop = s.wait(PATIENCE)
-    time.sleep(rival[1] + 1.0)
-    s.close() if detaches else stop.resume()
-    time.sleep(after)
-    stall(cluster, stalls)
-    return result(ref)
-
-
-@pytest.mark.parametrize("detaches", [False, True], ids=["resumed", "detached"])
-@pytest.mark.parametrize(
-    "how, stalls",
-    [("sleeps", "n3"), ("computes", "n3"), ("n4", "n3"), ("n4", "n4")],
-    ids=["sleeper", "computer", "parent", "child"],
-)
-def test_a_stall_that_a_pause_led_into_is_not_charged(s, cluster, how, stalls, detaches):
-    won = race_into_a_stall(
-        s, cluster, (how, 0.3), ("sleeps", 1.5), detaches=detaches, stalls=stalls, after=0.15
-    )
-    assert won == "paused"
-
-
-def test_a_sleeping_background_thread_hides_no_stall(s, cluster):
-    paused = ("computes beside a sleeper", 0.3)
-    assert race_into_a_stall(s, cluster, paused, ("sleeps", 1.5), after=0.15) == "paused"
-
-
-@hopstep.remote
-def races_by_an_argument():
-    slow = racer.options(node="n2").remote("rival", "sleeps", 1.5)
-    return winner(
-        slow, on("n4").remote(0, racer.options(node="n3").remote("paused", "sleeps", 0.3))
-    )
-
-
-def test_a_stall_of_a_late_argument_is_not_charged(s, cluster):
-    s.break_at(at("racer", __file__), "name == 'paused'")
-    ref = launch(s, races_by_an_argument.options(node="n1"))
-    stop = s.wait(PATIENCE)
-    time.sleep(2.5)
-    stop.resume()
-    time.sleep(0.1)
-    stall(cluster, "n3")
-    assert result(ref) == "paused"
-
-
-def test_a_child_that_is_launched_into_a_stall_is_not_charged(s, cluster):
-    s.break_at(at("racer", __file__), "name == 'paused'")
-    ref = launch(s, races.options(node="n1"), ("n4", 0.1), ("sleeps", 1.5))
-    stop = s.wait(PATIENCE)
-    time.sleep(2.5)
-    cluster.freeze("n4")
-    stop.resume()
-    time.sleep(FREEZE)
-    cluster.thaw("n4")
-    assert result(ref) == "paused"
-
-
-@pytest.mark.parametrize(
-    "how, seconds, stalls",
-    [("sleeps", 1.5, "n3"), ("blocks", 2.5, "n3"), ("n4", 1.5, "n3"), ("n4", 1.5, "n4")],
-    ids=["sleeper", "blocked", "parent", "child"],
-)
-def test_a_stall_earns_nothing_for_time_that_was_needed_anyway(s, cluster, how, seconds, stalls):
-    after = 0.02 if stalls == "n3" else 0.15
-    won = race_into_a_stall(s, cluster, (how, seconds), ("sleeps", 0.9), stalls=stalls, after=after)
-    assert won == "rival"
-
-
-def test_a_pause_is_no_shelter_from_a_stall_that_the_rival_meets(s, cluster):
-    s.break_at(at("racer", __file__), "name == 'paused'")
-    ref = launch(s, races.options(node="n1"), ("computes", 1.5), ("sleeps", 0.7))
-    stop = s.wait(PATIENCE)
-    stall(cluster, "n2", "n3")
-    stop.resume()
-    assert result(ref) == "rival"
-
-
-def test_a_crash_that_a_pause_led_into_is_not_charged(s, cluster):
-    point = s.break_at(at("racer", __file__), "name == 'paused'")
-    ref = launch(s, races.options(node="n1"), ("sleeps", 0.3), ("sleeps", 2.0))
-    stop = s.wait(PATIENCE)
-    time.sleep(3.0)
-    point.remove()
-    stop.resume()
-    time.sleep(0.1)
-    cluster.kill("n3")
-    cluster.up()
-    assert result(ref) == "paused"
 
 
 @hopstep.remote(num_cpus=0)

@@ -89,10 +89,6 @@ impl Host for NodeHost {
         self.workers.link(worker)?.running()
     }
 
-    fn progress(&self, worker: WorkerId) -> Option<Duration> {
-        self.workers.link(worker)?.progress()
-    }
-
     fn ask_control(&mut self, request: JobRequest) {
         self.control.ask(request);
     }

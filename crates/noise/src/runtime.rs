@@ -125,10 +125,6 @@ impl Host for World {
         self.running.iter().rfind(|running| running.0 == worker).map(|running| running.1)
     }
 
-    fn progress(&self, worker: WorkerId) -> Option<Duration> {
-        self.running(worker).map(|_| self.now / 2)
-    }
-
     fn has_lease(&self) -> bool {
         !self.lacks_lease
     }

@@ -12,7 +12,6 @@ mod forking;
 mod frames;
 mod heap;
 mod node_end;
-mod progress;
 mod recent;
 mod segment;
 mod stream;

@@ -139,11 +139,6 @@ impl NodeEnd {
         self.segment.header().win_seat(seat)
     }
 
-    /// For how long the worker has computed or slept.
-    pub fn progress(&self) -> Option<Duration> {
-        self.segment.header().progress.0.so_far()
-    }
-
     /// The attempt that has the worker's slot, or had it when the worker died.
     pub fn running(&self) -> Option<Ticket> {
         let ticket = self.segment.header().running.0.load(SeqCst);

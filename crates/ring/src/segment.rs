@@ -13,8 +13,6 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::futex;
 
-use crate::progress::Progress;
-
 /// The size of each direction's ring. Larger messages stream through it.
 pub const RING_BYTES: usize = 256 << 10;
 const HEADER_BYTES: usize = 4096;
@@ -60,7 +58,6 @@ pub struct Header {
     /// 1 from when the node rings the urgent doorbell until the worker answers it.
     pub urgent: AtomicU32,
     pub running: Line<AtomicU64>,
-    pub progress: Line<Progress>,
     pub seats: [AtomicU64; SEATS],
 }
 

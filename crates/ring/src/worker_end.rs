@@ -124,16 +124,6 @@ impl Signals {
         self.segment.header().running.0.store(ticket.map_or(0, |ticket| ticket.0), Release);
     }
 
-    /// From now on, the node can read this process's progress.
-    pub fn show_progress(&self) {
-        self.segment.header().progress.0.start();
-    }
-
-    /// Counts a sleep as progress.
-    pub fn sleeping<T>(&self, length: Duration, sleep: impl FnOnce() -> T) -> T {
-        self.segment.header().progress.0.sleeping(length, sleep)
-    }
-
     /// Has the node read what was sent. This is a system call only if the node is asleep.
     pub fn wake_node(&self) {
         if matches!(self.segment.header().node.0.swap(NODE_CALLED, SeqCst), NODE_ASLEEP | NODE_DOZING) {

@@ -55,11 +55,6 @@ pub trait Host {
         None
     }
 
-    /// For how long the worker has computed, or been in a sleep of known length. Only differences mean anything.
-    fn progress(&self, _worker: WorkerId) -> Option<Duration> {
-        None
-    }
-
     /// Asks the control group. `on_job_status` follows.
     fn ask_control(&mut self, _request: JobRequest) {}
 

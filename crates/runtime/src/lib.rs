@@ -161,7 +161,6 @@ impl<H: Host> Runtime<H> {
     /// Time since any fixed moment. It never goes back.
     pub fn set_time(&mut self, now: Duration) {
         self.now = now;
-        self.debugger_woke();
     }
 
     /// Fires due timers, places ready tasks and fills workers.

@@ -101,7 +101,6 @@ impl<H: Host> Runtime<H> {
         debugger_unblocked(TaskId) -> bool;
         debugger_watching_job(JobId, Option<PeerId>);
         debugger_waiting(u64);
-        debugger_woke();
         defers_abort(Ticket, Abort) -> bool;
         drops_owner(Ticket, PeerId, TaskId) -> bool;
         finish_in_order(u64) -> bool;

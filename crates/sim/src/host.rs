@@ -90,10 +90,6 @@ impl Host for SimHost {
         self.workers.get(&worker)?.running()
     }
 
-    fn progress(&self, worker: WorkerId) -> Option<Duration> {
-        Some(self.workers.get(&worker)?.progress(self.now.saturating_sub(clock_offset(self.me))))
-    }
-
     fn ask_control(&mut self, request: JobRequest) {
         self.asked.push(request);
     }

@@ -146,17 +146,6 @@ pub enum AgentMessage {
     },
     /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
     AskPace(JobId),
-    /// To a pending result's executor, if there is a `task`, or else to its lender. Answered by `Hold` or `Pace`,
-    /// and then by `Pending`.
-    AskLag {
-        object: ObjectId,
-        task: Option<TaskId>,
-    },
-    /// With no debugger it would have been pending until this long before the time that the last word gives.
-    Pending {
-        object: ObjectId,
-        doubt: Duration,
-    },
     /// Owner to executor, after a `Run` that is late by as much as `behind`, or is unmarked and may become so.
     /// What it launches unmarked is timed too, for as long as this `lasts`.
     KeepTime {

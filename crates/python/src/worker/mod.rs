@@ -5,8 +5,6 @@ mod habit;
 pub mod leash;
 pub mod output;
 mod pace;
-#[cfg(feature = "debugger")]
-mod sleeps;
 mod slot;
 #[cfg(feature = "debugger")]
 mod spare;
@@ -69,11 +67,6 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     let fork = || Ok::<i32, io::Error>(imported!(py, "os", "fork")?.call0()?.extract()?);
     let on_signal = || py.check_signals().unwrap_or_else(|error| error.write_unraisable(py, None));
     let WorkerEnd { sender, mut receiver, signals } = hopstep_ring::serve(fork, on_signal)?;
-    #[cfg(feature = "debugger")]
-    {
-        signals.show_progress();
-        sleeps::install(py)?;
-    }
     let first = loop {
         let seen = signals.rings();
         match receiver.try_recv().map_err(io::Error::other)? {

@@ -69,7 +69,6 @@ impl<H: Host> Runtime<H> {
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
         state.lag.set_pace(hold.result, self.now);
         let is_owed = std::mem::take(&mut state.unreported);
-        self.watch_for_stalls(ticket);
         self.report_if_news(ticket, is_owed);
     }
 

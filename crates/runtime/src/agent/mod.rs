@@ -11,7 +11,6 @@ mod cancels;
 mod catch;
 mod claims;
 mod credit;
-mod doubts;
 mod fence;
 mod follow;
 mod halt;
@@ -34,7 +33,6 @@ mod reservations;
 mod retries;
 mod showing;
 mod spares;
-mod stalls;
 mod state;
 mod stops;
 mod strays;
@@ -70,7 +68,6 @@ pub struct Agent {
     unsettled: VecDeque<holds::Timed>,
     /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
-    vigil: stalls::Vigil,
     probes: Vec<showing::Probe>,
     /// The objects that each `follow` has armed here.
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
@@ -107,7 +104,6 @@ pub enum Alarm {
     LastWord(TaskId),
     Clock(PeerId),
     Order(u64),
-    Beat,
     Show(u64),
     Linger(Ticket),
     Cancel(Ticket),
@@ -184,9 +180,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::MayLand(task) => self.expect_landing(from, task),
             AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
-            AgentMessage::AskLag { object, task } => self.answer_for_lag(from, object, task),
             AgentMessage::Ended(session) => self.take_word_of_end(from, session),
-            AgentMessage::Pending { object, doubt } => self.take_pending(from, object, doubt),
             AgentMessage::KeepTime { task, behind, lasts } => self.keep_time(from, task, behind, lasts),
             AgentMessage::History { object, history } => self.take_history(from, object, history),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
@@ -249,8 +243,6 @@ impl<H: Host> Runtime<H> {
             Alarm::Show(id) => self.show(id),
             Alarm::Linger(ticket) => self.end_lingering(ticket),
             Alarm::Order(request) => _ = self.try_finish(request),
-            // It only wakes the node.
-            Alarm::Beat => {}
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
             Alarm::Kept(ticket) => _ = self.take_kept(ticket),

@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{LagReport, Pace};
-use hopstep_protocol::limits::GRACE;
 
-use super::stalls::SHORTEST_STALL;
 use crate::timers::{Alarm, Timers};
 
 /// More than the worst slowdown that tracing has been measured to cause.
 const SLOWDOWN: u32 = 8;
-/// How soon a source whose answer left a doubt is asked again.
-const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// A task takes no longer than this to reach a healthy executor.
+const USUAL_DELAY: Duration = Duration::from_millis(100);
 
 /// How many things go at each pace.
 #[derive(Default)]
@@ -77,15 +75,6 @@ struct Anchor {
     promptest: Option<(Duration, Duration)>,
     /// When that word would have come with no debugger.
     clock: Duration,
-    assurance: Assurance,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Assurance {
-    /// With no debugger, the result would still have been pending at this time.
-    pending_at: Duration,
-    asked_at: Option<Duration>,
-    is_answered: bool,
 }
 
 /// How far something has fallen behind where it would be with no debugger.
@@ -153,8 +142,7 @@ impl Lag {
     pub fn begin_at(&mut self, source: Source, now: Duration) {
         let (ours, theirs) = (self.exact(now), Some(Duration::ZERO));
         let (clock, promptest) = (now.saturating_sub(ours), Some((Duration::ZERO, now)));
-        let assurance = Assurance { pending_at: clock, ..Assurance::default() };
-        self.anchor = Some(Anchor { source, ours, theirs, has_spoken: false, promptest, clock, assurance });
+        self.anchor = Some(Anchor { source, ours, theirs, has_spoken: false, promptest, clock });
     }
 
     /// It has gained what its source has since that last spoke, however long either word took to come.
@@ -169,13 +157,12 @@ impl Lag {
         let (sent, came) = last.and_then(|last| last.promptest).unwrap_or((taken_at, now));
         let delay = now.saturating_sub(came).saturating_sub(taken_at.saturating_sub(sent));
         // The first word also tells how long the task took to get there, which is its own cost unless it met a stall.
-        let is_usual = last.is_some_and(|last| !last.has_spoken) && delay < 2 * SHORTEST_STALL;
+        let is_usual = last.is_some_and(|last| !last.has_spoken) && delay < USUAL_DELAY;
         let delay = if is_usual { Duration::ZERO } else { delay };
         let promptest = Some(if delay.is_zero() { (taken_at, now) } else { (sent, came) });
         self.set_exact(ours.saturating_add(delay), now);
-        let (clock, assurance) = (now.saturating_sub(self.exact(now)), last.map(|last| last.assurance));
-        let (theirs, assurance) = (Some(lost), assurance.unwrap_or_default());
-        self.anchor = Some(Anchor { source, ours, theirs, has_spoken: true, promptest, clock, assurance });
+        let (clock, theirs) = (now.saturating_sub(self.exact(now)), Some(lost));
+        self.anchor = Some(Anchor { source, ours, theirs, has_spoken: true, promptest, clock });
     }
 
     /// A lender's first figure is all that the result has lost so far.
@@ -184,29 +171,6 @@ impl Lag {
             self.set_exact(self.exact(now).max(report.lost), now);
         }
         self.hear((lender, 0), report, now);
-    }
-
-    /// Until when its source has said that it would have been pending. `None` if that is silent for too long.
-    pub fn vouched_until(&self, now: Duration) -> Option<Duration> {
-        let Assurance { pending_at, asked_at, is_answered } = self.anchor?.assurance;
-        (is_answered || asked_at.is_none_or(|at| now < at.saturating_add(GRACE)))
-            .then(|| pending_at.saturating_add(self.head_start))
-    }
-
-    /// Whether its source is to be asked now.
-    pub fn ask(&mut self, now: Duration) -> bool {
-        let Some(Anchor { assurance: it, .. }) = &mut self.anchor else { return false };
-        let is_due = it.asked_at.is_none_or(|at| it.is_answered && now >= at.saturating_add(ASK_AGAIN));
-        if is_due {
-            (it.asked_at, it.is_answered) = (Some(now), false);
-        }
-        is_due
-    }
-
-    pub fn take_answer(&mut self, from: PeerId, doubt: Duration) {
-        if let Some(Anchor { assurance, clock, .. }) = self.anchor.as_mut().filter(|it| it.source.0 == from) {
-            (assurance.pending_at, assurance.is_answered) = (clock.saturating_sub(doubt), true);
-        }
     }
 
     pub fn adopt(&mut self, head_start: Duration) {

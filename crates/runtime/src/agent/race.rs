@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::{Reply, Waiting};
-use hopstep_protocol::{ObjectId, Outcome, TaskId, Ticket};
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::credit::NEGLIGIBLE;
@@ -21,6 +21,8 @@ use crate::{Host, Runtime};
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
 /// Marked work is a little slower in ways that are not measured, which must not cause a timeout.
 const TOLERANCE: Duration = Duration::from_millis(100);
+/// What a job launches is timed for this long after its session has left it. It must not pay for ever.
+const AFTERMATH: Duration = Duration::from_secs(60);
 
 impl<H: Host> Runtime<H> {
     pub(crate) fn debug_request(&self, waiting: &Waiting) -> RequestDebug {
@@ -84,7 +86,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
         let state = self.attempt_state(launcher).filter(|state| state.ordered);
         let inherited = state.map(|state| state.lag.at(self.now));
-        let timed_until = state.map(|state| state.pulse.aftermath(self.now));
+        let timed_until = state.map(|state| state.timed_until.unwrap_or(self.now.saturating_add(AFTERMATH)));
         if let Some(until) = timed_until.filter(|until| self.now < *until) {
             self.change_task(task, |state| state.timed_until = until);
         }
@@ -98,6 +100,19 @@ impl<H: Host> Runtime<H> {
                 (watch.lag, watch.launcher) = (lag, inherited.map(|_| launcher));
             });
         }
+    }
+
+    /// The attempt has been launched by one that was debugged.
+    pub(super) fn keep_time(&mut self, owner: PeerId, task: TaskId, behind: Duration, lasts: Duration) {
+        let Some(&ticket) = self.tickets.get(&(owner, task)) else { return };
+        // Our clock may not go back that far.
+        let (now, behind) = (self.now, behind.min(self.attempts[&ticket].arrived));
+        self.change_attempt(ticket, |state| {
+            state.timed_until = state.marker.is_none().then(|| now.saturating_add(lasts.min(AFTERMATH)));
+            state.lag.set(state.lag.own(now).saturating_add(behind), now);
+            state.lag.inherited = behind;
+        });
+        self.begin_keeping_order(ticket);
     }
 
     /// For how long an attempt would have run by now with no debugger.
@@ -178,7 +193,6 @@ impl<H: Host> Runtime<H> {
             self.change_attempt(ticket, |state| {
                 state.unreported |= old.abs_diff(new) > NEGLIGIBLE;
                 state.lag.set(new, now);
-                state.pulse.forget_stall();
             });
         }
     }
@@ -218,10 +232,6 @@ impl<H: Host> Runtime<H> {
         order.sort_unstable();
         order.truncate(count as usize);
         let Some(fastest) = order.iter().filter_map(|(.., pending)| *pending).min() else {
-            let last = order.last().map(|(time, ..)| *time).filter(|_| !state.urged);
-            if last.is_some_and(|last| self.awaits_word_on_losers(key, last)) {
-                return false;
-            }
             let mut ready: Vec<_> = order.into_iter().map(|(_, _, index, _)| index).collect();
             ready.sort_unstable();
             self.reply(key, Reply::Ready(ready));
@@ -231,16 +241,5 @@ impl<H: Host> Runtime<H> {
             self.set_alarm(Alarm::Order(key), LOOK_AGAIN);
         }
         false
-    }
-
-    /// Whether a late result may yet turn out to have come before `time`.
-    fn awaits_word_on_losers(&mut self, key: u64, time: Duration) -> bool {
-        let objects = self.requests[&key].objects.iter().copied();
-        let late = objects.filter(|id| self.exact_lag(*id) > TOLERANCE).collect();
-        let is_in_doubt = self.pending_until(late, time) < time;
-        if is_in_doubt {
-            self.set_alarm(Alarm::Order(key), LOOK_AGAIN);
-        }
-        is_in_doubt
     }
 }

@@ -14,7 +14,6 @@ use super::ledger::Ledger;
 use super::pace::{Lag, PacedTimer, Tally};
 use super::places::Places;
 use super::reports::Report;
-use super::stalls::Pulse;
 use super::strays::Told;
 use crate::room::HeldShare;
 use crate::{Host, Runtime};
@@ -190,7 +189,8 @@ pub struct AttemptRecord {
     pub unreported: bool,
     pub timer: PacedTimer,
     pub lag: Lag,
-    pub pulse: Pulse,
+    /// Until when what it launches is timed too, if it was unmarked from the start.
+    pub timed_until: Option<Duration>,
     /// When it or a descendant was last paused.
     pub paused_at: Option<Duration>,
 

@@ -2,21 +2,17 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::limits::{ASSURANCE, GRACE, VOUCHES_AFTER_END};
+use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
 use super::{Oracle, Run, RunId};
 use crate::plan::{Audience, BRIEF, GENEROUS, Op, ScriptId, ThingId};
-use crate::world::TICK;
 
 /// What late messages can add to a timeout.
 pub(super) const LATENESS: Duration = Duration::from_secs(1);
 
 /// For how long a lost session's word may still move a thread, which its retry waits out.
 const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
-
-/// A wait does not ask after a task that is less late than this.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 
 /// A run's latest `get` or `wait`.
 #[derive(Default)]
@@ -143,21 +139,10 @@ impl Oracle {
         }
     }
 
-    /// A fault that only a pause has led the fast task into is no excuse, unless the wait gives up on its machine.
+    /// A fault may decide a race, as it may with no debugger.
     fn faults_explain_race(&self, run: RunId, slow: ScriptId, fast: ScriptId) -> bool {
         let Op::Work(lead) = self.plan.scripts[slow].lines[0][0] else { return false };
-        let harmed = |since| self.time_harmed(&self.hosts_and_suppliers([fast]), since);
-        let started = self.runs[run].started;
-        let attempts =
-            self.runs.iter().filter(|it| it.script == fast && it.ended.is_none_or(|at| at > started));
-        let shown = attempts.filter_map(|it| Some(it.first_shown?.1)).min();
-        let paused = shown.filter(|at| self.pauses.touched[&fast].min(self.now) > *at + SHORTEST_PAUSE);
-        // A fault that was already under way would have been met with no pause too.
-        let paused =
-            paused.map(|at| at.max(started)).filter(|at| harmed(at.saturating_sub(TICK)) == harmed(*at));
-        let (all, since_pause) = (harmed(started), paused.map(harmed).unwrap_or_default());
-        all.saturating_sub(since_pause) > lead / 2
-            || all > GRACE / 2
+        self.time_harmed(&self.hosts_and_suppliers([fast]), self.runs[run].started) > lead / 2
             || self.evicted.contains(&self.runs[run].peer)
     }
 

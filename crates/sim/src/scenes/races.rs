@@ -73,11 +73,6 @@ impl Scene {
         self.hear_agent(AgentMessage::Hold { task, attempt: self.attempt, hold, lag });
     }
 
-    fn answers(&mut self, racer: usize, lost: Duration, doubt: Duration) {
-        self.goes(racer, Pace::Normal, lost);
-        self.hear_agent(AgentMessage::Pending { object: self.tasks[racer].result(0), doubt });
-    }
-
     fn returns(&mut self, racer: usize) {
         let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(Vec::new(), false))].into());
         self.hear(Message::Done {
@@ -175,26 +170,6 @@ fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
 fn a_result_that_a_pause_sent_into_a_freeze_keeps_its_place() {
     let mut scene = Scene::stuck();
     scene.at(9).went(QUICK, Pace::Normal, SECOND * 5, SECOND * 6);
-    scene.returns(QUICK);
-    assert_eq!(scene.winner(), Some(QUICK));
-}
-
-#[test]
-fn a_resumed_task_loses_on_its_executors_word_and_not_by_its_silence() {
-    let mut scene = Scene::stuck();
-    scene.at(5).goes(QUICK, Pace::Normal, SECOND * 5);
-    assert_eq!(scene.at(8).winner(), None);
-    scene.answers(QUICK, SECOND * 5, Duration::ZERO);
-    assert_eq!(scene.at(9).winner(), Some(SLOW));
-}
-
-#[test]
-fn a_resumed_task_does_not_lose_while_its_child_is_silent() {
-    let mut scene = Scene::stuck();
-    scene.at(5).goes(QUICK, Pace::Normal, SECOND * 5);
-    scene.at(8).answers(QUICK, SECOND * 5, SECOND * 3);
-    assert_eq!(scene.at(9).winner(), None);
-    scene.goes(QUICK, Pace::Normal, SECOND * 8);
     scene.returns(QUICK);
     assert_eq!(scene.winner(), Some(QUICK));
 }

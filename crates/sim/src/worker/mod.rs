@@ -24,9 +24,6 @@ pub struct Worker {
     offers: VecDeque<Offer>,
     threads: Vec<Thread>,
     process: Process,
-    /// All work so far, each piece to its end. It stands for a sleep, and so goes on through a freeze.
-    worked: Duration,
-    works_until: Duration,
 }
 
 /// What a process's threads share.
@@ -60,9 +57,9 @@ fn grants_in(offer: &Offer) -> Vec<ObjectId> {
 
 impl Worker {
     pub fn new(peer: PeerId, id: WorkerId) -> Self {
-        let (seats, inbox, offers, threads, output, sessions, worked, works_until) = Default::default();
+        let (seats, inbox, offers, threads, output, sessions) = Default::default();
         let process = Process { peer, id, mint: Mint::new(peer, id), serial: 0, output, sessions };
-        Self { seats, is_dead: false, inbox, offers, threads, process, worked, works_until }
+        Self { seats, is_dead: false, inbox, offers, threads, process }
     }
 
     pub fn client(peer: PeerId, index: usize, cx: &mut Context) -> Self {
@@ -80,10 +77,6 @@ impl Worker {
 
     pub fn running(&self) -> Option<Ticket> {
         self.threads.iter().find(|thread| thread.has_slot).map(|thread| thread.ticket)
-    }
-
-    pub fn progress(&self, now: Duration) -> Duration {
-        self.worked.saturating_sub(self.works_until.saturating_sub(now))
     }
 
     pub fn has_paused_racer(&self, plan: &Plan) -> bool {
@@ -172,9 +165,6 @@ impl Worker {
             } else if let Some(offer) = self.offers.pop_front_if(|_| is_free) {
                 self.start(offer, cx);
             } else {
-                let until = self.threads.iter().filter_map(Thread::busy_until).max().unwrap_or_default();
-                self.worked = self.progress(cx.now) + until.saturating_sub(cx.now);
-                self.works_until = until;
                 return self.schedule(cx);
             }
         }
