@@ -29,6 +29,10 @@ class _Options(TypedDict, total=False):
     num_returns: int | None
     name: str | None
     num_cpus: float | None
+    memory: float | None
+    max_calls: int | None
+    shares_process: bool | None
+    runtime_env: dict[str, dict[str, str]] | None
     scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
     node: str | None
     timeout: float | None
@@ -103,6 +107,7 @@ def init(
     node: str | None = None,
     num_cpus: int | None = None,
     *,
+    priority: Literal["normal", "low"] = "normal",
     ignore_reinit_error: bool = False,
     **others: object,
 ) -> Connection: ...

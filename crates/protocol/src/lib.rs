@@ -5,6 +5,7 @@ pub mod debug;
 mod ids;
 pub mod limits;
 mod membership;
+mod options;
 pub mod peer;
 pub mod saved;
 mod task;
@@ -14,5 +15,6 @@ pub mod worker;
 
 pub use ids::*;
 pub use membership::*;
+pub use options::*;
 pub use task::*;
 pub use text::printable;

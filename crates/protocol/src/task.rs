@@ -1,12 +1,10 @@
 //! Tasks, values and code. Saved jobs store these types, so their encoding is part of the stored format.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_DEPTH, MAX_RETURNS, MAX_WAITING_PRINT_BYTES, at_most};
-use crate::{BlobId, JobId, ObjectId, TaskId};
+use crate::limits::{MAX_DEPTH, MAX_WAITING_PRINT_BYTES, at_most};
+use crate::{BlobId, JobId, ObjectId, Options, TaskId};
 
 /// A pickle, and the refs inside it. Each ref is pickled as the 16 bytes of its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,37 +69,6 @@ pub struct Blob {
 pub struct Function {
     pub group: BlobId,
     pub index: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Options {
-    /// `u32::MAX` never gives up.
-    pub max_retries: u32,
-    /// Which exceptions to retry. Only workers read it.
-    pub retry_exceptions: Option<Bytes>,
-    #[serde(deserialize_with = "at_most::<MAX_RETURNS, _>")]
-    pub returns: u32,
-    /// Thousandths of a slot.
-    pub milli_cpus: u32,
-    pub spread: bool,
-    pub node: Option<Box<str>>,
-    pub name: Option<Box<str>>,
-    pub timeout: Option<Duration>,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            max_retries: 3,
-            retry_exceptions: None,
-            returns: 1,
-            milli_cpus: 1000,
-            spread: false,
-            node: None,
-            name: None,
-            timeout: None,
-        }
-    }
 }
 
 /// One `.remote()`.

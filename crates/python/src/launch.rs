@@ -115,7 +115,9 @@ impl Invocation<'_, '_> {
             Port::Worker(worker) => (worker.code, None),
         };
         let deps = deps.iter().map(|dep| dep.get().live_id()).collect::<PyResult<_>>()?;
-        let call = Call { task, code, function: shipped.define(), args, deps, options: self.options.clone() };
+        let mut options = self.options.clone();
+        options.tenant.is_low = matches!(&caller.link.port, Port::Client(client) if client.has_low_priority);
+        let call = Call { task, code, function: shipped.define(), args, deps, options };
         #[cfg(feature = "debugger")]
         if let marking = crate::debug::marking(py)?
             && (marking.is_some() || hopstep_tracer::is_active())

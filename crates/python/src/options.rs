@@ -1,5 +1,6 @@
 //! The keywords of `remote(...)` and `.options(...)`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,9 +12,10 @@ use pyo3::types::{PyBool, PyDict, PyList, PyString, PyTuple, PyType};
 
 use crate::pickling;
 
-const NAMES: &str =
-    "max_retries, retry_exceptions, num_returns, name, num_cpus, scheduling_strategy, node and timeout";
+const NAMES: &str = "max_retries, retry_exceptions, num_returns, name, num_cpus, memory, max_calls, \
+                     shares_process, runtime_env, scheduling_strategy, node and timeout";
 const MAX_CPUS: f64 = 4096.0;
+const MAX_MEMORY: f64 = (1_u64 << 50) as f64;
 const MAX_NAME_BYTES: usize = 1024;
 /// Any longer timeout, infinity too, means none. It keeps sums of times far from overflow.
 const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -34,9 +36,25 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
             "node" => options.node = given.map(Given::text).transpose()?,
             "name" => options.name = given.map(Given::text).transpose()?,
             "timeout" => options.timeout = given.map_or(Ok(None), Given::timeout)?,
+            "shares_process" => {
+                let shared = given.map_or(Ok(false), |it| it.checked("True or False", |_| true))?;
+                options.change_process(|process| process.shared = shared);
+            }
+            "memory" => {
+                let memory = given.map_or(Ok(0), Given::bytes)?;
+                options.change_process(|process| process.memory = memory);
+            }
+            "max_calls" => {
+                let calls = given.map_or(Ok(0), Given::calls)?;
+                options.change_process(|process| process.max_calls = calls);
+            }
+            "runtime_env" => {
+                let env = given.map_or(Ok(BTreeMap::new()), Given::env_vars)?;
+                options.change_process(|process| process.env = env);
+            }
             // Ray's hints, and requests for nothing, change no result.
-            "memory" | "enable_task_events" => {}
-            "num_gpus" | "resources" | "runtime_env" | "max_calls" if !value.is_truthy()? => {}
+            "enable_task_events" => {}
+            "num_gpus" | "resources" if !value.is_truthy()? => {}
             _ => return Err(PyValueError::new_err(format!("unknown option {name:?}: there are {NAMES}"))),
         }
     }
@@ -86,6 +104,27 @@ impl<'py> Given<'_, 'py> {
     fn milli_cpus(self) -> PyResult<u32> {
         let cpus: f64 = self.checked("a number from 0 to 4096", |cpus| (0.0..=MAX_CPUS).contains(cpus))?;
         Ok((cpus * 1000.0).round() as u32)
+    }
+
+    fn bytes(self) -> PyResult<u64> {
+        let fits = |bytes: &f64| (0.0..=MAX_MEMORY).contains(bytes);
+        self.checked("a number of bytes from 0 to 2**50", fits).map(|bytes| bytes.ceil() as u64)
+    }
+
+    fn calls(self) -> PyResult<u32> {
+        let count: i64 = self.checked("a whole number, or 0 for no limit", |count| *count >= 0)?;
+        Ok(count.try_into().unwrap_or(0))
+    }
+
+    fn env_vars(self) -> PyResult<BTreeMap<String, String>> {
+        let is_sound = |(name, value): (&String, &String)| {
+            !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0')
+        };
+        let fits = |env: &BTreeMap<String, BTreeMap<String, String>>| {
+            env.iter().all(|(key, variables)| key == "env_vars" && variables.iter().all(is_sound))
+        };
+        let env = self.checked("{\"env_vars\": {name: value}}, with strings for both", fits)?;
+        Ok(env.into_values().next().unwrap_or_default())
     }
 
     fn spreads(self) -> PyResult<bool> {

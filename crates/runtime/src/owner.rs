@@ -94,7 +94,17 @@ pub fn cancelled(task: TaskId) -> String {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(crate) fn launch(&mut self, worker: WorkerId, launch: Launch) {
+    /// A call is its launcher's tenant's. Only a client's own code chooses a priority.
+    pub(crate) fn set_tenant(&self, launch: &mut Launch) {
+        let tenant = &mut launch.call.options.tenant;
+        match self.attempts.get(&launch.by).filter(|_| launch.by != Ticket::CLIENT) {
+            Some(launcher) => tenant.clone_from(&launcher.spec.call.options.tenant),
+            None => (tenant.client, tenant.user) = (self.me.0, self.user.as_str().into()),
+        }
+    }
+
+    pub(crate) fn launch(&mut self, worker: WorkerId, mut launch: Launch) {
+        self.set_tenant(&mut launch);
         let (by, task) = (launch.by, launch.call.task);
         self.note_started(by);
         #[allow(unused_mut)]

@@ -92,7 +92,8 @@ fn stored_bytes(objects: &[(ObjectId, Outcome)]) -> usize {
 
 /// The submitting and waiting side, in a client or for a task.
 impl<H: Host> Runtime<H> {
-    pub(crate) fn submit_job(&mut self, worker: WorkerId, request: RequestId, launch: Launch) {
+    pub(crate) fn submit_job(&mut self, worker: WorkerId, request: RequestId, mut launch: Launch) {
+        self.set_tenant(&mut launch);
         #[cfg(feature = "debugger")]
         let marker = self.marker_to_save(&launch);
         #[cfg(not(feature = "debugger"))]
@@ -104,7 +105,8 @@ impl<H: Host> Runtime<H> {
             .cloned()
             .collect();
         let roots = call.refs().collect();
-        let job = Box::new(SavedJob { call, user: self.user.clone(), blobs, objects: Vec::new(), marker });
+        let user = call.options.tenant.user.to_string();
+        let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker });
         self.begin_seal(roots, Purpose::Submit { job, worker, request });
     }
 
@@ -273,11 +275,15 @@ impl<H: Host> Runtime<H> {
         self.debugger_new_job_watcher(job, peer);
     }
 
-    pub fn on_job_assigned(&mut self, Assigned { job: saved, takeovers }: Assigned) {
+    pub fn on_job_assigned(&mut self, Assigned { job: mut saved, takeovers }: Assigned) {
         let (job, task) = (JobId(saved.call.task), saved.call.task);
         if self.saved.running.contains_key(&job) {
             return;
         }
+        // Format 1 has no tenant, so each such job is a client of its own.
+        let tenant = &mut saved.call.options.tenant;
+        tenant.client = if tenant.client == 0 { task.origin } else { tenant.client };
+        tenant.user = saved.user.as_str().into();
         let running = self.saved.running.entry(job).or_default();
         running.submitter = self.saved.askers.get(&job).and_then(|askers| Some(askers.first()?.peer));
         #[cfg(feature = "debugger")]

@@ -83,10 +83,16 @@ impl Log {
 
     pub(super) fn open(file: Database) -> Fallible<(Self, ClusterId)> {
         let format: u32 = fact(&file, "format")?.ok_or("it is not a hopstep store")?;
-        if format != FORMAT {
+        if format > FORMAT {
             return Err(
                 format!("it has format {format}, and this release knows {FORMAT}: upgrade hopstep").into()
             );
+        }
+        if format < FORMAT {
+            // Every record of format 1 is one of format 2, but an earlier release could not read what follows.
+            let writing = file.begin_write()?;
+            writing.open_table(FACTS)?.insert("format", &encode(&FORMAT)?[..])?;
+            writing.commit()?;
         }
         let cluster = fact(&file, "cluster")?.ok_or("it names no cluster")?;
         let memory = Memory { vote: fact(&file, "vote")?, sealed: fact(&file, "seal")?, ..Memory::default() };

@@ -24,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of the stored format. A release opens every earlier one.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 /// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
 pub const DISK_PER_BYTE: u64 = 4;

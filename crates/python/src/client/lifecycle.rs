@@ -43,6 +43,7 @@ struct Wanted {
     address: Option<PathBuf>,
     node: Option<String>,
     num_cpus: Option<u32>,
+    has_low_priority: bool,
 }
 
 /// What `init` returns. As a context manager, it shuts down at the end of the block.
@@ -66,12 +67,13 @@ impl Connection {
 
 /// Connects to the cluster that `address` or `$HOPSTEP_CLUSTER` names, or else starts an embedded one.
 #[pyfunction]
-#[pyo3(signature = (address=None, node=None, num_cpus=None, *, ignore_reinit_error=false, **others))]
+#[pyo3(signature = (address=None, node=None, num_cpus=None, *, priority="normal", ignore_reinit_error=false, **others))]
 pub fn init(
     py: Python<'_>,
     address: Option<PathBuf>,
     node: Option<String>,
     num_cpus: Option<i64>,
+    priority: &str,
     ignore_reinit_error: bool,
     others: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<Connection> {
@@ -85,7 +87,13 @@ pub fn init(
     if num_cpus.is_some_and(|count| !(1..=MAX_SLOTS).contains(&count)) {
         return Err(PyValueError::new_err(format!("num_cpus must be from 1 to {MAX_SLOTS}")));
     }
-    let wanted = Wanted { address, node, num_cpus: num_cpus.map(|count| count as u32) };
+    if !["normal", "low"].contains(&priority) {
+        return Err(PyValueError::new_err(format!(
+            "priority must be \"normal\" or \"low\", not {priority:?}"
+        )));
+    }
+    let num_cpus = num_cpus.map(|count| count as u32);
+    let wanted = Wanted { address, node, num_cpus, has_low_priority: priority == "low" };
     let (link, is_new) = connect_once(py, &wanted)?;
     // A module that calls `init` as it is imported must still be importable in a task.
     let Port::Client(port) = &link.port else { return Ok(Connection { address: None }) };
@@ -171,6 +179,7 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
         cluster_file,
         #[cfg(feature = "debugger")]
         preferred_node: wanted.node.clone(),
+        has_low_priority: wanted.has_low_priority,
         embedded: Mutex::new(embedded),
         code: Mutex::default(),
     };

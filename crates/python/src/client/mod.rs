@@ -32,6 +32,8 @@ pub struct ClientPort {
     /// The node that `init` was told to connect through. A session goes the same way.
     #[cfg(feature = "debugger")]
     pub preferred_node: Option<String>,
+    /// Its work takes only what other clients leave.
+    pub has_low_priority: bool,
     embedded: Mutex<Option<Embedded>>,
     code: Mutex<Option<Arc<Defined>>>,
 }

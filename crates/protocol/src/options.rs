@@ -1,0 +1,158 @@
+//! How a call is to be run, and for whom. Saved jobs and pickled functions store this.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smol_str::SmolStr;
+
+use crate::limits::{MAX_RETURNS, at_most};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// `u32::MAX` never gives up.
+    pub max_retries: u32,
+    /// Which exceptions to retry. Only workers read it.
+    pub retry_exceptions: Option<Bytes>,
+    pub returns: u32,
+    /// Thousandths of a slot.
+    pub milli_cpus: u32,
+    pub spread: bool,
+    pub node: Option<Box<str>>,
+    pub name: Option<Box<str>>,
+    pub timeout: Option<Duration>,
+    /// `None` for the defaults, which is nearly always.
+    pub process: Option<Box<ProcessOptions>>,
+    /// The runtime that takes the launch sets this.
+    pub tenant: Tenant,
+}
+
+/// What a task asks of the process that runs it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessOptions {
+    /// Other such tasks of its client may run there while it waits.
+    pub shared: bool,
+    /// Bytes to reserve on the node.
+    pub memory: u64,
+    /// The process ends after this many calls of the function. 0 is no limit.
+    pub max_calls: u32,
+    pub env: BTreeMap<String, String>,
+}
+
+/// Whose work a task is. Processes are kept apart by it, and slots are shared by it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    /// The id of the client that began the job, or submitted it.
+    #[serde(with = "crate::wire::word")]
+    pub client: u64,
+    pub user: SmolStr,
+    /// It takes only what the others leave.
+    pub is_low: bool,
+}
+
+static DEFAULT_PROCESS: ProcessOptions =
+    ProcessOptions { shared: false, memory: 0, max_calls: 0, env: BTreeMap::new() };
+
+impl Options {
+    pub fn process(&self) -> &ProcessOptions {
+        self.process.as_deref().unwrap_or(&DEFAULT_PROCESS)
+    }
+
+    pub fn change_process(&mut self, change: impl FnOnce(&mut ProcessOptions)) {
+        change(self.process.get_or_insert_default());
+        self.process.take_if(|process| **process == DEFAULT_PROCESS);
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            max_retries: 3,
+            retry_exceptions: None,
+            returns: 1,
+            milli_cpus: 1000,
+            spread: false,
+            node: None,
+            name: None,
+            timeout: None,
+            process: None,
+            tenant: Tenant::default(),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Encoded<'a> {
+    max_retries: u32,
+    retry_exceptions: Cow<'a, Option<Bytes>>,
+    #[serde(deserialize_with = "at_most::<MAX_RETURNS, _>")]
+    returns: u32,
+    milli_cpus: u32,
+    rest: Rest<'a>,
+    node: Cow<'a, Option<Box<str>>>,
+    name: Cow<'a, Option<Box<str>>>,
+    timeout: Option<Duration>,
+}
+
+/// Format 1 has the flag `spread` here, whose two encodings are those of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum Rest<'a> {
+    Format1,
+    Format1Spread,
+    Format2 { spread: bool, process: Cow<'a, Option<Box<ProcessOptions>>>, tenant: Cow<'a, Tenant> },
+}
+
+impl Serialize for Options {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let &Self { max_retries, returns, milli_cpus, spread, timeout, .. } = self;
+        let tenant = Cow::Borrowed(&self.tenant);
+        let rest = Rest::Format2 { spread, process: Cow::Borrowed(&self.process), tenant };
+        let (retry_exceptions, node, name) =
+            (Cow::Borrowed(&self.retry_exceptions), Cow::Borrowed(&self.node), Cow::Borrowed(&self.name));
+        Encoded { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout }
+            .serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Options {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let Encoded { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } =
+            Encoded::deserialize(from)?;
+        let (spread, process, tenant) = match rest {
+            Rest::Format1 => (false, None, Tenant::default()),
+            Rest::Format1Spread => (true, None, Tenant::default()),
+            Rest::Format2 { spread, process, tenant } => (spread, process.into_owned(), tenant.into_owned()),
+        };
+        let (retry_exceptions, node, name) =
+            (retry_exceptions.into_owned(), node.into_owned(), name.into_owned());
+        Ok(Self {
+            max_retries,
+            retry_exceptions,
+            returns,
+            milli_cpus,
+            spread,
+            node,
+            name,
+            timeout,
+            process,
+            tenant,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{decode_one, encode_one};
+
+    #[test]
+    fn both_formats_open() {
+        let spread = Options { spread: true, node: Some("n".into()), ..Options::default() };
+        assert_eq!(decode_one::<Options>(&[3, 0, 1, 0xe8, 7, 1, 1, 1, b'n', 0, 0]).unwrap(), spread);
+        let mut full = Options { tenant: Tenant { client: 7, user: "ada".into(), is_low: true }, ..spread };
+        full.change_process(|process| process.memory = 1 << 40);
+        assert_eq!(decode_one::<Options>(&encode_one(&full)).unwrap(), full);
+    }
+}
