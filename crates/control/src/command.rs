@@ -40,7 +40,8 @@ pub fn is_majority(seating: &Seating, has: impl Fn(SeatId) -> bool) -> bool {
     !sets.is_empty() && sets.iter().all(|set| set.iter().filter(|seat| has(**seat)).count() * 2 > set.len())
 }
 
-/// Times are milliseconds since 1970 by the leader's clock, so that every replica applies the same.
+/// Times are milliseconds on the group's clock, as the leader read it, so that every replica applies the same.
+/// Before the first `StartClock`, as in format 1, they are since 1970 by the leader's wall clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Join(Member),
@@ -59,6 +60,8 @@ pub enum Command {
         now_ms: u64,
         work: Work,
     },
+    /// Sets the group's clock going, unless it is.
+    StartClock,
 }
 
 impl fmt::Display for Command {

@@ -1,7 +1,7 @@
 //! Keeps the log and the state bounded.
 
 use std::collections::VecDeque;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use tokio::time::sleep;
@@ -19,10 +19,6 @@ const CHECKPOINT_ENTRIES: u64 = 20_000;
 const CHECKPOINT_SLACK_BYTES: u64 = 1 << 20;
 /// The leader keeps the log of this many checkpoints for a replica that is catching up.
 const MOST_CHECKPOINTS_KEPT: usize = 32;
-
-pub fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
 
 impl Replica {
     /// Drops the log up to the checkpoint before the last, so a follower that lags a little needs no snapshot.
@@ -64,12 +60,13 @@ impl Replica {
         self.free_bytes.lock().keys().any(|seat| matched.get(seat).is_some_and(|id| id.index() < Some(index)))
     }
 
-    /// The leader's clock decides what has expired, and the log carries that to the others.
+    /// The leader decides what has expired, and the log carries that to the others.
     pub(super) async fn sweep(&self) {
         let retention_ms = self.life.config.retention.as_millis().try_into().unwrap_or(u64::MAX);
         loop {
             sleep(SWEEP_EVERY).await;
-            let (now_ms, mut is_due) = (unix_ms(), self.store.machine.has_ownerless_jobs());
+            let Ok(now_ms) = self.now_ms().await else { continue };
+            let mut is_due = self.store.machine.has_ownerless_jobs();
             loop {
                 let machine = self.store.machine.clone();
                 let has_expired = blocking(move || machine.lookup().needs_sweep(now_ms, retention_ms)).await;

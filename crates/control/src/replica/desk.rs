@@ -8,7 +8,6 @@ use hopstep_protocol::{JobId, Member, PeerId};
 use openraft::ReadPolicy;
 
 use super::Replica;
-use super::compaction::unix_ms;
 use crate::command::{Command, Effect, Request, SeatId, Vote, Work, is_majority, size_of};
 use crate::roster::Roster;
 use crate::store::{DISK_PER_BYTE, Fallible, JOB_RESERVE_BYTES, Lookup, Pending, blocking, full_disk};
@@ -97,7 +96,7 @@ impl Replica {
         if work.requests.iter().all(|request| matches!(request, Request::Find(_))) {
             self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
         } else {
-            let effects = self.commit(Command::Work { now_ms: unix_ms(), work }).await?.data;
+            let effects = self.commit(Command::Work { now_ms: self.now_ms().await?, work }).await?.data;
             for ((_, plan), effect) in plans.iter_mut().zip(effects) {
                 match effect {
                     Effect::Nothing => {}

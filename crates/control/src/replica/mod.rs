@@ -1,5 +1,6 @@
 //! What up to five nodes also do: they hold the Raft log, watch the others, and take turns to lead.
 
+mod clock;
 mod compaction;
 mod desk;
 mod eviction;
@@ -38,6 +39,7 @@ pub struct Replica {
     free_bytes: Mutex<BTreeMap<SeatId, u64>>,
     /// Jobs that have been let in but are not yet applied.
     admitted_bytes: AtomicU64,
+    clock: clock::Clock,
     stopped: watch::Sender<bool>,
 }
 

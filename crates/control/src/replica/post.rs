@@ -222,6 +222,7 @@ async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -
         leader: watch::Sender::default(),
         free_bytes: Mutex::default(),
         admitted_bytes: 0.into(),
+        clock: Default::default(),
         stopped: watch::Sender::default(),
     }))
 }

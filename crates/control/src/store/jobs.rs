@@ -24,11 +24,13 @@ const RESULTS: Shelf<SavedResult> = Shelf::tagged(b'r');
 const FINISHED: Shelf<(JobId, u64)> = Shelf::tagged(b'f');
 const CODE: Shelf<Blob> = Shelf::tagged(b'c');
 const USES: Shelf<Uses> = Shelf::tagged(b'u');
+const CLOCK: Shelf<Clock> = Shelf::tagged(b'T');
 
 /// Code outlasts its last job by this long, so that the next need not bring it again.
 const IDLE_CODE_MS: u64 = 60_000;
 /// What a job's keys and index rows are taken to cost.
 const ROW_BYTES: u64 = 96;
+const MOST_CLOCK_LAG_MS: u64 = 60_000;
 const RESULTS_PER_SWEEP: usize = 10_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -47,6 +49,15 @@ pub struct Pending {
 struct Uses {
     jobs: u64,
     last_ms: u64,
+}
+
+/// The group's clock, which starts at 0.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Clock {
+    /// The latest time that a command has carried.
+    now_ms: u64,
+    /// Results up to this serial bear a wall clock's time, which may be anything. They count as saved at 0.
+    started_after: u64,
 }
 
 /// Summed over a batch, as its jobs mostly share their code.
@@ -79,21 +90,28 @@ fn next_pending(rows: &Rows, owner: PeerId, after: u64) -> Fallible<Option<(u64,
 
 fn first_expired(rows: &Rows, from: u128, now_ms: u64, retention_ms: u64) -> Fallible<Option<(u128, JobId)>> {
     let first = FINISHED.first_in(rows, from, u128::MAX)?;
-    let expired = first.filter(|(_, (_, saved_ms))| saved_ms.saturating_add(retention_ms) < now_ms);
+    let started_after = CLOCK.get(rows, 0)?.unwrap_or_default().started_after;
+    let expired = first.filter(|(serial, (_, stamp))| {
+        let saved_ms = if *serial <= started_after.into() { 0 } else { *stamp };
+        saved_ms.saturating_add(retention_ms) < now_ms
+    });
     Ok(expired.map(|(key, (job, _))| (key, job)))
 }
 
-fn idle_code(rows: &Rows, now_ms: u64) -> Fallible<Vec<u128>> {
-    let (mut idle, mut next) = (Vec::new(), Some(0));
+fn all_uses(rows: &Rows) -> Fallible<Vec<(u128, Uses)>> {
+    let (mut all, mut next) = (Vec::new(), Some(0));
     while let Some(from) = next
         && let Some((key, uses)) = USES.first_in(rows, from, u128::MAX)?
     {
-        if uses.jobs == 0 && uses.last_ms + IDLE_CODE_MS < now_ms {
-            idle.push(key);
-        }
+        all.push((key, uses));
         next = key.checked_add(1);
     }
-    Ok(idle)
+    Ok(all)
+}
+
+fn idle_code(rows: &Rows, now_ms: u64) -> Fallible<Vec<u128>> {
+    let is_idle = |uses: &Uses| uses.jobs == 0 && uses.last_ms + IDLE_CODE_MS < now_ms;
+    Ok(all_uses(rows)?.into_iter().filter(|(_, uses)| is_idle(uses)).map(|(key, _)| key).collect())
 }
 
 /// The jobs, while entries are applied.
@@ -103,7 +121,26 @@ pub struct Jobs<'a> {
 }
 
 impl Jobs<'_> {
+    pub fn start_clock(&mut self) -> Fallible<()> {
+        if CLOCK.get(self.rows, 0)?.is_none() {
+            CLOCK.put(self.rows, 0, &Clock { now_ms: 0, started_after: self.tally.last_serial })?;
+            for (key, uses) in all_uses(self.rows)? {
+                USES.put(self.rows, key, &Uses { last_ms: 0, ..uses })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the time at which a command counts. That never goes back, so results expire in the order of their serials.
+    fn advance_clock(&mut self, now_ms: u64) -> Fallible<u64> {
+        let Some(clock) = CLOCK.get(self.rows, 0)? else { return Ok(now_ms) };
+        let now_ms = now_ms.max(clock.now_ms);
+        CLOCK.put(self.rows, 0, &Clock { now_ms, ..clock })?;
+        Ok(now_ms)
+    }
+
     pub fn apply(&mut self, work: Work, now_ms: u64) -> Fallible<Vec<Effect>> {
+        let now_ms = self.advance_clock(now_ms)?;
         for blob in &work.blobs {
             if USES.get(self.rows, code_key(blob.id))?.is_none() {
                 self.tally.used_bytes += CODE.put(self.rows, code_key(blob.id), blob)?;
@@ -189,7 +226,7 @@ impl Jobs<'_> {
     }
 
     pub fn sweep(&mut self, now_ms: u64, retention_ms: u64) -> Fallible<()> {
-        let mut from = 0;
+        let (now_ms, mut from) = (self.advance_clock(now_ms)?, 0);
         for _ in 0..RESULTS_PER_SWEEP {
             let Some((key, job)) = first_expired(self.rows, from, now_ms, retention_ms)? else { break };
             from = key;
@@ -250,8 +287,16 @@ impl Lookup<'_> {
         Ok(CODE.get(&self.0, code_key(blob))?.ok_or("a job's code is missing")?)
     }
 
+    /// The latest time in the log.
+    pub fn clock_ms(&self) -> Fallible<u64> {
+        Ok(CLOCK.get(&self.0, 0)?.unwrap_or_default().now_ms)
+    }
+
     pub fn needs_sweep(&self, now_ms: u64, retention_ms: u64) -> Fallible<bool> {
+        // A new leader's clock goes on from the log's, so that must not be far behind while anything ages.
+        let is_behind = now_ms > self.clock_ms()? + (retention_ms / 16).min(MOST_CLOCK_LAG_MS);
         Ok(first_expired(&self.0, 0, now_ms, retention_ms)?.is_some()
+            || is_behind && FINISHED.first_in(&self.0, 0, u128::MAX)?.is_some()
             || !idle_code(&self.0, now_ms)?.is_empty())
     }
 }

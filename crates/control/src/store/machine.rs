@@ -189,6 +189,7 @@ impl Step<'_> {
             Command::Leave(peer) => self.end(&[peer])?,
             Command::Ready(peers) => self.edit().ready = peers,
             Command::Revoke(name) => drop(self.edit().revoked.insert(name)),
+            Command::StartClock => self.jobs.start_clock()?,
             Command::Sweep { now_ms, retention_ms } => {
                 self.jobs.sweep(now_ms, retention_ms)?;
                 self.find_owners()?;

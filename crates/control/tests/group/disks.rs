@@ -109,13 +109,27 @@ fn a_store_of_format_1_still_opens() {
         &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"),
         &rig.data_dir(0).join("control/store"),
     );
-    rig.retention = Duration::MAX;
     rig.start_all();
     rig.assert_complete("finished");
     assert_eq!(rig.ask(0, find("pending")), JobStatus::Running { owner: rig.nodes[&0].peer });
     rig.until(|rig| !rig.nodes[&0].assigned.is_empty());
     assert_eq!(rig.nodes[&0].assigned[0].job, job("pending", "args"));
     assert_eq!(rig.nodes[&0].revoked, ["mallory"]);
+}
+
+#[test]
+fn results_of_format_1_expire_a_retention_time_after_the_upgrade() {
+    let mut rig = Rig::new(1);
+    let format_1 = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1");
+    copy(&format_1, &rig.data_dir(0).join("control/store"));
+    rig.retention = Duration::from_secs(2);
+    let began = std::time::Instant::now();
+    rig.start_all();
+    while rig.ask(0, find("finished")) != JobStatus::Unknown {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert!(began.elapsed() >= rig.retention);
 }
 
 #[test]

@@ -104,3 +104,19 @@ fn values_of_100_mb_evict_nobody() {
     assert!(rig.ask(2, find("big")) == done(&value));
     assert!(rig.nodes.values().all(|node| node.members.iter().all(|member| member.up)));
 }
+
+#[test]
+fn a_result_ages_across_leaders_that_each_last_less_than_the_retention_time() {
+    let mut rig = Rig::new(1);
+    rig.retention = Duration::from_secs(6);
+    rig.start_all();
+    let began = std::time::Instant::now();
+    rig.complete(0, "a");
+    while rig.ask(0, find("a")) != JobStatus::Unknown {
+        assert!(began.elapsed() < Duration::from_secs(120));
+        std::thread::sleep(Duration::from_millis(2500));
+        rig.kill(0);
+        rig.start_all();
+    }
+    assert!(began.elapsed() >= rig.retention);
+}
