@@ -3,17 +3,25 @@
 import contextlib
 import functools
 import pickle
+import sys
 import traceback
 import types
 from collections.abc import Callable
 from typing import Any
 
 from hopstep import _pickler
-from hopstep.exceptions import TaskError
+from hopstep.exceptions import (
+    TaskCancelledError,
+    TaskError,
+    TaskTimeoutError,
+    WorkerCrashedError,
+)
 
 _MAX_TEXT = 1 << 20
-# Raised as they are, these would end the reader's program or generator without a word.
-_NEVER_RERAISED = (SystemExit, KeyboardInterrupt, GeneratorExit)
+# Each task that passes an error on copies its text, which must not grow with the chain's depth.
+_MAX_PASSED_ON_TEXT = 32 << 10
+_SILENT = (SystemExit, KeyboardInterrupt, GeneratorExit, StopIteration, StopAsyncIteration)
+_FROM_ANOTHER_TASK = (TaskError, TaskCancelledError, TaskTimeoutError, WorkerCrashedError)
 
 Reduced = tuple[Callable[..., Any], tuple[Any, ...]]
 
@@ -22,24 +30,41 @@ class Packed:
     """Unpickles as the exception that the reader raises."""
 
     def __init__(self, error: BaseException, function: str, node: str) -> None:
-        text = _shortened("".join(traceback.format_exception(error)))
+        limit = _MAX_PASSED_ON_TEXT if _quotes_another_task(error) else _MAX_TEXT
+        text = _shortened("".join(traceback.format_exception(error)), limit)
+        self._is_passed_on = isinstance(error, _FROM_ANOTHER_TASK)
         self._text = f"Raised by {function} on {node}. {text.rstrip()}"
         self._function = function
         cause = error.cause if isinstance(error, TaskError) and error.cause is not None else error
         self._cause = cause
         self._type_name = type(cause).__name__
-        self._message = _shortened(_safely(str, cause))
+        self._message = _shortened(_safely(str, cause), limit)
         # A frame that holds its own exception would keep the task's refs until the next collection.
         traceback.clear_frames(error.__traceback__)
 
     def __reduce__(self) -> Reduced:
+        # Nodes read these arguments too: see `hopstep_pickled::raised`.
         facts = (self._type_name, self._message, self._function, self._text)
-        return _unpack, (*facts, _pickles_of(self._cause))
+        return _unpack, (*facts, _pickles_of(self._cause), self._is_passed_on)
 
 
-def _shortened(text: str) -> str:
-    half = _MAX_TEXT // 2
-    return text if len(text) <= _MAX_TEXT else f"{text[:half]}\n[...]\n{text[-half:]}"
+def _quotes_another_task(error: BaseException | None) -> bool:
+    seen = set()
+    while error is not None and id(error) not in seen and not isinstance(error, TaskError):
+        seen.add(id(error))
+        error = error.__cause__ or error.__context__
+    return isinstance(error, TaskError)
+
+
+def _ends_silently(error: BaseException) -> bool:
+    """Whether raising it would end the reader's program, loop or coroutine without a word."""
+    asyncio = sys.modules.get("asyncio.exceptions")
+    return isinstance(error, (*_SILENT, asyncio.CancelledError) if asyncio else _SILENT)
+
+
+def _shortened(text: str, limit: int) -> str:
+    half = limit // 2
+    return text if len(text) <= limit else f"{text[:half]}\n[...]\n{text[-half:]}"
 
 
 def _safely(show: Callable[[object], str], value: object) -> str:
@@ -115,14 +140,16 @@ def _picklable(value: object) -> object:
     return value
 
 
-def _unpack(name: str, message: str, function: str, text: str, pickles: list[bytes]) -> TaskError:
+def _unpack(
+    name: str, message: str, function: str, text: str, pickles: list[bytes], *_: object
+) -> TaskError:
     cause = None
     for way in pickles:
         with contextlib.suppress(Exception):
             cause = pickle.loads(way)
             break
     error = TaskError(f"{name}: {message}\n\n{text}")
-    if cause is not None and not isinstance(cause, _NEVER_RERAISED):
+    if cause is not None and not _ends_silently(cause):
         # Some classes cannot be subclassed, or only made by their own constructor.
         with contextlib.suppress(Exception):
             kind: Any = type(cause)

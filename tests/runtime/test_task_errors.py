@@ -1,5 +1,6 @@
 """How a task's exception, or a value that cannot travel, reaches the reader."""
 
+import asyncio
 import json
 import pickle
 import sys
@@ -104,6 +105,59 @@ def test_an_exit_in_a_task_does_not_end_its_reader(error):
     with pytest.raises(TaskError, match=type(error).__name__) as caught:
         hopstep.get(fail.remote(error))
     assert not isinstance(caught.value, type(error))
+
+
+class Exhausted(StopIteration):
+    pass
+
+
+@pytest.mark.parametrize(
+    "error", [StopIteration(1), Exhausted(), StopAsyncIteration(), asyncio.CancelledError()]
+)
+def test_an_error_that_would_end_a_loop_silently_is_raised_in_every_reader(error):
+    refs = [echo.remote(1), fail.remote(error), echo.remote(3)]
+
+    class Values:
+        def __aiter__(self):
+            return self
+
+        async def __anext__(self):
+            return await refs[1]
+
+    async def collect():
+        return [value async for value in Values()]
+
+    readers = [
+        lambda: list(map(hopstep.get, refs)),
+        lambda: list(map(lambda ref: ref.future().result(), refs)),  # noqa: C417
+        lambda: asyncio.run(collect()),
+        lambda: hopstep.get(hopstep.remote(lambda all: list(map(hopstep.get, all))).remote(refs)),
+        lambda: list(map(hopstep.Job.result, [hopstep.submit(fail, error)])),
+    ]
+    for read in readers:
+        with pytest.raises(TaskError, match=type(error).__name__) as caught:
+            read()
+        assert not isinstance(caught.value, type(error))
+        assert type(caught.value.cause) is type(error)
+
+
+@pytest.mark.parametrize("wraps", [False, True])
+def test_a_deep_traceback_keeps_its_two_ends_and_stops_growing(wraps):
+    @hopstep.remote(shares_process=True)
+    def descend(depth):
+        if depth == 0:
+            raise KeyError("lane")  # where it began
+        try:
+            return hopstep.get(descend.remote(depth - 1))
+        except KeyError as error:
+            if wraps:
+                raise KeyError(depth) from error
+            raise
+
+    with pytest.raises(KeyError) as caught:
+        hopstep.get(descend.options(name="top").remote(400))
+    text = str(caught.value)
+    assert "Raised by top" in text and "# where it began" in text and len(text) < 40_000
 
 
 def test_a_missing_module_is_named():
