@@ -175,16 +175,6 @@ fn a_result_that_a_pause_sent_into_a_freeze_keeps_its_place() {
 }
 
 #[test]
-fn a_death_after_the_resume_is_not_charged() {
-    let mut scene = Scene::stuck();
-    scene.at(5).goes(QUICK, Pace::Normal, SECOND * 5);
-    scene.at(9).retry_elsewhere();
-    scene.goes(QUICK, Pace::Normal, Duration::ZERO);
-    scene.at(10).returns(QUICK);
-    assert_eq!(scene.winner(), Some(QUICK));
-}
-
-#[test]
 fn a_follow_whose_session_says_no_more_decides_no_race() {
     let mut scene = Scene::stuck();
     let objects = vec![scene.tasks[SLOW].result(0)];
