@@ -1,4 +1,4 @@
-//! A hash of a value's structure, blind to sharing and to the order of sets and dicts.
+//! A hash of all that a program can tell about a value: the order of its dicts, and which mutable parts it shares.
 
 use crate::value::{Graph, Id, Kind, Object, Value};
 use crate::{MAX_DEPTH, MAX_STEPS};
@@ -9,9 +9,10 @@ type Rename<'a> = &'a dyn Fn(&[u8; 16]) -> Option<[u8; 16]>;
 #[derive(Clone, Copy)]
 enum Visit {
     Never,
-    /// It is on the way from the root to here, at this depth.
-    Open(usize),
-    Done(Hash),
+    /// It is mutable, and this many such values were met before it.
+    Numbered(usize),
+    /// Nothing in it is mutable, so it does not matter whether it is shared.
+    Constant(Hash),
 }
 
 struct Walk<'a> {
@@ -20,13 +21,14 @@ struct Walk<'a> {
     visits: Vec<Visit>,
     depth: usize,
     steps: usize,
-    cycles: usize,
+    numbered: usize,
+    mutable_visits: usize,
 }
 
 /// `None` past a limit.
 pub fn digest(graph: &Graph, rename: Rename) -> Option<Hash> {
     let visits = vec![Visit::Never; graph.values.len()];
-    Walk { graph, rename, visits, depth: 0, steps: 0, cycles: 0 }.hash(graph.root)
+    Walk { graph, rename, visits, depth: 0, steps: 0, numbered: 0, mutable_visits: 0 }.hash(graph.root)
 }
 
 /// Out of line, as a hasher is too large to sit in every frame of the recursion.
@@ -38,21 +40,28 @@ fn tagged(tag: u8, bytes: &[u8]) -> Hash {
 impl Walk<'_> {
     fn hash(&mut self, id: Id) -> Option<Hash> {
         self.steps += 1;
+        let mutable_visits = self.mutable_visits;
+        let is_mutable = matches!(
+            self.graph[id],
+            Value::Items(Kind::List | Kind::Dict | Kind::Set, _) | Value::ByteArray(_) | Value::Object(_)
+        );
+        self.mutable_visits += usize::from(is_mutable);
         match self.visits[id as usize] {
             _ if self.steps > MAX_STEPS || self.depth > MAX_DEPTH => return None,
-            Visit::Done(hash) => return Some(hash),
-            Visit::Open(depth) => {
-                self.cycles += 1;
-                return Some(tagged(b'^', &(self.depth - depth).to_le_bytes()));
+            Visit::Constant(hash) => return Some(hash),
+            Visit::Numbered(number) => return Some(tagged(b'^', &number.to_le_bytes())),
+            Visit::Never if is_mutable => {
+                self.visits[id as usize] = Visit::Numbered(self.numbered);
+                self.numbered += 1;
             }
-            Visit::Never => self.visits[id as usize] = Visit::Open(self.depth),
+            Visit::Never => {}
         }
-        let cycles = self.cycles;
         self.depth += 1;
         let hash = self.hash_afresh(id)?;
         self.depth -= 1;
-        // Inside a cycle a hash depends on the way in, so it must not stand for another way.
-        self.visits[id as usize] = if self.cycles == cycles { Visit::Done(hash) } else { Visit::Never };
+        if self.mutable_visits == mutable_visits {
+            self.visits[id as usize] = Visit::Constant(hash);
+        }
         Some(hash)
     }
 
@@ -77,23 +86,28 @@ impl Walk<'_> {
     }
 
     fn items(&mut self, kind: Kind, items: &[Id]) -> Option<Hash> {
+        let numbered = self.numbered;
         let mut hashes = items.iter().map(|id| self.hash(*id)).collect::<Option<Vec<_>>>()?;
-        match kind {
-            Kind::Tuple | Kind::List => {}
-            Kind::Set | Kind::FrozenSet => hashes.sort_unstable(),
-            Kind::Dict => hashes.as_chunks_mut::<2>().0.sort_unstable(),
+        // Each process gives a set of strings an order of its own, so no program can rely on the pickle's.
+        let is_text = |id: &Id| matches!(self.graph[*id], Value::Str(_) | Value::Bytes(_));
+        let has_text = |id: &Id| {
+            is_text(id) || self.graph.items(*id, Kind::Tuple).is_some_and(|it| it.iter().take(8).any(is_text))
+        };
+        if matches!(kind, Kind::Set | Kind::FrozenSet)
+            && numbered == self.numbered
+            && items.iter().any(has_text)
+        {
+            hashes.sort_unstable();
         }
         Some(tagged(kind as u8, hashes.as_flattened()))
     }
 
     fn object(&mut self, object: &Object) -> Option<Hash> {
-        // Any other class may care about the order of its keys, as `OrderedDict` does.
-        let is_unordered = self.graph.global(object.maker) == Some((b"collections", b"defaultdict"));
         let parts = [
             self.items(Kind::Tuple, &[object.maker, object.args])?,
             self.items(Kind::Tuple, object.kwargs.as_slice())?,
             self.items(Kind::Tuple, &object.appended)?,
-            self.items(if is_unordered { Kind::Dict } else { Kind::Tuple }, &object.assigned)?,
+            self.items(Kind::Tuple, &object.assigned)?,
             self.items(Kind::Tuple, object.state.as_slice())?,
             self.items(Kind::Tuple, &object.setters)?,
         ];

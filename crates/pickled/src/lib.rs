@@ -17,9 +17,10 @@ pub const MAX_STEPS: usize = 1 << 20;
 /// The deepest nesting that a digest follows.
 pub const MAX_DEPTH: usize = 256;
 
-/// A hash that is equal for pickles of equal values. `rename` gives a stand-in for each ref's 16-byte id.
+/// A hash that is equal only for pickles of values that no program can tell apart.
+/// `rename` gives a stand-in for each ref's 16-byte id.
 ///
-/// Values of different types, such as `1` and `1.0`, count as different. Objects are equal if they are rebuilt
+/// So `1` differs from `1.0`, and a dict from itself in another order. Objects are equal if they are rebuilt
 /// from equal parts. Past a limit, only identical pickles are equal.
 pub fn digest(pickle: &[u8], rename: &dyn Fn(&[u8; 16]) -> Option<[u8; 16]>) -> [u8; 32] {
     let of_value = read::read(pickle).and_then(|graph| digest::digest(&graph, rename));

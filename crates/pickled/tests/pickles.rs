@@ -24,6 +24,7 @@ def doubled(times):
     for _ in range(times): made = [made, made]
     return made
 word, same = "lane-x", "".join(["lane", "-x"])
+colliding = [name for name in map(str, range(999)) if hash(name) % 8 == 0][:2]
 for source in sys.argv[2:]:
     print(pickle.dumps(eval(source), int(sys.argv[1])).hex())
 "#;
@@ -54,14 +55,10 @@ fn the_modules_of_a_pickle_come_once_and_in_order() {
 fn equal_values_have_equal_digests_though_their_pickles_differ() {
     let pairs = [
         ["[word, word]", "[word, same]"],
-        ["{0, 8, 16}", "set([16, 8, 0][:])"],
-        ["frozenset([0, 8])", "frozenset([8, 0])"],
-        ["{'a': 1, 'b': [2]}", "{'b': [2], 'a': 1}"],
-        ["dict.fromkeys(range(40000))", "dict.fromkeys(reversed(range(40000)))"],
-        ["c.defaultdict(list, a=1, b=2)", "c.defaultdict(list, b=2, a=1)"],
         ["Leg(word, word)", "Leg(word, same)"],
         ["ring(word, word)", "ring(word, same)"],
-        ["knot(a=1, b=2)", "knot(b=2, a=1)"],
+        ["knot(a=word, b=word)", "knot(a=word, b=same)"],
+        ["{*colliding}", "{*reversed(colliding)}"],
         ["[doubled(100), word, word]", "[doubled(100), word, same]"],
     ];
     for protocol in 2..=5 {
@@ -77,7 +74,9 @@ fn unequal_values_have_unequal_digests() {
     let sources = "None; 0; 1; -1; 255; 2**64; 2**200; -2**200; 1.5; ''; '1'; b'1'; (); []; {}; set(); [[]]; [1, 2]; [2, 1]; \
         [[1], 2]; [1, [2]]; (1, 2); {1, 2}; {1: 2}; {2: 1}; {1: 2, 3: 4}; {1: 4, 3: 2}; ['ab', 'c']; ['a', 'bc']; \
         Leg(1); Leg(2); Leg(None, 1); Leg; Set(1); Set(2); ring(1); ring(2); ring(1, [1]); decimal.Decimal('0.1'); \
-        c.OrderedDict(a=1, b=2); c.OrderedDict(b=2, a=1); c.deque([1]); c.deque([2])";
+        c.OrderedDict(a=1, b=2); c.OrderedDict(b=2, a=1); c.deque([1]); c.deque([2]); \
+        {3: 4, 1: 2}; c.defaultdict(list, a=1, b=2); c.defaultdict(list, b=2, a=1); set([0, 8][:]); set([8, 0][:]); \
+        [[]] * 2; [[], []]; [([],)] * 2; [([],), ([],)]; knot(a=1, b=2); knot(b=2, a=1)";
     let sources: Vec<_> = sources.split("; ").collect();
     for protocol in 2..=5 {
         let digests: std::collections::HashSet<_> =

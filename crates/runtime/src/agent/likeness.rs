@@ -33,7 +33,7 @@ impl<H: Host> Runtime<H> {
     fn digest_call(&self, owned: &Owned) -> Option<BlobId> {
         let call = &owned.spec.call;
         let values = call.deps.iter().map(|id| self.outcome(*id).and_then(Outcome::payload));
-        let mut parts = [&owned.spec.depth.to_le_bytes(), self.function_name(call).as_bytes()].concat();
+        let mut parts = [&owned.spec.depth.to_le_bytes()[..], &self.function_digest(call)].concat();
         for value in values.chain([Some(&call.args)]) {
             parts.extend(digest_of_value(value?));
         }

@@ -60,6 +60,12 @@ pub fn digest_of_value(value: &Payload) -> [u8; 32] {
 }
 
 impl<H: Host> Runtime<H> {
+    /// The code, the function's pickle with all that it captures, and the number of results.
+    pub(super) fn function_digest(&self, call: &Call) -> [u8; 16] {
+        let numbers = [call.function.index, call.options.returns].map(u32::to_le_bytes);
+        hash(&[&call.code.0, &call.function.group.0, numbers.as_flattened()]).0
+    }
+
     fn name_refs(&mut self, by: Ticket, of: Place, refs: impl IntoIterator<Item = ObjectId>) {
         self.change_attempt(by, |state| {
             for (index, id) in refs.into_iter().enumerate() {
@@ -111,7 +117,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn begin_place(&mut self, by: Option<Ticket>, call: &Call, marker: &mut Marker) {
         by.into_iter().for_each(|by| self.name_arguments(by));
         let arguments = digest(&call.args, |_, id| self.name_of(by, id));
-        let key = hash(&[self.function_name(call).as_bytes(), &arguments]);
+        let key = hash(&[&self.function_digest(call), &arguments]);
         let deps: Vec<_> = call.deps.iter().map(|id| self.name_of(by, *id)).collect();
         let whole_call = deps.iter().fold(key, |so_far, dep| hash(&[&so_far.0, &dep.0]));
         by.into_iter().for_each(|by| self.name_refs(by, whole_call, call.results()));
