@@ -130,6 +130,7 @@ impl Engineer {
             self.act(&mut turn, cx);
             self.settle(guests, &mut turn, cx);
         }
+        cx.oracle.note_points(self.me, &self.engine.points());
         cx.oracle.note_armed_steps(self.me, &self.engine.armed_steps());
         let wake = self.engine.next_wake().map_or(self.next_action, |wake| wake.min(self.next_action));
         cx.schedule(Event::Turn(self.me), wake);

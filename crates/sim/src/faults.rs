@@ -1,8 +1,11 @@
 //! Faults. Most are aimed: they follow a stop or a step, at a machine that the stop's job runs on.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hopstep_protocol::{PeerId, WorkerId};
+
+use rand::RngExt;
 
 use crate::context::Event;
 use crate::oracle::{Harm, Run};
@@ -11,6 +14,9 @@ use crate::world::World;
 
 /// A stall that is no death, one that may be, and one that outlasts every channel.
 const LENGTHS_MS: [u64; 4] = [500, 4_000, 8_000, 30_000];
+
+/// A client that is suspended for longer than any channel lasts.
+const SUSPENDED_MS: Range<u64> = 16_000..45_000;
 
 /// How many faults of each kind a peer is under.
 #[derive(Default)]
@@ -112,7 +118,11 @@ impl World {
         let other = self.cx.choose(guests.iter().chain(&nodes).filter(|other| **other != victim)).copied();
         // A crashed worker is retried at once, and a reset channel leaves the old attempts running.
         let kinds = if self.faults.is_storm && self.cx.chance(0.5) { 0..3 } else { 0..14 };
+        let clients: Vec<_> = guests.iter().filter(|it| !self.peers[it].is_session()).collect();
         match (self.cx.choose(kinds).unwrap_or_default(), other) {
+            _ if self.cx.plan.is_untidy && self.cx.chance(0.08) => {
+                self.cx.choose(clients).into_iter().for_each(|client| self.suspend(*client))
+            }
             (0..=1, _) => self.crash_worker(node, worker),
             (2, Some(other)) if self.peers[&victim].is_awake() && self.is_in_touch(victim, other) => {
                 trace!(self.cx, "FAULT: {victim} ends its channel to {other}");
@@ -175,6 +185,13 @@ impl World {
             let at = self.cx.within_any(&LENGTHS_MS);
             self.plan_action(at, Action::Restart(index));
         }
+    }
+
+    fn suspend(&mut self, client: PeerId) {
+        self.cx.oracle.count("faults: client suspended");
+        self.apply(Fault::Freeze(client), 1);
+        let length = Duration::from_millis(self.cx.rng.random_range(SUSPENDED_MS));
+        self.plan_action(self.cx.now + length, Action::Heal(Fault::Freeze(client)));
     }
 
     fn begin(&mut self, fault: Fault, name: &'static str) {

@@ -49,7 +49,7 @@ fn add(plan: &mut Plan, function: usize, audience: Audience, children: &[ScriptI
         fate: Fate::Value,
         inner: Vec::new(),
         large: false,
-        is_argument: false,
+        is_repeatable: false,
         maker: id,
     });
     id

@@ -1,5 +1,7 @@
 //! Making a plan from a seed. Each seed turns on its own mix of features, so that rare ones meet.
 
+mod untidy;
+
 use std::time::Duration;
 
 use hopstep_protocol::Options;
@@ -35,6 +37,14 @@ enum Feature {
     Pinned,
     Saved,
     NoRetries,
+    Noise,
+    NoisyValues,
+    Stumbles,
+    CompletionOrder,
+    Futures,
+    Deadlines,
+    Keyless,
+    TasksSubmit,
 }
 
 struct Generator<'a> {
@@ -54,11 +64,14 @@ struct Draft {
     depth: u32,
     /// The variables that it may still use.
     live: Vec<Var>,
+    /// Saved jobs whose results it has yet to ask for. They are no refs, so nothing else can be done with them.
+    jobs: Vec<Var>,
 }
 
-pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize, is_storm: bool) -> Plan {
+pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize, is_storm: bool, is_untidy: bool) -> Plan {
     let features = rng.random::<u32>() & if rng.random() { rng.random() } else { u32::MAX };
-    let plan = Plan::default();
+    let features = if is_untidy { features } else { features & ((1 << Feature::Noise as u32) - 1) };
+    let plan = Plan { is_untidy, ..Plan::default() };
     let mut generator = Generator { rng, plan, features, nodes, sessions, is_storm, budget: 0 };
     let size = *[3, 5, 8, 14, 24].choose(generator.rng).unwrap_or(&1);
     let mut clients = vec![vec![generator.client_thread(size, sessions > 0)]];
@@ -87,14 +100,14 @@ impl Generator<'_> {
         let audience = if debugged { Audience::Open } else { Audience::Nobody };
         self.plan.scripts.push(Script { job: id, audience, completions: Some(1), ..Script::default() });
         self.budget = size;
-        let mut draft = Draft { id, depth: 0, live: Vec::new() };
+        let mut draft = Draft { id, depth: 0, live: Vec::new(), jobs: Vec::new() };
         // Time for the sessions to set their first breakpoints.
         self.line(&draft, Op::Work(Duration::from_millis(2)));
         self.launches(&mut draft);
         for _ in 0..self.rng.random_range(0..5) {
             self.statement(&mut draft);
         }
-        while let Some(var) = draft.live.pop() {
+        while let Some(var) = draft.jobs.pop().or_else(|| draft.live.pop()) {
             self.get(&mut draft, vec![var]);
         }
         self.line(&draft, Op::Return(Vec::new()));
@@ -116,7 +129,7 @@ impl Generator<'_> {
 
     fn thing(&mut self, maker: ScriptId, fate: Fate, inner: Vec<ThingId>) -> ThingId {
         let large = self.maybe(Feature::Large, 0.3);
-        self.plan.things.push(Thing { fate, inner, large, is_argument: false, maker });
+        self.plan.things.push(Thing { fate, inner, large, is_repeatable: false, maker });
         self.plan.things.len() - 1
     }
 
@@ -152,7 +165,9 @@ impl Generator<'_> {
 
     fn statement(&mut self, draft: &mut Draft) {
         let may_launch = self.budget > 0 && draft.depth < MAX_DEPTH;
-        if may_launch && self.maybe(Feature::Hangs, 0.1) {
+        if let Some(job) = draft.jobs.pop_if(|_| self.rng.random()) {
+            self.get(draft, vec![job]);
+        } else if may_launch && self.maybe(Feature::Hangs, 0.1) {
             self.hang(draft);
         } else if may_launch && self.maybe(Feature::Races, 0.12) {
             self.race(draft);
@@ -160,9 +175,14 @@ impl Generator<'_> {
             self.cancel(draft);
         } else if may_launch && self.maybe(Feature::NoRetries, 0.15) {
             self.inherit_without_retries(draft);
+        } else if may_launch && self.maybe(Feature::CompletionOrder, 0.2) {
+            self.launch_in_completion_order(draft);
+        } else if may_launch && self.maybe(Feature::Deadlines, 0.06) {
+            self.miss_deadline(draft);
         } else if self.maybe(Feature::Puts, 0.15) {
             let nested = self.pick_if(Feature::NestedRefs, 0.4, draft);
             let thing = self.thing(draft.id, Fate::Value, self.things(draft, &nested));
+            self.plan.things[thing].is_repeatable = !self.maybe(Feature::NoisyValues, 0.5);
             self.line(draft, Op::Put { thing, nested });
             self.bind(draft, [thing]);
         } else if may_launch && self.rng.random_bool(0.5) {
@@ -198,11 +218,15 @@ impl Generator<'_> {
         let (mut line, first) = (Vec::new(), draft.live.len());
         for _ in 0..*[1, 1, 2, 3].choose(self.rng).unwrap_or(&1) {
             let saved = draft.depth == 0 && self.maybe(Feature::Saved, 0.5);
+            if saved && self.plan.is_untidy || draft.depth > 0 && self.maybe(Feature::TasksSubmit, 0.2) {
+                line.push(self.submit(draft));
+                continue;
+            }
             let (op, results) = self.launch(draft, saved, true);
             line.push(op);
             self.bind(draft, results);
         }
-        if self.rng.random_bool(0.4) {
+        if draft.live.len() > first && self.rng.random_bool(0.4) {
             self.get(draft, draft.live[first..].to_vec());
             line.extend(self.script(draft.id).lines.pop().into_iter().flatten());
         }
@@ -230,16 +254,19 @@ impl Generator<'_> {
         };
         let function = self.rng.random_range(0..FUNCTIONS.len());
         let completions = completions.filter(|_| certain && !flaky);
-        let script = Script { function, job, audience, options, completions, ..Script::default() };
+        let noise = self.noise();
+        let script = Script { function, job, audience, options, completions, noise, ..Script::default() };
         self.plan.scripts.push(Script { parent: Some(parent.id), ..script });
-        Draft { id, depth: parent.depth + 1, live: Vec::new() }
+        Draft { id, depth: parent.depth + 1, live: Vec::new(), jobs: Vec::new() }
     }
 
     fn launch(&mut self, parent: &Draft, saved: bool, certain: bool) -> (Op, Vec<ThingId>) {
         let deps = self.pick_if(Feature::Deps, 0.5, parent);
         let nested = self.pick_if(Feature::NestedRefs, 0.5, parent);
         let (dep_things, nested_things) = (self.things(parent, &deps), self.things(parent, &nested));
-        dep_things.iter().for_each(|thing| self.plan.things[*thing].is_argument = true);
+        if !self.maybe(Feature::NoisyValues, 0.3) {
+            dep_things.iter().for_each(|thing| self.plan.things[*thing].is_repeatable = true);
+        }
         let mut draft = self.child(parent, certain);
         let (id, error) = (draft.id, self.first_error(&dep_things));
         let returns = if !saved && self.maybe(Feature::ManyReturns, 0.3) { 2 } else { 1 };
@@ -259,11 +286,15 @@ impl Generator<'_> {
 
     fn body(&mut self, mut draft: Draft, returns: u32) -> Vec<ThingId> {
         self.script(draft.id).flaky = self.maybe(Feature::Flaky, if self.is_storm { 0.5 } else { 0.15 });
+        self.stumble(&mut draft);
         if self.is_storm && self.budget > 0 && draft.depth < MAX_DEPTH {
             self.launches(&mut draft);
         }
         for _ in 0..self.rng.random_range(1..6) {
             self.statement(&mut draft);
+        }
+        while let Some(job) = draft.jobs.pop_if(|_| self.rng.random_bool(0.8)) {
+            self.get(&mut draft, vec![job]);
         }
         if self.maybe(Feature::Raises, 0.15) {
             self.line(&draft, Op::Raise);
@@ -308,7 +339,9 @@ impl Generator<'_> {
         let length = LONG_RACERS[self.rng.random_range(0..LONG_RACERS.len())];
         let (_, slow) = self.leaf(draft, Op::Work(length), Fate::Value);
         let (_, fast) = self.leaf(draft, Op::Work(SHORT_RACER), Fate::Value);
-        self.line(draft, Op::Race { slow, fast });
+        // The order of a client's futures is not promised.
+        let by_futures = draft.depth > 0 && self.maybe(Feature::Futures, 0.6);
+        self.line(draft, Op::Race { slow, fast, by_futures });
     }
 
     fn inherit_without_retries(&mut self, draft: &Draft) {

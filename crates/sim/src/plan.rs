@@ -20,6 +20,9 @@ pub const BRIEF: Duration = Duration::from_millis(200);
 pub const SHORT_RACER: Duration = Duration::from_millis(20);
 /// A stall can outlast the first without an eviction.
 pub const LONG_RACERS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)];
+/// The timeout of a `get` whose result takes `OVERDUE`.
+pub const DEADLINE: Duration = Duration::from_secs(1);
+pub const OVERDUE: Duration = Duration::from_secs(3);
 pub const CODE: BlobId = BlobId([1; 16]);
 pub const FUNCTIONS: [&str; 4] = ["f0", "f1", "f2", "f3"];
 
@@ -29,6 +32,8 @@ pub struct Plan {
     pub things: Vec<Thing>,
     /// The threads of each client.
     pub clients: Vec<Vec<ScriptId>>,
+    /// Its tasks need not do the same thing twice.
+    pub is_untidy: bool,
 }
 
 #[derive(Debug)]
@@ -37,8 +42,8 @@ pub struct Thing {
     /// What the refs inside it are.
     pub inner: Vec<ThingId>,
     pub large: bool,
-    /// It is part of some call, which a retry must be able to repeat. So it holds no nonce.
-    pub is_argument: bool,
+    /// Every run makes it alike, unless that run's `Noise` went into it. So a retry can repeat a call that takes it.
+    pub is_repeatable: bool,
     pub maker: ScriptId,
 }
 
@@ -59,6 +64,9 @@ pub struct Script {
     pub job: ScriptId,
     pub parent: Option<ScriptId>,
     pub is_saved: bool,
+    /// Each `submit` of it begins another job.
+    pub is_keyless: bool,
+    pub noise: Noise,
     pub audience: Audience,
     pub options: Options,
     pub deps: Vec<ThingId>,
@@ -70,6 +78,21 @@ pub struct Script {
     pub flaky: bool,
     /// How often it runs to its end if there is no fault, where that is certain.
     pub completions: Option<u32>,
+}
+
+/// What differs in a script's call, from one run of its parent to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Noise {
+    #[default]
+    None,
+    /// An argument is a time or a random number.
+    Time,
+    /// The function is a closure over such a value.
+    Closure,
+    /// An argument is a dict, whose order goes into the result.
+    DictOrder,
+    /// An argument is a set. Its pickles differ, and the calls are equal.
+    SetOrder,
 }
 
 /// Who may debug a job.
@@ -86,6 +109,8 @@ pub enum Audience {
 #[derive(Clone, Debug)]
 pub enum Op {
     Work(Duration),
+    /// Works for up to this long, and for another time in each run.
+    Vary(Duration),
     /// Works for ever. If `stubborn`, it ignores an interrupt.
     Hang {
         stubborn: bool,
@@ -114,7 +139,16 @@ pub enum Op {
     Race {
         slow: Var,
         fast: Var,
+        by_futures: bool,
     },
+    /// A `get` that must time out after `DEADLINE`.
+    Miss(Var),
+    /// Waits for one more of these, as `as_completed` does.
+    WaitNext(Vec<Var>),
+    /// One launch for each ref of that `WaitNext`, and its first result. Makes the one whose ref has just come.
+    LaunchNext(Vec<(Op, Var)>),
+    /// A first attempt raises an exception that is retried.
+    Stumble,
     Cancel(Var),
     Drop(Var),
     Return(Vec<(ThingId, Vec<Var>)>),
@@ -146,10 +180,11 @@ impl Plan {
 
     pub fn print(&self) {
         for (id, script) in self.scripts.iter().enumerate() {
-            let Script { job, audience, flaky, deps, vars, options, .. } = script;
+            let Script { job, audience, flaky, deps, vars, options, noise, is_keyless, .. } = script;
             let (function, node, timeout) = (FUNCTIONS[script.function], &options.node, options.timeout);
             println!("s{id} {function} of job s{job}, {audience:?}, on {node:?}, timeout {timeout:?}");
-            println!("    flaky {flaky}, deps {deps:?}, vars {vars:?}, lines {:?}", script.lines);
+            println!("    noise {noise:?}, keyless {is_keyless}, flaky {flaky}");
+            println!("    deps {deps:?}, vars {vars:?}, lines {:?}", script.lines);
         }
     }
 }

@@ -22,6 +22,30 @@ impl Value {
 
     /// `(number, nonce, *refs, padding)`.
     pub fn pickle(self, refs: Vec<ObjectId>, large: bool) -> Payload {
+        let mut padding = Vec::new();
+        if large {
+            padding.push(b'B');
+            padding.extend((PADDING_BYTES as u32).to_le_bytes());
+            padding.resize(padding.len() + PADDING_BYTES, 0);
+        }
+        self.pickle_with(refs, &padding)
+    }
+
+    /// `(number, nonce, *refs, {0: 0, 1: 1})`, in the order that ends with `last`.
+    pub fn pickle_with_dict(self, refs: Vec<ObjectId>, last: u8) -> Payload {
+        self.pickle_with(refs, &[b'}', b'(', b'K', 1 - last, b'K', 1 - last, b'K', last, b'K', last, b'u'])
+    }
+
+    /// The same with the set `{0, 1}`.
+    pub fn pickle_with_set(self, refs: Vec<ObjectId>, last: u8) -> Payload {
+        self.pickle_with(refs, &[0x8f, b'(', b'K', 1 - last, b'K', last, 0x90])
+    }
+
+    pub fn last_in_dict(payload: &Payload) -> u8 {
+        payload.bytes[payload.bytes.len() - 4]
+    }
+
+    fn pickle_with(self, refs: Vec<ObjectId>, tail: &[u8]) -> Payload {
         let mut bytes = b"\x80\x04(".to_vec();
         for int in [self.number, self.nonce] {
             bytes.push(b'J');
@@ -31,11 +55,7 @@ impl Value {
             bytes.extend(b"C\x10");
             bytes.extend(object.0.to_bytes());
         }
-        if large {
-            bytes.push(b'B');
-            bytes.extend((PADDING_BYTES as u32).to_le_bytes());
-            bytes.resize(bytes.len() + PADDING_BYTES, 0);
-        }
+        bytes.extend(tail);
         bytes.extend(b"t.");
         Payload { bytes: bytes.into(), refs }
     }

@@ -109,7 +109,13 @@ impl World {
         let (nodes, sessions) = (rng.random_range(2..=5), [0, 1, 1, 1, 1, 1, 2][rng.random_range(0..7)]);
         let is_storm = seed >= crate::FIRST_STORM;
         let sessions = if is_storm { rng.random_range(1..=2) } else { sessions };
-        let plan = crate::generate::generate(&mut rng, nodes, sessions, is_storm);
+        let plan = crate::generate::generate(
+            &mut rng,
+            nodes,
+            sessions,
+            is_storm,
+            seed % crate::FIRST_STORM >= 500_000_000,
+        );
         if tracing {
             plan.print();
         }

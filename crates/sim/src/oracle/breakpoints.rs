@@ -59,7 +59,7 @@ impl Oracle {
     }
 
     /// The runs that some client's answer rests on.
-    fn runs_that_count(&self) -> BTreeSet<RunId> {
+    pub(super) fn runs_that_count(&self) -> BTreeSet<RunId> {
         let mut unvisited: Vec<_> =
             (0..self.runs.len()).filter(|run| self.runs[*run].task.is_none()).collect();
         let mut found = BTreeSet::new();
@@ -74,7 +74,7 @@ impl Oracle {
     }
 
     /// Whether anything can have replaced an attempt above the run.
-    fn may_be_replaced(&self, run: RunId) -> bool {
+    pub(super) fn may_be_replaced(&self, run: RunId) -> bool {
         let script = self.runs[run].script;
         self.was_harmed(&self.reliance_of_line(script))
             || self.line_of(script).any(|script| self.flaked.contains(&script))
@@ -92,8 +92,8 @@ impl Oracle {
     }
 
     pub(super) fn check_passed_stops(&mut self) {
-        let counting = self.runs_that_count();
-        for (run, session) in self.breakpoints.let_go.clone() {
+        let (counting, is_untidy) = (self.runs_that_count(), self.plan.is_untidy);
+        for (run, session) in self.breakpoints.let_go.clone().into_iter().filter(|_| !is_untidy) {
             let is_in_vain = !counting.contains(&run) && self.may_be_replaced(run);
             if !excuse!(self, "passed breakpoints", is_in_vain || self.is_rightly_given_up(run, session)) {
                 self.broken("no breakpoint is passed in work that counts", self.name(run));

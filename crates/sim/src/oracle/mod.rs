@@ -12,6 +12,7 @@ macro_rules! excuse {
 mod breakpoints;
 mod harms;
 mod moves;
+mod passes;
 mod pauses;
 mod steps;
 mod timers;
@@ -105,6 +106,7 @@ pub struct Oracle {
     sessions: BTreeMap<PeerId, bool>,
     pauses: pauses::Pauses,
     breakpoints: breakpoints::Breakpoints,
+    passes: passes::Passes,
     moves: moves::Moves,
     releases: BTreeSet<StepId>,
     steps: BTreeMap<StepId, steps::Step>,
@@ -191,7 +193,9 @@ impl Oracle {
     /// Of one worker, or of a whole peer.
     pub fn note_crash(&mut self, peer: PeerId, worker: Option<WorkerId>) {
         self.note_harm(Harm::Peer(peer));
-        self.sessions.entry(peer).and_modify(|debugs| *debugs = false);
+        if self.sessions.contains_key(&peer) {
+            self.note_session_ending(peer);
+        }
         for id in self.live.clone() {
             let run = &mut self.runs[id];
             if run.peer == peer && worker.is_none_or(|worker| worker == run.worker) {
@@ -207,6 +211,7 @@ impl Oracle {
 
     pub fn note_session_ending(&mut self, session: PeerId) {
         self.sessions.insert(session, false);
+        self.passes.ends.entry(session).or_insert(self.now);
     }
 
     pub fn note_message(&mut self, from: PeerId, to: PeerId, message: &Message) {
@@ -396,6 +401,7 @@ impl Oracle {
 
     pub fn check_completions(&mut self) {
         self.check_passed_stops();
+        self.check_passes();
         for (id, script) in self.plan.clone().scripts.iter().enumerate() {
             let Some(planned) = script.completions else { continue };
             let done = self.completions.get(&id).map_or(0, Vec::len);

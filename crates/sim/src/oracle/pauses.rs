@@ -7,7 +7,7 @@ use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, TaskId};
 use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 
 use super::{DEADLINE, Harm, Launch, Oracle, Run, RunId};
-use crate::plan::{Audience, ScriptId};
+use crate::plan::{Audience, Script, ScriptId};
 
 /// What a session says has reached every tracer by then, however late its messages are.
 pub(super) const HEARD_WITHIN: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ pub struct Pauses {
     pub traced: BTreeSet<(ScriptId, PeerId)>,
     /// The runs that are paused, and when each run last paused.
     paused: BTreeSet<RunId>,
-    paused_at: BTreeMap<RunId, Duration>,
+    pub paused_at: BTreeMap<RunId, Duration>,
     /// When each session's attach reached each job, asked for or not, and when a session has heard of a retry.
     reached: BTreeMap<(TaskId, PeerId), Duration>,
     retries: Vec<Duration>,
@@ -53,6 +53,9 @@ impl Oracle {
 
     pub fn note_traced(&mut self, run: RunId, session: Option<PeerId>) {
         self.runs[run].traced = session;
+        if self.now > self.runs[run].started {
+            self.passes.attached.insert(run, self.now);
+        }
         self.pauses.traced.extend(session.map(|it| (self.runs[run].script, it)));
         if session.is_some() && self.audience(&self.runs[run]) == Audience::Nobody {
             self.broken("production is never traced", self.name(run));
@@ -101,10 +104,14 @@ impl Oracle {
 
     pub fn note_update(&mut self, session: PeerId, update: &Update) {
         let run_of = |stop: &Stop| stop.args.parse::<RunId>().expect("the tracer's model names the run");
+        if let Update::Event(event) = update {
+            self.note_fate_of_points(session, event);
+        }
         match update {
             Update::Stopped(stop) => {
                 self.count("stops shown");
                 self.note_shown(session, run_of(stop), stop);
+                self.note_stop_shown(run_of(stop), session);
                 let is_paused = self.pauses.paused.contains(&run_of(stop));
                 let run = &mut self.runs[run_of(stop)];
                 run.first_shown = run.first_shown.filter(|it| it.0 == session).or(Some((session, self.now)));
@@ -190,12 +197,13 @@ impl Oracle {
         let Some(&paused) = copies.iter().find(|run| self.is_in_safe_hands(**run)) else {
             return;
         };
-        let is_rival = |run: &&RunId| self.replaces(**run, paused) && self.has_a_known_place(paused, **run);
+        let is_rival = |run: &&RunId| {
+            self.replaces(**run, paused) && (self.plan.is_untidy || self.has_a_known_place(paused, **run))
+        };
         if let Some(&copy) = copies.iter().find(is_rival) {
-            self.broken(
-                "a paused task is never duplicated",
-                format!("run {copy} repeats {}", self.name(paused)),
-            );
+            let Script { noise, is_keyless, .. } = self.plan.scripts[script];
+            let detail = format!("run {copy} repeats {}, {noise:?}, keyless {is_keyless}", self.name(paused));
+            self.broken("a paused task is never duplicated", detail);
         }
     }
 
@@ -265,7 +273,8 @@ impl Oracle {
         let launched = |run: RunId| self.ancestry(run).next().map_or(Duration::ZERO, |launch| launch.at);
         let runs = [copy, paused].into_iter().flat_map(line).map(|run| (self.runs[run].peer, launched(run)));
         let has_given_up = |(peer, since)| seen_by.and_then(|it| self.lost_touch(it, peer)) >= Some(since);
-        if runs.chain(owners.map(|it| (it.1, Duration::ZERO))).any(has_given_up) {
+        let is_claimed = self.plan.is_untidy && self.runs[paused].shown.is_some();
+        if !is_claimed && runs.chain(owners.map(|it| (it.1, Duration::ZERO))).any(has_given_up) {
             return false;
         }
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.

@@ -6,7 +6,7 @@ use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
 use super::{Oracle, Run, RunId};
-use crate::plan::{Audience, BRIEF, GENEROUS, Op, ScriptId, ThingId};
+use crate::plan::{Audience, BRIEF, DEADLINE, GENEROUS, OVERDUE, Op, ScriptId, ThingId};
 
 /// What late messages can add to a timeout.
 pub(super) const LATENESS: Duration = Duration::from_secs(1);
@@ -144,6 +144,19 @@ impl Oracle {
         let Op::Work(lead) = self.plan.scripts[slow].lines[0][0] else { return false };
         self.time_harmed(&self.hosts_and_suppliers([fast]), self.runs[run].started) > lead / 2
             || self.evicted.contains(&self.runs[run].peer)
+    }
+
+    /// The result takes longer than the timeout. Only a stall of the waiter can give it the time to come.
+    pub fn check_deadline(&mut self, run: RunId, result: ObjectId, maker: ScriptId, has_timed_out: bool) {
+        let Run { peer, started, .. } = self.runs[run];
+        let stalled = self.time_harmed(&self.hosts([]).and([peer]), started);
+        let is_excused = stalled > (OVERDUE - DEADLINE) / 2 || self.step_goes_first(run, result);
+        if self.plan.needed_by(vec![maker]).iter().any(|it| self.pauses.touched.contains_key(it)) {
+            excuse!(self, "deadlines over a paused task", is_excused);
+        }
+        if !has_timed_out && !is_excused {
+            self.broken("a pause lets no late result meet its deadline", self.name(run));
+        }
     }
 
     pub fn check_race(&mut self, run: RunId, slow: ObjectId, [rival, fast]: [ScriptId; 2], fast_won: bool) {

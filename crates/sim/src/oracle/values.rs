@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use hopstep_protocol::{ObjectId, Outcome};
 
 use super::{Oracle, RunId};
-use crate::plan::ThingId;
+use crate::plan::{ScriptId, ThingId};
 use crate::value::Value;
 
 #[derive(Default)]
@@ -20,30 +20,63 @@ pub struct Values {
     last: BTreeMap<(ObjectId, Option<RunId>), Value>,
 }
 
-/// All that a run has read, and that those values were computed from.
+/// What can differ between two runs of a program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    /// The run that made it.
+    Thing(ThingId),
+    /// What its launcher drew for its call.
+    Noise(ScriptId),
+}
+
+/// All that a run has read or drawn, and that those values were computed from.
 #[derive(Clone, Default)]
 struct Sources {
-    made_by: BTreeMap<ThingId, RunId>,
-    clash: Option<(ThingId, [RunId; 2])>,
+    values: BTreeMap<Source, usize>,
+    clash: Option<(Source, [usize; 2])>,
+}
+
+impl Sources {
+    fn add(&mut self, source: Source, value: usize) {
+        let other = self.values.insert(source, value).filter(|other| *other != value);
+        self.clash = self.clash.or(other.map(|other| (source, [other, value])));
+    }
 }
 
 impl Oracle {
+    /// The run has made a call of the script with this in it, or is such a call.
+    pub fn note_noise(&mut self, run: RunId, script: ScriptId, drawn: Option<usize>) {
+        if let Some(drawn) = drawn {
+            self.values.sources.entry(run).or_default().add(Source::Noise(script), drawn);
+        }
+    }
+
+    pub fn rests_on_noise(&self, run: RunId) -> bool {
+        let last = self.values.sources.get(&run).and_then(|it| it.values.last_key_value());
+        matches!(last, Some((Source::Noise(_), _)))
+    }
+
     pub(super) fn check_value(&mut self, reader: RunId, object: ObjectId, outcome: &Outcome) {
         let Some(Value { number: thing, nonce: maker @ 1.. }) = outcome.payload().map(Value::of) else {
             return;
         };
         self.check_decider(reader, object, maker);
         let mut new = self.values.sources.get(&maker).cloned().unwrap_or_default();
-        new.made_by.insert(thing, maker);
+        new.add(Source::Thing(thing), maker);
         let sources = self.values.sources.entry(reader).or_default();
         sources.clash = sources.clash.or(new.clash);
-        for (thing, maker) in new.made_by {
-            let other = sources.made_by.insert(thing, maker).filter(|other| *other != maker);
-            sources.clash = sources.clash.or(other.map(|other| (thing, [other, maker])));
-        }
-        if let Some((thing, runs)) = sources.clash.filter(|_| self.runs[reader].task.is_none()) {
-            let detail = format!("{} has thing {thing} from runs {runs:?}", self.name(reader));
-            self.broken("an answer rests on one value of each ref", detail);
+        new.values.into_iter().for_each(|(source, value)| sources.add(source, value));
+        match sources.clash.filter(|_| self.runs[reader].task.is_none()) {
+            Some((Source::Thing(thing), runs)) => {
+                let detail = format!("{} has thing {thing} from runs {runs:?}", self.name(reader));
+                self.broken("an answer rests on one value of each ref", detail);
+            }
+            Some((Source::Noise(script), drawn)) => {
+                let noise = self.plan.scripts[script].noise;
+                let detail = format!("{} has s{script} with {noise:?} {drawn:?}", self.name(reader));
+                self.broken("a call never gets another call's result", detail);
+            }
+            None => {}
         }
     }
 

@@ -1,5 +1,6 @@
 //! A Python process: a worker, or a client's own. One thread has the slot at a time, until it blocks or pauses.
 
+mod launches;
 mod thread;
 mod tracer;
 
@@ -51,6 +52,10 @@ impl Process {
     }
 }
 
+fn blob(id: BlobId) -> Blob {
+    Blob { id, functions: FUNCTIONS.map(String::from).into(), bytes: Default::default() }
+}
+
 fn grants_in(offer: &Offer) -> Vec<ObjectId> {
     offer.spec.call.args.refs.iter().chain(offer.deps.iter().flat_map(|dep| &dep.refs)).copied().collect()
 }
@@ -64,10 +69,7 @@ impl Worker {
 
     pub fn client(peer: PeerId, index: usize, cx: &mut Context) -> Self {
         let mut client = Self::new(peer, WorkerId::CLIENT);
-        for id in [CODE, GROUP] {
-            let blob = Blob { id, functions: FUNCTIONS.map(String::from).into(), bytes: Default::default() };
-            client.process.output.push(FromWorker::Define(blob));
-        }
+        client.process.output.extend([CODE, GROUP].map(blob).map(FromWorker::Define));
         for &script in &cx.plan.clone().clients[index] {
             let run = cx.oracle.begin_run(script, None, peer, WorkerId::CLIENT, None);
             client.threads.push(Thread::new(run, script, Ticket::CLIENT, 1, Vec::new()));
@@ -199,6 +201,12 @@ impl Worker {
     }
 
     fn take_reply(&mut self, request: u64, mut reply: Reply, cx: &mut Context) {
+        if let Some(thread) = self.threads.iter_mut().find(|it| it.futures.contains(&request)) {
+            let futures = std::mem::take(&mut thread.futures);
+            let (winner, losers): (Vec<_>, Vec<_>) = (0..).zip(futures).partition(|it| it.1 == request);
+            self.process.output.extend(losers.into_iter().map(|it| FromWorker::Withdraw(it.1)));
+            (thread.state, reply) = (State::Blocked(request), Reply::Ready(vec![winner[0].0]));
+        }
         let grants = reply.outcomes_mut().into_iter().flatten().flat_map(|outcome| Outcome::refs(outcome));
         let asker =
             self.threads.iter_mut().find(|it| matches!(it.state, State::Blocked(id) if id == request));

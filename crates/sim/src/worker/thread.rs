@@ -3,15 +3,16 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{LaunchDebug, StepId};
-use hopstep_protocol::worker::{Ending, FromWorker, Launch, Offer, Reply, Waiting};
-use hopstep_protocol::{Call, Failure, Function, JobId, ObjectId, Outcome, Payload, Ticket};
+use hopstep_protocol::debug::StepId;
+use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply, Waiting};
+use hopstep_protocol::{Failure, ObjectId, Outcome, Payload, Ticket};
 
+use super::Process;
+use super::launches::Launches;
 use super::tracer::Trace;
-use super::{CODE, GROUP, Process};
 use crate::context::Context;
 use crate::oracle::RunId;
-use crate::plan::{Audience, BRIEF, Fate, GENEROUS, Op, Script, ScriptId, ThingId, Var};
+use crate::plan::{Audience, BRIEF, DEADLINE, Fate, Op, Script, ScriptId, Thing, ThingId, Var};
 use crate::value::{UNEXPECTED, Value};
 
 pub struct Thread {
@@ -27,6 +28,9 @@ pub struct Thread {
     pub state: State,
     pub has_slot: bool,
     pub trace: Trace,
+    pub launches: Launches,
+    /// The requests of the futures that it waits on.
+    pub futures: Vec<u64>,
 }
 
 pub enum State {
@@ -53,6 +57,8 @@ impl Thread {
             state,
             has_slot: true,
             trace,
+            launches: Launches::default(),
+            futures: Vec::new(),
         }
     }
 
@@ -81,7 +87,7 @@ impl Turn<'_> {
         &self.cx.plan.scripts[self.thread.script]
     }
 
-    fn objects(&self, vars: &[Var]) -> Vec<ObjectId> {
+    pub fn objects(&self, vars: &[Var]) -> Vec<ObjectId> {
         vars.iter().map(|var| self.thread.vars[*var]).collect()
     }
 
@@ -100,6 +106,9 @@ impl Turn<'_> {
     }
 
     fn step(&mut self) {
+        if self.submits() {
+            return;
+        }
         let Some(begun) = self.thread.begun else {
             self.thread.begun = Some(0);
             return self.at_line();
@@ -108,31 +117,41 @@ impl Turn<'_> {
             (self.thread.line, self.thread.begun) = (self.thread.line + 1, None);
             return;
         };
-        if matches!(op, Op::Get { .. } | Op::Wait { .. } | Op::Race { .. }) && self.pauses_before_wait() {
+        if matches!(op, Op::Get { .. } | Op::Wait { .. } | Op::Race { .. } | Op::Miss(_) | Op::WaitNext(_))
+            && self.pauses_before_wait()
+        {
             return;
         }
         self.thread.begun = Some(begun + 1);
         if self.cx.chance(0.3) {
             self.thread.state = State::Busy(self.cx.within(Duration::from_micros(200)));
         }
+        self.cx.oracle.note_progress(self.thread.run);
         self.perform(op);
     }
 
-    fn perform(&mut self, op: Op) {
+    pub fn perform(&mut self, op: Op) {
         match op {
             Op::Work(time) => self.thread.state = State::Busy(self.cx.now + time),
+            Op::Vary(most) => self.thread.state = State::Busy(self.cx.within(most)),
             Op::Hang { stubborn } => self.thread.state = State::Hanging { stubborn },
             Op::Launch { script, deps, nested, saved } => self.launch(script, &deps, &nested, saved),
             Op::Put { thing, nested } => {
-                let value =
-                    Value::plain(thing).pickle(self.objects(&nested), self.cx.plan.things[thing].large);
+                let Thing { is_repeatable, large, .. } = self.cx.plan.things[thing];
+                let nonce = if is_repeatable { 0 } else { self.thread.run };
+                let value = Value { number: thing, nonce }.pickle(self.objects(&nested), large);
                 let object = self.process.mint.object();
                 self.process.output.push(FromWorker::Put { by: self.thread.ticket, object, value });
                 self.keep([object]);
             }
             Op::Get { vars, timeout } => self.wait(&vars, None, timeout),
             Op::Wait { vars, count, timeout } => self.wait(&vars, Some(count), timeout),
-            Op::Race { slow, fast } => self.wait(&[slow, fast], Some(1), None),
+            Op::Race { slow, fast, by_futures: false } => self.wait(&[slow, fast], Some(1), None),
+            Op::Race { slow, fast, by_futures: true } => self.wait_by_futures(&[slow, fast]),
+            Op::Miss(var) => self.wait(&[var], None, Some(DEADLINE)),
+            Op::WaitNext(items) => self.wait(&self.thread.launches.awaited(&items), Some(1), None),
+            Op::LaunchNext(launches) => self.launch_next(launches),
+            Op::Stumble if self.thread.attempt > 1 => {}
             Op::Cancel(var) => self.process.output.push(FromWorker::Cancel(self.thread.vars[var])),
             Op::Drop(var) => {
                 let grant = self.thread.grants.iter().position(|held| *held == self.thread.vars[var]);
@@ -142,6 +161,7 @@ impl Turn<'_> {
                 self.cx.oracle.note_exception_retry(self.thread.script);
                 self.raise(self.thread.script, true);
             }
+            Op::Stumble => self.perform(Op::Raise),
             Op::Return(values) => {
                 let values = values.iter().map(|(thing, vars)| self.value(*thing, vars)).collect();
                 self.cx.oracle.note_completion(self.thread.run);
@@ -156,65 +176,35 @@ impl Turn<'_> {
 
     fn value(&self, number: ThingId, vars: &[Var]) -> Payload {
         let thing = &self.cx.plan.things[number];
-        let nonce = if thing.is_argument { 0 } else { self.thread.run };
+        let is_alike = thing.is_repeatable && !self.cx.oracle.rests_on_noise(self.thread.run);
+        let nonce = if is_alike { 0 } else { self.thread.run };
         Value { number, nonce }.pickle(self.objects(vars), thing.large)
     }
 
-    fn keep(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+    pub fn keep(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
         for object in objects {
             self.thread.vars.push(object);
             self.thread.grants.push(object);
         }
     }
 
-    fn launch(&mut self, script: ScriptId, deps: &[Var], nested: &[Var], saved: bool) {
-        let plan = self.cx.plan.clone();
-        let Script { function, options, audience, .. } = &plan.scripts[script];
-        let task = if saved {
-            JobId::saved(&script.to_le_bytes()).0
-        } else {
-            self.process.mint.task(options.returns)
-        };
-        let call = Call {
-            task,
-            code: CODE,
-            function: Function { group: GROUP, index: *function as u32 },
-            args: Value::plain(script).pickle(self.objects(nested), false),
-            deps: self.objects(deps),
-            options: options.clone(),
-        };
-        let debug = match (audience, self.thread.ticket) {
-            (Audience::Marked(session), Ticket::CLIENT) => {
-                Some(LaunchDebug { marking: Some(self.cx.routes[*session]), frames: Vec::new(), held: false })
-            }
-            _ => self.launching(task, *function),
-        };
-        let marking = debug.as_ref().and_then(|debug| Some(debug.marking?.session));
-        self.cx.oracle.note_launch(self.thread.run, script, task, marking);
-        let results = call.results();
-        let launch = Launch { by: self.thread.ticket, call, debug: debug.map(Box::new) };
-        if saved {
-            let request = self.block();
-            self.process.output.push(FromWorker::Submit { request, launch });
-        } else {
-            self.process.output.push(FromWorker::Launch(launch));
-            self.keep(results);
-            self.launched();
-        }
-    }
-
-    fn block(&mut self) -> u64 {
+    pub fn block(&mut self) -> u64 {
         let request = self.process.next_serial().into();
         self.thread.state = State::Blocked(request);
         request
     }
 
-    fn wait(&mut self, vars: &[Var], count: Option<u32>, timeout: Option<Duration>) {
+    pub fn wait(&mut self, vars: &[Var], count: Option<u32>, timeout: Option<Duration>) {
         let (by, objects, aside) = (self.thread.ticket, self.objects(vars), timeout == Some(Duration::ZERO));
         let things: Vec<_> = vars.iter().map(|var| self.script().vars[*var]).collect();
         let maker = self.cx.plan.things[things[0]].maker;
-        let marking = by == Ticket::CLIENT && self.cx.plan.scripts[maker].audience != Audience::Nobody;
-        self.cx.oracle.note_wait(self.thread.run, timeout.filter(|timeout| *timeout < GENEROUS), things);
+        let marking = by == Ticket::CLIENT
+            && match self.cx.plan.scripts[maker].audience {
+                Audience::Marked(_) => true,
+                Audience::Open => !self.cx.plan.is_untidy,
+                Audience::Nobody => false,
+            };
+        self.cx.oracle.note_wait(self.thread.run, timeout.filter(|timeout| *timeout <= BRIEF), things);
         let waiting = Waiting { by, request: self.block(), objects, timeout, aside, marking };
         self.thread.has_slot = aside;
         self.process.output.push(match count {
@@ -223,14 +213,37 @@ impl Turn<'_> {
         });
     }
 
+    /// Each future is a wait of its own, and the first to be answered wins.
+    fn wait_by_futures(&mut self, vars: &[Var]) {
+        let things = vars.iter().map(|var| self.script().vars[*var]).collect();
+        self.cx.oracle.note_wait(self.thread.run, None, things);
+        for object in self.objects(vars) {
+            let (by, request, objects) = (self.thread.ticket, self.block(), vec![object]);
+            let waiting = Waiting { by, request, objects, timeout: None, aside: true, marking: false };
+            self.process.output.push(FromWorker::Wait { waiting, count: 1 });
+            self.thread.futures.push(request);
+        }
+    }
+
     fn take_answer(&mut self, reply: Reply) {
         let (run, begun) = (self.thread.run, self.thread.begun.unwrap_or(1));
         let mut landed = None;
         match (self.script().lines[self.thread.line][begun - 1].clone(), reply) {
-            (Op::Launch { script, .. }, Reply::Saved(Ok(()))) => {
-                let job = JobId::saved(&script.to_le_bytes());
-                self.process.output.push(FromWorker::OpenJob(job));
-                self.keep([job.result()]);
+            (Op::Launch { .. }, Reply::Saved(Ok(()))) => self.open_job(),
+            (Op::Miss(var), reply) => {
+                let (maker, object) =
+                    (self.cx.plan.things[self.script().vars[var]].maker, self.thread.vars[var]);
+                self.cx.oracle.check_deadline(run, object, maker, matches!(reply, Reply::TimedOut));
+                if let Reply::Landed(_, step) = reply {
+                    landed = Some(step);
+                }
+                if let Reply::Got(outcomes) | Reply::Landed(outcomes, _) = reply {
+                    self.read(&[var], &outcomes, landed);
+                }
+            }
+            (Op::WaitNext(items), Reply::Ready(ready)) => {
+                self.cx.oracle.note_ready(run, &ready);
+                self.thread.launches.note_next(&items, ready[0] as usize);
             }
             (Op::Get { vars, .. }, Reply::Got(outcomes)) => self.read(&vars, &outcomes, None),
             (Op::Get { vars, .. }, Reply::Landed(outcomes, step)) => {
@@ -250,7 +263,7 @@ impl Turn<'_> {
                     self.cx.oracle.check_timed_out_wait(run);
                 }
             }
-            (Op::Race { slow, fast }, Reply::Ready(ready)) => {
+            (Op::Race { slow, fast, .. }, Reply::Ready(ready)) => {
                 let racers = [slow, fast].map(|var| self.cx.plan.things[self.script().vars[var]].maker);
                 self.cx.oracle.note_ready(run, &ready);
                 self.cx.oracle.check_race(run, self.thread.vars[slow], racers, ready == [1]);
@@ -264,6 +277,7 @@ impl Turn<'_> {
 
     pub fn read_arguments(&mut self, offer: &Offer) {
         self.cx.oracle.check_entry(self.thread.run);
+        self.read_noise(&offer.spec.call);
         let (things, landing) = (self.script().deps.clone(), self.thread.trace.step());
         for ((thing, object), value) in things.into_iter().zip(&offer.spec.call.deps).zip(&offer.deps) {
             let outcome = Outcome::Value(value.clone());
@@ -331,6 +345,7 @@ impl Turn<'_> {
     fn end(&mut self, ending: Ending) {
         let ticket = self.thread.ticket;
         self.leave();
+        self.forget_closures();
         if ticket != Ticket::CLIENT {
             self.process.output.push(FromWorker::Finished { ticket, ending });
         }

@@ -268,6 +268,9 @@ impl Turn<'_> {
         let frames = vec![Frame { file: function.clone(), function, line: line as u32 }];
         let stop = StopId { ticket: self.thread.ticket, serial: self.process.next_serial() };
         self.cx.oracle.note_paused(run, &self.thread.grants);
+        if let Reason::Breakpoint(points) = &reason {
+            self.cx.oracle.note_hit(run, points);
+        }
         if let Some(step) = step {
             self.cx.oracle.note_landing(run, step, &reason, (line, self.thread.begun) == (0, Some(0)));
         }
@@ -304,6 +307,10 @@ impl Turn<'_> {
     }
 
     pub(super) fn at_line(&mut self) {
+        // Breakpoints do not fire in a step.
+        if matches!(self.thread.trace.mode, Mode::Run) && self.thread.trace.following.is_empty() {
+            self.cx.oracle.note_line(self.thread.run, self.thread.line);
+        }
         let Some(breakpoints) = self.thread.trace.session.and_then(|it| self.process.sessions.get(&it))
         else {
             return;
@@ -323,7 +330,7 @@ impl Turn<'_> {
         }
     }
 
-    fn decide(&mut self, line_is_over: bool) {
+    pub(super) fn decide(&mut self, line_is_over: bool) {
         let Mode::Search { step, target, .. } = &self.thread.trace.mode else { return };
         let (step, matching) = (*step, self.thread.trace.matching(target));
         match &matching[..] {
