@@ -1,6 +1,7 @@
 //! What each fault harmed and for how long, and which work depended on that. Only such work is excused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use hopstep_protocol::{PeerId, TaskId};
@@ -142,6 +143,14 @@ impl Oracle {
     pub(super) fn time_harmed(&self, on: &Reliance, since: Duration) -> Duration {
         let ticks: BTreeSet<_> = self.harm_times(on).flatten().filter(|at| **at >= since).collect();
         TICK * ticks.len() as u32
+    }
+
+    /// The stretches since then in which something was harmed.
+    pub(super) fn spells_of_harm(&self, on: &Reliance, since: Duration) -> Vec<Range<Duration>> {
+        let times: BTreeSet<_> = self.harm_times(on).flatten().copied().filter(|at| *at >= since).collect();
+        let times = Vec::from_iter(times);
+        let spells = times.chunk_by(|one, next| *next <= *one + TICK);
+        spells.map(|spell| spell[0]..spell[spell.len() - 1] + TICK).collect()
     }
 
     /// Whether a report to a session blames only what has been harmed since then, as far as that session can tell.

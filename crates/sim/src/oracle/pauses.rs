@@ -1,6 +1,7 @@
 //! A pause is harmless, a crash is reported, and production is left alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, TaskId};
@@ -24,6 +25,8 @@ pub struct Pauses {
     /// The runs that are paused, and when each run last paused.
     paused: BTreeSet<RunId>,
     pub paused_at: BTreeMap<RunId, Duration>,
+    /// The pauses that are over.
+    spans: Vec<(RunId, Range<Duration>)>,
     /// When each session's attach reached each job, asked for or not, and when a session has heard of a retry.
     reached: BTreeMap<(TaskId, PeerId), Duration>,
     retries: Vec<Duration>,
@@ -83,11 +86,18 @@ impl Oracle {
     pub fn note_resumed(&mut self, run: RunId) {
         self.runs[run].seen_by = None;
         let script = self.runs[run].script;
-        if self.pauses.paused.remove(&run)
-            && self.pauses.paused.iter().all(|it| self.runs[*it].script != script)
-        {
-            self.pauses.touched.insert(script, self.now);
+        if self.pauses.paused.remove(&run) {
+            self.pauses.spans.push((run, self.pauses.paused_at[&run]..self.now));
+            if self.pauses.paused.iter().all(|it| self.runs[*it].script != script) {
+                self.pauses.touched.insert(script, self.now);
+            }
         }
+    }
+
+    pub(super) fn pauses_of(&self, script: ScriptId) -> impl Iterator<Item = Range<Duration>> {
+        let open = self.pauses.paused.iter().map(|run| (*run, self.pauses.paused_at[run]..Duration::MAX));
+        let all = self.pauses.spans.iter().cloned().chain(open);
+        all.filter(move |(run, _)| self.runs[*run].script == script).map(|(_, span)| span)
     }
 
     pub fn note_request(&mut self, session: PeerId, request: &Request) {

@@ -1,5 +1,6 @@
 //! Timers stop for a pause and for nothing else, and a pause decides no race.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
@@ -7,6 +8,7 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
 use super::{Oracle, Run, RunId};
 use crate::plan::{Audience, BRIEF, DEADLINE, GENEROUS, OVERDUE, Op, ScriptId, ThingId};
+use crate::world::TICK;
 
 /// What late messages can add to a timeout.
 pub(super) const LATENESS: Duration = Duration::from_secs(1);
@@ -139,11 +141,21 @@ impl Oracle {
         }
     }
 
-    /// A fault may decide a race, as it may with no debugger.
+    /// A fault may decide a race, as it may with no debugger. But one that begins and ends within a pause
+    /// of the fast task costs that task nothing, unless it costs the attempt.
     fn faults_explain_race(&self, run: RunId, slow: ScriptId, fast: ScriptId) -> bool {
         let Op::Work(lead) = self.plan.scripts[slow].lines[0][0] else { return false };
-        self.time_harmed(&self.hosts_and_suppliers([fast]), self.runs[run].started) > lead / 2
-            || self.evicted.contains(&self.runs[run].peer)
+        let launch = self.launches.iter().find(|(_, it)| (it.by, it.script) == (run, fast));
+        let (task, launch) = launch.expect("a script launches its own racers");
+        let peers = self.hosts([fast]);
+        let is_lost = peers.peers().any(|peer| self.severed.get(&peer) >= Some(&launch.at))
+            || self.runs.iter().any(|it| it.crashed && it.task.is_some_and(|it| it.1 == *task));
+        let is_in_pause = |spell: &Range<Duration>| {
+            !is_lost && self.pauses_of(fast).any(|it| it.start + TICK < spell.start && spell.end < it.end)
+        };
+        let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]), launch.at);
+        let cost: Duration = spells.iter().filter(|it| !is_in_pause(it)).map(|it| it.end - it.start).sum();
+        cost > lead / 2 || self.evicted.contains(&self.runs[run].peer)
     }
 
     /// The result takes longer than the timeout. Only a stall of the waiter can give it the time to come.
