@@ -6,9 +6,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use hopstep_sim::Violation;
 
-/// How many of the shortest failures are shown for each rule.
-const EXAMPLES: usize = 4;
-
 #[derive(Parser)]
 #[command(about)]
 enum Command {
@@ -17,6 +14,9 @@ enum Command {
         seeds: u64,
         #[arg(long, default_value_t = 0)]
         from: u64,
+        /// How many of the shortest failures to show for each rule
+        #[arg(long, default_value_t = 4)]
+        examples: usize,
     },
     /// Print the plan and every message of one seed
     Replay { seed: u64 },
@@ -28,30 +28,32 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let violations = match Command::parse() {
+    let command = Command::parse();
+    let examples = if let Command::Run { examples, .. } = command { examples } else { 1 };
+    let violations = match command {
         Command::Replay { seed } => hopstep_sim::run(seed, true).err().into_iter().collect(),
         Command::Fleet { nodes } => {
             let broken = hopstep_sim::fleet::run(nodes.into());
             broken.map(|(rule, detail)| Violation { seed: 0, rule, detail, events: 0 }).into_iter().collect()
         }
-        Command::Run { seeds, from } => {
+        Command::Run { seeds, from, .. } => {
             let report = hopstep_sim::run_all(from..from.saturating_add(seeds));
             report.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
             println!("{} of {seeds} seeds broke a promise", report.violations.len());
             report.violations
         }
     };
-    show(&violations);
+    show(&violations, examples);
     ExitCode::from(u8::from(!violations.is_empty()))
 }
 
-fn show(violations: &[Violation]) {
+fn show(violations: &[Violation], examples: usize) {
     let mut by_rule: BTreeMap<_, Vec<_>> = BTreeMap::new();
     violations.iter().for_each(|violation| by_rule.entry(violation.rule).or_default().push(violation));
     for (rule, mut group) in by_rule {
         println!("BROKEN: {rule} ({} seeds, the first {})", group.len(), group[0].seed);
         group.sort_by_key(|violation| violation.events);
-        for Violation { seed, detail, events, .. } in group.into_iter().take(EXAMPLES) {
+        for Violation { seed, detail, events, .. } in group.into_iter().take(examples) {
             println!("  seed {seed}, after {events} events: {detail}");
         }
     }

@@ -85,8 +85,10 @@ pub struct Script {
 pub enum Noise {
     #[default]
     None,
-    /// An argument is a time or a random number.
+    /// An argument is a time, a uuid or a seed.
     Time,
+    /// An argument is a small random number, which looks like any other.
+    Dice,
     /// The function is a closure over such a value.
     Closure,
     /// An argument is a dict, whose order goes into the result.

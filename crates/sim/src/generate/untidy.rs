@@ -13,7 +13,7 @@ const BEFORE_STUMBLE: Duration = Duration::from_millis(300);
 
 impl Generator<'_> {
     pub(super) fn noise(&mut self) -> Noise {
-        let kinds = [Noise::Time, Noise::Time, Noise::Closure, Noise::DictOrder, Noise::SetOrder];
+        let kinds = [Noise::Time, Noise::Dice, Noise::Closure, Noise::DictOrder, Noise::SetOrder];
         let chosen = self.maybe(Feature::Noise, 0.5).then(|| kinds.choose(self.rng));
         chosen.flatten().copied().unwrap_or_default()
     }

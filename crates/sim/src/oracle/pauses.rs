@@ -8,7 +8,7 @@ use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, TaskId};
 use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 
 use super::{DEADLINE, Harm, Launch, Oracle, Run, RunId};
-use crate::plan::{Audience, Script, ScriptId};
+use crate::plan::{Audience, Noise, ScriptId};
 
 /// What a session says has reached every tracer by then, however late its messages are.
 pub(super) const HEARD_WITHIN: Duration = Duration::from_secs(1);
@@ -211,10 +211,20 @@ impl Oracle {
             self.replaces(**run, paused) && (self.plan.is_untidy || self.has_a_known_place(paused, **run))
         };
         if let Some(&copy) = copies.iter().find(is_rival) {
-            let Script { noise, is_keyless, .. } = self.plan.scripts[script];
-            let detail = format!("run {copy} repeats {}, {noise:?}, keyless {is_keyless}", self.name(paused));
+            let detail = format!("run {copy} repeats {}, {}", self.name(paused), self.describe(paused));
             self.broken("a paused task is never duplicated", detail);
         }
+    }
+
+    /// What may make a retry's launch hard to match with this run's.
+    fn describe(&self, run: RunId) -> String {
+        let line = || self.line_of(self.runs[run].script).map(|script| &self.plan.scripts[script]);
+        let noise = line().map(|it| it.noise).find(|noise| *noise != Noise::None).unwrap_or_default();
+        let is_keyless = line().any(|it| it.is_keyless && it.is_saved);
+        let is_attached = self.ancestry(run).any(|launch| launch.marked_by != self.runs[run].seen_by);
+        let is_away = |client| self.last_silent.contains_key(&client);
+        let was_away = self.ancestry(run).last().is_some_and(|launch| is_away(self.runs[launch.by].peer));
+        format!("noise {noise:?}, keyless {is_keyless}, attached {is_attached}, client away {was_away}")
     }
 
     /// The fault must have come after the stop was shown, or the task may have failed before it paused.

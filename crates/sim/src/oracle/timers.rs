@@ -183,7 +183,12 @@ impl Oracle {
         } else if is_late_by_faults {
             self.count("races that a fault decided");
         } else {
-            self.broken("a pause decides no race", self.name(run));
+            let lines = &self.plan.scripts[self.runs[run].script].lines;
+            let has_futures =
+                lines.iter().flatten().any(|op| matches!(op, Op::Race { by_futures: true, .. }));
+            let is_client = self.runs[run].task.is_none();
+            let detail = format!("{}, futures {has_futures}, client {is_client}", self.name(run));
+            self.broken("a pause decides no race", detail);
         }
     }
 }

@@ -10,6 +10,9 @@ use super::{GROUP, blob};
 use crate::plan::{Audience, CODE, Noise, Op, Script, ScriptId, Var};
 use crate::value::Value;
 
+/// A time in seconds.
+const EPOCH: usize = 1_800_000_000;
+
 #[derive(Default)]
 pub struct Launches {
     closures: Vec<BlobId>,
@@ -43,7 +46,7 @@ fn closure_over(value: usize) -> Blob {
 fn drawn(noise: Noise, call: &Call) -> Option<usize> {
     match noise {
         Noise::None | Noise::SetOrder => None,
-        Noise::Time => Some(Value::of(&call.args).nonce),
+        Noise::Time | Noise::Dice => Some(Value::of(&call.args).nonce),
         Noise::Closure => Some(u128::from_le_bytes(call.function.group.0) as usize),
         Noise::DictOrder => Some(Value::last_in_dict(&call.args).into()),
     }
@@ -121,7 +124,8 @@ impl Turn<'_> {
         let plain = Value::plain(script);
         match noise {
             Noise::None | Noise::Closure => plain.pickle(refs, false),
-            Noise::Time => Value { nonce: self.thread.run, ..plain }.pickle(refs, false),
+            Noise::Time => Value { nonce: EPOCH + self.thread.run, ..plain }.pickle(refs, false),
+            Noise::Dice => Value { nonce: self.cx.rng.random_range(1..=6), ..plain }.pickle(refs, false),
             Noise::DictOrder => plain.pickle_with_dict(refs, self.cx.chance(0.5).into()),
             Noise::SetOrder => plain.pickle_with_set(refs, self.cx.chance(0.5).into()),
         }
