@@ -47,6 +47,10 @@ impl Host for ClientHost {
         self.net.route_hint(guest, via);
     }
 
+    fn hold_open(&mut self, session: PeerId, on: bool) {
+        self.net.hold_open(session, on);
+    }
+
     fn route_to(&self, guest: PeerId) -> Option<PeerId> {
         self.net.route_to(guest)
     }

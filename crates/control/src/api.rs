@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_net::Credential;
 use hopstep_protocol::saved::{Assigned, JobStatus};
-use hopstep_protocol::{JobId, Member, PeerId};
+use hopstep_protocol::{JobId, Lapse, Member, PeerId};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_STORE_LIMIT_BYTES: u64 = 8 << 30;
@@ -45,6 +45,8 @@ pub enum Event {
     JobStatus(JobId, JobStatus),
     /// The whole revoked set. If it is not empty, it first comes before `Joined`.
     Revoked(Vec<String>),
+    /// Each decision about a session, after any eviction that was decided before it. The latest come before `Joined`.
+    Lapse(Lapse),
 }
 
 /// The control group, as this node last heard of it.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use hopstep_protocol::saved::{JobRequest, SavedJob, SavedResult};
-use hopstep_protocol::{Blob, BlobId, JobId, Member, PeerId};
+use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId};
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,7 @@ pub enum Command {
     },
     /// Sets the group's clock going, unless it is.
     StartClock,
+    Lapse(Vec<Lapse>),
 }
 
 impl fmt::Display for Command {

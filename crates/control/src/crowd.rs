@@ -55,7 +55,7 @@ async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<(
             },
             () = sleep_until(due), if sent_at.is_none() => {
                 sent_at = Some(Instant::now());
-                connection.send(Beat { seen: me.seen.load(Relaxed), guests: None, wants_guests: false }).await?;
+                connection.send(Beat { seen: me.seen.load(Relaxed), guests: None, wants_guests: false, silences: Vec::new() }).await?;
             }
         }
     }

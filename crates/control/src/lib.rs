@@ -23,8 +23,8 @@ use std::time::Duration;
 
 pub use api::*;
 use hopstep_net::Incoming;
-use hopstep_protocol::Guest;
 use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::{Guest, Silence};
 use life::Life;
 pub use member::boot_time;
 use store::Store;
@@ -90,6 +90,11 @@ impl Control {
     /// Replaces the list of guests that are connected to this node.
     pub fn set_guests(&self, guests: Vec<Guest>) {
         self.life.guests.send_if_modified(|known| std::mem::replace(known, guests) != *known);
+    }
+
+    /// Replaces what this node tells the voters of silent sessions. `Event::Lapse` follows if they act on it.
+    pub fn set_silences(&self, silences: Vec<Silence>) {
+        *self.life.silences.lock() = silences;
     }
 
     /// The guests of the whole cluster, or only this node's if no voter answers.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::Guest;
+use hopstep_protocol::{Guest, Silence};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -31,6 +31,7 @@ pub struct Life {
     pub leader: watch::Sender<Option<Vote>>,
     pub lease: Lease,
     pub guests: watch::Sender<Vec<Guest>>,
+    pub silences: Mutex<Vec<Silence>>,
     /// The voter that was last asked for the whole cluster's guests, and the last answer.
     pub asked_for_guests: watch::Sender<SeatId>,
     pub all_guests: watch::Sender<Vec<Guest>>,
@@ -49,6 +50,7 @@ impl Life {
             leader: watch::Sender::default(),
             lease: Lease::default(),
             guests: watch::Sender::default(),
+            silences: Mutex::default(),
             asked_for_guests: watch::Sender::default(),
             all_guests: watch::Sender::default(),
             post: Post::default(),
@@ -79,6 +81,7 @@ impl Life {
             if news.revoked != roster.revoked {
                 self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
             }
+            let lapses = news.lapses_since(roster.version);
             let (was_spared, changes) = (roster.spared(), roster.merge(news));
             let me = &self.config.me;
             if roster.living(&me.name).is_none_or(|record| record.member.peer != me.peer) && self.lease.end()
@@ -87,6 +90,7 @@ impl Life {
             }
             if !self.lease.has_ended() {
                 changes.into_iter().for_each(|member| self.tell(Event::Member(member)));
+                lapses.into_iter().for_each(|(_, lapse)| self.tell(Event::Lapse(lapse)));
                 let spared = roster.spared();
                 if spared != was_spared {
                     self.tell(Event::Spared(spared));

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use hopstep_protocol::{Member, PeerId};
+use hopstep_protocol::{Lapse, Member, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::Seating;
 
 pub const MOST_VOTERS: usize = 5;
 const MAX_RECENT: usize = 1024;
+/// A node that has missed an older one reports the session again, and gets the same answer.
+const MAX_LAPSES: usize = 256;
 /// From this many live nodes, heartbeats are a job in themselves, and there are plenty of others to do the rest.
 const SPARED_FROM_NODES: usize = 100;
 /// Sparing the voters may cost a cluster one slot in this many.
@@ -43,6 +45,8 @@ pub struct Roster {
     /// The voters' lives that have caught up.
     pub ready: Vec<PeerId>,
     pub revoked: BTreeSet<String>,
+    /// The latest decisions about sessions, oldest first, each with its log index.
+    pub lapses: Vec<(u64, Lapse)>,
     /// The latest changes, oldest first. Without it, telling every node of one would look at every record for each.
     #[serde(skip)]
     recent: VecDeque<(u64, Arc<str>)>,
@@ -51,7 +55,36 @@ pub struct Roster {
     live_count: OnceLock<usize>,
 }
 
+/// The roster's row in the store. The lapses have a row of their own, which 0.3.0 did not write.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RosterRow {
+    version: u64,
+    records: BTreeMap<String, Record>,
+    seating: Seating,
+    ready: Vec<PeerId>,
+    revoked: BTreeSet<String>,
+}
+
 impl Roster {
+    pub fn from_row(row: RosterRow, lapses: Vec<(u64, Lapse)>) -> Self {
+        let RosterRow { version, records, seating, ready, revoked } = row;
+        Self { version, records, seating, ready, revoked, lapses, ..Self::default() }
+    }
+
+    pub fn row(&self) -> RosterRow {
+        let Self { version, records, seating, ready, revoked, .. } = self.clone();
+        RosterRow { version, records, seating, ready, revoked }
+    }
+
+    pub fn add_lapses(&mut self, lapses: impl IntoIterator<Item = (u64, Lapse)>) {
+        self.lapses.extend(lapses);
+        self.lapses.drain(..self.lapses.len().saturating_sub(MAX_LAPSES));
+    }
+
+    pub fn lapses_since(&self, version: u64) -> Vec<(u64, Lapse)> {
+        self.lapses[self.lapses.partition_point(|(at, _)| *at <= version)..].to_vec()
+    }
+
     pub fn live(&self) -> impl Iterator<Item = &Record> {
         self.records.values().filter(|record| record.member.up)
     }
@@ -140,6 +173,7 @@ impl Roster {
             seating: self.seating.clone(),
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
+            lapses: self.lapses_since(version),
         }
     }
 
@@ -148,7 +182,8 @@ impl Roster {
         let mut records: Vec<_> = std::mem::take(&mut news.records).into_values().collect();
         records.sort_by_key(|record| record.changed_at);
         news.records = std::mem::take(&mut self.records);
-        *self = Self { live_count: OnceLock::new(), ..news };
+        self.add_lapses(news.lapses_since(self.version));
+        *self = Self { live_count: OnceLock::new(), lapses: std::mem::take(&mut self.lapses), ..news };
 
         let mut changes = Vec::new();
         for record in records {

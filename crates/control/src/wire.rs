@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_net::Stream;
 use hopstep_protocol::saved::JobStatus;
-use hopstep_protocol::{Blob, Guest, Member, PeerId};
+use hopstep_protocol::{Blob, Guest, Lapse, Member, PeerId, Silence};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -103,6 +103,7 @@ pub struct Beat {
     pub guests: Option<Vec<Guest>>,
     /// Asks for `Pulse::Guests`. A connection of its own would cost the voter a handshake each time.
     pub wants_guests: bool,
+    pub silences: Vec<Silence>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +123,7 @@ pub struct Report {
     pub suspects: Vec<PeerId>,
     /// Those for whom this voter will never vouch again.
     pub condemned: Vec<PeerId>,
+    pub lapses: Vec<Lapse>,
     pub free_bytes: u64,
 }
 

@@ -9,7 +9,8 @@ pub enum Event {
     Batch { from: PeerId, bytes: Bytes },
     /// The channel has ended. What is sent from now on starts a new one.
     Lost(PeerId),
-    /// A node has left data unanswered for a second, or answers again.
+    /// A node has left data unanswered for a second, or a guest whose channel is held open has been silent for
+    /// the grace time. Or either answers again.
     Quiet(PeerId, bool),
     /// A watched peer is silent on every route, or its process is gone.
     Suspected(PeerId),

@@ -242,6 +242,13 @@ impl Net {
         self.shared.peers.set_idle(guest, idle);
     }
 
+    /// While this is on, silence does not end the channel to this guest, and `Quiet` comes in place of `Lost`.
+    ///
+    /// A session holds all of its own channels open.
+    pub fn hold_open(&mut self, guest: PeerId, on: bool) {
+        self.shared.peers.hold_open(guest, on);
+    }
+
     /// For a node: a change of membership, its own included. Its guests are told.
     pub fn set_member(&mut self, member: &Member) {
         self.as_node(|node, shared| node.set_member(member, shared));

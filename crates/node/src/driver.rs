@@ -129,6 +129,7 @@ impl Driver {
             }
             control::Event::JobAssigned(assigned) => self.runtime.on_job_assigned(assigned),
             control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),
+            control::Event::Lapse(lapse) => self.runtime.on_lapse(lapse),
             control::Event::Revoked(names) => self.runtime.host.net.set_revoked(names),
             control::Event::Joined | control::Event::Evicted | control::Event::Failed(_) => {}
         }

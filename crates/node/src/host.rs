@@ -7,7 +7,7 @@ use hopstep_net::Net;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{Seat, ToWorker};
-use hopstep_protocol::{Identity, PeerId, PrintGate, Ticket, WorkerId};
+use hopstep_protocol::{Identity, PeerId, PrintGate, Silence, Ticket, WorkerId};
 use hopstep_runtime::Host;
 use rustc_hash::FxHashMap;
 
@@ -54,6 +54,18 @@ impl Host for NodeHost {
 
     fn set_idle(&mut self, peer: PeerId, idle: bool) {
         self.net.set_idle(peer, idle);
+    }
+
+    fn hold_open(&mut self, session: PeerId, on: bool) {
+        self.net.hold_open(session, on);
+    }
+
+    fn report_silences(&mut self, silences: Vec<Silence>) {
+        self.control.set_silences(silences);
+    }
+
+    fn is_gateway_of(&self, guest: PeerId) -> bool {
+        self.net.guests().iter().any(|it| it.peer == guest)
     }
 
     fn route_to(&self, guest: PeerId) -> Option<PeerId> {

@@ -30,7 +30,7 @@ pub const ASSURANCE: Duration = Duration::from_secs(1);
 pub const VOUCHES_AFTER_END: Duration = Duration::from_secs(1);
 /// How long a session's order to move a thread holds, unless it is renewed. No `MachineLost` for it comes sooner.
 pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
-/// A channel that is silent for this long ends. So does a silent session, and its tasks resume.
+/// A channel that is silent for this long ends. A session's does not, and its silence is reported to the voters.
 pub const GRACE: Duration = Duration::from_secs(15);
 
 /// For a count that a runtime works through or adds to. A message that has it past its limit is malformed.

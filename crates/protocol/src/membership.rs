@@ -58,3 +58,30 @@ pub enum GuestKind {
     /// A command such as `hopstep status`.
     Tool,
 }
+
+/// A peer that has a session's work has not heard from it for the grace time. It tells the voters, who decide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Silence {
+    pub session: PeerId,
+    pub peer: PeerId,
+    pub demand: Demand,
+}
+
+/// What that peer asks for if the session turns out to be alive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Demand {
+    Wait,
+    /// To resume the tasks that are paused there.
+    Release,
+    /// To end the session, as work that only its answer can free has waited too long.
+    End,
+}
+
+/// What the control group has decided about a session. It is part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lapse {
+    /// It has ended, everywhere and for good.
+    Expired(PeerId),
+    /// Nothing stays paused on this peer until it is in touch with the session again.
+    Released { session: PeerId, peer: PeerId },
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{Seat, ToWorker};
-use hopstep_protocol::{Identity, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{Identity, PeerId, Silence, Ticket, WorkerId};
 
 /// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
 ///
@@ -30,6 +30,17 @@ pub trait Host {
 
     /// Whether nothing here depends on this peer, so that its silence need not be noticed soon.
     fn set_idle(&mut self, _peer: PeerId, _idle: bool) {}
+
+    /// While this is on, the session's silence brings `on_peer_quiet` and does not end its channel.
+    fn hold_open(&mut self, _session: PeerId, _on: bool) {}
+
+    /// Replaces what this node tells the control group of silent sessions. `on_lapse` may follow.
+    fn report_silences(&mut self, _silences: Vec<Silence>) {}
+
+    /// Whether the guest is connected to this node.
+    fn is_gateway_of(&self, _guest: PeerId) -> bool {
+        false
+    }
 
     /// The peers that have left a message unanswered for this long.
     fn unanswering(&self, at_least: Duration) -> Vec<PeerId>;

@@ -81,6 +81,7 @@ impl<H: Host> Runtime<H> {
         debugger_timed_out(u64);
         debugger_disowned(&Owned);
         debugger_failing(TaskId, &Outcome);
+        debugger_found_quiet(PeerId, bool);
         debugger_freed(&Object);
         debugger_inherited(TaskId, &[ObjectId]);
         debugger_launcher_waits(Ticket, Option<crate::room::Crowd>);
@@ -117,6 +118,8 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn is_anothers_alias(&self, _: ObjectId, _: Option<Ticket>) -> bool {
         false
     }
+
+    pub fn on_lapse(&mut self, _: hopstep_protocol::Lapse) {}
 
     pub(crate) fn agent_is_idle(&self) -> bool {
         true

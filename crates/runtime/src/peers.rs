@@ -120,6 +120,7 @@ impl<H: Host> Runtime<H> {
 
     /// Whether a peer has stopped answering. Such a node gets no new work.
     pub fn on_peer_quiet(&mut self, peer: PeerId, quiet: bool) {
+        self.debugger_found_quiet(peer, quiet);
         if let Some(node) = self.peers.live.get_mut(&peer) {
             node.quiet = quiet;
             self.peers.note_change(self.me, peer);

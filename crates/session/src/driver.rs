@@ -102,8 +102,12 @@ fn on_event(state: &mut State, net: &mut Net, event: Event) {
         Event::Lost(peer) => engine.on_peer_lost(peer),
         Event::Suspected(peer) => engine.on_peer_quiet(peer, true),
         Event::Recovered(peer) => engine.on_peer_quiet(peer, false),
+        Event::Quiet(client, quiet) if client.is_guest() => engine.on_peer_quiet(client, quiet),
         Event::Member(member) => engine.on_member(&member),
-        Event::Gateway(gateway) => engine.on_gateway(gateway),
+        Event::Gateway(gateway) => {
+            engine.on_gateway(gateway);
+            engine.check_lease();
+        }
         Event::Guests(guests) => engine.on_guests(guests),
         Event::Refused(why) => state.close(format!("the cluster has ended the session: {why}")),
         _ => {}

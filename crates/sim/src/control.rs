@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::debug::StepId;
+use hopstep_protocol::limits::{GRACE, SUSPECT_AFTER};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedResult};
-use hopstep_protocol::{JobId, Member, PeerId};
+use hopstep_protocol::{Demand, JobId, Lapse, Member, PeerId, Silence};
 
 use crate::context::Event;
 use crate::world::{Input, TICK, World};
 
 const LEASE: Duration = Duration::from_millis(2500);
+const UNLISTED_FOR: Duration = Duration::from_secs(2);
+const REPEAT_LAPSE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Control {
@@ -18,6 +21,10 @@ pub struct Control {
     pub outages: u32,
     members: BTreeMap<PeerId, Member>,
     silences: BTreeMap<PeerId, Duration>,
+    /// For how long each guest has been out of reach, while there was a leader.
+    absences: BTreeMap<PeerId, Duration>,
+    /// When each was last decided.
+    lapses: BTreeMap<Lapse, Duration>,
     requests: VecDeque<(PeerId, JobRequest)>,
     running: BTreeMap<JobId, (PeerId, Assigned)>,
     done: BTreeMap<JobId, SavedResult>,
@@ -49,6 +56,11 @@ impl World {
         earlier.map(|old| old.peer).into_iter().for_each(|old| self.evict(old));
         self.enrol(member.clone());
         self.announce(member);
+    }
+
+    /// A new node learns of these as it joins.
+    pub fn lapses(&self) -> Vec<Lapse> {
+        self.control.lapses.keys().copied().filter(|lapse| matches!(lapse, Lapse::Expired(_))).collect()
     }
 
     /// Makes a member, and tells nobody.
@@ -90,8 +102,59 @@ impl World {
                 self.control.silences.insert(node, silence + TICK);
             }
         }
+        self.judge_sessions();
         self.reassign_jobs();
         self.serve_requests();
+    }
+
+    /// A gateway lists a silent session for the grace time, and a dead one no longer.
+    fn judge_sessions(&mut self) {
+        for route in self.cx.routes.clone() {
+            let session = &self.peers[&route.session];
+            let (is_reachable, is_dead) = (session.is_reachable(), session.is_dead());
+            let absence = self.control.absences.entry(route.session).or_default();
+            *absence = match is_reachable {
+                true => Duration::ZERO,
+                false if is_dead => GRACE.max(*absence) + TICK,
+                false => *absence + TICK,
+            };
+        }
+        let heard: Vec<_> =
+            self.control.silences.keys().copied().filter(|node| self.is_heard(*node)).collect();
+        for node in heard {
+            let silences = self.peer(node).runtime().map(|it| it.host.silences.clone()).unwrap_or_default();
+            for Silence { session, peer, demand } in silences {
+                let absence = self.control.absences[&session];
+                if demand == Demand::End || absence >= GRACE + UNLISTED_FOR {
+                    self.decide(Lapse::Expired(session));
+                } else if demand == Demand::Release && absence < GRACE {
+                    self.decide(Lapse::Released { session, peer });
+                }
+            }
+        }
+    }
+
+    fn decide(&mut self, lapse: Lapse) {
+        if self.control.lapses.get(&lapse).is_some_and(|at| self.cx.now < *at + REPEAT_LAPSE_AFTER) {
+            return;
+        }
+        trace!(self.cx, "the voters decide: {lapse:?}");
+        self.control.lapses.insert(lapse, self.cx.now);
+        match lapse {
+            Lapse::Expired(session) => {
+                self.cx.oracle.count("sessions expired");
+                self.cx.oracle.note_session_ending(session);
+                self.tell_news(session, Input::Lapse(lapse));
+            }
+            Lapse::Released { session, peer } => {
+                self.cx.oracle.count("peers released");
+                self.cx.oracle.note_lost_channel(session, peer);
+                self.cx.oracle.note_release(session, peer, StepId(0));
+            }
+        }
+        for node in self.control.silences.keys().copied().collect::<Vec<_>>() {
+            self.tell_news(node, Input::Lapse(lapse));
+        }
     }
 
     fn reassign_jobs(&mut self) {

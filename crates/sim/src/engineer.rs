@@ -108,6 +108,8 @@ impl Engineer {
             Input::Lost(peer) => self.engine.on_peer_lost(peer),
             Input::Quiet(peer, quiet) => self.engine.on_peer_quiet(peer, quiet),
             Input::Member(member) => self.engine.on_member(&member),
+            // It stands for the gateway's answer when the session next connects.
+            Input::Lapse(_) => self.engine.check_lease(),
             Input::Assigned(_) | Input::Status(..) => {}
         }
     }

@@ -1,12 +1,12 @@
 //! The world as a runtime sees it. It only queues; the world acts on that after the turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{Seat, ToWorker};
-use hopstep_protocol::{Identity, PeerId, Role, Ticket, WorkerId};
+use hopstep_protocol::{Identity, PeerId, Role, Silence, Ticket, WorkerId};
 use hopstep_runtime::Host;
 
 use crate::worker::Worker;
@@ -22,6 +22,8 @@ pub struct SimHost {
     pub sent: Vec<(PeerId, Message)>,
     pub told: Vec<(WorkerId, ToWorker)>,
     pub asked: Vec<JobRequest>,
+    pub held_open: BTreeSet<PeerId>,
+    pub silences: Vec<Silence>,
 }
 
 pub fn identity() -> Identity {
@@ -35,8 +37,20 @@ pub fn clock_offset(peer: PeerId) -> Duration {
 
 impl SimHost {
     pub fn new(me: PeerId, gateway: PeerId) -> Self {
-        let (now, unanswered, workers, sent, told, asked) = Default::default();
-        Self { me, gateway, has_lease: true, now, unanswered, workers, sent, told, asked }
+        let (now, unanswered, workers, sent, told, asked, held_open, silences) = Default::default();
+        Self {
+            me,
+            gateway,
+            has_lease: true,
+            now,
+            unanswered,
+            workers,
+            sent,
+            told,
+            asked,
+            held_open,
+            silences,
+        }
     }
 }
 
@@ -61,6 +75,18 @@ impl Host for SimHost {
     }
 
     fn route_hint(&mut self, _guest: PeerId, _via: PeerId) {}
+
+    fn hold_open(&mut self, session: PeerId, on: bool) {
+        _ = if on { self.held_open.insert(session) } else { self.held_open.remove(&session) };
+    }
+
+    fn report_silences(&mut self, silences: Vec<Silence>) {
+        self.silences = silences;
+    }
+
+    fn is_gateway_of(&self, _guest: PeerId) -> bool {
+        true
+    }
 
     fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
         self.unanswered.iter().filter(|(_, time)| **time >= at_least).map(|(peer, _)| *peer).collect()

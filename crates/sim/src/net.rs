@@ -33,6 +33,13 @@ pub struct End {
     is_doubted: bool,
 }
 
+impl End {
+    /// A session keeps its channel to a dead client, and waits for it no longer than a node does.
+    pub fn is_awaited(&self) -> bool {
+        self.is_open && self.silence < GRACE
+    }
+}
+
 impl World {
     pub fn end(&mut self, at: PeerId, of: PeerId) -> &mut End {
         self.peer(at).ends.entry(of).or_default()
@@ -89,7 +96,19 @@ impl World {
         }
     }
 
+    fn holds_open(&mut self, me: PeerId, other: PeerId) -> bool {
+        self.peer(me).runtime().is_some_and(|it| it.host.held_open.contains(&other))
+    }
+
+    /// Only a goodbye ends a channel that is held open, and a session holds all of its own.
+    fn may_end_channel(&mut self, me: PeerId, other: PeerId) -> bool {
+        self.peers[&other].has_left || !self.peers[&me].is_session() && !self.holds_open(me, other)
+    }
+
     pub fn end_channel(&mut self, me: PeerId, other: PeerId) {
+        if !self.may_end_channel(me, other) {
+            return;
+        }
         let life = self.end(me, other).life + 1;
         self.begin_life(me, other, life);
         self.lose_last_words(me, other);
@@ -128,17 +147,22 @@ impl World {
         for other in ends.map(|(other, _)| *other).collect::<Vec<_>>() {
             let peer = &self.peers[&other];
             let answers = peer.is_awake() && self.passes(me, other) && self.passes(other, me);
-            let (has_left, is_session) = (peer.has_left, self.peers[&me].is_session());
+            let (has_left, is_dead, is_session) =
+                (peer.has_left, peer.is_dead(), self.peers[&me].is_session());
+            let is_held_open = self.holds_open(me, other);
             let patience = match is_session {
-                true if peer.is_dead() && !other.is_guest() => REFUSED_AFTER,
+                _ if is_held_open => GRACE,
+                true if is_dead && !other.is_guest() => REFUSED_AFTER,
                 true => SUSPECT_AFTER,
+                false if other.is_guest() => Duration::MAX,
                 false => QUIET_AFTER,
             };
             let end = self.end(me, other);
             end.silence = if answers { Duration::ZERO } else { end.silence + TICK };
             end.unanswered = end.unanswered.filter(|_| !answers).map(|time| time + TICK);
-            let doubt = end.silence >= patience && (!is_session || end.is_watched || end.is_doubted);
-            if end.silence >= GRACE || has_left {
+            let doubt = end.silence >= patience && (!is_session || end.is_watched || end.is_doubted)
+                || end.silence >= GRACE && other.is_guest() && is_session;
+            if end.silence >= GRACE && !is_held_open && !is_session || has_left {
                 self.end_channel(me, other);
             } else if std::mem::replace(&mut end.is_doubted, doubt) != doubt {
                 self.input(me, Input::Quiet(other, doubt));

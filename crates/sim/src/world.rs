@@ -6,7 +6,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::SessionRoute;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobStatus};
-use hopstep_protocol::{Guest, GuestKind, JobId, Member, PeerId, WorkerId};
+use hopstep_protocol::{Guest, GuestKind, JobId, Lapse, Member, PeerId, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 use hopstep_session::Output;
 use rand::rngs::SmallRng;
@@ -41,6 +41,7 @@ pub enum Input {
     Lost(PeerId),
     Quiet(PeerId, bool),
     Member(Member),
+    Lapse(Lapse),
     Assigned(Box<Assigned>),
     Status(JobId, JobStatus),
 }
@@ -70,7 +71,7 @@ impl Peer {
         !self.is_dead() && self.ailments.frozen == 0
     }
 
-    fn is_reachable(&self) -> bool {
+    pub fn is_reachable(&self) -> bool {
         self.is_awake() && self.ailments.deaf + self.ailments.mute == 0
     }
 
@@ -161,6 +162,7 @@ impl World {
         self.admit(Member { name, peer, incarnation, address, slots, pid: 0, data_dir, up: true });
         self.peer(peer).news.clear();
         self.members().into_iter().for_each(|member| self.input(peer, Input::Member(member)));
+        self.lapses().into_iter().for_each(|lapse| self.input(peer, Input::Lapse(lapse)));
     }
 
     pub fn add_node(&mut self, peer: PeerId, name: &str, slots: u32, node_index: Option<usize>) {
@@ -242,6 +244,7 @@ impl World {
                     Input::Lost(peer) => runtime.on_peer_lost(peer),
                     Input::Quiet(peer, quiet) => runtime.on_peer_quiet(peer, quiet),
                     Input::Member(member) => runtime.on_member(&member),
+                    Input::Lapse(lapse) => runtime.on_lapse(lapse),
                     Input::Assigned(assigned) => runtime.on_job_assigned(*assigned),
                     Input::Status(job, status) => runtime.on_job_status(job, status),
                 }
@@ -395,7 +398,7 @@ impl World {
         harms.extend((!self.peers.values().any(serves)).then_some(Harm::Cluster));
         for (id, peer) in self.peers.iter().filter(|(_, peer)| !peer.is_evicted && !peer.has_left) {
             let is_awaited =
-                |other: &Peer| !other.is_dead() && other.ends.get(id).is_some_and(|end| end.is_open);
+                |other: &Peer| !other.is_dead() && other.ends.get(id).is_some_and(End::is_awaited);
             let is_gone = id.is_guest() && peer.is_dead() && !self.peers.values().any(is_awaited);
             if !is_gone && (!peer.is_reachable() || peer.ailments.no_control > 0) {
                 harms.push(Harm::Peer(*id));

@@ -94,7 +94,8 @@ async fn beat(life: &Arc<Life>, seat: SeatId, rota: &Mutex<Rota>, backoff: &mut 
                 let guests = std::mem::take(&mut guests_changed).then(|| guests.borrow_and_update().clone());
                 let seen = life.roster.borrow().version;
                 let wants_guests = std::mem::take(&mut wants_guests);
-                within(LEASE, connection.send(Beat { seen, guests, wants_guests })).await?;
+                let silences = life.silences.lock().clone();
+                within(LEASE, connection.send(Beat { seen, guests, wants_guests, silences })).await?;
                 due = Instant::now() + LEASE;
             }
         }

@@ -1,5 +1,7 @@
 //! Eviction takes two rounds. The leader accuses the nodes that a majority suspects; each voter that still
 //! suspects one then condemns it, and never vouches for it again. Once a majority has, it can hold no lease.
+//!
+//! A session's lapse takes one round, as no session counts on its lease to move a thread.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -10,7 +12,7 @@ use hopstep_protocol::PeerId;
 use hopstep_protocol::limits::GRACE;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Replica;
 use crate::command::{Command, SeatId, Seating, is_majority};
@@ -19,20 +21,23 @@ use crate::wire::{Backoff, Connection, Report, Service, within};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// The reports go on naming a lapse until the news has reached its nodes, and their beats the voters.
+const REPEAT_LAPSE_AFTER: Duration = Duration::from_secs(5);
 
 type Reports = BTreeMap<SeatId, Report>;
 
-/// The peers on a majority's lists.
-fn agreed(seating: &Seating, reports: &Reports, list: fn(&Report) -> &Vec<PeerId>) -> Vec<PeerId> {
+/// What is on a majority's lists.
+fn agreed<T: Ord + Copy>(seating: &Seating, reports: &Reports, list: fn(&Report) -> &Vec<T>) -> Vec<T> {
     let named: BTreeSet<_> = reports.values().flat_map(list).copied().collect();
-    let lists = |seat, peer: &PeerId| reports.get(&seat).is_some_and(|report| list(report).contains(peer));
-    named.into_iter().filter(|peer| is_majority(seating, |seat| lists(seat, peer))).collect()
+    let lists = |seat, item: &T| reports.get(&seat).is_some_and(|report| list(report).contains(item));
+    named.into_iter().filter(|item| is_majority(seating, |seat| lists(seat, item))).collect()
 }
 
 impl Replica {
     pub(super) async fn evict_the_silent(self: &Arc<Self>) {
         let (reports, accused) = (watch::Sender::<Reports>::default(), watch::Sender::default());
         let (mut links, mut changes) = (Links::default(), reports.subscribe());
+        let mut decided = BTreeMap::<_, Instant>::new();
         loop {
             let seating = self.seating();
             links.keep(seating.nodes().map(|(seat, _)| *seat), |seat| {
@@ -48,6 +53,14 @@ impl Replica {
                 live.filter(|it| condemned.contains(&it.peer)).map(|it| (it.name.as_str(), it.peer)).unzip();
             if !peers.is_empty() && self.commit(Command::Evict(peers)).await.is_ok() {
                 tracing::warn!("evicted {}: a majority of the voters lost touch", names.join(", "));
+            }
+
+            decided.retain(|_, at| at.elapsed() < REPEAT_LAPSE_AFTER);
+            let mut lapses = agreed(&seating, &reports.borrow(), |report| &report.lapses);
+            lapses.retain(|lapse| !decided.contains_key(lapse));
+            if !lapses.is_empty() && self.commit(Command::Lapse(lapses.clone())).await.is_ok() {
+                tracing::info!("sessions were silent: {lapses:?}");
+                decided.extend(lapses.into_iter().map(|lapse| (lapse, Instant::now())));
             }
             let _ = timeout(ASK_EVERY, changes.changed()).await;
         }

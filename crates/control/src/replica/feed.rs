@@ -33,12 +33,12 @@ impl Replica {
             let ack = tokio::select! {
                 biased;
                 beat = connection.recv() => {
-                    let Beat { seen, guests, wants_guests } = beat?;
+                    let Beat { seen, guests, wants_guests, silences } = beat?;
                     (sent, heard_at) = (sent.max(Some(seen)), Instant::now());
                     let roster = self.store.machine.roster();
                     let is_member = roster.living(name).is_some_and(|record| record.member.peer == peer);
                     let may_be_member = is_member || seen > roster.version;
-                    let vouches = listening.hear(guests) && may_be_member && self.has_caught_up();
+                    let vouches = listening.hear(guests, silences) && may_be_member && self.has_caught_up();
                     pulses.extend(wants_guests.then(|| Pulse::Guests(self.life.post.witness.guests(&roster))));
                     Some(Pulse::Ack { vouches })
                 }

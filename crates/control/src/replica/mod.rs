@@ -9,6 +9,7 @@ mod post;
 mod recovery;
 mod repair;
 mod rpc;
+mod sessions;
 mod witness;
 
 use std::collections::BTreeMap;

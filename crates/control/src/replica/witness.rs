@@ -4,10 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use hopstep_protocol::limits::SUSPECT_AFTER;
-use hopstep_protocol::{Guest, Member, PeerId};
+use hopstep_protocol::{Guest, Member, PeerId, Silence};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::sessions::Leases;
 use crate::roster::{Record, Roster};
 use crate::wire::Report;
 
@@ -34,6 +35,7 @@ struct File {
     is_gone: bool,
     is_condemned: bool,
     guests: Vec<Guest>,
+    silences: Vec<Silence>,
 }
 
 #[derive(Default)]
@@ -42,6 +44,7 @@ struct Notes {
     now: Duration,
     asked_at: Option<Duration>,
     files: HashMap<PeerId, File>,
+    leases: Leases,
 }
 
 #[derive(Default)]
@@ -95,7 +98,7 @@ impl Witness {
         newcomers_after: u64,
         accused: &[PeerId],
     ) -> (Report, Vec<&'r Member>) {
-        let Notes { now, asked_at, files } = &mut *self.0.lock();
+        let Notes { now, asked_at, files, leases } = &mut *self.0.lock();
         let (now, last_asked) = (*now, asked_at.replace(*now));
         let was_isolated = last_asked.is_none_or(|at| now > at + ISOLATED_AFTER);
         let (mut report, mut to_knock) = (Report::default(), Vec::new());
@@ -117,6 +120,12 @@ impl Witness {
                 to_knock.push(member);
             }
         }
+        if was_isolated {
+            *leases = Leases::default();
+        }
+        let members = || roster.live().filter_map(|record| files.get(&record.member.peer));
+        report.lapses =
+            leases.judge(members().flat_map(|it| &it.guests), members().flat_map(|it| &it.silences), now);
         if files.len() > 2 * roster.records.len() {
             let live: HashSet<_> = roster.live().map(|record| record.member.peer).collect();
             files.retain(|peer, file| file.connections > 0 || live.contains(peer));
@@ -132,9 +141,10 @@ impl Witness {
 
 impl Listening<'_> {
     /// Records a beat. False if it comes too late.
-    pub fn hear(&self, guests: Option<Vec<Guest>>) -> bool {
+    pub fn hear(&self, guests: Option<Vec<Guest>>, silences: Vec<Silence>) -> bool {
         self.0.with_file(self.1, |file, now| {
             (file.heard_at, file.excused_until, file.is_gone) = (Some(now), now, false);
+            file.silences = silences;
             if let Some(guests) = guests {
                 file.guests = guests;
             }
@@ -180,7 +190,7 @@ mod tests {
         let link = witness.listen(NODE);
         assert_eq!(after(&witness, SUSPECT_AFTER - TICK, &[NODE]).suspects, []);
         assert_eq!(after(&witness, TICK, &[]).suspects, [NODE]);
-        assert!(link.hear(None));
+        assert!(link.hear(None, Vec::new()));
         assert_eq!(after(&witness, TICK, &[NODE]).condemned, []);
     }
 
@@ -189,7 +199,7 @@ mod tests {
         let witness = Witness::default();
         let link = witness.listen(NODE);
         assert_eq!(after(&witness, SUSPECT_AFTER, &[NODE]).condemned, [NODE]);
-        assert!(!link.hear(None));
+        assert!(!link.hear(None, Vec::new()));
         assert_eq!(after(&witness, TICK, &[]).condemned, [NODE]);
     }
 

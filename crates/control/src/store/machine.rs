@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
-use hopstep_protocol::PeerId;
+use hopstep_protocol::{Lapse, PeerId};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
@@ -18,10 +18,11 @@ use super::rows::{Rows, STATE};
 use super::shelf::Shelf;
 use super::{Fallible, Image, blocking};
 use crate::command::{Command, Effect, Entry, LogId, Seating, Types, size_of};
-use crate::roster::Roster;
+use crate::roster::{Roster, RosterRow};
 
 const HEAD: Shelf<Head> = Shelf::tagged(b'H');
-const ROSTER: Shelf<Roster> = Shelf::tagged(b'R');
+const ROSTER: Shelf<RosterRow> = Shelf::tagged(b'R');
+const LAPSES: Shelf<Vec<(u64, Lapse)>> = Shelf::tagged(b'L');
 
 /// A lost node's jobs go to at most this many others. Every node is told of each heir.
 const MAX_HEIRS: usize = 32;
@@ -102,7 +103,8 @@ impl Machine {
         HEAD.put(&mut rows, 0, &head)?;
         let roster_changed = !Arc::ptr_eq(&roster, &self.roster());
         if roster_changed {
-            ROSTER.put(&mut rows, 0, &roster)?;
+            ROSTER.put(&mut rows, 0, &roster.row())?;
+            LAPSES.put(&mut rows, 0, &roster.lapses)?;
         }
         *self.head.lock() = head;
         if roster_changed {
@@ -153,7 +155,8 @@ impl Machine {
 }
 
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
-    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), ROSTER.get(rows, 0)?.unwrap_or_default()))
+    let (row, lapses) = (ROSTER.get(rows, 0)?.unwrap_or_default(), LAPSES.get(rows, 0)?.unwrap_or_default());
+    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), Roster::from_row(row, lapses)))
 }
 
 /// The applying of one entry.
@@ -188,6 +191,10 @@ impl Step<'_> {
             }
             Command::Leave(peer) => self.end(&[peer])?,
             Command::Ready(peers) => self.edit().ready = peers,
+            Command::Lapse(lapses) => {
+                let index = self.id.index;
+                self.edit().add_lapses(lapses.into_iter().map(|lapse| (index, lapse)));
+            }
             Command::Revoke(name) => drop(self.edit().revoked.insert(name)),
             Command::StartClock => self.jobs.start_clock()?,
             Command::Sweep { now_ms, retention_ms } => {

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use hopstep_control::Error;
-use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
+use hopstep_protocol::{Demand, Guest, GuestKind, Identity, Lapse, PeerId, Role, Silence};
 
 use crate::rig::{Rig, block_on};
 
@@ -119,4 +119,27 @@ fn guests_are_listed_everywhere_until_their_gateway_goes() {
     rig.until(|rig| rig.nodes.values().all(|node| block_on(node.control.guests()) == [guest.clone()]));
     rig.kill(3);
     rig.until(|rig| block_on(rig.nodes[&0].control.guests()).is_empty());
+}
+
+#[test]
+fn a_silent_session_expires_once_nobody_lists_it_and_that_outlasts_a_restart() {
+    let (mut rig, session) = (Rig::up(3), PeerId::guest(7));
+    let (identity, gateway, peer) =
+        (Identity { user: "ada".into(), role: Role::Engineer }, rig.nodes[&0].peer, rig.nodes[&1].peer);
+    rig.nodes[&0].control.set_guests(vec![Guest {
+        peer: session,
+        gateway,
+        identity,
+        kind: GuestKind::Session,
+    }]);
+    rig.nodes[&1].control.set_silences(vec![Silence { session, peer, demand: Demand::Release }]);
+    let all_know = |lapse| move |rig: &Rig| rig.nodes.values().all(|node| node.lapses.contains(&lapse));
+    rig.until(all_know(Lapse::Released { session, peer }));
+    assert!(!rig.nodes[&2].lapses.contains(&Lapse::Expired(session)));
+
+    rig.nodes[&0].control.set_guests(Vec::new());
+    rig.until(all_know(Lapse::Expired(session)));
+    (0..3).for_each(|index| _ = rig.kill(index));
+    rig.start_all();
+    rig.until(all_know(Lapse::Expired(session)));
 }

@@ -12,7 +12,7 @@ use hopstep_control::{Config, Control, DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BY
 use hopstep_net::{Authority, Credential, Listener};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
 use hopstep_protocol::{
-    Blob, BlobId, Call, Function, Identity, JobId, Member, Options, Outcome, Payload, PeerId, Role,
+    Blob, BlobId, Call, Function, Identity, JobId, Lapse, Member, Options, Outcome, Payload, PeerId, Role,
 };
 use tempfile::TempDir;
 
@@ -32,6 +32,7 @@ pub struct Node {
     pub statuses: HashMap<JobId, JobStatus>,
     pub revoked: Vec<String>,
     pub spared: Vec<PeerId>,
+    pub lapses: Vec<Lapse>,
 }
 
 impl Node {
@@ -49,6 +50,7 @@ impl Node {
                 Event::Failed(why) => self.failure = Some(why),
                 Event::JobAssigned(assigned) => self.assigned.push(assigned),
                 Event::JobStatus(job, status) => drop(self.statuses.insert(job, status)),
+                Event::Lapse(lapse) => self.lapses.push(lapse),
                 Event::Revoked(names) => self.revoked = names,
             }
         }
@@ -136,7 +138,7 @@ impl Rig {
             credential: self.credential.clone(),
         };
         let (control, events) = Control::start(config, incoming)?;
-        let (members, assigned, statuses, revoked, spared) = Default::default();
+        let (members, assigned, statuses, revoked, spared, lapses) = Default::default();
         let (joined, evicted, failure) = Default::default();
         let node = Node {
             control,
@@ -151,6 +153,7 @@ impl Rig {
             statuses,
             revoked,
             spared,
+            lapses,
         };
         self.nodes.insert(index, node);
         Ok(())

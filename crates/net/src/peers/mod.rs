@@ -36,6 +36,8 @@ struct Peer {
     quiet: bool,
     /// Nothing here depends on it.
     idle: bool,
+    /// Silence does not end its channel.
+    held_open: bool,
     watched_since: Option<Duration>,
     suspected: bool,
     /// When its shortcut last gave a receipt, which shows that it lives whatever the gateway does.
@@ -58,7 +60,8 @@ pub(crate) struct Peers {
     pub here: Place,
     pub moves: u32,
     pub has_majority: bool,
-    /// A session watches the nodes that it depends on, and leaves the hundreds of others alone.
+    /// A session watches the nodes that it depends on, and leaves the hundreds of others alone. No silence ends
+    /// its channels.
     pub is_session: bool,
     /// When this peer last had reason to think that it is itself cut off.
     doubted_self: Duration,
@@ -341,6 +344,16 @@ impl Peers {
         if let Some(peer) = self.table.get_mut(&id) {
             // Its silence counts from now.
             (peer.idle, peer.channel.heard) = (idle, self.now);
+        }
+    }
+
+    pub fn hold_open(&mut self, id: PeerId, on: bool) {
+        if on && !self.table.contains_key(&id) {
+            self.begin(id);
+        }
+        if let Some(peer) = self.table.get_mut(&id) {
+            peer.held_open = on;
+            peer.quiet &= on;
         }
     }
 

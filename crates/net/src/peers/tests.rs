@@ -258,6 +258,46 @@ fn a_resting_node_and_its_session_ping_once_a_minute() {
     assert_eq!([pings_within(31, false), pings_within(150, true), pings_within(31, false)], [10, 2, 10]);
 }
 
+#[test]
+fn a_channel_that_is_held_open_delivers_everything_after_an_hour_of_silence() {
+    let (node, guest) = (IDS[0], PeerId::guest(7));
+    let (mut ours, mut session) = (Peers::new(node), Peers::new(guest));
+    (session.is_session, session.here.node) = (true, node);
+    ours.hold_open(guest, true);
+    let identity = Some(Identity { user: "ada".into(), role: Role::Engineer });
+    let mut events = [Vec::new(), Vec::new()];
+    for (seconds, is_cut) in [(5, false), (3600, true), (5, false)] {
+        wire::encode(&0, ours.open_batch(guest).unwrap());
+        wire::encode(&0, session.open_batch(node).unwrap());
+        for _ in 0..seconds * 4 {
+            for (peers, events) in [&mut ours, &mut session].into_iter().zip(&mut events) {
+                peers.now += Duration::from_millis(250);
+                peers.on_tick(true);
+                events.extend(std::iter::from_fn(|| peers.next_event()).map(|event| match event {
+                    Event::Batch { .. } => 'b',
+                    Event::Quiet(_, quiet) => {
+                        if quiet {
+                            'q'
+                        } else {
+                            'r'
+                        }
+                    }
+                    other => panic!("{other:?}"),
+                }));
+            }
+            ours.transmit(|packet, body| {
+                _ = (!is_cut).then(|| session.on_packet(packet, Bytes::copy_from_slice(body)))
+            });
+            session.transmit(|packet, body| {
+                let packet = Packet { identity: identity.clone(), ..packet };
+                (!is_cut).then(|| ours.on_packet(packet, Bytes::copy_from_slice(body)));
+            });
+        }
+    }
+    events.iter_mut().for_each(|events| events.sort_unstable());
+    assert_eq!(events, [['b', 'b', 'b', 'q', 'r']; 2]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..ProptestConfig::default() })]
 

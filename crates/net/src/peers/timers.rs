@@ -55,11 +55,20 @@ impl Peers {
                 waited >= Some(GRACE) || id.is_guest() && !peer.idle && now - peer.channel.heard >= GRACE;
             // A guest that we have never reached would not learn that it was given up, so be sure of it.
             let is_stranger = id.is_guest() && peer.channel.peer_epoch == 0;
-            if is_overdue && !(is_stranger && now - self.doubted_self < GRACE) {
+            let is_overdue = is_overdue && !(is_stranger && now - self.doubted_self < GRACE);
+            if is_overdue && !peer.held_open && !self.is_session {
                 lost.push(id);
                 continue;
             }
+            if is_overdue && id.is_guest() && !std::mem::replace(&mut peer.quiet, true) {
+                self.events.push_back(Event::Quiet(id, true));
+            }
             peer.channel.on_tick(now);
+            // No eviction ends a session's channel to a dead client. One that was only frozen speaks first.
+            let is_absent = self.is_session && id.is_guest() && now - peer.channel.heard >= DORMANT_AFTER;
+            if is_absent && is_overdue && now - peer.channel.pinged < DORMANT_AFTER {
+                continue;
+            }
             if peer.is_ping_due(id, ping_nodes_for, now) {
                 peer.channel.ping();
                 strayed.extend((id.is_guest() && waited >= Some(DOUBT_ROUTE_AFTER)).then_some(id));

@@ -158,8 +158,15 @@ pub enum AgentMessage {
         object: ObjectId,
         history: History,
     },
-    /// Owner to executor, in case the marker got there after the session had gone.
+    /// From a node that knows of this session's end: to an executor, which may have met the marker only since, or to a client.
     Ended(PeerId),
+    /// From a client to its gateway, for the control group: a `Silence`.
+    Silent {
+        session: PeerId,
+        wants_release: bool,
+    },
+    /// To that client: a `Lapse::Released`.
+    Released(PeerId),
     /// Towards the owner of the task behind a ref.
     HaltTask {
         object: ObjectId,

@@ -137,11 +137,6 @@ pub enum Command {
     Retry(TaskId, u32),
     /// Answers `Unsure`, unless the session has learned that the sender's attempts were retried.
     Sure(u64),
-    /// The session means to give this node its word. Answered by `Opinion`.
-    Consult {
-        id: u64,
-        node: PeerId,
-    },
     /// Replaces the session's catches on this node. They lapse by themselves after `lasts`.
     Catch {
         /// One that is full tests only these jobs, in which its matches have yet to stop.
@@ -176,6 +171,10 @@ pub enum Notice {
     /// The sender has none of the session's work left, and wants no edits until it subscribes again.
     Resting,
     Ended,
+    /// The control group has ended the session. A node says so to whatever the session sends it afterwards.
+    Expired,
+    /// The control group has let this peer resume its tasks. It comes from the gateway, and from that peer.
+    Released(PeerId),
     Paused(Box<Stopped>),
     Resumed(StopId),
     /// The attempt's worker died while it was paused.
@@ -212,11 +211,6 @@ pub enum Notice {
     CancelWaits(Who),
     /// The sender has no lease, and moves no thread until it gets one or `Sure`.
     Unsure(u64),
-    /// The sender agrees only if it has no lease and knows of no eviction. It then starts no retry until the word has run out.
-    Opinion {
-        id: u64,
-        agrees: bool,
-    },
     /// The nodes that were evicted lately. It goes before a `Retrying`, which may outrun the session's own news.
     Evicted(Vec<PeerId>),
     /// An `Urge` has come to an ordered wait, which gives way on `GoFirst`. The time is by the sender's clock.

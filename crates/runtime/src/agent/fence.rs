@@ -4,11 +4,7 @@
 //! session answers a question that was asked after the wake. Ending a paused attempt counts as moving it, as the
 //! interrupt runs its `except` and `finally` blocks.
 //!
-//! A session holds back a retry for as long as its word lasts. Once it has ended, or an owner has lost it, the
-//! task's owner does.
-//!
-//! A session's silence ends it only on a node with a lease. Any other may itself be the one that is cut off, and
-//! would run a live session's work in production's processes.
+//! A session holds back a retry for as long as its word lasts. Once it has ended, the task's owner does.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +15,6 @@ use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::permits::Permits;
-use crate::owner::Owned;
 use crate::{Host, Runtime};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -35,9 +30,10 @@ pub enum Release {
     },
     Armed(StepId),
     Discard(Ticket),
+    /// The session is detaching, and still answers.
     End,
-    /// Our own channel to the session has ended.
-    Lost,
+    /// It has gone.
+    Expired,
 }
 
 impl Release {
@@ -72,12 +68,12 @@ impl Fence {
     /// What the session's word is enough for. It is no use for an attempt that has been replaced, which the
     /// session's end would wake too. And a session that has gone holds back no retry.
     fn can_be_vouched_for(&self) -> impl Fn(&Release) -> bool + use<> {
-        let has_gone = matches!(self.waiting.back(), Some(Release::Lost));
+        let has_gone = self.waiting.iter().any(|release| matches!(release, Release::Expired));
         let has_replaced = self.waiting.iter().any(|release| matches!(release, Release::Discard(_)));
         move |release| match release {
             Release::Move { .. } | Release::Armed(_) => !has_gone,
             Release::End => !has_gone && !has_replaced,
-            Release::Discard(_) | Release::Lost => false,
+            Release::Discard(_) | Release::Expired => false,
         }
     }
 }
@@ -114,19 +110,6 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// A lease here shows that a majority is at work, which will give the node a lease too or else evict it.
-    pub(super) fn give_opinion(&mut self, session: PeerId, id: u64, node: PeerId) {
-        let was_marked =
-            |owned: &Owned| owned.debug.state.as_ref().is_some_and(|it| !it.vouched_until.is_zero());
-        let until = self.now + LAST_WORD;
-        for task in self.tasks_where(|owned| owned.peer() == Some(node) && was_marked(owned)) {
-            self.change_task(task, |state| state.vouched_until = until);
-        }
-        let sees_majority = !self.me.is_guest() && self.host.has_lease();
-        let agrees = !sees_majority && !self.peers.is_gone(node);
-        self.answer_broadcast(session, Notice::Opinion { id, agrees });
-    }
-
     /// Whether a retry has to wait, as a session that has ended may not have known of the eviction.
     pub(super) fn waits_out_last_word(&mut self, task: TaskId) -> bool {
         let state = self.owned.get_mut(&task).and_then(|owned| owned.debug.state.as_mut());
@@ -142,12 +125,10 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn open_fence(&mut self, session: PeerId) {
-        let Some(fence) = self.agent.sessions.get(&session).map(|it| &it.fence) else { return };
-        let needs_lease = matches!(fence.waiting.back(), Some(Release::Lost));
         // A traced thread may have paused in this very instant.
         let nothing_traced =
             || self.attempts_where(|state| state.is_marked_by(session) && state.traced).is_empty();
-        let is_sure = self.host.has_lease() || !needs_lease && nothing_traced();
+        let is_sure = self.host.has_lease() || nothing_traced();
         let (nonce, clock) = (self.next_serial(), self.host.clock());
         let Some(fence) = self.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
         let (is_assured, can_be_vouched_for) = (clock < fence.sure_until, fence.can_be_vouched_for());
@@ -188,13 +169,9 @@ impl<H: Host> Runtime<H> {
                 self.tell_armed(session, step, may_move);
             }
             Release::Discard(ticket) => self.discard(session, ticket),
-            Release::Lost => {
-                self.end_session(session, true);
-                // If it lives, it may have heard of the loss before it knew that a step had come here.
-                self.notify(session, Notice::LostTouch(self.me));
-            }
+            Release::Expired => self.end_session(session),
             Release::End => {
-                self.end_session(session, false);
+                self.end_session(session);
                 self.notify(session, Notice::Ended);
             }
         }

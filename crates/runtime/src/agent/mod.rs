@@ -17,6 +17,7 @@ mod halt;
 mod haunts;
 mod holds;
 mod job_steps;
+mod leases;
 mod leave;
 mod ledger;
 mod likeness;
@@ -60,8 +61,7 @@ use crate::{Host, Runtime};
 #[derive(Default)]
 pub struct Agent {
     sessions: FxHashMap<PeerId, subscriptions::Subscription>,
-    /// The latest sessions to end, so that a stale marker waits for nothing.
-    ended: VecDeque<PeerId>,
+    leases: leases::Leases,
     /// When each of the latest evictions was heard of, oldest first.
     evictions: VecDeque<(std::time::Duration, PeerId)>,
     /// Whatever may have changed its pace.
@@ -113,7 +113,7 @@ pub enum Alarm {
     Catches(PeerId),
     Untaken(Ticket),
     Sought(JobId),
-    Unsave(JobId),
+    Leases,
     Prepare(Ticket),
     Spares(BlobId),
     Dismiss,
@@ -134,8 +134,10 @@ impl<H: Host> Runtime<H> {
     }
 
     fn on_command(&mut self, session: PeerId, command: Command) {
-        // It lives, even if its channel was once lost.
-        self.agent.ended.retain(|ended| *ended != session);
+        // One that is detaching still vouches, and its `End` may come after another node's word of it.
+        if self.agent.leases.has_ended(session) && !matches!(command, Command::End | Command::Sure(_)) {
+            return self.notify(session, Notice::Expired);
+        }
         match command {
             Command::Configure(config) => self.configure(session, config),
             Command::Rest => self.note_rest_heard(session),
@@ -158,7 +160,6 @@ impl<H: Host> Runtime<H> {
             Command::GoFirst { request, asked_at } => self.let_step_go_first(request, asked_at),
             Command::Retry(task, last) => self.allow_retry(session, task, last),
             Command::Sure(nonce) => self.take_assurance(session, nonce),
-            Command::Consult { id, node } => self.give_opinion(session, id, node),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
             Command::Take { ticket, take } => self.take_caught(session, ticket, take),
             Command::Keep(ticket) => self.keep_match(session, ticket),
@@ -180,7 +181,12 @@ impl<H: Host> Runtime<H> {
             AgentMessage::MayLand(task) => self.expect_landing(from, task),
             AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
             AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
-            AgentMessage::Ended(session) => self.take_word_of_end(from, session),
+            AgentMessage::Ended(_) | AgentMessage::Released(_) if from.is_guest() => {}
+            AgentMessage::Ended(session) => self.take_end(session),
+            AgentMessage::Released(session) => self.take_release(session),
+            AgentMessage::Silent { session, wants_release } => {
+                self.relay_silence(from, session, wants_release)
+            }
             AgentMessage::KeepTime { task, behind, lasts } => self.keep_time(from, task, behind, lasts),
             AgentMessage::History { object, history } => self.take_history(from, object, history),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
@@ -252,7 +258,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Dismiss => self.dismiss_worker(),
             Alarm::Spares(code) => self.top_up_spares(code),
             Alarm::Prepare(ticket) => self.prepare_next_step(ticket),
-            Alarm::Unsave(job) => self.unsave_marker(job),
+            Alarm::Leases => self.report_silences(),
             Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
         }
     }
@@ -264,10 +270,9 @@ impl<H: Host> Runtime<H> {
         self.strays_lost_peer(peer);
         self.agent.kept.values_mut().for_each(|kept| kept.undelivered |= kept.owner == peer);
         if self.agent.sessions.contains_key(&peer) {
-            if !self.calls_session_again(peer) {
-                self.pass_fence(peer, fence::Release::Lost);
-            }
-        } else if !self.peers.is_gone(peer) && !self.agent.ended.contains(&peer) {
+            // It has said goodbye, as no silence ends this channel.
+            self.take_end(peer);
+        } else if !self.peers.is_gone(peer) && !self.agent.leases.has_ended(peer) {
             for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
                 self.notify(session, Notice::LostTouch(peer));
             }

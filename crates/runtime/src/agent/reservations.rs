@@ -2,12 +2,10 @@
 
 use bytes::Bytes;
 use hopstep_protocol::debug::{Fate, Marker, Notice, Refusal, SessionRoute};
-use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{JobId, PeerId, Role, TaskId, wire};
 
-use super::Alarm;
 use crate::{Host, Runtime};
 
 /// What is saved with a job: its session, and whether the marker is passive.
@@ -39,6 +37,10 @@ impl Reservations {
 
     pub fn has(&self, job: JobId) -> bool {
         self.on(job).next().is_some()
+    }
+
+    pub fn has_any_of(&self, session: PeerId) -> bool {
+        self.unconfirmed.iter().chain(&self.unsaved).any(|it| it.route.session == session)
     }
 
     /// Says whether there was one.
@@ -133,21 +135,6 @@ impl<H: Host> Runtime<H> {
     pub(super) fn save_marker(&mut self, task: TaskId, marker: Option<SavedMarker>) {
         if self.saved.running_mut(JobId(task)).is_some() {
             self.host.ask_control(JobRequest::Mark(JobId(task), marker.as_ref().map(encode)));
-        }
-    }
-
-    /// This node may be evicted before a session that it has lost hears of that. The next owner must then ask it.
-    pub(super) fn unsave_marker_later(&mut self, job: JobId) {
-        if self.saved.running_mut(job).is_some() {
-            self.cancel_alarm(Alarm::Unsave(job));
-            self.set_alarm(Alarm::Unsave(job), GRACE);
-        }
-    }
-
-    pub(super) fn unsave_marker(&mut self, job: JobId) {
-        let is_marked = self.tops_of(job).iter().any(|task| self.owned[task].debug.marker().is_some());
-        if !is_marked && !self.agent.reservations.has(job) {
-            self.save_marker(job.0, None);
         }
     }
 

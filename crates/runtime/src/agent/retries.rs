@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::debug::{
-    AttemptAt, Config, Fate, Hold, Notice, Pace, Place, Relaunch, StepError, Survivor,
-};
+use hopstep_protocol::debug::{AttemptAt, Config, Fate, Hold, Notice, Place, Relaunch, StepError, Survivor};
 use hopstep_protocol::{Outcome, PeerId, TaskId, Ticket};
 
 use crate::owner::{Mishap, Owned, OwnedState};
@@ -130,29 +128,6 @@ impl<H: Host> Runtime<H> {
         self.tell_evictions(session);
         self.notify(session, Notice::Retrying { task, place, failed, on, fate, why });
         self.change_task(task, |state| state.asking = true);
-    }
-
-    /// A client that loses a session may itself have been away, and would run a paused task again if it forgot the
-    /// marker. So if it has such a task, it gives the session one more channel to answer on.
-    pub(super) fn calls_session_again(&mut self, session: PeerId) -> bool {
-        let is_script = self.route_of(Ticket::CLIENT).is_some_and(|route| route.session == session);
-        if !self.me.is_guest() || is_script || self.config_version(session).is_none() {
-            return false;
-        }
-        let tasks = self.tasks_where(|owned| owned.debug.session() == Some(session));
-        let records =
-            || tasks.iter().filter_map(|task| Some((*task, self.owned[task].debug.state.as_ref()?)));
-        if records().all(|(_, state)| state.reported.below != Pace::Paused) {
-            return false;
-        }
-        let asking: Vec<_> = records().filter(|(_, state)| state.asking).map(|(task, _)| task).collect();
-        self.agent.sessions.entry(session).and_modify(|subscription| subscription.config = None);
-        self.notify(session, Notice::Subscribe);
-        for task in asking {
-            let why = "its client was out of reach".into();
-            self.ask_to_retry(task, self.owned[&task].attempt - 1, None, Fate::Ownerless, why);
-        }
-        true
     }
 
     pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId, last: u32) {

@@ -120,6 +120,9 @@ impl<H: Host> Runtime<H> {
         let Some(paused) = self.agent.unshown.remove(&id) else { return };
         self.cancel_alarm(Alarm::Show(id));
         let ticket = paused.stop.ticket;
+        if self.route_of(ticket).is_some_and(|route| self.passes_pause(route.session, &paused)) {
+            return;
+        }
         let (Some(attempt), Some(who)) = (self.attempts.get(&ticket), self.who(ticket)) else { return };
         let (job, marker) = (attempt.spec.job, attempt.debug.marker());
         let (lineage, unattached) =

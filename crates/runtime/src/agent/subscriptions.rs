@@ -3,9 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{
-    AgentMessage, Answer, Config, Notice, Pace, SessionRoute, StepError, ToTracer, Token,
-};
+use hopstep_protocol::debug::{AgentMessage, Answer, Config, Marker, Notice, Pace, SessionRoute, ToTracer};
 use hopstep_protocol::{JobId, PeerId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -13,7 +11,6 @@ use super::fence::{Fence, LAST_WORD};
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
-const ENDED_REMEMBERED: usize = 1024;
 /// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
 const REST_AFTER: Duration = Duration::from_secs(20);
 
@@ -42,10 +39,6 @@ pub struct Subscription {
 }
 
 impl<H: Host> Runtime<H> {
-    fn has_ended(&self, session: PeerId) -> bool {
-        !self.agent.sessions.contains_key(&session) && self.agent.ended.contains(&session)
-    }
-
     pub(super) fn learn_route(&mut self, route: SessionRoute) {
         if !route.via.is_guest() && !self.agent.sessions.contains_key(&route.session) {
             self.host.route_hint(route.session, route.via);
@@ -61,10 +54,11 @@ impl<H: Host> Runtime<H> {
             }
             return true;
         }
-        if self.has_ended(route.session) || !route.session.is_guest() {
+        if self.agent.leases.has_ended(route.session) || !route.session.is_guest() {
             return false;
         }
         self.learn_route(route);
+        self.host.hold_open(route.session, true);
         self.host.set_idle(route.session, false);
         self.agent.sessions.insert(route.session, Subscription::default());
         self.notify(route.session, Notice::Subscribe);
@@ -92,7 +86,11 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn lacks_config(&self, ticket: Ticket) -> bool {
         let marker = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.marker());
-        marker.is_some_and(|marker| self.config_version(marker.route.session) < Some(marker.version))
+        marker.is_some_and(|&Marker { route: SessionRoute { session, .. }, version, .. }| {
+            // A released runtime stops nothing, so it needs no breakpoints.
+            let needs_none = version == 0 && self.agent.leases.is_released(session);
+            !needs_none && self.config_version(session) < Some(version)
+        })
     }
 
     pub(super) fn configure(&mut self, session: PeerId, config: Config) {
@@ -105,7 +103,6 @@ impl<H: Host> Runtime<H> {
         let survivors_changed =
             subscription.config.as_ref().map_or(&[][..], |old| &old.survivors) != config.survivors;
         (subscription.config, subscription.unacknowledged) = (Some(config), true);
-        let waiting = std::mem::take(&mut subscription.waiting);
         for worker in subscription.tracers.keys().copied().collect::<Vec<_>>() {
             self.send_config(session, worker);
         }
@@ -116,10 +113,24 @@ impl<H: Host> Runtime<H> {
                 self.review_replay(ticket);
             }
         }
+        self.start_configured(session);
+    }
+
+    /// Lets those attempts go that no longer lack the config.
+    pub(super) fn start_configured(&mut self, session: PeerId) {
+        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return };
+        let waiting = std::mem::take(&mut subscription.waiting);
         let (behind, ready): (Vec<_>, Vec<_>) =
             waiting.into_iter().partition(|ticket| self.lacks_config(*ticket));
         self.agent.sessions.entry(session).and_modify(|subscription| subscription.waiting.extend(behind));
         ready.into_iter().for_each(|ticket| self.stop_awaiting_config(ticket));
+    }
+
+    pub(super) fn has_work_of(&self, session: PeerId) -> bool {
+        self.agent.catches.iter().any(|catching| catching.session == session)
+            || self.agent.reservations.has_any_of(session)
+            || !self.attempts_where(|state| state.is_marked_by(session)).is_empty()
+            || !self.tasks_where(|owned| owned.debug.session() == Some(session)).is_empty()
     }
 
     /// A long session's work passes through every node, and its edits must not go on reaching them all.
@@ -131,9 +142,7 @@ impl<H: Host> Runtime<H> {
         };
         let is_unused = !self.me.is_guest()
             && self.agent.sessions.get(&session).is_some_and(is_idle)
-            && self.agent.catches.iter().all(|catching| catching.session != session)
-            && self.attempts_where(|state| state.is_marked_by(session)).is_empty()
-            && self.tasks_where(|owned| owned.debug.session() == Some(session)).is_empty();
+            && !self.has_work_of(session);
         if let Some(subscription) = self.agent.sessions.get_mut(&session).filter(|_| is_unused) {
             (subscription.config, subscription.is_resting, subscription.rest_unheard) = (None, true, true);
             self.host.set_idle(session, true);
@@ -209,40 +218,21 @@ impl<H: Host> Runtime<H> {
         self.fail_follows_held_by(worker);
     }
 
-    /// The owner may be the only one to have lost the session, so its word frees no other's tasks.
-    pub(super) fn take_word_of_end(&mut self, owner: PeerId, session: PeerId) {
-        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return };
-        let is_its = |ticket: &mut Ticket| self.attempts.get(ticket).is_some_and(|it| it.owner == owner);
-        for ticket in subscription.waiting.extract_if(.., is_its).collect::<Vec<_>>() {
-            let state = self.attempt_state(ticket).filter(|state| state.is_marked_by(session));
-            if let Some(step) = state.map(|state| state.step) {
-                if let Some(step) = step {
-                    let why = format!("{} has lost touch with the session", self.peers.name_of(owner));
-                    self.fail_step(
-                        Token { route: self.route_to(session), step },
-                        StepError::MachineLost,
-                        why,
-                    );
-                }
-                self.unmark_attempt(ticket);
-            }
-            self.stop_awaiting_config(ticket);
-        }
-        self.resume_attaches();
+    /// Lets all of the session's work run on as if it had never been marked. Nothing else removes its marker.
+    pub(super) fn end_session(&mut self, session: PeerId) {
+        self.agent.leases.note_end(session);
+        self.drop_subscription(session);
     }
 
-    /// Lets all of the session's work run on as if it had never been marked.
-    pub(super) fn end_session(&mut self, session: PeerId, may_live: bool) {
-        if !self.agent.ended.contains(&session) {
-            self.agent.ended.truncate(ENDED_REMEMBERED - 1);
-            self.agent.ended.push_front(session);
-        }
+    pub(super) fn drop_subscription(&mut self, session: PeerId) {
+        debug_assert!(self.agent.leases.has_ended(session) || !self.has_work_of(session));
         self.end_catches(session);
         let Some(subscription) = self.agent.sessions.remove(&session) else { return };
+        self.host.hold_open(session, false);
         for ticket in self.attempts_where(|state| state.is_marked_by(session)) {
             self.unmark_attempt(ticket);
         }
-        self.unmark_tasks(session, may_live);
+        self.unmark_tasks(session);
         for step in self
             .agent
             .followed
@@ -283,18 +273,16 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn unmark_tasks(&mut self, session: PeerId, may_live: bool) {
+    fn unmark_tasks(&mut self, session: PeerId) {
         let (mut executors, vouched_until) = (Vec::new(), self.now + LAST_WORD);
         for task in self.tasks_where(|owned| owned.debug.session() == Some(session)) {
             executors.extend(self.owned[&task].peer());
-            if may_live {
-                self.unsave_marker_later(JobId(task));
-            } else {
-                self.save_marker(task, None);
-            }
+            self.save_marker(task, None);
             self.change_task(task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
             self.open_gates(task, |state| (state.held, state.asking) = (false, false));
         }
+        // A client's word is not believed.
+        executors.retain(|_| !self.me.is_guest());
         executors.sort_unstable();
         executors.dedup();
         executors.into_iter().for_each(|peer| self.tell_agent(peer, AgentMessage::Ended(session)));

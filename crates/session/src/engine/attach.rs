@@ -68,7 +68,9 @@ impl Engine {
         let gone =
             move || Error::TaskFinished(format!("{job} has ended, or never was: its owner is not connected"));
         match job.client() {
-            Some(peer) if self.peers.subscribers.contains(&peer) => then(self, Ok(peer)),
+            Some(peer) if self.peers.subscribers.contains(&peer) && !self.peers.is_lost(peer) => {
+                then(self, Ok(peer))
+            }
             Some(peer) if !peer.is_guest() => {
                 let owner = self.peers.live_nodes().find(|node| *node == peer);
                 then(self, owner.ok_or_else(gone));
@@ -123,7 +125,6 @@ impl Engine {
             }
             Ok(owner) => {
                 engine.retries.note_attach(job);
-                engine.peers.attached_anew.extend(&engine.vouching.bypassers);
                 engine.command(owner, Command::Attach { job, passive });
                 engine.attaching.extend((!passive).then_some(job));
                 let expect = Expect::Attached(job, Coverage { is_early: !passive, ..Coverage::new([owner]) });

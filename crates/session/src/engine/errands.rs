@@ -29,7 +29,6 @@ pub(super) enum Expect {
     Configured(u64),
     Ended,
     Tasks(u64),
-    Opinion(u64),
     /// An `Answer` or an `Object`, from any peer, unless this stop is lost first.
     Answer(u64, Option<StopKey>),
     Job(JobId),
@@ -56,12 +55,7 @@ impl Expect {
             (Self::Configured(wanted), Heard::Notice(Notice::Configured(has))) if has >= wanted => {
                 Bearing::SenderDone
             }
-            (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _)))
-            | (Self::Opinion(asked), Heard::Notice(Notice::Opinion { id, .. }))
-                if id == asked =>
-            {
-                Bearing::SenderDone
-            }
+            (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _))) if id == asked => Bearing::SenderDone,
             (Self::Ended, Heard::Notice(Notice::Ended))
             | (Self::Description, Heard::Admin(Admin::Description { .. })) => Bearing::SenderDone,
             (Self::Answer(asked, _), Heard::Notice(Notice::Answer(id, _) | Notice::Object(id, _)))

@@ -2,7 +2,6 @@
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, StepId};
-use hopstep_protocol::limits::SUSPECT_AFTER;
 
 use super::Engine;
 use super::steps::Step;
@@ -64,24 +63,6 @@ impl Engine {
             self.event(EventKind::MachineLost, Some(task), Some(self.peers.name(peer)), why.into());
         }
         self.fail_step(id, Error::MachineLost(detail));
-    }
-
-    /// The node has been refused the word. With too few voters against it, it may get no lease and no eviction either.
-    pub(super) fn fail_steps_stuck_on(&mut self, peer: PeerId) {
-        let refused: Vec<_> = self.steps.keys().copied().filter(|id| self.is_to_leave(*id, peer)).collect();
-        self.after(SUSPECT_AFTER, move |engine| {
-            let why = format!("{} is out of touch with the voters", engine.peers.title(peer));
-            for id in refused {
-                if engine.is_to_leave(id, peer) {
-                    engine.fail_step(id, Error::MachineLost(why.clone()));
-                }
-            }
-        });
-    }
-
-    fn is_to_leave(&self, id: StepId, peer: PeerId) -> bool {
-        let origin = self.steps.get(&id).and_then(Step::origin);
-        origin.is_some_and(|stop| stop.at().peer == peer && self.stops.is_moving(stop.key, id))
     }
 
     pub(super) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {

@@ -189,7 +189,6 @@ impl Engine {
     }
 
     fn on_notice(&mut self, from: PeerId, notice: Notice) {
-        self.note_heard(from);
         match notice {
             Notice::Subscribe | Notice::Paused(_) | Notice::Retrying { .. } | Notice::Matched { .. }
                 if self.ending.is_some() =>
@@ -205,7 +204,10 @@ impl Engine {
             }
             Notice::Resumed(stop) => self.on_resumed(from, stop),
             Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
-            Notice::LostTouch(peer) => self.on_lost_touch(from, peer),
+            Notice::LostTouch(peer) => self.fail_steps_between(from, peer),
+            Notice::Expired if from.is_guest() => {}
+            Notice::Expired => self.expire(),
+            Notice::Released(peer) => self.on_released(from, peer),
             Notice::Progress(step, progress) => self.on_progress(from, step, progress),
             Notice::Remark(who, remark) => self.on_remark(&who, remark),
             Notice::Retrying { task, place, failed, on, fate, why } => {
@@ -259,7 +261,6 @@ impl Engine {
             Notice::Configured(_)
             | Notice::Ended
             | Notice::Answer(..)
-            | Notice::Opinion { .. }
             | Notice::AttachRefused(..)
             | Notice::Swept(..)
             | Notice::Tasks(..)

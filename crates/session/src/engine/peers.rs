@@ -19,10 +19,8 @@ pub(super) struct Peers {
     names: BTreeMap<PeerId, String>,
     evicted: BTreeSet<PeerId>,
     quiet: BTreeSet<PeerId>,
-    /// They had work when their channels ended, and have not been heard since.
-    out_of_touch: BTreeSet<PeerId>,
-    /// An attach has come to them since. One with no lease may have yet to act on the loss, and then drops that too.
-    pub attached_anew: BTreeSet<PeerId>,
+    /// The gateway has said that they were released, and their own word of it has yet to come.
+    released: BTreeSet<PeerId>,
     watched: BTreeSet<PeerId>,
     /// The needed peers to which a shortcut has been asked for, since the last change of gateway.
     near: BTreeSet<PeerId>,
@@ -41,8 +39,7 @@ impl Peers {
             names: BTreeMap::new(),
             evicted: BTreeSet::new(),
             quiet: BTreeSet::new(),
-            out_of_touch: BTreeSet::new(),
-            attached_anew: BTreeSet::new(),
+            released: BTreeSet::new(),
             watched: BTreeSet::new(),
             near: BTreeSet::new(),
             thawed: None,
@@ -127,18 +124,28 @@ impl Engine {
         }
     }
 
-    /// The channel has ended, and with it all that the peer held for this session.
+    /// For a session that may have been away: its gateway says so if it has expired.
+    pub fn check_lease(&mut self) {
+        if self.ending.is_none() {
+            self.probe([self.peers.gateway], |_, _| {});
+        }
+    }
+
+    pub(super) fn expire(&mut self) {
+        let grace = GRACE.as_secs();
+        let why = format!(
+            "the session expired: this debugger was frozen or out of reach for over {grace} s, so its tasks ran on"
+        );
+        self.end(why, None);
+    }
+
+    /// The channel has ended: the peer has gone, had none of the session's work, or knows that the session has expired.
     pub fn on_peer_lost(&mut self, peer: PeerId) {
+        let lives = !self.peers.is_evicted(peer);
         // A freeze alone proves nothing: a laptop's sleep stops its own cluster's clocks too.
-        let gave_up_on_us = self.peers.thawed.is_some_and(|at| self.now - at < GRACE)
-            && !self.peers.is_evicted(peer)
-            && self.needed_peers().any(|needed| needed == peer);
-        if gave_up_on_us {
-            let grace = GRACE.as_secs();
-            let why = format!(
-                "the session expired: this debugger was frozen for over {grace} s, so its tasks ran on"
-            );
-            self.end(why, None);
+        let has_thawed = self.peers.thawed.is_some_and(|at| self.now - at < GRACE);
+        if lives && has_thawed && self.needed_peers().any(|needed| needed == peer) {
+            self.expire();
         }
         let why = format!("{} is lost", self.peers.title(peer));
         self.miss_caught(peer, None, &why);
@@ -147,52 +154,28 @@ impl Engine {
         self.peers.quiet.remove(&peer);
         // A watch ends with its channel.
         self.peers.watched.remove(&peer);
-        self.peers.attached_anew.remove(&peer);
-        let had_work = self.peers.subscribers.remove(&peer) & !self.peers.resting.remove(&peer);
-        let was_out_of_touch =
-            self.vouching.bypassers.remove(&peer) || self.peers.out_of_touch.contains(&peer);
-        if self.peers.is_evicted(peer) {
-            return;
-        }
-        if had_work {
-            self.vouching.note_bypass();
-            self.peers.out_of_touch.insert(peer);
-        }
-        // It takes the session for ended until a command comes, and the last probe may have gone with this channel.
-        if (had_work || was_out_of_touch && !peer.is_guest()) && self.ending.is_none() {
-            self.probe([peer], |_, _| {});
+        self.peers.released.remove(&peer);
+        self.peers.resting.remove(&peer);
+        let had_subscribed = self.peers.subscribers.remove(&peer);
+        if lives && !peer.is_guest() && self.ending.is_none() {
+            self.send_catches_to_newcomer(peer);
+            self.probe(had_subscribed.then_some(peer), |_, _| {});
         }
     }
 
-    /// A peer whose channel ended shows that it lives, which it may do only after a long outage.
-    pub(super) fn note_heard(&mut self, peer: PeerId) {
-        if !self.peers.out_of_touch.remove(&peer) || self.peers.is_evicted(peer) {
-            return;
-        }
-        self.vouching.bypassers.insert(peer);
-        self.report_dropped(peer);
-    }
-
-    fn report_dropped(&mut self, peer: PeerId) {
-        if self.ending.is_none() {
+    pub(super) fn on_released(&mut self, from: PeerId, peer: PeerId) {
+        let is_news = match from == peer {
+            true => !self.peers.released.remove(&peer),
+            false => !from.is_guest() && self.peers.released.insert(peer),
+        };
+        if is_news && self.ending.is_none() {
             let title = self.peers.title(peer);
-            let detail = format!("{title} lost touch with the session, and its tasks ran on undebugged");
+            let detail = format!("{title} lost touch with the session, so its tasks run on until it is back");
             self.event(EventKind::BreakpointsDropped, None, Some(self.peers.name(peer)), detail);
         }
-    }
-
-    pub(super) fn on_lost_touch(&mut self, from: PeerId, peer: PeerId) {
-        if peer == from {
-            // It takes the session for ended, and would run its next tasks unmarked, until it gets a command.
-            self.probe([from], |_, _| {});
-            // Any stop that it has reported since its channel ended has run on too.
-            let had_stops = self.silence_stops(from, &format!("{} has lost touch", self.peers.title(from)));
-            self.forget_stops(from);
-            if self.peers.attached_anew.remove(&from) || had_stops {
-                self.report_dropped(from);
-            }
+        if from == peer && !peer.is_guest() {
+            self.send_catches_to_newcomer(peer);
         }
-        self.fail_steps_between(from, peer);
     }
 
     /// Those that hold a stop, or that a step depends on.

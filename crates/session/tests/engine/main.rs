@@ -2,9 +2,9 @@
 
 mod bench;
 mod catches;
+mod leases;
 mod parsing;
 mod retries;
 mod steps;
 mod stops;
 mod timing;
-mod vouching;

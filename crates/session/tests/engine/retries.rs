@@ -358,20 +358,6 @@ fn a_launch_that_differs_only_in_its_arguments_is_reported_once() {
 
 /// Until a command reaches it, it takes the session for ended, and runs a retry's launches with no offers.
 #[test]
-fn a_node_is_called_again_after_each_lost_channel() {
-    for is_heard_between in [false, true] {
-        let mut bench = Bench::new();
-        bench.engine.on_peer_lost(N1);
-        if is_heard_between {
-            bench.tell(N1, Notice::LostTouch(N1));
-        }
-        bench.sent();
-        bench.engine.on_peer_lost(N1);
-        assert!(bench.sent().iter().any(|(peer, _)| *peer == N1));
-    }
-}
-
-#[test]
 fn an_adopted_task_stays_on_offer_for_as_long_as_it_runs() {
     let (mut bench, [top, parent, child]) = (Bench::new(), family());
     bench.stop_at(&[top.clone(), parent.clone(), child.clone()]);

@@ -43,17 +43,6 @@ fn an_evicted_machine_gets_no_word_to_move_and_shows_no_stop() {
 }
 
 #[test]
-fn a_live_subscriber_whose_channel_ended_has_dropped_its_breakpoints() {
-    let mut bench = Bench::new();
-    bench.engine.on_peer_lost(N2);
-    bench.engine.on_peer_lost(N3);
-    bench.settle();
-    bench.acknowledge(&[N2]);
-    bench.quiet(N3, true);
-    assert_eq!(bench.events(), [EventKind::BreakpointsDropped]);
-}
-
-#[test]
 fn past_the_limit_a_hit_runs_on_but_a_landing_stops() {
     let mut bench = Bench::new();
     for serial in 0..=MAX_PAUSED as u32 {
@@ -197,16 +186,6 @@ fn a_resting_node_gets_no_edits_until_it_subscribes_again() {
     assert!(matches!(&bench.sent()[..], [(N2, Command::Configure(config))] if config.version > 0));
     bench.ask(Request::StopOnRaise(false));
     assert_eq!(bench.sent().len(), 3);
-}
-
-#[test]
-fn a_resting_node_that_gave_the_session_up_hears_that_it_lives() {
-    let mut bench = Bench::new();
-    bench.tell(N2, Notice::Resting);
-    bench.engine.on_peer_lost(N2);
-    bench.sent();
-    bench.tell(N2, Notice::LostTouch(N2));
-    assert!(matches!(bench.sent()[..], [(N2, Command::List { .. })]));
 }
 
 #[test]

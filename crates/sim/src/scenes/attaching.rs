@@ -3,7 +3,7 @@
 use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Config, Debug, Hold, Notice, Pace, Refusal};
 use hopstep_protocol::peer::{Message, Run};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
-use hopstep_protocol::{JobId, Member, PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, Lapse, Member, PeerId, TaskId, Ticket};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{NODE, SECOND, SESSION, call, the_node};
@@ -92,18 +92,15 @@ fn a_job_that_is_left_before_the_store_answers_keeps_no_marker() {
 }
 
 #[test]
-fn a_lost_session_stays_with_the_job_until_it_has_had_time_to_hear_of_the_loss() {
-    for is_attached_anew in [false, true] {
-        let mut scene = Scene::new();
-        scene.attach(SESSION);
-        scene.0.on_peer_lost(SESSION);
-        assert!(scene.has_sent(|it| matches!(it, Debug::Notice(Notice::LostTouch(NODE)))));
-        assert!(scene.has_saved_marker_at(14));
-        if is_attached_anew {
-            scene.attach(PeerId::guest(0xe2));
-        }
-        assert_eq!(scene.has_saved_marker_at(16), is_attached_anew);
-    }
+fn a_silent_session_stays_with_the_job_until_it_has_expired() {
+    let mut scene = Scene::new();
+    scene.attach(SESSION);
+    scene.0.on_peer_quiet(SESSION, true);
+    scene.0.settle();
+    scene.0.on_lapse(Lapse::Released { session: SESSION, peer: NODE });
+    assert!(scene.has_saved_marker_at(3600));
+    scene.0.on_lapse(Lapse::Expired(SESSION));
+    assert!(!scene.has_saved_marker_at(3600));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{Abort, Loan, Message, Run, Standing, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Blob, Call, JobId, Member, Mint, PeerId, Spec, Ticket, WorkerId};
+use hopstep_protocol::{Blob, Call, Demand, JobId, Lapse, Member, Mint, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
@@ -211,18 +211,6 @@ fn a_follow_that_is_armed_after_its_move_has_run_out_leaves_the_thread_paused() 
 }
 
 #[test]
-fn a_node_agrees_to_a_word_only_with_no_lease_and_no_news_of_the_eviction() {
-    for (has_lease, up) in [(false, true), (true, true), (false, false)] {
-        let (mut scene, node) = (Scene::new(), PeerId::node(2));
-        scene.node.on_member(&Member { name: "other".into(), peer: node, up, ..the_node() });
-        scene.node.host.has_lease = has_lease;
-        scene.command(Command::Consult { id: 1, node });
-        let said: Vec<_> = scene.notices().collect();
-        assert!(matches!(said[..], [Notice::Opinion { id: 1, agrees }] if *agrees == (up && !has_lease)));
-    }
-}
-
-#[test]
 fn a_node_that_got_no_word_asks_again() {
     let mut scene = Scene::new();
     let (_, stop) = scene.pause_a_task();
@@ -266,44 +254,59 @@ fn a_step_fails_if_its_task_ends_and_its_worker_exits_before_the_tracer_has_it()
 }
 
 #[test]
-fn an_owner_that_has_lost_the_session_frees_only_its_own_tasks() {
+fn only_a_node_is_believed_that_a_session_has_ended() {
+    for (sender, is_believed) in [(CLIENT, false), (PeerId::node(2), true)] {
+        let mut scene = Scene::new();
+        scene.send_a_marked_task(None);
+        scene.node.on_message(sender, Message::Debug(Box::new(Debug::Agent(AgentMessage::Ended(SESSION)))));
+        assert_eq!(scene.offers_a_task_by(1), is_believed);
+        scene.command(Command::Rest);
+        assert_eq!(scene.notices().any(|it| matches!(it, Notice::Expired)), is_believed);
+    }
+}
+
+/// What the node asks of the voters after this many seconds of silence, with a task that waits for the config.
+fn demand_after(seconds: u32, has_lease: bool) -> Demand {
     let mut scene = Scene::new();
-    scene.send_with(Marker {
-        step: Some(StepId(1)),
-        ..Marker::new(SessionRoute { session: SESSION, via: NODE })
-    });
-    scene.owner = PeerId::node(2);
+    scene.node.host.has_lease = has_lease;
     scene.send_a_marked_task(None);
-    scene.node.on_message(CLIENT, Message::Debug(Box::new(Debug::Agent(AgentMessage::Ended(SESSION)))));
-    scene.node.settle();
-    scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
-    let (worker, ticket) = scene.offered();
-    scene.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
-    scene.returns(worker, ticket);
-    let are_traced = scene.node.host.told.iter().filter_map(|(_, message)| match message {
-        ToWorker::Run(offer) => Some(offer.debug.is_some()),
-        _ => None,
-    });
-    assert_eq!(are_traced.collect::<Vec<_>>(), [false, true]);
-    assert!(scene.notices().any(|it| matches!(it, Notice::Progress(StepId(1), Progress::Failed(..)))));
+    scene.node.on_peer_quiet(SESSION, true);
+    (0..=seconds).for_each(|second| scene.pass(second * SECOND));
+    assert!(scene.orders().is_empty());
+    scene.node.host.silences[0].demand
 }
 
 #[test]
-fn marked_work_is_not_unmarked_on_the_judgement_of_a_node_with_no_lease() {
-    for is_told_by_the_owner in [false, true] {
+fn a_node_only_reports_a_silent_session_and_demands_nothing_while_it_has_no_lease() {
+    assert_eq!([1, 10, 60].map(|it| demand_after(it, true)), [Demand::Wait, Demand::Release, Demand::End]);
+    assert_eq!(demand_after(600, false), Demand::Wait);
+}
+
+#[test]
+fn a_release_resumes_a_pause_unless_the_session_has_been_heard_since() {
+    for is_back in [false, true] {
         let mut scene = Scene::new();
-        scene.node.host.has_lease = false;
-        scene.send_a_marked_task(None);
-        scene.node.on_peer_lost(SESSION);
-        assert!(!scene.offers_a_task_by(60));
-        if is_told_by_the_owner {
-            let ended = Debug::Agent(AgentMessage::Ended(SESSION));
-            scene.node.on_message(CLIENT, Message::Debug(Box::new(ended)));
-        } else {
-            scene.node.host.has_lease = true;
-        }
-        assert!(scene.offers_a_task_by(61));
+        scene.pause_a_task();
+        scene.node.on_peer_quiet(SESSION, true);
+        scene.node.on_peer_quiet(SESSION, !is_back);
+        scene.node.on_lapse(Lapse::Released { session: SESSION, peer: NODE });
+        let is_a_move = |it: &_| matches!(it, ToWorker::Debug(it) if matches!(**it, ToTracer::Move { .. }));
+        assert_eq!(scene.orders().iter().any(is_a_move), !is_back);
+        assert_eq!(scene.notices().any(|it| matches!(it, Notice::Resumed(_))), !is_back);
     }
+}
+
+#[test]
+fn a_silent_session_with_no_work_is_forgotten_and_not_reported() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    scene.returns(worker, stop.ticket);
+    scene.node.on_peer_quiet(SESSION, true);
+    scene.pass(SECOND);
+    assert!(scene.node.host.silences.is_empty() && scene.node.host.held_open.is_empty());
+    scene.pause_a_task();
+    assert!(scene.node.host.held_open.contains(&SESSION));
 }
 
 #[test]

@@ -27,11 +27,6 @@ fn lose_the_session(client: &mut Client) {
     client.on_peer_lost(SESSION);
 }
 
-fn consult(client: &mut Client) {
-    let command = Command::Consult { id: 1, node: NODE };
-    client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
-}
-
 fn wait_long(client: &mut Client) {
     client.set_time(10 * SECOND);
 }
@@ -74,11 +69,6 @@ fn a_retry_waits_until_the_word_of_an_ended_session_has_run_out() {
 #[test]
 fn a_later_eviction_is_retried_at_once() {
     assert_eq!(time_of_retry(&[detach, wait_long, evict], 10 * SECOND), Some(10 * SECOND));
-}
-
-#[test]
-fn an_owner_that_has_agreed_to_a_word_waits_that_out_too() {
-    assert_eq!(time_of_retry(&[lose_the_session, wait_long, consult, evict], 10 * SECOND), Some(12 * SECOND));
 }
 
 #[test]
