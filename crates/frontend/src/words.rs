@@ -90,7 +90,7 @@ mod tests {
     #[test]
     fn a_catch_has_a_count_and_a_condition() {
         let spec = catch_spec("3 pricing.route if a if b else c").unwrap();
-        assert_eq!((spec.count, &*spec.function), (3, "route"));
+        assert_eq!((spec.count, &*spec.function), (3, "pricing.route"));
         assert_eq!(spec.condition.as_deref(), Some("a if b else c"));
         for bad in ["", "0 route", "route if", "pricing.py:3", "a b c"] {
             assert!(catch_spec(bad).is_err(), "{bad}");

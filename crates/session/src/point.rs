@@ -29,7 +29,7 @@ impl PointSpec {
     }
 }
 
-/// `FILE:LINE`, or a function's name. Only the last part of a dotted name counts.
+/// `FILE:LINE`, or a function's name, perhaps after its module or class.
 impl FromStr for PointSpec {
     type Err = Error;
 
@@ -47,7 +47,7 @@ impl FromStr for PointSpec {
                 _ => None,
             },
             None if text.ends_with(".py") || !text.split('.').all(is_name) => None,
-            None => text.rsplit('.').next().map(|name| Location::Function(name.into())),
+            None => Some(Location::Function(text.into())),
         };
         let shown: String = text.chars().take(80).collect();
         location

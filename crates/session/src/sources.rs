@@ -20,14 +20,23 @@ pub(crate) fn mismatch(sources: &[PathBuf], location: &Location) -> Option<&'sta
         Location::Function(_) if sources.iter().any(is_typed_in) => None,
         Location::Function(name) => {
             let is_python = |path: &Path| path.extension().is_some_and(|extension| extension == "py");
-            search(files(sources), is_python, |text| defines(text, name)).map(|_| "matches no function here")
+            let mut parts = name.rsplit('.');
+            let (bare, owner) = (parts.next()?, parts.next());
+            let is_owned = |path: &Path, text: &str, owner: &str| {
+                let is_module = path.with_extension("").iter().any(|part| part == owner);
+                is_module || owner == "__main__" || text.contains(owner)
+            };
+            let holds = |path: &Path, text: &str| {
+                defines(text, bare) && owner.is_none_or(|owner| is_owned(path, text, owner))
+            };
+            search(files(sources), is_python, holds).map(|_| "matches no function here")
         }
         Location::Line { file, line } => {
             let file = Path::new(file);
             let folders = sources.iter().filter(|source| file.is_relative() || !source.is_dir());
             let given = file.is_file().then(|| file.to_owned());
             let paths = given.into_iter().chain(files(folders));
-            search(paths, |path| path.ends_with(file), |text| has_code_from(text, *line)).map(|read| {
+            search(paths, |path| path.ends_with(file), |_, text| has_code_from(text, *line)).map(|read| {
                 if read == 0 { "matches no file here" } else { "is past that file's last statement" }
             })
         }
@@ -38,13 +47,13 @@ pub(crate) fn mismatch(sources: &[PathBuf], location: &Location) -> Option<&'sta
 fn search(
     mut paths: impl Iterator<Item = PathBuf>,
     wanted: impl Fn(&Path) -> bool,
-    holds: impl Fn(&str) -> bool,
+    holds: impl Fn(&Path, &str) -> bool,
 ) -> Option<usize> {
     let (mut read, mut bytes_left) = (0, MAX_BYTES);
     for path in paths.by_ref().take(MAX_ENTRIES).filter(|path| wanted(path)) {
         let Some(found) = path.metadata().ok().filter(|found| found.is_file()) else { continue };
         bytes_left = bytes_left.checked_sub(found.len())?;
-        if holds(&String::from_utf8_lossy(&std::fs::read(path).ok()?)) {
+        if holds(&path, &String::from_utf8_lossy(&std::fs::read(&path).ok()?)) {
             return None;
         }
         read += 1;
@@ -93,6 +102,8 @@ mod tests {
             ("pricing.py:2", None),
             ("freight/pricing.py:3", None),
             ("price_leg", None),
+            ("freight.pricing.price_leg", None),
+            ("air.price_leg", Some("matches no function here")),
             ("icing.py:1", Some("matches no file here")),
             ("air/pricing.py:1", Some("matches no file here")),
             ("pricing.py:4", Some("is past that file's last statement")),

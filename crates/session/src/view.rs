@@ -67,6 +67,8 @@ pub enum EventKind {
     BreakpointMoved,
     BreakpointUnmatched,
     BadCondition,
+    /// A condition or a log message costs a fork for each hit.
+    SlowCondition,
     /// Hits ran on, as too many tasks are paused.
     PauseLimit,
     Attached,
@@ -93,6 +95,7 @@ impl EventKind {
             Self::BreakpointMoved => "breakpoint_moved",
             Self::BreakpointUnmatched => "breakpoint_unmatched",
             Self::BadCondition => "bad_condition",
+            Self::SlowCondition => "slow_condition",
             Self::PauseLimit => "pause_limit",
             Self::Attached => "attached",
             Self::Caught => "caught",

@@ -1,9 +1,11 @@
 //! A session's breakpoints: their conditions, their log messages, and which of them a line hits.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use hopstep_protocol::debug::{Answer, Breakpoint, Breakpoints, FromTracer, Location, Remark};
 use hopstep_protocol::{PeerId, Ticket};
+use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 
 use crate::frames::{Live, Scope, address, stack_from};
@@ -25,6 +27,7 @@ pub(crate) struct Point {
     location: Location,
     condition: Option<Expression>,
     log: Option<Vec<Piece>>,
+    has_forked: AtomicBool,
 }
 
 enum Piece {
@@ -37,8 +40,9 @@ impl Points {
         let point = |point: Breakpoint| Point {
             id: point.id,
             location: point.location,
-            condition: point.condition.map(|text| Expression::parse(py, &text)),
+            condition: point.condition.map(|text| Expression::condition(py, &text)),
             log: point.log.map(|template| pieces(py, &template)),
+            has_forked: AtomicBool::new(false),
         };
         Self { all: breakpoints.points.into_iter().map(point).collect(), on_raise: breakpoints.on_raise }
     }
@@ -55,7 +59,7 @@ fn pieces(py: Python<'_>, mut template: &str) -> Vec<Piece> {
         };
         let Some(end) = rest.find(closes) else { break };
         pieces.push(Piece::Text(text.to_owned()));
-        pieces.push(Piece::Value(Question::Value(Expression::parse(py, &rest[..end]))));
+        pieces.push(Piece::Value(Question::Value(Expression::condition(py, &rest[..end]))));
         template = &rest[end + 1..];
     }
     pieces.push(Piece::Text(template.to_owned()));
@@ -187,39 +191,53 @@ impl Point {
                 .map_or_else(|| frame.scope(), |view| view.scope(py))?,
             false => frame.scope()?,
         };
-        match self.condition.as_ref().map_or(Ok(true), |condition| holds(py, condition, &scope)) {
+        let before_fork = |needs| {
+            if !self.has_forked.swap(true, Ordering::Relaxed) {
+                remark(Remark::Forks { point: self.id, needs });
+            }
+        };
+        match self.condition.as_ref().map_or(Ok(Ok(true)), |it| holds(py, it, &scope, before_fork))? {
             Ok(true) => {}
             Ok(false) => return Ok(false),
             Err(error) => remark(Remark::BadCondition { point: self.id, error }),
         }
         let Some(pieces) = &self.log else { return Ok(true) };
-        let text = pieces.iter().map(|piece| piece.fill(py, &scope)).collect();
+        let text = pieces.iter().map(|piece| piece.fill(py, &scope, before_fork)).collect();
         remark(Remark::Logged { point: self.id, text });
         Ok(false)
     }
 }
 
-fn holds(py: Python<'_>, condition: &Expression, scope: &Scope) -> Result<bool, String> {
-    match condition.is_true_in_place(py, scope) {
+/// The outer error is an interrupt of the task, which came while the condition was tested.
+fn holds(
+    py: Python<'_>,
+    condition: &Expression,
+    scope: &Scope,
+    before_fork: impl Fn(String),
+) -> PyResult<Result<bool, String>> {
+    Ok(match condition.is_true_in_place(py, scope) {
         Ok(holds) => Ok(holds),
+        Err(Failure::Raised(error)) if !error.is_instance_of::<PyException>(py) => return Err(error),
         Err(Failure::Raised(error)) => Err(exception(py, &error)),
-        Err(Failure::NeedsSandbox) => pace::stopped(py, || {
+        Err(Failure::NeedsSandbox(needs)) => pace::stopped(py, || {
+            before_fork(needs);
             let test = || condition.run(py, scope)?.is_truthy();
             sandbox::run(py, || test().map_err(|error| printed(py, &error)))
         }),
-    }
+    })
 }
 
 impl Piece {
-    fn fill(&self, py: Python<'_>, scope: &Scope) -> String {
+    fn fill(&self, py: Python<'_>, scope: &Scope, before_fork: impl Fn(String)) -> String {
         let question = match self {
             Self::Text(text) => return text.clone(),
             Self::Value(question) => question,
         };
-        match question
-            .in_place(py, scope)
-            .unwrap_or_else(|| pace::stopped(py, || question.in_sandbox(py, scope)))
-        {
+        let in_sandbox = |needs| {
+            before_fork(needs);
+            pace::stopped(py, || question.in_sandbox(py, scope))
+        };
+        match question.in_place(py, scope).unwrap_or_else(in_sandbox) {
             Answer::Value(value) => shorten(&value.display),
             Answer::Error(error) => format!("<{error}>"),
             _ => String::new(),

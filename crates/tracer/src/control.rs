@@ -136,7 +136,7 @@ fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option
     };
     let Some((thread, view)) = find_frame(py, ticket, &frame)? else { return Ok(Some(Answer::Gone)) };
     let scope = view.scope(py)?;
-    let answer = question.in_place(py, &scope);
+    let answer = question.in_place(py, &scope).ok();
     if answer.is_none() {
         stop::run_on(thread, move |py| {
             send(FromTracer::Answer { id, answer: question.in_sandbox(py, &scope) });

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use hopstep_protocol::PeerId;
-use hopstep_protocol::debug::Reason;
+use hopstep_protocol::debug::{Reason, StepError};
+use hopstep_protocol::{PeerId, Ticket};
 use pyo3::prelude::*;
 
 use crate::breakpoints::{self, Points, Visit};
@@ -143,7 +143,7 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
     let (entering, search_ends) = state::with(|state| {
         let entering =
             state.threads.get_mut(&me).and_then(|thread| thread.entering.take()) == Some(here.code);
-        (entering, state.search_mut(me).is_some_and(|search| search.ends_at(here.frame, line)))
+        (entering, state.search_mut(me).is_some_and(|search| search.ends_at(&here)))
     });
     let has_paused = search_ends && search::settle(py, Reached::NextLine)?;
     let landing = |state: &State| state.threads.get(&me)?.mode.lands_at(&here);
@@ -172,12 +172,12 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
 
 /// True if the thread paused, and has now been resumed.
 fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
-    let (me, ending) = (ThreadHandle::current(py), address(&frame.0));
-    if state::with(|state| state.search_mut(me).is_some_and(|search| search.anchor.is(ending))) {
+    let (me, ending, code) = (ThreadHandle::current(py), address(&frame.0), address(&frame.code().0));
+    if state::with(|state| state.search_mut(me).is_some_and(|search| search.anchor.is(ending, code))) {
         return search::settle(py, Reached::Return(frame));
     }
     let stepping = |state: &mut State| match &state.threads.get(&me)?.mode {
-        Mode::Stepping { step, stride, anchor } if anchor.is(ending) => Some((*step, *stride)),
+        Mode::Stepping { step, stride, anchor } if anchor.is(ending, code) => Some((*step, *stride)),
         _ => None,
     };
     let Some((step, stride)) = state::with(stepping) else { return Ok(false) };
@@ -187,6 +187,16 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
     let mode = match callers.first() {
         // Whoever waits for the coroutine is not on the stack.
         _ if is_awaited_by_loop => Mode::Halt { step, reason: Reason::Step },
+        None if state::with(|state| state.is_scripts_side_thread(me)) => {
+            // A pool's thread does not end, and has no result to follow.
+            state::fail(
+                Ticket::CLIENT,
+                step,
+                StepError::TaskFinished,
+                "the thread has left the script's code",
+            );
+            Mode::Run
+        }
         None => Mode::Leaving(step),
         Some(_) if stride == Stride::Finish && !raised => {
             let Some(scene) = Scene::new(py, callers, Stage::InLine)? else { return Ok(false) };

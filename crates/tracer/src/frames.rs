@@ -56,6 +56,10 @@ impl<'py> Code<'py> {
         self.text(intern!(self.0.py(), "co_name"))
     }
 
+    pub fn qualified_name(&self) -> PyResult<String> {
+        self.text(intern!(self.0.py(), "co_qualname"))
+    }
+
     pub fn file(&self) -> PyResult<String> {
         self.text(intern!(self.0.py(), "co_filename"))
     }

@@ -8,10 +8,14 @@ use crate::inspect::display::brief;
 use crate::inspect::expression::{Expression, Failure};
 
 const WORDS: &str = "n big real text data items pair table kinds span gen spy spied leg 0 1 2.0 'km' b'a' None True \
-    + - * / // % & | ** == != < <= > >= in not is and or ( ) ( ) [ ] { } , . : len abs get lower startswith km";
+    + - * / // % & | ** == != < <= > >= in not is and or ( ) ( ) [ ] { } , . : len abs get lower startswith km \
+    price day small level isinstance max sum any sorted round int str for if else x Decimal Level year value items";
 
 const SETUP: &std::ffi::CStr = cr#"
-import dataclasses
+import dataclasses, datetime, enum
+from decimal import Decimal
+Level = enum.Enum("Level", "LOW HIGH")
+price, day, small, level = Decimal("2.5"), datetime.date(2026, 1, 2), datetime.timedelta(1), Level.LOW
 calls = []
 def method(name):
     return lambda *_: calls.append(name) or 1
@@ -41,7 +45,7 @@ pub fn expression(bytes: &[u8]) {
         let ours = match expression.in_place(py, &scope) {
             Ok(value) => Some(Ok(brief(&value))),
             Err(Failure::Raised(error)) => Some(Err(kind(error))),
-            Err(Failure::NeedsSandbox) => None,
+            Err(Failure::NeedsSandbox(_)) => None,
         };
         assert!(calls.is_empty().unwrap(), "{text} ran user code");
         // Whether two equal constants are one object is the compiler's choice.

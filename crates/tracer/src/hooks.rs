@@ -32,7 +32,7 @@ pub fn enter(
 }
 
 /// Makes the calling thread's code marked work, as `Ticket::CLIENT`: sends `Enlist` and waits for the answer.
-/// The first line of user code pauses. `leave` undoes it.
+/// The first line of user code pauses. `leave` undoes it, once the script's other threads have ended too.
 pub fn enlist(py: Python<'_>, route: SessionRoute) {
     send(FromTracer::Enlist(route));
     begin(py, Ticket::CLIENT, route.session, Some((None, Reason::Entry)), None);
@@ -98,6 +98,19 @@ fn end(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<()> {
     paused
 }
 
+/// On a script's main thread, as its code ends. An exception that ends it is a stop, as in pdb.
+pub fn script_returned(py: Python<'_>, error: Option<&PyErr>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    let paused = contained(py, || {
+        stop::park(py)?;
+        let step = state::with(|state| Some(state.threads.get(&me)?.mode.step()));
+        error.zip(step).map_or(Ok(()), |(error, step)| pause_in_failure(py, error, step))
+    });
+    state::with(|state| state.abandon_step(me, None, StepError::TaskFinished, "the script has ended"));
+    contained(py, || backend::sync(py))?;
+    paused
+}
+
 /// The traceback keeps the failed frames whole, so `on_raise` costs nothing until a task fails.
 fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
     let me = ThreadHandle::current(py);
@@ -110,6 +123,10 @@ fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
     if error.matches(py, py.import("hopstep.exceptions")?.getattr("TaskError")?)? {
         return Ok(());
     }
+    pause_in_failure(py, error, step)
+}
+
+pub(crate) fn pause_in_failure(py: Python<'_>, error: &PyErr, step: Option<StepId>) -> PyResult<()> {
     let Some(scene) = Scene::new(py, stack_of_error(py, error)?, Stage::Failed)? else { return Ok(()) };
     stop::pause_here(py, scene, Reason::Raised(display::exception(py, error)), step)
 }
@@ -133,6 +150,11 @@ pub fn thread_started(py: Python<'_>, ticket: Ticket, serves: Option<StepId>) {
         });
         let _ = contained(py, || backend::sync(py));
     }
+}
+
+/// Whether the calling thread is one of a traced attempt's.
+pub fn is_traced(py: Python<'_>) -> bool {
+    is_active() && state::with(|state| state.threads.contains_key(&ThreadHandle::current(py)))
 }
 
 /// On such a thread, before it ends.

@@ -24,6 +24,7 @@ mod host;
 mod inspect;
 mod mode;
 mod motion;
+mod names;
 mod pace;
 mod search;
 mod sites;
@@ -34,8 +35,8 @@ mod stop;
 pub use control::{handle, interrupt};
 pub use guard::{Unseen, in_sandbox, is_active, unseen};
 pub use hooks::{
-    Launching, after_wait, before_wait, breakpoint, enlist, enter, launch, leave, searching_step,
-    thread_ended, thread_started,
+    Launching, after_wait, before_wait, breakpoint, enlist, enter, is_traced, launch, leave, script_returned,
+    searching_step, thread_ended, thread_started,
 };
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};

@@ -6,25 +6,30 @@ use pyo3::prelude::*;
 use crate::frames::{Live, Shared, View, address};
 use crate::search::Search;
 
-/// The frame that a step is measured from.
+/// The frame that a step is measured from. It goes by address: a reference would keep the variables of a
+/// generator alive after the task has dropped it.
 #[derive(Clone)]
 pub(crate) struct Anchor {
-    frame: Shared,
+    frame: usize,
     code: usize,
     line: u32,
+    /// While a coroutine awaits, it is on no thread's stack. Its end is always seen.
+    coroutine: Option<Shared>,
 }
 
 impl Anchor {
     pub fn new(py: Python<'_>, view: &View) -> Self {
-        Self { frame: view.frame.clone(), code: address(&view.live(py).code().0), line: view.shown.line }
+        let (frame, code) = (view.live(py), view.live(py).code());
+        let coroutine = code.is_coroutine().is_ok_and(|it| it).then(|| view.frame.clone());
+        Self { frame: address(&frame.0), code: address(&code.0), line: view.shown.line, coroutine }
     }
 
-    pub fn live<'py>(&self, py: Python<'py>) -> Live<'py> {
-        Live(self.frame.bind(py).clone())
+    pub fn coroutine<'py>(&self, py: Python<'py>) -> Option<Live<'py>> {
+        self.coroutine.as_ref().map(|frame| Live(frame.bind(py).clone()))
     }
 
-    pub fn is(&self, frame: usize) -> bool {
-        self.frame.as_ptr() as usize == frame
+    pub fn is(&self, frame: usize, code: usize) -> bool {
+        (self.frame, self.code) == (frame, code)
     }
 }
 
@@ -112,7 +117,7 @@ impl Mode {
                 self.watches(here.code).then(|| reason.clone())
             }
             Self::Stepping { stride: Stride::Finish, .. } => None,
-            Self::Stepping { anchor, .. } if anchor.is(here.frame) => {
+            Self::Stepping { anchor, .. } if anchor.is(here.frame, here.code) => {
                 (here.line != anchor.line).then_some(Reason::Step)
             }
             Self::Stepping { stride: Stride::Step { .. }, .. } => {

@@ -130,8 +130,8 @@ impl Departure {
         let scope = self.view.scope(py)?;
         let question = Question::Value(Expression::parse(py, &text));
         match question.in_place(py, &scope) {
-            Some(answer) => self.follow_answer(&text, answer),
-            None => stop::run_on(self.thread, move |py| {
+            Ok(answer) => self.follow_answer(&text, answer),
+            Err(_) => stop::run_on(self.thread, move |py| {
                 self.follow_answer(&text, question.in_sandbox(py, &scope));
                 Ok(())
             }),

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 
 use crate::frames::{Live, View, stack_from};
 use crate::host::send;
-use crate::mode::{Anchor, Mode, Stride};
+use crate::mode::{Anchor, Mode, Position, Stride};
 use crate::state::{self, State, Thread};
 use crate::stop::{self, Scene, Stage};
 use crate::{ThreadHandle, alarm, backend};
@@ -84,8 +84,8 @@ impl Search {
         self.held.free(ticket, chosen.map(|task| (task, self.step)));
     }
 
-    pub fn ends_at(&self, frame: usize, line: u32) -> bool {
-        self.anchor.is(frame) && !self.lines.contains(&line)
+    pub fn ends_at(&self, here: &Position) -> bool {
+        self.anchor.is(here.frame, here.code) && !self.lines.contains(&here.line)
     }
 
     /// Counts a launch that is about to be sent, and says whether to hold it. `launched` must follow.
@@ -158,7 +158,7 @@ fn or_awaiting(py: Python<'_>, thread: ThreadHandle, scene: Option<Scene>) -> Py
         return Ok(scene);
     }
     let anchor = state::with(|state| Some(state.search_mut(thread)?.anchor.clone()));
-    Scene::new(py, stack_from(anchor.map(|anchor| anchor.live(py)))?, Stage::InLine)
+    Scene::new(py, stack_from(anchor.and_then(|anchor| anchor.coroutine(py)))?, Stage::InLine)
 }
 
 impl State {

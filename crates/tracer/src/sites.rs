@@ -8,6 +8,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 
 use crate::frames::{Code, Live, Origin, Shared, share};
+use crate::names::is_named;
 use crate::source::{Statement, Statements};
 
 /// A place where one breakpoint fires.
@@ -45,9 +46,9 @@ impl Sites {
         if code.origin()? == Origin::Machinery {
             return Ok(sites);
         }
-        let (name, file) = (code.name()?, code.file()?);
+        let (file, globals) = (code.file()?, frame.globals()?);
         let concerns = |(_, location): &(usize, &Location)| match location {
-            Location::Function(function) => *function == name,
+            Location::Function(function) => is_named(&code, &globals, function).unwrap_or(false),
             Location::Line { file: wanted, .. } => is_same_file(&file, wanted),
         };
         let locations: Vec<_> = locations.enumerate().filter(concerns).collect();
@@ -60,7 +61,7 @@ impl Sites {
             match location {
                 Location::Function(_) => sites.all.extend(layout.entry(point)),
                 Location::Line { line, .. } => {
-                    let statements = Statements::of(&file, &frame.globals()?)?;
+                    let statements = Statements::of(&file, &globals)?;
                     sites.all.extend(layout.place(&code, point, *line, &statements)?);
                 }
             }

@@ -151,6 +151,10 @@ impl State {
         self.threads.iter().filter(|(_, thread)| thread.ticket == ticket).map(|(handle, _)| *handle).collect()
     }
 
+    pub fn is_scripts_side_thread(&self, thread: ThreadHandle) -> bool {
+        self.attempts.get(&Ticket::CLIENT).is_some_and(|script| script.main != thread)
+    }
+
     /// The pause that the thread has been asked for, if it has not yet landed.
     pub fn halt_of(&self, thread: ThreadHandle) -> Option<(StepId, Reason)> {
         match &self.threads.get(&thread)?.mode {

@@ -25,7 +25,7 @@ pub struct Breakpoint {
 pub enum Location {
     /// `file` is a path, or its last components. A line with no statement means the next that has one.
     Line { file: String, line: u32 },
-    /// Before the first statement of any function with this bare name.
+    /// Before the first statement of any function whose full name, with its module and class, ends so.
     Function(String),
 }
 
@@ -46,6 +46,11 @@ pub enum Remark {
     BadCondition {
         point: u32,
         error: String,
+    },
+    /// A condition or a log message is evaluated in a forked copy. The text completes "it needs ...".
+    Forks {
+        point: u32,
+        needs: String,
     },
 }
 
@@ -116,7 +121,15 @@ pub struct Variable {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catch {
     pub id: u32,
+    /// As in `Location::Function`.
     pub function: String,
     /// Over the task's parameters. It may only look at plain data.
     pub condition: Option<String>,
+}
+
+impl Catch {
+    /// A node knows a function by its bare name. The tracer checks the rest.
+    pub fn may_name(&self, bare: &str) -> bool {
+        self.function.rsplit('.').next() == Some(bare)
+    }
 }

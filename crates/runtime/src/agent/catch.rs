@@ -57,7 +57,7 @@ impl<H: Host> Runtime<H> {
         let matched = self.attempt_state(ticket).map_or(&[][..], |state| &state.matched);
         let is_new = |it: &&Catching| !matched.contains(&(it.session, it.catch.id));
         let relevant =
-            self.agent.catches.iter().filter(|it| it.catch.function == function && free_for(it.session));
+            self.agent.catches.iter().filter(|it| it.catch.may_name(function) && free_for(it.session));
         let tests: Vec<_> = relevant
             .filter(covers)
             .filter(is_new)

@@ -1,6 +1,6 @@
 //! Breakpoints: edits, which reach every subscriber, and hits, which are counted here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Breakpoint, Breakpoints, Command, Config, Location, Remark, Who};
@@ -19,6 +19,8 @@ pub(super) struct Points {
     version: u64,
     /// The last error of each condition, so that a thousand hits report it once.
     errors: BTreeMap<u32, String>,
+    /// Those that have been reported as forking.
+    slow: BTreeSet<u32>,
 }
 
 impl Points {
@@ -76,6 +78,7 @@ impl Engine {
             (point.bound, point.unmatched) = (None, unmatched);
         }
         self.points.errors.remove(&point.id);
+        self.points.slow.remove(&point.id);
         self.points.all.insert(point.id, point.clone());
         self.push_config(move |engine| {
             let point = engine.points.all.get(&point.id).cloned().unwrap_or(point);
@@ -102,6 +105,7 @@ impl Engine {
         }
         self.points.all.remove(&id);
         self.points.errors.remove(&id);
+        self.points.slow.remove(&id);
         self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
         Ok(())
     }
@@ -182,6 +186,15 @@ impl Engine {
             }
             Remark::Bound { point, file, line } => self.on_bound(point, file, line),
             Remark::BadCondition { point, error } => self.on_bad_condition(point, error, task, node),
+            Remark::Forks { point, needs } => {
+                if self.points.all.contains_key(&point) && self.points.slow.insert(point) {
+                    let detail = format!(
+                        "breakpoint {point} is slow: it needs {needs}, so each hit forks a copy of the task, \
+                         which takes milliseconds"
+                    );
+                    self.event(EventKind::SlowCondition, task, node, detail);
+                }
+            }
         }
     }
 

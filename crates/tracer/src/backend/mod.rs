@@ -1,6 +1,7 @@
 //! Gets events from CPython, and only while something could stop for them.
 
 mod monitoring;
+mod resize;
 mod settrace;
 
 use pyo3::prelude::*;

@@ -11,6 +11,7 @@ use pyo3::types::PyBytes;
 use pyo3::{ffi, intern};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::resize;
 use crate::ThreadHandle;
 use crate::events::{self, Event};
 use crate::frames::{Live, address};
@@ -43,6 +44,9 @@ pub(super) fn sync(py: Python<'_>, wanted: &[ThreadHandle]) -> PyResult<()> {
             traced.insert(*thread, installation);
         }
         changes.extend(old.into_keys().map(|thread| (thread, None)));
+    }
+    if !wanted.is_empty() {
+        resize::exempt(py);
     }
     changes.into_iter().try_for_each(|(thread, function)| set_trace(py, thread, function))
 }
@@ -107,7 +111,10 @@ unsafe extern "C" fn trace(
     let (py, code) = (frame.0.py(), address(&frame.code().0));
     let event = match what {
         _ if !is_active() => return 0,
-        TRACE_CALL => Event::Start,
+        TRACE_CALL => {
+            resize::exempt(py);
+            Event::Start
+        }
         TRACE_LINE => LAST_LINES.with_borrow_mut(|lines| lines.line(py, address(&frame.0), frame.line())),
         TRACE_RETURN => {
             LAST_LINES.with_borrow_mut(|lines| lines.frames.pop_if(|(last, _)| *last == address(&frame.0)));

@@ -6,26 +6,28 @@ use std::sync::Arc;
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Catch, FromTracer};
 use parking_lot::Mutex;
+use pyo3::exceptions::PyNameError;
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
 use super::display::exception;
-use super::expression::Expression;
+use super::expression::{Expression, Failure};
 use crate::frames::{Code, Scope, unwrapped};
 use crate::guard::contained;
 use crate::host::send;
-use crate::source;
+use crate::names::is_function_named;
 
 const MAX_REMEMBERED_CONDITIONS: usize = 64;
 
 /// Every task of a caught function brings the same few conditions.
 static PARSED: Mutex<Vec<(String, Arc<Expression>)>> = Mutex::new(Vec::new());
 
-/// The catches whose names this process has checked.
-static PROOFREAD: Mutex<BTreeSet<(PeerId, u32)>> = Mutex::new(BTreeSet::new());
+/// The catches whose failures this process has reported.
+static REPORTED: Mutex<BTreeSet<(PeerId, u32)>> = Mutex::new(BTreeSet::new());
 
 /// For `OfferDebug::Test`: the session and id of the first catch that this call matches. No user code runs:
-/// a condition that needs more than plain data does not match, and nor does one that raises.
+/// a condition that needs any does not match, and nor does one that raises. The session is told of both.
 pub fn test_catches(
     catches: &[(PeerId, Catch)],
     function: &Bound<'_, PyAny>,
@@ -34,37 +36,44 @@ pub fn test_catches(
 ) -> Option<(PeerId, u32)> {
     let py = function.py();
     let test = || {
-        let scope =
-            Scope { locals: bind(function, args, kwargs)?.unbind(), globals: PyDict::new(py).unbind() };
-        let matched = catches.iter().find(|(session, catch)| holds(py, *session, catch, &scope));
-        Ok(matched.map(|(session, catch)| (*session, catch.id)))
+        let globals = match unwrapped(function) {
+            Some(inner) => inner.getattr(intern!(py, "__globals__"))?.cast_into()?,
+            None => PyDict::new(py),
+        };
+        let scope = Scope { locals: bind(function, args, kwargs)?.unbind(), globals: globals.unbind() };
+        for (session, catch) in catches {
+            if is_function_named(function, &catch.function)? && holds(py, *session, catch, &scope) {
+                return Ok(Some((*session, catch.id)));
+            }
+        }
+        Ok(None)
     };
     contained(py, test).unwrap_or(None)
 }
 
-fn holds(py: Python<'_>, session: PeerId, catch: &Catch, scope: &Scope) -> bool {
+pub(crate) fn holds(py: Python<'_>, session: PeerId, catch: &Catch, scope: &Scope) -> bool {
     let Some(text) = &catch.condition else { return true };
-    let verdict = parsed(py, text).is_true_in_place(py, scope);
-    if verdict.is_err()
-        && PROOFREAD.lock().insert((session, catch.id))
-        && let Ok(Some(name)) = unknown_name(py, text, scope)
-    {
-        let error = format!("{} has no parameter {name}", catch.function);
-        send(FromTracer::CatchFailed { session, catch: catch.id, error });
-    }
-    verdict.unwrap_or(false)
+    parsed(py, text).is_true_in_place(py, scope).unwrap_or_else(|failure| {
+        if REPORTED.lock().insert((session, catch.id)) {
+            send(FromTracer::CatchFailed { session, catch: catch.id, error: explain(py, catch, failure) });
+        }
+        false
+    })
 }
 
-/// Other failures depend on the arguments. This one is a misspelling, and the catch would wait in vain.
-fn unknown_name(py: Python<'_>, text: &str, scope: &Scope) -> PyResult<Option<String>> {
-    let builtins = py.import("builtins")?;
-    for node in py.import("ast")?.call_method1("walk", (source::parse(py, text, "eval")?,))?.try_iter()? {
-        let Some(name) = node?.getattr_opt("id")? else { continue };
-        if !scope.locals.bind(py).contains(&name)? && !builtins.dict().contains(&name)? {
-            return Ok(Some(name.to_string()));
+fn explain(py: Python<'_>, catch: &Catch, failure: Failure) -> String {
+    let why = match failure {
+        Failure::NeedsSandbox(needs) => {
+            format!("it cannot be judged, as it needs {needs}, and a catch runs no code in live traffic")
         }
-    }
-    Ok(None)
+        Failure::Raised(error) => match error.value(py).getattr("name") {
+            Ok(name) if error.is_instance_of::<PyNameError>(py) => {
+                format!("{} has no parameter {name}", catch.function)
+            }
+            _ => exception(py, &error),
+        },
+    };
+    why + ". Such calls do not match"
 }
 
 /// Refuses a condition that is not an expression.
@@ -76,9 +85,11 @@ pub fn check_syntax(py: Python<'_>, text: &str) -> Result<(), String> {
 pub fn check_catch_condition(py: Python<'_>, text: &str) -> Result<(), String> {
     match Expression::parse(py, text).is_simple(py) {
         Ok(true) => Ok(()),
-        Ok(false) => Err("a catch's condition may only look at plain data: use names, constants, indexing, \
-            fields, comparisons, arithmetic, and/or/not, len, abs, get, startswith, endswith, lower and upper"
-            .to_owned()),
+        Ok(false) => {
+            Err("a catch's condition may only look at plain data: use fields, indexing, comparisons, \
+            arithmetic, and simple functions such as len, isinstance, max, any and Decimal"
+                .to_owned())
+        }
         Err(error) => Err(exception(py, &error)),
     }
 }
@@ -87,7 +98,7 @@ fn parsed(py: Python<'_>, text: &str) -> Arc<Expression> {
     if let Some((_, known)) = PARSED.lock().iter().find(|(known, _)| known == text) {
         return known.clone();
     }
-    let expression = Arc::new(Expression::parse(py, text));
+    let expression = Arc::new(Expression::condition(py, text));
     let mut parsed = PARSED.lock();
     if parsed.len() == MAX_REMEMBERED_CONDITIONS {
         parsed.remove(0);

@@ -7,8 +7,10 @@ use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PySlice, PyString, PyTuple, PyType};
 
-use super::plain::{Shape, numpy_number, shape};
+use super::known::Scalar;
+use super::plain::{Shape, shape};
 use super::{members, sandbox};
+use crate::guard::unseen;
 use crate::host::object_id;
 
 const MAX_DEPTH: usize = 50;
@@ -79,7 +81,10 @@ impl Writer {
                 bits if bits > MAX_INT_BITS => self.put(&format!("<int of {bits} bits>")),
                 _ => self.put_repr(value),
             },
-            Shape::Float | Shape::Atom => self.put_repr(value),
+            Shape::Scalar(Scalar::Numpy) if matches!(self.reprs, Reprs::Stored) => {
+                self.put(&value.str()?.to_string_lossy())
+            }
+            Shape::Float | Shape::Atom | Shape::Scalar(_) => self.put_repr(value),
             Shape::Text => {
                 self.put_repr(&value.get_item(PySlice::new(value.py(), 0, self.limit as isize + 1, 1))?)
             }
@@ -140,9 +145,6 @@ impl Writer {
 
     /// Enough of an object to tell it from others of its class, as fifty children differ only in that.
     fn stored(&mut self, value: &Bound<'_, PyAny>, name: &str) -> Result<(), Halt> {
-        if let Some(number) = numpy_number(value) {
-            return self.value(&number);
-        }
         let is_namespace = value.is_instance_of::<PyModule>() || value.is_instance_of::<PyType>();
         let is_skipped = is_namespace || self.open.len() >= MAX_FIELD_DEPTH;
         let mut fields = if is_skipped { Vec::new() } else { members::page(value, 0, MAX_FIELDS)? };
@@ -170,6 +172,8 @@ pub(crate) fn type_name(value: &Bound<'_, PyAny>) -> String {
 
 /// `None` only for `Reprs::Refuse`.
 pub(crate) fn display(value: &Bound<'_, PyAny>, width: Width, reprs: Reprs) -> Option<String> {
+    // Some of the trusted reprs are Python.
+    let _unseen = unseen();
     let mut writer =
         Writer { text: String::new(), limit: width.whole, reprs, started: Instant::now(), open: Vec::new() };
     match writer.value(value) {

@@ -3,8 +3,9 @@
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PyList, PySet, PyString, PyTuple, PyType};
 
+use super::attributes::{class_dicts, is_slot};
 use super::display::brief;
-use super::plain::{Shape, class_dicts, is_slot, shape};
+use super::plain::{Shape, shape};
 use crate::frames::instance_dict;
 
 pub(crate) type Member<'py> = (String, Bound<'py, PyAny>);

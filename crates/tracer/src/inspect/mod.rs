@@ -1,13 +1,19 @@
 //! Looks at values without changing them: in place where no user code would run, otherwise in the sandbox.
 
+pub(crate) mod attributes;
+mod calls;
 pub(crate) mod catch;
 mod deadlock;
 pub(crate) mod display;
 pub(crate) mod expression;
+mod implied;
+mod in_place;
+pub(crate) mod known;
 mod members;
 mod plain;
 pub(crate) mod question;
 pub(crate) mod sandbox;
+mod syntax;
 
 use hopstep_protocol::debug::LaunchFrame;
 use pyo3::prelude::*;

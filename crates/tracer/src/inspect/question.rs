@@ -23,12 +23,12 @@ pub(crate) enum Question {
 }
 
 impl Question {
-    /// `None` if user code would have to run.
-    pub fn in_place(&self, py: Python<'_>, scope: &Scope) -> Option<Answer> {
+    /// The error says what would have to run.
+    pub fn in_place(&self, py: Python<'_>, scope: &Scope) -> Result<Answer, String> {
         match self.answer(py, scope, |expression| expression.in_place(py, scope), |_| Reprs::Refuse) {
-            Ok(answer) => Some(answer),
-            Err(Failure::Raised(error)) => Some(Answer::Error(exception(py, &error))),
-            Err(Failure::NeedsSandbox) => None,
+            Ok(answer) => Ok(answer),
+            Err(Failure::Raised(error)) => Ok(Answer::Error(exception(py, &error))),
+            Err(Failure::NeedsSandbox(why)) => Err(why),
         }
     }
 
@@ -40,7 +40,7 @@ impl Question {
             self.answer(py, scope, |expression| Ok(expression.run(py, scope)?), reprs).map_err(|failure| {
                 match failure {
                     Failure::Raised(error) => printed(py, &error),
-                    Failure::NeedsSandbox => unreachable!("nothing is refused in the sandbox"),
+                    Failure::NeedsSandbox(_) => unreachable!("nothing is refused in the sandbox"),
                 }
             })
         };
@@ -81,6 +81,6 @@ impl Question {
                 list(members::page(&value, *start as usize, MAX_CHILDREN.min(*count as usize))?)
             }
         };
-        answer.ok_or(Failure::NeedsSandbox)
+        answer.ok_or_else(|| Failure::NeedsSandbox("to call a __repr__".into()))
     }
 }
