@@ -148,6 +148,11 @@ pub fn capabilities() -> Value {
             "filter": crate::breakpoints::RAISED,
             "label": "Task raises",
             "description": "Stop in the failed frame when an exception is about to end a task",
+        }, {
+            "filter": crate::breakpoints::UNCAUGHT,
+            "label": "Script raises",
+            "description": "Stop in the failed frame when an exception ends the script",
+            "default": true,
             "default": false,
         }],
     })

@@ -14,12 +14,15 @@ use crate::sources::Sources;
 use crate::wire::Request;
 
 pub const RAISED: &str = "raised";
+pub const UNCAUGHT: &str = "uncaught";
 
 #[derive(Default)]
 pub struct Breakpoints {
     /// By file. Function breakpoints have none.
     groups: BTreeMap<Option<String>, Vec<Wanted>>,
     on_raise: bool,
+    /// Whether to show the stop that an exception makes as it ends the script.
+    pub post_mortem: bool,
     last_id: u32,
 }
 
@@ -127,10 +130,14 @@ impl Adapter {
     pub fn set_exception_breakpoints(&mut self, request: &Request) -> Result<Value> {
         let SetExceptionBreakpoints { filters } = request.arguments()?;
         self.breakpoints.on_raise = filters.iter().any(|filter| filter == RAISED);
+        self.breakpoints.post_mortem = filters.iter().any(|filter| filter == UNCAUGHT || filter == RAISED);
         if let Ok(debuggee) = self.debuggee() {
             debuggee.session.stop_on_raise(self.breakpoints.on_raise).wait()?;
         }
-        let verdicts: Vec<_> = filters.iter().map(|filter| json!({"verified": filter == RAISED})).collect();
+        let verdicts: Vec<_> = filters
+            .iter()
+            .map(|filter| json!({"verified": filter == RAISED || filter == UNCAUGHT}))
+            .collect();
         Ok(json!({"breakpoints": verdicts}))
     }
 

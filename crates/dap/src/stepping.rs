@@ -134,10 +134,14 @@ impl Adapter {
         // A script always stops on entry, which is how we learn the id to pause it by. That stop stands in for
         // a breakpoint on the same line.
         let stops_here = |point: &Point| point.spec.log.is_none() && is_at(point, &stop.file, stop.line);
-        if stop.reason == Reason::Entry
-            && !self.stop_on_entry
-            && !debuggee.session.points().iter().any(stops_here)
-        {
+        let is_unwanted = match stop.reason {
+            Reason::Entry => !self.stop_on_entry && !debuggee.session.points().iter().any(stops_here),
+            Reason::Raised(_) => {
+                in_script(&stop.node) && stop.step.is_none() && !self.breakpoints.post_mortem
+            }
+            _ => false,
+        };
+        if is_unwanted {
             self.threads.lock().thread_for(&stop);
             return drop(debuggee.session.resume(stop.key));
         }

@@ -27,6 +27,10 @@ impl Courier {
     }
 
     pub fn call(&self, callback: Py<PyAny>) {
-        self.run(move |py| callback.call0(py).map(drop));
+        self.run(move |py| {
+            #[cfg(feature = "debugger")]
+            let _traced = crate::debug::script::ScriptThread::start(py);
+            callback.call0(py).map(drop)
+        });
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::SessionRoute;
-use pyo3::exceptions::{PyRuntimeError, PyValueError};
+use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 
 use crate::client::ClientPort;
@@ -27,14 +27,58 @@ pub fn run_enlisted(route: &str, script: &Bound<'_, PyAny>) -> PyResult<()> {
         })
         .ok_or_else(|| PyValueError::new_err(format!("{route:?} does not name a debug session")))?;
     Link::ensure(py)?;
+    trace_new_threads(py)?;
     ENLISTED.store(true, Relaxed);
     hopstep_tracer::enlist(py, route);
     let result = script.call0();
-    let error =
-        result.as_ref().err().filter(|error| !error.is_instance_of::<pyo3::exceptions::PySystemExit>(py));
-    let left =
-        if ENLISTED.swap(false, Relaxed) { hopstep_tracer::leave(py, Ticket::CLIENT, error) } else { Ok(()) };
-    result.and(left)
+    if !ENLISTED.load(Relaxed) {
+        return result.map(drop);
+    }
+    let error = result.as_ref().err().filter(|error| error.is_instance_of::<PyException>(py));
+    let returned = hopstep_tracer::script_returned(py, error);
+    // Python waits for the script's other threads, and then runs the newest of these first.
+    py.import("atexit")?.call_method1("register", (wrap_pyfunction!(leave, py)?,))?;
+    result.and(returned)
+}
+
+#[pyfunction]
+fn leave(py: Python<'_>) -> PyResult<()> {
+    if ENLISTED.swap(false, Relaxed) { hopstep_tracer::leave(py, Ticket::CLIENT, None) } else { Ok(()) }
+}
+
+/// While this lives, the calling thread is debugged as one of the script's.
+pub struct ScriptThread<'py>(Python<'py>);
+
+impl<'py> ScriptThread<'py> {
+    /// `None` outside a debugged script, and on a thread that already is, as under gevent.
+    pub fn start(py: Python<'py>) -> Option<Self> {
+        (ENLISTED.load(Relaxed) && !hopstep_tracer::is_traced(py)).then(|| {
+            hopstep_tracer::thread_started(py, Ticket::CLIENT, None);
+            Self(py)
+        })
+    }
+}
+
+impl Drop for ScriptThread<'_> {
+    fn drop(&mut self) {
+        hopstep_tracer::thread_ended(self.0);
+    }
+}
+
+/// Takes the place of `Thread._bootstrap_inner`, which is a thread's whole life.
+#[pyfunction]
+fn run_thread(bootstrap: &Bound<'_, PyAny>, thread: &Bound<'_, PyAny>) -> PyResult<()> {
+    let _traced = ScriptThread::start(thread.py());
+    bootstrap.call1((thread,)).map(drop)
+}
+
+fn trace_new_threads(py: Python<'_>) -> PyResult<()> {
+    const BOOTSTRAP: &str = "_bootstrap_inner";
+    let class = py.import("threading")?.getattr("Thread")?;
+    let traced = (wrap_pyfunction!(run_thread, py)?, class.getattr(BOOTSTRAP)?);
+    let functools = py.import("functools")?;
+    let method = functools.call_method1("partialmethod", (functools.call_method1("partial", traced)?,))?;
+    class.setattr(BOOTSTRAP, method)
 }
 
 /// Whether this `init` is the script's own, which gets the connection that is already there.

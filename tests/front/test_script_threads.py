@@ -1,0 +1,87 @@
+"""A script under `hopstep debug` stops on any of its threads, and where an exception ends it."""
+
+from front_support import assert_in_order, debug
+
+SERVICE = """
+import fastapi, fastapi.testclient, hopstep
+
+app = fastapi.FastAPI()
+
+@hopstep.remote
+def price(km):
+    return km * 2
+
+@app.get("/quote")
+def quote(km: int):
+    ref = price.remote(km)
+    return hopstep.get(ref)
+
+print("answer", fastapi.testclient.TestClient(app).get("/quote?km=21").json())
+"""
+
+
+def test_a_plain_fastapi_endpoint_stops_and_steps_into_its_task(shared_cluster, write_script):
+    commands = "break script.quote\ncontinue\np km\ninto\nfollow\ncontinue\n"
+    assert_in_order(
+        debug(shared_cluster, commands, write_script(SERVICE)),
+        r"Breakpoint 1 in quote at .* on client",
+        r"^21$",
+        r"Stepped into price",
+        r"Followed the result to quote",
+        r"answer 42",
+    )
+
+
+THREADS = """
+import concurrent.futures, threading, hopstep
+
+@hopstep.remote
+def price(km):
+    return km * 2
+
+def visit(who):
+    return who
+
+def late():
+    threading.main_thread().join()
+    visit("late")
+
+with concurrent.futures.ThreadPoolExecutor() as pool:
+    pool.submit(visit, "pool").result()
+called = threading.Event()
+future = hopstep.remote(lambda: __import__("time").sleep(0.2)).remote().future()
+future.add_done_callback(lambda _: visit("callback") and called.set())
+called.wait()
+threading.Thread(target=late).start()
+"""
+
+
+def test_pools_callbacks_and_threads_that_outlive_the_main_one_stop(shared_cluster, write_script):
+    commands = "break visit\ncontinue\np who\nnext\np who\ncontinue\np who\ncontinue\n"
+    assert_in_order(
+        debug(shared_cluster, commands, write_script(THREADS)),
+        r"^'pool'$",
+        r"^'callback'$",
+        r"^'late'$",
+        r"exited with code 0",
+    )
+
+
+FAILING = """
+def rate(km):
+    half = km // 2
+    return 100 // half
+
+rate(1)
+"""
+
+
+def test_an_uncaught_exception_is_a_post_mortem(shared_cluster, write_script):
+    assert_in_order(
+        debug(shared_cluster, "continue\np half\nup\ncontinue\n", write_script(FAILING), code=1),
+        r"Exception in rate at .*script.py:3 on client",
+        r"ZeroDivisionError",
+        r"^0$",
+        r"<module>",
+        r"exited with code 1",
+    )
