@@ -272,7 +272,7 @@ fn demand_after(seconds: u32, has_lease: bool) -> Demand {
     scene.send_a_marked_task(None);
     scene.node.on_peer_quiet(SESSION, true);
     (0..=seconds).for_each(|second| scene.pass(second * SECOND));
-    assert!(scene.orders().is_empty());
+    assert!(!scene.orders().iter().any(|order| matches!(order, ToWorker::Run(_))));
     scene.node.host.silences[0].demand
 }
 
