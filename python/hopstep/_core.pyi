@@ -74,11 +74,13 @@ class _Decorator(Protocol):
 
 @final
 class Job:
-    """A saved job."""
+    """A job. Only a saved one has a `result`."""
 
     @property
     def id(self) -> str: ...
     def result(self, timeout: float | None = None) -> Any: ...
+    def cancel(self) -> bool:
+        """Ends the job and all its tasks, for good. False if none was running."""
 
 @final
 class TaskContext:

@@ -30,8 +30,9 @@ class Packed:
     """Unpickles as the exception that the reader raises."""
 
     def __init__(self, error: BaseException, function: str, node: str) -> None:
-        limit = _MAX_PASSED_ON_TEXT if _quotes_another_task(error) else _MAX_TEXT
-        text = _shortened("".join(traceback.format_exception(error)), limit)
+        earlier = _from_another_task(error)
+        limit = _MAX_TEXT if earlier is None else _MAX_PASSED_ON_TEXT
+        text = _shortened(_traceback_of(error, earlier), limit)
         self._is_passed_on = isinstance(error, _FROM_ANOTHER_TASK)
         self._text = f"Raised by {function} on {node}. {text.rstrip()}"
         self._function = function
@@ -48,12 +49,24 @@ class Packed:
         return _unpack, (*facts, _pickles_of(self._cause), self._is_passed_on)
 
 
-def _quotes_another_task(error: BaseException | None) -> bool:
+def _from_another_task(error: BaseException | None) -> TaskError | None:
+    """The error itself, or the nearest that led to it, if `get` raised that."""
     seen = set()
     while error is not None and id(error) not in seen and not isinstance(error, TaskError):
         seen.add(id(error))
         error = error.__cause__ or error.__context__
-    return isinstance(error, TaskError)
+    return error if isinstance(error, TaskError) else None
+
+
+def _traceback_of(error: BaseException, earlier: TaskError | None) -> str:
+    """The earlier tasks' text comes last, so that a cut in the middle keeps where it began."""
+    if earlier is None:
+        return "".join(traceback.format_exception(error))
+    below = vars(earlier).pop("traceback_str", "")
+    try:
+        return "".join([*traceback.format_exception(error), "\n", below])
+    finally:
+        vars(earlier)["traceback_str"] = below
 
 
 def _ends_silently(error: BaseException) -> bool:
@@ -148,13 +161,13 @@ def _unpack(
         with contextlib.suppress(Exception):
             cause = pickle.loads(way)
             break
-    error = TaskError(f"{name}: {message}\n\n{text}")
+    error = TaskError(f"{name}: {message}")
     if cause is not None and not _ends_silently(cause):
         # Some classes cannot be subclassed, or only made by their own constructor.
         with contextlib.suppress(Exception):
             kind: Any = type(cause)
             both: Any = _assemble(_also_task_error(kind), *_parts(cause))
-            vars(both)["_remote_message"] = f"{message}\n\n{text}"
+            vars(both)["_remote_message"] = message
             error = both
     vars(error).update(cause=cause, function_name=function, traceback_str=text)
     return error
@@ -162,14 +175,11 @@ def _unpack(
 
 @functools.lru_cache(maxsize=256)
 def _also_task_error(kind: type[BaseException]) -> type[BaseException]:
-    def show(self: BaseException) -> str:
-        return str(vars(self)["_remote_message"])
-
     def reduce(self: TaskError) -> Reduced:
         cause = self.cause or Exception()
         facts = (kind.__name__, _safely(str, cause), self.function_name, self.traceback_str)
         return _unpack, (*facts, _pickles_of(cause))
 
     bases = (kind, TaskError) if not issubclass(TaskError, kind) else (TaskError,)
-    members = {"__str__": show, "__reduce__": reduce, "__module__": kind.__module__}
+    members = {"__str__": TaskError.__str__, "__reduce__": reduce, "__module__": kind.__module__}
     return type(kind.__name__, bases, members)

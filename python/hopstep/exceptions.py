@@ -14,6 +14,11 @@ class TaskError(HopstepError):
     cause: BaseException | None = None
     function_name = ""
     traceback_str = ""
+    _remote_message: str | None = None
+
+    def __str__(self) -> str:
+        message = super().__str__() if self._remote_message is None else self._remote_message
+        return f"{message}\n\n{self.traceback_str}" if self.traceback_str else message
 
 
 class GetTimeoutError(HopstepError, TimeoutError):

@@ -73,7 +73,7 @@ def test_unknown_jobs_and_bad_ids(cluster):
     with pytest.raises(ValueError, match="not an id"):
         hopstep.job("order-17")
     with pytest.raises(ValueError, match="not a saved job"):
-        hopstep.job(hopstep.get(whoami.remote()).job_id)
+        hopstep.job(hopstep.get(whoami.remote()).job_id).result()
 
 
 def test_a_job_outlives_its_client_and_any_client_reads_it(cluster, write_script, tmp_path):

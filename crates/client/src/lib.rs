@@ -3,6 +3,8 @@
 mod driver;
 mod embedded;
 mod mailbox;
+mod surveyor;
+mod tool;
 
 use std::io;
 use std::path::Path;
@@ -17,7 +19,11 @@ use hopstep_protocol::worker::{FromWorker, ToWorker};
 use hopstep_protocol::{GuestKind, Identity, Mint, PeerId, WorkerId};
 use mailbox::{Due, Mailbox};
 use parking_lot::Mutex;
+pub use surveyor::{Cancellation, Surveyor};
+pub use tool::Tool;
 
+/// Set for a script whose cluster is its debugger's embedded one, and so ends with it.
+pub const EMBEDDED_VARIABLE: &str = "HOPSTEP_CLUSTER_IS_EMBEDDED";
 /// A client that reaches no node for this long has failed.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 
@@ -29,6 +35,8 @@ pub enum Error {
     Start(#[from] io::Error),
     #[error("cannot start the embedded cluster: {0}")]
     Embedded(String),
+    #[error("{0}")]
+    Failed(String),
 }
 
 /// What a client tells its process, on the thread that takes the turn.
@@ -57,6 +65,15 @@ impl Client {
         preferred_node: Option<&str>,
         deliver: impl FnMut(Delivery) + Send + 'static,
     ) -> Result<Self, Error> {
+        Self::connect_as(GuestKind::Client, cluster_file, preferred_node, deliver)
+    }
+
+    fn connect_as(
+        kind: GuestKind,
+        cluster_file: &Path,
+        preferred_node: Option<&str>,
+        deliver: impl FnMut(Delivery) + Send + 'static,
+    ) -> Result<Self, Error> {
         let cluster = Cluster::load(cluster_file)?;
         let credential = cluster.load_credential()?;
         let identity = credential.identity().clone();
@@ -67,7 +84,7 @@ impl Client {
         let driver = Arc::new(driver::Shared::default());
         let (its_mailbox, shared) = (mailbox.clone(), driver.clone());
         let run = async move {
-            match Net::guest(&cluster, &credential, GuestKind::Client, preferred.as_deref()).await {
+            match Net::guest(&cluster, &credential, kind, preferred.as_deref()).await {
                 Ok(net) => {
                     let (me, user) = (net.me(), &credential.identity().user);
                     let driver = Driver::new(net, user, its_mailbox, Box::new(deliver)).await;

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use hopstep_client::Embedded;
+use hopstep_client::{EMBEDDED_VARIABLE, Embedded};
 use hopstep_session::{Error, JobId, Motion, Options, Pending, Session, Stop, StopKey, TaskId, Update};
 use parking_lot::Mutex;
 
@@ -83,7 +83,8 @@ impl Debuggee {
 
     /// A script that is `debugged` stops on its first statement. Call this from a thread that outlives it.
     pub fn start(&mut self, script: &Script, debugged: bool) -> Result<()> {
-        let command = script.command(&self.python, &self.cluster, debugged.then(|| self.session.route()));
+        let mut command = script.command(&self.python, &self.cluster, debugged.then(|| self.session.route()));
+        command.envs(self.embedded.as_ref().map(|_| (EMBEDDED_VARIABLE, &self.cluster)));
         self.process = Some(Process::spawn(command, self.embedded.is_some(), self.tell.clone())?);
         Ok(())
     }

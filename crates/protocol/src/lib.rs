@@ -8,8 +8,10 @@ mod membership;
 mod options;
 pub mod peer;
 pub mod saved;
+pub mod survey;
 mod task;
 mod text;
+pub mod usage;
 pub mod wire;
 pub mod worker;
 

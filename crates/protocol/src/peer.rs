@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 #[cfg(feature = "debugger")]
 use crate::debug;
 use crate::saved::{JobRequest, JobStatus};
+use crate::survey::SurveyMessage;
 use crate::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, TaskId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +63,8 @@ pub enum Message {
         object: ObjectId,
         why: Abort,
     },
+    /// Takes the way of the `Cancel` or `Abort` that follows it, if that has other keywords than the defaults.
+    Manner(ObjectId, Manner),
     /// Climbs from owner to owner, so it reaches the client before the result does.
     Output {
         job: JobId,
@@ -75,6 +78,7 @@ pub enum Message {
     /// To a saved job's owner, which answers when the job is done. Any other node answers at once.
     WatchJob(JobId),
     JobStatus(JobId, JobStatus),
+    Survey(Box<SurveyMessage>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -115,6 +119,14 @@ pub enum Abort {
     Cancelled,
     /// The attempt that launched it has failed, so nobody waits.
     Abandoned,
+}
+
+/// The keywords of `cancel`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manner {
+    /// Its process is killed at once, so no `finally` block runs.
+    pub is_forced: bool,
+    pub spares_children: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -35,6 +35,19 @@ pub enum Failure {
     Refused,
 }
 
+impl Failure {
+    /// The class in `hopstep.exceptions` that its reader gets.
+    pub fn exception_name(self) -> &'static str {
+        match self {
+            Self::Crashed => "WorkerCrashedError",
+            Self::TimedOut => "TaskTimeoutError",
+            Self::Cancelled => "TaskCancelledError",
+            Self::Lost => "ObjectLostError",
+            Self::Refused => "RefusedError",
+        }
+    }
+}
+
 impl Outcome {
     pub fn payload(&self) -> Option<&Payload> {
         match self {

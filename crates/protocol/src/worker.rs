@@ -12,6 +12,8 @@ use smallvec::SmallVec;
 #[cfg(feature = "debugger")]
 use crate::debug;
 use crate::limits::SEATS;
+use crate::peer::Manner;
+use crate::survey::{Response, Survey};
 use crate::{Blob, BlobId, Call, JobId, Mint, ObjectId, Outcome, Payload, Printed, Spec, Stream, Ticket};
 
 /// Pairs a reply with its request. Chosen by the process that asks.
@@ -105,6 +107,8 @@ pub enum Reply {
     Nodes(Vec<String>),
     /// Of all live nodes together.
     Slots(u64),
+    /// For `Survey`: one from each peer that was asked.
+    Responses(Vec<Response>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,9 +139,21 @@ pub enum FromWorker {
     /// The asker has stopped waiting, as after Ctrl-C. A reply may still come.
     Withdraw(RequestId),
     Cancel(ObjectId),
+    CancelAs(ObjectId, Manner),
     Release(ObjectId),
     Nodes(RequestId),
     Slots(RequestId),
+    Survey {
+        by: Ticket,
+        request: RequestId,
+        survey: Box<Survey>,
+    },
+    /// From a client: makes objects with these new ids, and grants a ref to each.
+    Restore(Vec<(ObjectId, Outcome)>),
+    /// From a client: end its unfinished tasks, as its close would.
+    Abandon,
+    /// A client's last message.
+    Leave,
     /// Only for a task that has a timeout, as its code is about to be called.
     Started(Ticket),
     Finished {
@@ -197,6 +213,21 @@ pub enum Ending {
         retry: bool,
     },
     Interrupted,
+}
+
+impl Waiting {
+    /// A wait of hopstep's own, which the debugger does not follow.
+    pub fn aside(by: Ticket, request: RequestId, object: ObjectId, timeout: Duration) -> Self {
+        Self {
+            by,
+            request,
+            objects: vec![object],
+            timeout: Some(timeout),
+            aside: true,
+            #[cfg(feature = "debugger")]
+            marking: false,
+        }
+    }
 }
 
 impl Reply {

@@ -18,7 +18,7 @@ use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Pickled};
 use crate::refs::ObjectRef;
 use crate::worker::attempts;
-use crate::{errors, imported, waits};
+use crate::{errors, imported, surveys, waits};
 
 pub fn launch(
     function: &Bound<'_, RemoteFunction>,
@@ -170,7 +170,7 @@ impl Invocation<'_, '_> {
     }
 }
 
-/// A saved job.
+/// A job. Only a saved one has a `result`.
 #[pyclass(frozen, eq, hash, module = "hopstep")]
 pub struct Job {
     id: JobId,
@@ -211,6 +211,10 @@ impl Job {
     /// Waits for the job's result, which is saved before it is returned.
     #[pyo3(signature = (timeout=None))]
     fn result<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
+        if self.id.client().is_some() {
+            let why = format!("job {} is not a saved job: only submit() makes those", self.id);
+            return Err(PyValueError::new_err(why));
+        }
         let link = Caller::here(py)?.link;
         link.note(FromWorker::OpenJob(self.id));
         let result = Bound::new(py, ObjectRef::granted(&link, self.id.result()))?;
@@ -219,6 +223,11 @@ impl Job {
             outcome.as_ref().is_err_and(|error| error.is_instance_of::<errors::GetTimeoutError>(py));
         self.keep(is_late.then(|| result.unbind()));
         outcome
+    }
+
+    /// Ends the job and all its tasks, for good. False if none was running.
+    fn cancel(&self, py: Python<'_>) -> PyResult<bool> {
+        surveys::cancel_job(py, self.id)
     }
 
     fn __repr__(&self) -> String {
@@ -230,14 +239,10 @@ impl Job {
     }
 }
 
-/// The saved job with this id.
+/// The job with this id.
 #[pyfunction]
 pub fn job(job_id: &str) -> PyResult<Job> {
-    let id: JobId = job_id.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?;
-    if id.client().is_some() {
-        return Err(PyValueError::new_err(format!("job {id} is not a saved job: only submit() makes those")));
-    }
-    Ok(Job::new(id))
+    job_id.parse().map(Job::new).map_err(|error| PyValueError::new_err(format!("{error}")))
 }
 
 /// Runs `function(*args, **kwargs)` as a saved job, and returns once it is saved. The same key gives the same job.

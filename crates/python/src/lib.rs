@@ -18,6 +18,7 @@ mod pickling;
 mod refs;
 #[cfg(feature = "debugger")]
 mod session;
+mod surveys;
 mod waits;
 mod worker;
 

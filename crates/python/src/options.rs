@@ -55,6 +55,10 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
             // Ray's hints, and requests for nothing, change no result.
             "enable_task_events" => {}
             "num_gpus" | "resources" if !value.is_truthy()? => {}
+            "num_gpus" | "resources" => {
+                let why = format!("hopstep does not support {name}: choose a machine with node=");
+                return Err(PyValueError::new_err(why));
+            }
             _ => return Err(PyValueError::new_err(format!("unknown option {name:?}: there are {NAMES}"))),
         }
     }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hopstep_protocol::Outcome;
+use hopstep_protocol::peer::Manner;
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, Waiting};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -243,13 +244,17 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
     Ok(ObjectRef::granted(&caller.link, object))
 }
 
-/// Cancels the task behind a ref, and what it launched. A task that has ended keeps its result.
+/// Cancels the task behind a ref, and what it launched if `recursive`. A task that has ended keeps its result.
 #[pyfunction]
 #[pyo3(signature = (object_ref, *, force=false, recursive=true))]
 pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
-    // Ray's keywords. A task that will not end is always killed, and its children always end with it.
-    let _ = (force, recursive);
-    object_ref.link.send(FromWorker::Cancel(object_ref.live_id()?));
+    let manner = Manner { is_forced: force, spares_children: !recursive };
+    let id = object_ref.live_id()?;
+    object_ref.link.send(if manner == Manner::default() {
+        FromWorker::Cancel(id)
+    } else {
+        FromWorker::CancelAs(id, manner)
+    });
     Ok(())
 }
 

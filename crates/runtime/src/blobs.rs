@@ -29,13 +29,17 @@ impl Blobs {
     pub fn get(&self, id: BlobId) -> Option<&Blob> {
         self.stored.get(&id)
     }
+
+    pub fn function_name<'a>(&'a self, call: &'a Call) -> &'a str {
+        let group = self.get(call.function.group);
+        let name = group.and_then(|group| group.functions.get(call.function.index as usize));
+        name.map(String::as_str).or(call.options.name.as_deref()).unwrap_or("a task")
+    }
 }
 
 impl<H: Host> Runtime<H> {
     pub(crate) fn function_name<'a>(&'a self, call: &'a Call) -> &'a str {
-        let group = self.blobs.get(call.function.group);
-        let name = group.and_then(|group| group.functions.get(call.function.index as usize));
-        name.map(String::as_str).or(call.options.name.as_deref()).unwrap_or("a task")
+        self.blobs.function_name(call)
     }
 
     pub(crate) fn define_blob(&mut self, worker: WorkerId, blob: Blob) {

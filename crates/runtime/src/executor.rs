@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Abort, Dep, Estate, Message, Resolved, Run, Verdict};
+use hopstep_protocol::peer::{Abort, Dep, Estate, Manner, Message, Resolved, Run, Verdict};
 use hopstep_protocol::worker::{Ending, Seat};
 use hopstep_protocol::{
     BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId,
@@ -27,6 +27,8 @@ pub struct Attempt {
     pub state: AttemptState,
     /// Its verdict has been sent, but its thread has yet to end.
     pub given_up: bool,
+    /// How it is to be cancelled, if it is.
+    pub manner: Manner,
     pub arrived: Duration,
     /// The values of its ref arguments. A lent one is `None` until it has been fetched.
     pub deps: Vec<Option<Resolved>>,
@@ -64,6 +66,7 @@ impl Attempt {
             solo: false,
             state: AttemptState::Preparing(0),
             given_up: false,
+            manner: Manner::default(),
             arrived,
             deps: Vec::new(),
             borrowed: Vec::new(),
@@ -223,6 +226,7 @@ impl<H: Host> Runtime<H> {
                 Ending::Interrupted => Verdict::Bystander,
             };
             self.counters.tasks_finished += 1;
+            self.record_ending(ticket, &verdict, None);
             self.conclude(ticket, Some(verdict));
         }
         self.note_finished(ticket);
@@ -290,9 +294,12 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let on_purpose = matches!(verdict, Some(Verdict::Failed(Failure::Cancelled, _)));
+        let manner = self.attempts[&ticket].manner;
+        verdict.iter().for_each(|verdict| self.record_ending(ticket, verdict, None));
         self.conclude(ticket, verdict);
         let children = self.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
-        let children = children.filter(|_| on_purpose || !self.spares_children(ticket));
+        let children = children
+            .filter(|_| !if on_purpose { manner.spares_children } else { self.spares_children(ticket) });
         // First, or the failure of a child would answer one of its waits.
         if self.unschedule(ticket) {
             self.remove_attempt(ticket);
@@ -301,6 +308,9 @@ impl<H: Host> Runtime<H> {
         }
         for child in children.unwrap_or_default() {
             if self.owned.get(&child).is_some_and(|owned| owned.launcher == Some(ticket)) {
+                if manner.is_forced {
+                    self.pass_manner_on(self.me, child.result(0), manner);
+                }
                 self.abort_task(child, if on_purpose { Abort::Cancelled } else { Abort::Abandoned });
             }
         }

@@ -38,10 +38,12 @@ impl<H: Host> Runtime<H> {
                 self.take_repayment(from, object);
             }
             Message::Cancel { object, why } => self.abort_producer(object, why),
+            Message::Manner(object, manner) => self.pass_manner_on(from, object, manner),
             Message::Output { job, below, printed } => self.pass_output_up(job, below, printed),
             Message::JobRequest(request) => self.relay_job_request(from, request),
             Message::WatchJob(job) => self.watch_job(from, job),
             Message::JobStatus(job, status) => self.take_job_status(from, job, status),
+            Message::Survey(message) => self.on_survey(from, *message),
             Message::JobSaved(job, saved) => self.take_save_answer(job, saved),
             #[cfg(feature = "debugger")]
             Message::Debug(message) => self.on_debug(from, *message),
@@ -67,12 +69,21 @@ impl<H: Host> Runtime<H> {
             }
             FromWorker::Withdraw(request) => self.withdraw(worker, request),
             FromWorker::Cancel(object) => self.abort_producer(object, Abort::Cancelled),
+            FromWorker::CancelAs(object, manner) => {
+                self.pass_manner_on(self.me, object, manner);
+                self.abort_producer(object, Abort::Cancelled);
+            }
             FromWorker::Release(object) => self.take_grant_back(worker, object),
             FromWorker::Nodes(request) => self.answer(worker, request, Reply::Nodes(self.peers.live_names())),
             FromWorker::Slots(request) => {
                 let slots = self.peers.live.values().map(|node| u64::from(node.slots)).sum();
                 self.answer(worker, request, Reply::Slots(slots));
             }
+            FromWorker::Survey { by, request, survey } => self.begin_survey(worker, by, request, *survey),
+            FromWorker::Restore(objects) => self.restore(worker, objects),
+            FromWorker::Abandon | FromWorker::Leave if worker != WorkerId::CLIENT => {}
+            FromWorker::Abandon => self.abandon_owned(),
+            FromWorker::Leave => self.report_what_is_left(),
             FromWorker::Started(ticket) => self.start_clock(ticket),
             FromWorker::Finished { ticket, ending } => self.finish(ticket, ending),
             FromWorker::Interrupted(_) => self.note_responsive(worker),
@@ -96,6 +107,7 @@ impl<H: Host> Runtime<H> {
         self.reclaim_heirlooms_from(peer);
         self.blobs_lost_peer(peer);
         self.jobs_lost_peer(peer);
+        self.surveys_lost_peer(peer);
         self.balance.forget(peer);
     }
 }

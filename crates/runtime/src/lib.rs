@@ -10,8 +10,10 @@
 mod agent;
 mod balance;
 mod blobs;
+mod cancel;
 mod estate;
 mod executor;
+mod failures;
 mod host;
 mod input;
 mod lanes;
@@ -28,8 +30,11 @@ mod room;
 mod saved;
 mod seal;
 mod succession;
+mod survey;
 mod tempo;
 mod timers;
+mod unread;
+mod usage;
 mod workers;
 
 use std::collections::VecDeque;
@@ -41,6 +46,7 @@ pub use host::Host;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
+pub use usage::Totals;
 
 use crate::timers::Alarm;
 
@@ -111,6 +117,11 @@ pub struct Runtime<H> {
     workers: FxHashMap<WorkerId, workers::Worker>,
     last_worker: u32,
 
+    surveys: survey::Surveys,
+    cancelled_jobs: cancel::CancelledJobs,
+    failures: failures::Failures,
+    unread: unread::Unread,
+    tally: usage::Tally,
     counters: Stats,
     agent: agent::Agent,
 }
@@ -148,6 +159,11 @@ impl<H: Host> Runtime<H> {
             lanes: vec![lanes::Lane::default()],
             workers: Default::default(),
             last_worker: WorkerId::CLIENT.0,
+            surveys: Default::default(),
+            cancelled_jobs: Default::default(),
+            failures: Default::default(),
+            unread: Default::default(),
+            tally: Default::default(),
             counters: Stats::default(),
             agent: Default::default(),
         };
@@ -188,6 +204,7 @@ impl<H: Host> Runtime<H> {
         }
         self.report_load();
         self.sweep_blobs();
+        self.failures.expire(self.now);
     }
 
     fn ring(&mut self, alarm: Alarm) {
@@ -203,6 +220,8 @@ impl<H: Host> Runtime<H> {
             Alarm::Unplaceable(task) => self.place_for_the_last_time(task),
             Alarm::Room => self.wake_launchers(),
             Alarm::Jobs => self.ask_again_for_jobs(),
+            Alarm::Survey(id) => self.end_survey(id),
+            Alarm::CancelledJob(job) => self.cancelled_jobs.forget(job),
             #[cfg(feature = "debugger")]
             Alarm::Agent(alarm) => self.ring_agent(alarm),
         }

@@ -164,6 +164,7 @@ impl<H: Host> Runtime<H> {
             }
             let object = entry.remove();
             self.debugger_freed(&object);
+            self.report_if_unread(id, &object);
             if let Some(receipts) = &object.receipts {
                 self.give_last_receipt(id, receipts);
             }
@@ -196,6 +197,12 @@ impl<H: Host> Runtime<H> {
         self.grant(worker, id);
         self.debugger_put(by, id, &value);
         self.resolve(id, Outcome::Value(value));
+    }
+
+    pub(crate) fn restore(&mut self, worker: WorkerId, objects: Vec<(ObjectId, Outcome)>) {
+        let ids: Vec<_> = objects.iter().map(|(id, _)| *id).collect();
+        self.unseal(objects);
+        ids.into_iter().for_each(|id| self.grant(worker, id));
     }
 
     /// Registers a waiter and returns true, unless the outcome can be read already.
@@ -236,12 +243,16 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let inner = outcome.refs().to_vec();
+        let is_error = !outcome.is_value();
         object.outcome = Some(outcome);
         let (waiters, has_receipts) = (std::mem::take(&mut object.waiters), object.receipts.is_some());
         if object.debug.is_watched() {
             self.debugger_resolved(id, &waiters);
         }
         inner.into_iter().for_each(|inner| self.hold(inner));
+        if is_error {
+            self.expect_reader_of_ref(id);
+        }
         if has_receipts { self.wake_heirs(id, waiters) } else { self.wake(id, waiters) }
     }
 
@@ -268,6 +279,7 @@ impl<H: Host> Runtime<H> {
 
     fn resolved(&mut self, id: ObjectId, _is_copy: bool) -> Resolved {
         let object = self.objects.get_mut(&id);
+        object.iter().for_each(|object| self.unread.note_read(id, object));
         Resolved {
             outcome: object.as_ref().and_then(|object| object.outcome.clone()).unwrap_or_else(|| lost(id)),
             #[cfg(feature = "debugger")]

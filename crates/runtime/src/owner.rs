@@ -111,7 +111,8 @@ impl<H: Host> Runtime<H> {
         let mut parent = self.attempts.get_mut(&by).filter(|_| by != Ticket::CLIENT);
         #[cfg(feature = "debugger")]
         let turn = parent.as_mut().map_or(0, |parent| parent.count_launch());
-        let unwanted = parent.as_ref().is_some_and(|parent| parent.given_up);
+        let is_cancelled = |job| self.cancelled_jobs.covers(job, &launch.call.options.tenant.user);
+        let unwanted = parent.as_ref().is_some_and(|parent| parent.given_up || is_cancelled(parent.spec.job));
         let (job, depth) = parent.map_or((JobId(task), 0), |parent| (parent.spec.job, parent.spec.depth + 1));
         for id in launch.call.results() {
             self.add_result(id, task, Some(by));
@@ -318,6 +319,7 @@ impl<H: Host> Runtime<H> {
         if !self.agent.is_dormant() {
             self.debugger_failing(task, &error);
         }
+        self.expect_reader_of_task(task, &error);
         self.complete(task, std::iter::repeat(error));
     }
 

@@ -50,7 +50,6 @@ struct Asker {
 
 #[derive(Default)]
 pub struct Running {
-    #[cfg(feature = "debugger")]
     pub user: String,
     #[cfg(feature = "debugger")]
     pub pace: hopstep_protocol::debug::Pace,
@@ -58,6 +57,12 @@ pub struct Running {
     submitter: Option<PeerId>,
     /// Kept until it is on disk, and whether it must be offered again.
     result: Option<(SavedResult, bool)>,
+}
+
+impl Running {
+    pub fn has_result(&self) -> bool {
+        self.result.is_some()
+    }
 }
 
 impl Saved {
@@ -68,7 +73,11 @@ impl Saved {
             && self.running.is_empty()
     }
 
-    #[cfg(feature = "debugger")]
+    pub fn unfinished(&self) -> impl Iterator<Item = JobId> + '_ {
+        let saving = self.askers.iter().filter(|(_, askers)| askers.iter().any(|asker| asker.saving));
+        self.running.keys().chain(saving.map(|(job, _)| job)).copied()
+    }
+
     pub fn running_mut(&mut self, job: JobId) -> Option<&mut Running> {
         self.running.get_mut(&job)
     }
@@ -286,8 +295,7 @@ impl<H: Host> Runtime<H> {
         tenant.user = saved.user.as_str().into();
         let running = self.saved.running.entry(job).or_default();
         running.submitter = self.saved.askers.get(&job).and_then(|askers| Some(askers.first()?.peer));
-        #[cfg(feature = "debugger")]
-        (running.user = saved.user);
+        running.user = saved.user;
         self.unseal(saved.objects);
         self.add_result(task.result(0), task, None);
         self.hold(task.result(0));
@@ -308,7 +316,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn save_result(&mut self, job: JobId, outcome: Outcome, objects: Vec<(ObjectId, Outcome)>) {
-        let Some(running) = self.saved.running.get_mut(&job) else { return };
+        // A cancelled job has its result before its task ends.
+        let Some(running) = self.saved.running.get_mut(&job).filter(|it| !it.has_result()) else { return };
         let bytes = outcome.size() + stored_bytes(&objects);
         let mut result = SavedResult { outcome, objects };
         if bytes > MAX_CARGO_BYTES {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,6 +21,8 @@ pub enum Alarm {
     Unplaceable(TaskId),
     Room,
     Jobs,
+    Survey(u64),
+    CancelledJob(JobId),
     #[cfg(feature = "debugger")]
     Agent(crate::agent::Alarm),
 }

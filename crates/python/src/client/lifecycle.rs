@@ -3,17 +3,19 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use hopstep_client::{Client, Embedded};
+use hopstep_client::{Client, EMBEDDED_VARIABLE, Embedded};
 use hopstep_protocol::Member;
+use hopstep_protocol::worker::FromWorker;
 use parking_lot::Mutex;
-use pyo3::exceptions::{PyConnectionError, PyRuntimeError, PyTypeError, PyValueError};
+use pyo3::exceptions::{PyConnectionError, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
-use super::ClientPort;
 use super::replies::Replies;
+use super::{ClientPort, embedded, keywords};
 use crate::link::{Link, Port};
 use crate::{bundle, imported};
 
@@ -21,21 +23,6 @@ const CLUSTER_VARIABLE: &str = "HOPSTEP_CLUSTER";
 const MAX_SLOTS: i64 = Member::MAX_SLOTS as i64;
 /// How long `shutdown` waits for a blocked `sys.stdout` to take what tasks have printed.
 const LAST_PRINTING: Duration = Duration::from_secs(2);
-/// Keywords of Ray's `init` that change no result.
-const IGNORED: &[&str] = &[
-    "configure_logging",
-    "dashboard_host",
-    "dashboard_port",
-    "include_dashboard",
-    "local_mode",
-    "log_to_driver",
-    "logging_config",
-    "logging_format",
-    "logging_level",
-    "namespace",
-    "num_gpus",
-    "object_store_memory",
-];
 
 /// What one `init` asked for.
 #[derive(Default)]
@@ -44,6 +31,7 @@ struct Wanted {
     node: Option<String>,
     num_cpus: Option<u32>,
     has_low_priority: bool,
+    drops_printing: bool,
 }
 
 /// What `init` returns. As a context manager, it shuts down at the end of the block.
@@ -60,8 +48,14 @@ impl Connection {
         slf
     }
 
-    fn __exit__(&self, py: Python<'_>, _type: Py<PyAny>, _value: Py<PyAny>, _traceback: Py<PyAny>) {
-        shutdown(py);
+    fn __exit__(
+        &self,
+        py: Python<'_>,
+        _type: Py<PyAny>,
+        _value: Py<PyAny>,
+        _traceback: Py<PyAny>,
+    ) -> PyResult<()> {
+        shutdown(py)
     }
 }
 
@@ -77,12 +71,18 @@ pub fn init(
     ignore_reinit_error: bool,
     others: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<Connection> {
+    let mut drops_printing = false;
     for (key, value) in others.into_iter().flatten() {
-        let key = key.to_string();
-        let is_moot = IGNORED.contains(&key.as_str()) || key.starts_with('_') || !value.is_truthy()?;
-        if !(is_moot || key == "runtime_env" && only_ships_code(&value)) {
-            return Err(PyTypeError::new_err(format!("hopstep.init() does not support {key:?}")));
+        match key.extract()? {
+            "log_to_driver" => drops_printing = !value.is_none() && !value.is_truthy()?,
+            "runtime_env" if value.is_none() || only_ships_code(&value) => {}
+            other => keywords::check(other, &value)?,
         }
+    }
+    if num_cpus.is_some() && address.as_deref().is_some_and(|address| address != Path::new("local")) {
+        return Err(PyValueError::new_err(
+            "num_cpus sizes an embedded cluster, so it cannot go with an address",
+        ));
     }
     if num_cpus.is_some_and(|count| !(1..=MAX_SLOTS).contains(&count)) {
         return Err(PyValueError::new_err(format!("num_cpus must be from 1 to {MAX_SLOTS}")));
@@ -93,7 +93,7 @@ pub fn init(
         )));
     }
     let num_cpus = num_cpus.map(|count| count as u32);
-    let wanted = Wanted { address, node, num_cpus, has_low_priority: priority == "low" };
+    let wanted = Wanted { address, node, num_cpus, has_low_priority: priority == "low", drops_printing };
     let (link, is_new) = connect_once(py, &wanted)?;
     // A module that calls `init` as it is imported must still be importable in a task.
     let Port::Client(port) = &link.port else { return Ok(Connection { address: None }) };
@@ -154,6 +154,7 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
     bundle::notice_imports(py)?;
     let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
     let replies = Arc::new(Replies::default());
+    replies.drops_printing.store(wanted.drops_printing, SeqCst);
     let connecting = || -> Result<_, hopstep_client::Error> {
         let (cluster_file, embedded) = match given {
             Some(file) => (file, None),
@@ -195,20 +196,28 @@ pub fn is_initialized() -> bool {
     Link::current().is_some()
 }
 
-/// Disconnects, which ends this client's unfinished work and its embedded cluster. Saved jobs run on.
+/// Disconnects, which ends this client's unfinished work and its embedded cluster. Saved jobs run on, or on an
+/// embedded cluster are finished first.
 #[pyfunction]
-pub fn shutdown(py: Python<'_>) {
+pub fn shutdown(py: Python<'_>) -> PyResult<()> {
     #[cfg(feature = "debugger")]
     if crate::debug::script::takes_shutdown() {
-        return;
+        return Ok(());
     }
-    if Link::current().is_none_or(|link| link.is_worker()) {
-        return;
+    let Some(link) = Link::current() else { return Ok(()) };
+    let Port::Client(port) = &link.port else { return Ok(()) };
+    let is_embedded = port.embedded.lock().is_some()
+        || std::env::var_os(EMBEDDED_VARIABLE).is_some_and(|file| file == port.cluster_file);
+    let is_open = port.replies.check_open().is_ok();
+    let finished = if is_embedded && is_open { embedded::finish_saved_jobs(py, &link) } else { Ok(()) };
+    // Another thread may have shut it down meanwhile.
+    if !link.is_open() {
+        return Ok(());
     }
-    let Some(link) = Link::uninstall() else { return };
-    let Port::Client(port) = &link.port else { return };
+    Link::uninstall();
     port.code.lock().take();
     py.detach(|| {
+        port.client.send(FromWorker::Leave);
         port.client.close();
         let began = Instant::now();
         while port.replies.is_behind() && began.elapsed() < LAST_PRINTING {
@@ -218,6 +227,7 @@ pub fn shutdown(py: Python<'_>) {
         let embedded = port.embedded.lock().take();
         drop(embedded);
     });
+    finished
 }
 
 /// In a forked child: lets go of the parent's link without touching it, as its threads are not here.

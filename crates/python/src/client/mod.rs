@@ -1,5 +1,7 @@
 //! A client's side of the link.
 
+mod embedded;
+mod keywords;
 mod lifecycle;
 mod replies;
 

@@ -1,7 +1,7 @@
 //! What the client's thread tells this process: replies, tasks' printing and the debugger's messages.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
 use hopstep_client::{Client, Delivery};
@@ -25,6 +25,8 @@ pub enum Asker {
 #[derive(Default)]
 pub struct Replies {
     pub client: OnceLock<Weak<Client>>,
+    /// `init(log_to_driver=False)`.
+    pub drops_printing: AtomicBool,
     askers: Mutex<FxHashMap<RequestId, Asker>>,
     /// Why no more replies will come.
     ended: OnceLock<String>,
@@ -111,7 +113,7 @@ impl Replies {
         let (mut gate, behind, mut bytes) = (self.print_gate.lock(), self.print_bytes_behind.load(SeqCst), 0);
         messages.retain_mut(|message| {
             let ToWorker::Print(printed) = message else { return true };
-            let is_admitted = gate.admit(printed, behind + bytes);
+            let is_admitted = !self.drops_printing.load(SeqCst) && gate.admit(printed, behind + bytes);
             bytes += if is_admitted { printed.size() } else { 0 };
             is_admitted
         });

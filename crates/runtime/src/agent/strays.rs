@@ -70,7 +70,8 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn mark_strays(&mut self, strays: Vec<TaskId>, route: SessionRoute, sought: &Sought) -> Vec<Due> {
+    fn mark_strays(&mut self, mut strays: Vec<TaskId>, route: SessionRoute, sought: &Sought) -> Vec<Due> {
+        strays.retain(|task| self.may_see(route.session, &self.owned[task].spec));
         if strays.is_empty() || !self.subscribe(route) {
             return Vec::new();
         }

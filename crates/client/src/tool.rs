@@ -1,0 +1,67 @@
+//! A client for the `hopstep` command, which only asks questions.
+
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use hopstep_protocol::survey::{Response, Survey};
+use hopstep_protocol::worker::{FromWorker, Reply, RequestId, ToWorker, Waiting};
+use hopstep_protocol::{GuestKind, JobId, Ticket};
+
+use crate::{Client, Delivery, Error, Surveyor};
+
+pub struct Tool {
+    client: Client,
+    deliveries: Receiver<Delivery>,
+    last_request: RequestId,
+}
+
+impl Tool {
+    pub fn connect(cluster_file: &Path) -> Result<Self, Error> {
+        let (sender, deliveries) = mpsc::channel();
+        let deliver = move |delivery| drop(sender.send(delivery));
+        let client = Client::connect_as(GuestKind::Tool, cluster_file, None, deliver)?;
+        Ok(Self { client, deliveries, last_request: 0 })
+    }
+
+    fn ask(&mut self, message: impl FnOnce(RequestId) -> FromWorker) -> Result<Reply, Error> {
+        self.last_request += 1;
+        self.client.send(message(self.last_request));
+        for delivery in &self.deliveries {
+            let messages = match delivery {
+                Delivery::Messages(messages) => messages,
+                Delivery::Failed(why) => return Err(Error::Failed(why)),
+            };
+            for message in messages {
+                match message {
+                    ToWorker::Reply { request, reply, .. } if request == self.last_request => {
+                        return Ok(reply);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Err(Error::Failed("the connection has ended".into()))
+    }
+}
+
+impl Surveyor for Tool {
+    type Error = Error;
+
+    fn survey(&mut self, survey: Survey) -> Result<Vec<Response>, Error> {
+        let survey = Box::new(survey);
+        match self.ask(|request| FromWorker::Survey { by: Ticket::CLIENT, request, survey })? {
+            Reply::Responses(responses) => Ok(responses),
+            other => unreachable!("a survey was answered with {other:?}"),
+        }
+    }
+
+    fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<bool, Error> {
+        self.client.note(FromWorker::OpenJob(job));
+        let wait = |request| FromWorker::Wait {
+            waiting: Waiting::aside(Ticket::CLIENT, request, job.result(), timeout),
+            count: 1,
+        };
+        Ok(matches!(self.ask(wait)?, Reply::Ready(ready) if !ready.is_empty()))
+    }
+}

@@ -1,0 +1,111 @@
+//! Surveys: one question to many peers, as `top`, `failures` and `cancel` ask it. Each peer answers from its own records.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::usage::Usage;
+use crate::{Blob, Call, JobId, ObjectId, Outcome, PeerId, TaskId};
+
+/// What a process asks its runtime to find out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub question: Question,
+    pub asks_nodes: bool,
+    pub clients: Vec<PeerId>,
+    /// A peer that takes longer counts as silent.
+    pub within: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Usage,
+    /// The failures that the asker may see, in about this many bytes from all nodes together.
+    Failures {
+        bytes: u64,
+    },
+    Failure(TaskId),
+    FailedCall(TaskId),
+    /// How many saved jobs, or tasks of them, have yet to end.
+    SavedWork,
+    /// To the job's owner: make its result `TaskCancelledError`.
+    CancelResult(JobId),
+    /// End every task of the job, and any that is launched in the next seconds.
+    CancelTasks(JobId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Usage(Box<Usage>),
+    Failures(Failures),
+    FailedCall(Box<FailedCall>),
+    Count(u64),
+    /// The peer knows nothing of the task.
+    Unknown,
+    /// It is this user's, and the asker lacks the role.
+    Forbidden(SmolStr),
+    /// The failure is kept without its arguments, for lack of room.
+    NotKept,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub peer: PeerId,
+    pub name: String,
+    /// `None` from a peer that is silent or lost.
+    pub answer: Option<Answer>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SurveyMessage {
+    Ask {
+        id: u64,
+        question: Question,
+        /// For whom a node asks. A guest is known by its credential.
+        user: SmolStr,
+    },
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Failures {
+    pub rows: Vec<FailureRow>,
+    /// Those that did not fit in the answer.
+    pub omitted: u64,
+    /// Those that are other users'.
+    pub hidden: u64,
+}
+
+/// An attempt in which an error began. Any text may hold control codes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailureRow {
+    pub task: TaskId,
+    pub job: JobId,
+    pub user: SmolStr,
+    pub function: String,
+    pub args: String,
+    pub attempt: u32,
+    /// The task had retries left for this error.
+    pub is_retried: bool,
+    pub age: Duration,
+    /// The name of the exception's type.
+    pub kind: String,
+    pub message: String,
+    /// Empty if the task did not raise.
+    pub traceback: String,
+}
+
+/// All that a node has kept for running a call again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailedCall {
+    pub call: Call,
+    pub attempt: u32,
+    /// The code bundle and the function's group.
+    pub blobs: Vec<Blob>,
+    /// The values behind its refs, as far as the node had them.
+    pub objects: Vec<(ObjectId, Outcome)>,
+}

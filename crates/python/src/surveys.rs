@@ -1,0 +1,47 @@
+//! Questions to the whole cluster, from a client or a task.
+
+use std::time::Duration;
+
+use hopstep_client::{Cancellation, Surveyor};
+use hopstep_protocol::JobId;
+use hopstep_protocol::survey::{Response, Survey};
+use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
+use pyo3::exceptions::PyPermissionError;
+use pyo3::prelude::*;
+
+use crate::errors;
+use crate::link::{Caller, Slot};
+use crate::refs::ObjectRef;
+
+pub struct Asker<'py>(pub Python<'py>, pub Caller);
+
+impl Surveyor for Asker<'_> {
+    type Error = PyErr;
+
+    fn survey(&mut self, survey: Survey) -> PyResult<Vec<Response>> {
+        let Self(py, caller) = self;
+        let request = caller.new_request();
+        let message = FromWorker::Survey { by: caller.ticket(), request, survey: Box::new(survey) };
+        match caller.ask(*py, request, message, Slot::Kept)? {
+            Reply::Responses(responses) => Ok(responses),
+            other => Err(errors::unexpected(&other)),
+        }
+    }
+
+    fn await_result(&mut self, job: JobId, timeout: Duration) -> PyResult<bool> {
+        let Self(py, caller) = self;
+        caller.link.note(FromWorker::OpenJob(job));
+        let _result = ObjectRef::granted(&caller.link, job.result());
+        let request = caller.new_request();
+        let waiting = Waiting::aside(caller.live_ticket(*py)?, request, job.result(), timeout);
+        let reply = caller.ask(*py, request, FromWorker::Wait { waiting, count: 1 }, Slot::Kept)?;
+        Ok(matches!(reply, Reply::Ready(ready) if !ready.is_empty()))
+    }
+}
+
+pub fn cancel_job(py: Python<'_>, job: JobId) -> PyResult<bool> {
+    match Asker(py, Caller::here(py)?).cancel_job(job)? {
+        Cancellation::Forbidden(why) => Err(PyPermissionError::new_err(why)),
+        outcome => Ok(outcome == Cancellation::Cancelled),
+    }
+}

@@ -1,0 +1,121 @@
+//! The keywords of `cancel`, and cancelling a whole job.
+//!
+//! A job's result is fixed first, so that no task can catch a child's cancellation and return.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Abort, Manner, Message};
+use hopstep_protocol::survey::Answer;
+use hopstep_protocol::{Failure, Identity, JobId, ObjectId, Outcome, PeerId, Spec, TaskId};
+use rustc_hash::FxHashMap;
+
+use crate::owner::OwnedState;
+use crate::survey::permits;
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+/// The order reaches the nodes at different times, and meanwhile a task can come to one that has had it.
+const REFUSES_LAUNCHES_FOR: Duration = Duration::from_secs(5);
+
+/// The jobs that were cancelled lately, and by whom. A node with none of a job's tasks cannot check the role until one comes.
+#[derive(Default)]
+pub struct CancelledJobs(FxHashMap<JobId, Vec<Identity>>);
+
+impl CancelledJobs {
+    #[inline]
+    pub fn covers(&self, job: JobId, user: &str) -> bool {
+        self.0.get(&job).is_some_and(|askers| askers.iter().any(|asker| permits(asker, user)))
+    }
+
+    pub fn forget(&mut self, job: JobId) {
+        self.0.remove(&job);
+    }
+}
+
+fn cancelled_by(asker: &Identity, job: JobId) -> Outcome {
+    Outcome::Failed(Failure::Cancelled, format!("job {job} was cancelled by {}", asker.user))
+}
+
+fn forbids(asker: &Identity, spec: &Spec) -> Option<Answer> {
+    let user = &spec.call.options.tenant.user;
+    (!permits(asker, user)).then(|| Answer::Forbidden(user.clone()))
+}
+
+impl<H: Host> Runtime<H> {
+    /// Towards the attempt that produces the object. An owner names the task's first result to its executor.
+    pub(crate) fn pass_manner_on(&mut self, from: PeerId, id: ObjectId, manner: Manner) {
+        if let Some(attempt) = self.tickets.get(&(from, id.0)).and_then(|it| self.attempts.get_mut(it)) {
+            attempt.manner = manner;
+            return;
+        }
+        let object = self.objects.get(&id);
+        let task = object.and_then(|object| object.task).unwrap_or(id.0);
+        let next = match self.owned.get(&task).map(|owned| owned.state) {
+            Some(OwnedState::Sent(executor)) => Some((executor, task.result(0))),
+            Some(OwnedState::Inherited(maker)) => Some((maker, id)),
+            Some(_) => None,
+            None => object.filter(|it| it.outcome.is_none() && it.owner != self.me).map(|it| (it.owner, id)),
+        };
+        if let Some((peer, next)) = next {
+            self.send(peer, Message::Manner(next, manner));
+        }
+    }
+
+    pub(crate) fn cancel_result(&mut self, asker: &Identity, job: JobId) -> Answer {
+        if job.client() == Some(self.me) {
+            let tasks = self.owned_of(job);
+            if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &self.owned[task].spec)) {
+                return refusal;
+            }
+            for &task in &tasks {
+                // An executor would answer with the value of a task that has just finished, and not at all for a paused one.
+                self.abort_task(task, Abort::Cancelled);
+                self.fail(task, cancelled_by(asker, job));
+            }
+            return Answer::Count(tasks.len() as u64);
+        }
+        let Some(running) = self.saved.running_mut(job) else { return Answer::Unknown };
+        if !permits(asker, &running.user) {
+            return Answer::Forbidden(running.user.as_str().into());
+        }
+        let was_running = !running.has_result();
+        tracing::info!("{:?} cancels job {job}", asker.user);
+        self.save_result(job, cancelled_by(asker, job), Vec::new());
+        self.abort_task(job.0, Abort::Cancelled);
+        Answer::Count(was_running.into())
+    }
+
+    pub(crate) fn cancel_tasks(&mut self, asker: &Identity, job: JobId) -> Answer {
+        let tasks = self.owned_of(job);
+        let attempts = self.tickets.iter().filter(|(_, ticket)| self.attempts[ticket].spec.job == job);
+        let mut attempts: Vec<_> = attempts.map(|(name, ticket)| (*ticket, *name)).collect();
+        attempts.sort_unstable();
+        let owned = tasks.iter().map(|task| &self.owned[task].spec);
+        let any = owned.chain(attempts.iter().map(|(ticket, _)| &self.attempts[ticket].spec)).next();
+        if let Some(refusal) = any.and_then(|spec| forbids(asker, spec)) {
+            return refusal;
+        }
+        let count = tasks.len() + attempts.len();
+        if count > 0 {
+            tracing::info!("{:?} cancels the tasks of job {job}", asker.user);
+        }
+        self.cancelled_jobs.0.entry(job).or_default().push(asker.clone());
+        self.timers.set(Alarm::CancelledJob(job), self.now + REFUSES_LAUNCHES_FOR);
+        attempts.into_iter().for_each(|(_, (owner, task))| self.abort_attempt(owner, task, Abort::Cancelled));
+        tasks.into_iter().for_each(|task| self.abort_task(task, Abort::Cancelled));
+        Answer::Count(count as u64)
+    }
+
+    pub(crate) fn abandon_owned(&mut self) {
+        for task in self.owned.keys().copied().collect::<Vec<_>>() {
+            self.abort_task(task, Abort::Abandoned);
+        }
+    }
+
+    fn owned_of(&self, job: JobId) -> Vec<TaskId> {
+        let owned = self.owned.iter().filter(|(_, owned)| owned.spec.job == job);
+        let mut tasks: Vec<_> = owned.map(|(task, _)| *task).collect();
+        tasks.sort_unstable();
+        tasks
+    }
+}
