@@ -4,12 +4,14 @@
 
 mod digest;
 pub mod op;
+mod raised;
 mod read;
 mod show;
 mod value;
 
 use std::collections::HashSet;
 
+pub use raised::{Raised, raised};
 use value::{Kind, Value};
 
 /// The most opcodes that are read, and the most values that a digest visits.

@@ -5,6 +5,7 @@ mod store;
 
 use std::time::Duration;
 
+use hopstep_pickled::Raised;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::survey::{FailedCall, FailureRow};
 use hopstep_protocol::{Failure, Outcome, Ticket};
@@ -22,23 +23,11 @@ const ARGUMENTS_WIDTH: usize = 200;
 /// Reading a pickle takes the node's thread, so larger arguments are shown by their size.
 const MAX_SHOWN_PICKLE_BYTES: usize = 64 << 10;
 
-#[derive(Default)]
-pub struct Raised {
-    pub kind: String,
-    pub message: String,
-    pub traceback: String,
-    pub is_passed_on: bool,
-}
-
 /// The error as its reader would see it. `None` for a value, and for an end that only follows from another's.
 pub fn error_in(outcome: &Outcome) -> Option<Raised> {
     let error = match outcome {
         Outcome::Value(_) | Outcome::Failed(Failure::Cancelled | Failure::Lost, _) => return None,
-        Outcome::Raised(payload) => Raised {
-            kind: "TaskError".into(),
-            message: hopstep_pickled::summary(&payload.bytes, MAX_MESSAGE_BYTES),
-            ..Raised::default()
-        },
+        Outcome::Raised(payload) => hopstep_pickled::raised(&payload.bytes)?,
         Outcome::Failed(failure, why) => {
             Raised { kind: failure.exception_name().into(), message: why.clone(), ..Raised::default() }
         }
