@@ -36,14 +36,15 @@ impl<H: Host> Runtime<H> {
         Loan { object: id, owner: owner.unwrap_or(self.me), standing: self.standing(id) }
     }
 
+    /// An earlier owner's value is only a copy, and its heir may have made again a ref that is lost in it.
+    fn is_spoilt(&self, object: &Object) -> bool {
+        let inner = object.outcome.iter().flat_map(Outcome::refs).copied();
+        object.has_heirs && object.is_readable() && self.leads_to_lost_ref(inner)
+    }
+
     fn standing(&self, id: ObjectId) -> Standing {
-        // An earlier owner's value is only a copy, and its heir may have made again a ref that is lost in it.
-        let is_spoilt = |it: &Object| {
-            let inner = it.outcome.iter().flat_map(Outcome::refs).copied();
-            it.has_heirs && it.is_readable() && self.leads_to_lost_ref(inner)
-        };
         match self.objects.get(&id) {
-            Some(object) if is_spoilt(object) => Standing::Lost,
+            Some(object) if self.is_spoilt(object) || self.is_being_mended(object) => Standing::Lost,
             Some(object) if !object.stranded => object.standing,
             Some(object) if !self.leads_to_lost_ref([id].into_iter()) => match object.standing {
                 Standing::Alias => Standing::Alias,
@@ -60,11 +61,20 @@ impl<H: Host> Runtime<H> {
         let is_from_heir = || self.peers.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
         let is_outranked =
             |own| standing > own && !(own != Standing::Lost && standing == Standing::Title && is_from_heir());
+        if self.objects.get(&id).is_some_and(|it| self.is_spoilt(it) || self.is_being_mended(it)) {
+            if !owner_is_gone && standing != Standing::Lost {
+                self.mend_spoilt_copy(id, owner);
+            }
+            return self.send(from, Message::Repay(id));
+        }
         let own = self.objects.contains_key(&id).then(|| self.standing(id));
         if own.is_some_and(|own| owner_is_gone || !is_outranked(own)) {
             #[cfg(feature = "debugger")]
             if own == Some(Standing::Alias) && standing != Standing::Alias && !is_from_heir() {
                 self.doubt_readers_of(id);
+            }
+            if let Some(object) = self.objects.get_mut(&id).filter(|it| it.owner != owner && !owner_is_gone) {
+                object.other_owner = (standing == Standing::Title).then_some(owner).or(object.other_owner);
             }
             self.drop_spoilt_copy(id);
             return self.send(from, Message::Repay(id));
@@ -88,6 +98,19 @@ impl<H: Host> Runtime<H> {
         if wanted {
             self.fetch(id, None);
         }
+    }
+
+    /// Fetches the value again, for the refs inside it. An earlier owner takes no loan, as its heir may have one from it.
+    fn mend_spoilt_copy(&mut self, id: ObjectId, heir: PeerId) {
+        if self.objects[&id].outcome.is_some() {
+            let object = self.revive(id, self.me);
+            (object.has_heirs, object.asked) = (true, Some(heir));
+            self.send(heir, Message::Fetch(id));
+        }
+    }
+
+    fn is_being_mended(&self, object: &Object) -> bool {
+        object.has_heirs && object.outcome.is_none() && object.task.is_none() && object.owner == self.me
     }
 
     /// The refs inside a value are lent only when it is fetched. If one is lost here, or an alias, every retry would meet that.
@@ -144,8 +167,29 @@ impl<H: Host> Runtime<H> {
                 unanswered.push(*id);
             }
         }
-        ownerless.into_iter().for_each(|id| self.strand(id));
-        unanswered.into_iter().for_each(|id| self.fetch(id, None));
+        ownerless.into_iter().for_each(|id| self.turn_to_other_owner(id));
+        for id in unanswered {
+            if self.is_being_mended(&self.objects[&id]) { self.strand(id) } else { self.fetch(id, None) }
+        }
+    }
+
+    /// A task here may have had the ref from a healthy owner, whose loan was repaid as one too many.
+    fn turn_to_other_owner(&mut self, id: ObjectId) {
+        let Some(object) = self.objects.get_mut(&id) else { return };
+        // Those that stand in for a lost client would only turn to each other.
+        let is_of_use = |other: &PeerId| {
+            *other != object.owner
+                && !object.owner.is_guest()
+                && object.outcome.is_none()
+                && !self.peers.is_gone(*other)
+        };
+        let Some(other) = object.other_owner.filter(is_of_use) else { return self.strand(id) };
+        (object.owner, object.other_owner) = (other, None);
+        let is_wanted = !object.waiters.is_empty();
+        self.send(other, Message::Borrow(id));
+        if is_wanted {
+            self.fetch(id, None);
+        }
     }
 
     /// Goes on without the object's owner: with our copy, if we have one.

@@ -24,6 +24,8 @@ pub struct Object {
     pub owner: PeerId,
     /// Who keeps it alive for us. An owned object has one if it is an heirloom.
     pub lender: Option<PeerId>,
+    /// Another owner that a later loan named, as many nodes stand in for a client. It is asked if this one is lost.
+    pub other_owner: Option<PeerId>,
     /// Who is going to send the outcome.
     pub asked: Option<PeerId>,
     /// Its owner was lost. The next loan of it is taken up, as an heir may have made it again.
@@ -79,6 +81,7 @@ impl Object {
             outcome: None,
             owner,
             lender: None,
+            other_owner: None,
             asked: None,
             stranded: false,
             standing: Standing::Title,

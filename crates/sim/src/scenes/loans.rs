@@ -167,3 +167,17 @@ fn an_owner_that_has_freed_a_ref_still_takes_over_its_loan() {
     node.settle();
     assert_eq!(node.stats().objects, 0);
 }
+
+#[test]
+fn a_ref_outlives_its_first_lender_if_another_task_had_it_from_a_second() {
+    let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let object = mint.object();
+    for owner in [MAKER, OTHER] {
+        node.on_message(owner, run(&mut mint, Loan { object, owner, standing: Standing::Title }));
+    }
+    node.on_message(CLIENT, Message::Fetch(object));
+    node.host.sent.clear();
+    node.on_member(&Member { peer: MAKER, up: false, ..the_node() });
+    let sent = &node.host.sent;
+    assert!(matches!(sent[..], [(OTHER, Message::Borrow(_)), (OTHER, Message::Fetch(_)), ..]), "{sent:?}");
+}

@@ -263,4 +263,6 @@ fn a_maker_whose_copy_holds_a_lost_ref_reads_its_heirs() {
     assert!(
         scene.node.host.sent.iter().any(|it| matches!(it, (HEIR, Message::Fetch(id)) if *id == returned))
     );
+    let is_repaid = |it: &_| matches!(it, (HEIR, Message::Repay(id)) if *id == returned);
+    assert!(scene.node.host.sent.iter().any(is_repaid), "the two must not borrow from each other");
 }
