@@ -61,9 +61,14 @@ def make_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[
     with contextlib.ExitStack() as cleanup:
 
         def make(
-            nodes: int = 3, workers: int = 2, *, connect: bool = True, node: str | None = None
+            nodes: int = 3,
+            workers: int = 2,
+            *,
+            connect: bool = True,
+            node: str | None = None,
+            memory: str | None = None,
         ) -> Cluster:
-            cluster = Cluster(tmp_path_factory.mktemp("private"), nodes, workers)
+            cluster = Cluster(tmp_path_factory.mktemp("private"), nodes, workers, memory)
             cleanup.callback(cluster.close)
             cleanup.callback(hopstep.shutdown)
             cluster.up()

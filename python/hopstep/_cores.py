@@ -1,4 +1,4 @@
-"""A busy worker ties its threads to one core. Calls that would see that, or pass it on, undo it."""
+"""A busy shared worker ties its threads to one core. Calls that would see that, or pass it on, undo it."""
 
 import _posixsubprocess
 import functools
@@ -23,7 +23,7 @@ def _untied(call: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def install() -> None:
-    """In the fork server."""
+    """In a shared worker."""
     for name in _CALLS:
         call = _untied(getattr(posix, name))
         setattr(posix, name, call)

@@ -2,13 +2,14 @@
 
 import contextvars  # noqa: F401
 import gc
+import os
 import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from hopstep import _core, _cores, _errors, _importer, _output, _preload  # noqa: F401
+from hopstep import _core, _cores, _errors, _exit, _importer, _output, _preload  # noqa: F401
 
 _start = threading.Thread.start
 _submit = ThreadPoolExecutor.submit
@@ -35,7 +36,10 @@ def _submit_for_task(
     return _core.unowned(_submit, self, _core.owned(function), *args, **kwargs)
 
 
-def _prepare_worker() -> None:
+def _prepare_worker(is_shared: bool, env: dict[str, str]) -> None:
+    os.environ.update(env)
+    if is_shared:
+        _cores.install()
     _preload.prepare_worker()
     sys.stdout, sys.stderr = _output.TaskStream(sys.stdout), _output.TaskStream(sys.stderr)
 
@@ -43,7 +47,6 @@ def _prepare_worker() -> None:
 def main() -> None:
     _importer.install()
     _preload.install()
-    _cores.install()
     sys.breakpointhook = _core.breakpoint
     threading.Thread.start = _start_for_task  # type: ignore[method-assign]
     ThreadPoolExecutor.submit = _submit_for_task  # type: ignore[method-assign, assignment]

@@ -37,6 +37,10 @@ class WorkerCrashedError(HopstepError):
     """The task's worker or machine was lost, and its retries are used up."""
 
 
+class OutOfMemoryError(HopstepError):
+    """The task's node ran short of memory and ended it, and its retries are used up."""
+
+
 class ObjectLostError(HopstepError):
     """The ref's owner is gone, or there is no such saved job."""
 

@@ -103,20 +103,17 @@ def test_held_tasks_take_no_room_from_others(make_cluster, gate, tmp_path):
         eventually(lambda: len(notes(moving)) == 8)
 
 
-def test_tasks_that_wait_on_a_pause_keep_no_job_from_starting(make_cluster, log):
+@pytest.mark.parametrize(("shares", "count"), [(True, 4096), (False, 600)])
+def test_tasks_that_wait_on_a_pause_keep_no_job_from_starting(make_cluster, log, shares, count):
+    """Either count is enough to crowd a node."""
     make_cluster(1, 2)
     with Session() as s:
         ref, _ = stop_in(s, "double", double, 1)
-        readers = [notes_and_reads.remote(log, [ref]) for _ in range(4096)]
+        reader = hopstep.remote(lambda boxed: (note(log, "began"), hopstep.get(boxed[0]))[1])
+        readers = [reader.options(shares_process=shares).remote([ref]) for _ in range(count)]
         eventually(lambda: len(notes(log)) == len(readers), 60)
         assert result(triple.remote(1)) == 3
     assert set(result(readers)) == {2}
-
-
-@hopstep.remote
-def notes_and_reads(log, boxed):
-    note(log, "began")
-    return hopstep.get(boxed[0])
 
 
 def test_other_timeouts_fire_as_usual(s, gate):

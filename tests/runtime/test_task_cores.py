@@ -1,4 +1,4 @@
-"""A busy worker ties its threads to one core. What tasks start, or ask, has all the cores."""
+"""A busy shared worker ties its threads to one core. What tasks start, or ask, has all the cores."""
 
 import _thread
 import os
@@ -10,7 +10,8 @@ import threading
 import time
 
 import pytest
-from runtime_tasks import block_until, echo
+import runtime_tasks
+from runtime_tasks import block_until
 
 import hopstep
 from support import eventually
@@ -20,6 +21,7 @@ HAS_ALL = (
     f"import os, sys; sys.exit(os.sched_getaffinity(0) != {CORES} or os.sched_getscheduler(0))"
 )
 CHECK = [sys.executable, "-S", "-c", HAS_ALL]
+echo = runtime_tasks.echo.options(shares_process=True)
 
 pytestmark = pytest.mark.skipif(len(CORES) < 2, reason="one core needs no tie")
 
@@ -38,7 +40,7 @@ def is_free():
     return not is_tied() and os.sched_getscheduler(0) == os.SCHED_OTHER
 
 
-@hopstep.remote
+@hopstep.remote(shares_process=True)
 def if_tied(action):
     hopstep.get(echo.remote(0))
     return [action()] if is_tied() else []
@@ -109,7 +111,7 @@ def test_a_tied_task_has_every_core_when_it(action):
 
 
 def test_first_calls_and_tasks_for_many_cores_are_never_tied():
-    @hopstep.remote
+    @hopstep.remote(shares_process=True)
     def new():
         hopstep.get(echo.remote(0))
         return is_tied()
@@ -140,17 +142,21 @@ def test_numeric_libraries_get_one_thread_unless_the_node_says_otherwise():
     assert seen == [os.environ.get(name, "1") for name in names]
 
 
-@hopstep.remote
+@hopstep.remote(shares_process=True)
 def parent(gate):
     if gate:
         block_until(gate)
     return hopstep.get(echo.remote(0))
 
 
-def test_no_reply_waits_behind_a_long_call_of_a_function_that_used_to_block_at_once(tmp_path):
+@pytest.mark.parametrize("shares", [True, False])
+def test_no_reply_waits_behind_a_long_call_of_a_function_that_used_to_block_at_once(
+    tmp_path, shares
+):
+    launch = parent.options(shares_process=shares).remote
     for turn in range(10):
         gate = tmp_path / str(turn)
-        refs = [parent.remote(gate if n == 100 + 7 * turn else None) for n in range(300)]
+        refs = [launch(gate if n == 100 + 7 * turn else None) for n in range(300)]
         long = refs.pop(100 + 7 * turn)
         assert hopstep.get(refs, timeout=60) == [0] * 299
         gate.touch()

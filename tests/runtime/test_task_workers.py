@@ -55,10 +55,10 @@ def test_later_workers_start_with_numpy_and_draw_their_own_numbers(one_slot):
     assert imported == (False, True, True) and len(set(draws)) == 3
 
 
-def test_blocked_parents_share_a_process_and_their_threads_end(make_cluster, tmp_path):
+def test_blocked_parents_may_share_a_process_and_their_threads_end(make_cluster, tmp_path):
     cluster = make_cluster(nodes=1, workers=2)
 
-    @hopstep.remote
+    @hopstep.remote(shares_process=True)
     def parent(index, boxed):
         (tmp_path / f"blocked-{index}").touch()
         hopstep.get(boxed)
@@ -73,7 +73,7 @@ def test_blocked_parents_share_a_process_and_their_threads_end(make_cluster, tmp
         eventually(lambda pid=pid: psutil.Process(pid).num_threads() < 100)
 
 
-@hopstep.remote
+@hopstep.remote(shares_process=True)
 def inner():
     async def answer():
         return getattr(LOCAL, "owner", None), LOCK.acquire(blocking=False)
@@ -81,7 +81,7 @@ def inner():
     return os.getpid(), asyncio.run(answer())
 
 
-@hopstep.remote
+@hopstep.remote(shares_process=True)
 def outer():
     async def ask():
         return hopstep.get(inner.remote())
@@ -108,7 +108,7 @@ def swap_variable():
     return before
 
 
-@hopstep.remote
+@hopstep.remote(shares_process=True)
 def take_lock(then=None):
     with LOCK:
         return hopstep.get(then) if then else "taken"
@@ -123,10 +123,10 @@ def test_a_lock_held_across_a_get_does_not_deadlock(make_cluster, tmp_path):
     assert hopstep.get(refs) == [["opened"], "taken"]
 
 
-@hopstep.remote
+@hopstep.remote(shares_process=True)
 def launch_under_lock(value):
     with LOCK:
-        return hopstep.get(echo.remote(value))
+        return hopstep.get(echo.options(shares_process=True).remote(value))
 
 
 def test_a_child_runs_though_the_slot_is_waiting_for_its_parents_lock(one_slot):

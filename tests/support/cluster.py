@@ -29,11 +29,12 @@ class Node:
 class Cluster:
     """Nodes `n0`.. under one folder. As a path, it is its `cluster.json`."""
 
-    def __init__(self, folder: Path, nodes: int, workers: int) -> None:
+    def __init__(self, folder: Path, nodes: int, workers: int, memory: str | None = None) -> None:
         self.dir = folder
         self.file = str(folder / "cluster.json")
         self.names = [f"n{index}" for index in range(nodes)]
         self.workers = workers
+        self._options = ["--memory", memory] if memory else []
         self._started: dict[str, Node] = {}
         self._leaders: dict[str, psutil.Process] = {}
         # Its input ends when this process does, so even a killed test run leaves no cluster.
@@ -50,7 +51,8 @@ class Cluster:
 
     def up(self) -> None:
         """Starts every node that is not running, and returns when they serve."""
-        run_hopstep("up", "--nodes", len(self.names), "--workers", self.workers, "--dir", self.dir)
+        size = "--nodes", len(self.names), "--workers", self.workers
+        run_hopstep("up", *size, "--dir", self.dir, *self._options)
         self._started = self.status()
         for name, node in self._started.items():
             with contextlib.suppress(psutil.NoSuchProcess):

@@ -71,6 +71,9 @@ pub struct UpArgs {
     /// Task slots on each node [default: as last time, or else this machine's cores shared out]
     #[arg(long, value_name = "W", value_parser = value_parser!(u32).range(1..=MAX_SLOTS))]
     pub workers: Option<u32>,
+    /// The memory that each node's tasks may use [default: as last time, or else what the machine has free]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
     /// The folder for cluster.json, the credentials and each node's data [default: the cluster file's]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -122,6 +125,9 @@ pub struct NodeArgs {
     /// How long a saved job's result is kept
     #[arg(long, value_name = "TIME", default_value_t = hopstep_node::DEFAULT_RETENTION.into())]
     pub retention: humantime::Duration,
+    /// The memory that tasks may use [default: what the machine has free, less a twentieth of it all]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
     /// Refuse new saved jobs once jobs and results take this much
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(hopstep_node::DEFAULT_STORE_LIMIT_BYTES))]
     pub store_limit: ByteSize,

@@ -102,6 +102,7 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
         credential: Credential::load(&credential)?,
         data_dir: folder::make_private(&args.data_dir)?,
         slots: args.workers.unwrap_or_else(cores),
+        memory: args.memory.map(|size| size.as_u64()),
         metrics: args.metrics,
         retention: args.retention.into(),
         store_limit_bytes: args.store_limit.as_u64(),

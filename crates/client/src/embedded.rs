@@ -11,12 +11,13 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hopstep_protocol::worker::CLEAN_UP_TIME;
 use tempfile::TempDir;
 
 use crate::Error;
 
 const START_WITHIN: Duration = Duration::from_secs(60);
-const END_WITHIN: Duration = Duration::from_secs(5);
+const END_WITHIN: Duration = CLEAN_UP_TIME.saturating_add(Duration::from_secs(5));
 
 /// The node ends and removes its folder when its stdin closes, which even `kill -9` of this process does.
 /// Dropping this ends it too, and waits for that.

@@ -11,7 +11,8 @@ use hopstep_control as control;
 use hopstep_net::{self as net, Asker};
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{Guest, PeerId, WorkerId, wire};
-use hopstep_runtime::Runtime;
+use hopstep_ring::Urgency;
+use hopstep_runtime::{MemoryUse, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
@@ -38,6 +39,7 @@ pub struct Driver {
     name: String,
     control_events: control::Events,
     scrapes: mpsc::Receiver<Scrape>,
+    memory: mpsc::Receiver<MemoryUse>,
     answers: JoinSet<Answer>,
     /// Kept between turns for its capacity.
     from_workers: Vec<(WorkerId, FromWorker)>,
@@ -53,12 +55,14 @@ impl Driver {
         name: String,
         control_events: control::Events,
         scrapes: mpsc::Receiver<Scrape>,
+        memory: mpsc::Receiver<MemoryUse>,
     ) -> Self {
         Self {
             runtime,
             name,
             control_events,
             scrapes,
+            memory,
             answers: JoinSet::new(),
             from_workers: Vec::new(),
             has_lease: true,
@@ -93,13 +97,22 @@ impl Driver {
         // The net must be polled after a flush, to finish its writes and set its timers.
         let idle = !self.drain_net(context)
             && self.set_alarm(context, now).is_pending()
-            && self.runtime.host.workers.may_sleep(self.runtime.is_ticking());
+            && self.runtime.host.workers.may_sleep(self.woken_by());
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {
             self.runtime.host.workers.doorbell().wait(DOZE);
         }
         Pending
+    }
+
+    /// A runtime that is ticking looks by itself within a millisecond or two.
+    fn woken_by(&self) -> Urgency {
+        match (self.runtime.is_ticking(), self.runtime.is_stocked()) {
+            (false, _) => Urgency::Soon,
+            (true, false) => Urgency::Prompt,
+            (true, true) => Urgency::Now,
+        }
     }
 
     fn drain_control(&mut self, context: &mut Context) -> Poll<Result<Ending>> {
@@ -175,6 +188,10 @@ impl Driver {
     }
 
     fn drain_workers(&mut self, context: &mut Context) {
+        while let Ready(Some(memory)) = self.memory.poll_recv(context) {
+            self.runtime.on_memory(memory);
+            self.runtime.host.workers.look_at_all();
+        }
         let exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
         for (worker, message) in self.from_workers.drain(..) {
             self.runtime.on_worker(worker, message);

@@ -6,7 +6,7 @@ use hopstep_control::{Control, boot_time};
 use hopstep_net::Net;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::worker::{Seat, ToWorker};
+use hopstep_protocol::worker::{Profile, Seat, ToWorker};
 use hopstep_protocol::{Identity, PeerId, PrintGate, Silence, Ticket, WorkerId};
 use hopstep_runtime::Host;
 use rustc_hash::FxHashMap;
@@ -39,9 +39,7 @@ impl Host for NodeHost {
     }
 
     fn tell(&mut self, worker: WorkerId, message: ToWorker) {
-        if let Some(link) = self.workers.link_mut(worker) {
-            link.tell(message);
-        }
+        self.workers.tell(worker, message);
     }
 
     fn gateway(&self) -> PeerId {
@@ -84,8 +82,8 @@ impl Host for NodeHost {
         self.net.identity(guest)
     }
 
-    fn start_worker(&mut self, worker: WorkerId) {
-        self.workers.start(worker);
+    fn start_worker(&mut self, worker: WorkerId, profile: &Profile) {
+        self.workers.start(worker, profile);
     }
 
     fn kill_worker(&mut self, worker: WorkerId) {

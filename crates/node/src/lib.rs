@@ -5,9 +5,11 @@
 
 pub mod admin;
 mod driver;
+mod fork_servers;
 mod host;
 mod life;
 mod lull;
+mod memory;
 mod metrics;
 mod workers;
 

@@ -40,6 +40,8 @@ pub struct Config {
     /// An absolute path. The folder must exist.
     pub data_dir: PathBuf,
     pub slots: u32,
+    /// The bytes that workers may use, if not most of the machine.
+    pub memory: Option<u64>,
     pub credential: Credential,
     pub metrics: Option<SocketAddr>,
     pub retention: Duration,
@@ -122,12 +124,13 @@ impl Node {
             listener.set_nonblocking(true)?;
             tokio::spawn(metrics::serve(tokio::net::TcpListener::from_std(listener)?, scraper));
         }
+        let memory = crate::memory::watch(workers.pids(), config.memory)?;
         let user = config.credential.identity().user.clone();
         let settings =
             Settings { me: me.peer, name: me.name.clone(), slots: me.slots, user, seed: rand::random() };
         let host =
             NodeHost { workers, net: Net::node(me.peer, listener), control, print_gates: Default::default() };
-        let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes);
+        let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes, memory);
         known.into_iter().for_each(|event| driver.on_control(event));
         info!("{} is serving at {}, with {} task slots", me.name, me.address, me.slots);
         on_serving();
@@ -138,14 +141,16 @@ impl Node {
             ending = poll_fn(|context| driver.turn(context)) => ending?,
         };
         let NodeHost { workers, control, .. } = driver.runtime.host;
-        drop(workers);
         match ending {
             Ending::Left => {
                 info!("{} is leaving the cluster", me.name);
-                control.leave().await;
+                tokio::join!(workers.close(), control.leave());
             }
-            Ending::Evicted => warn!("the cluster declared {} lost, so it has ended all its tasks", me.name),
-            Ending::Abandoned => {}
+            Ending::Evicted => {
+                drop(workers);
+                warn!("the cluster declared {} lost, so it has ended all its tasks", me.name);
+            }
+            Ending::Abandoned => workers.close().await,
         }
         Ok(ending)
     }

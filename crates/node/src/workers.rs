@@ -1,22 +1,26 @@
-//! The node's worker processes: their rings, and the fork server that makes them.
+//! The node's worker processes and their rings. A turn touches only the rings that have news.
 
+use std::future::poll_fn;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::path::PathBuf;
-use std::process::Command;
 use std::task::Context;
-use std::task::Poll::Ready;
+use std::task::Poll::{Pending, Ready};
 
 use hopstep_protocol::WorkerId;
-use hopstep_protocol::worker::FromWorker;
-use hopstep_ring::{Doorbell, ForkServer, NodeEnd, Report, RingError};
+
+use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
+use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, Report, RingError, Urgency};
 use rustc_hash::FxHashMap;
-use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, warn};
 
+use crate::fork_servers::{ForkServers, watch};
+use crate::memory::Pids;
+
 struct Worker {
     link: NodeEnd,
+    place: usize,
+    is_unflushed: bool,
     /// Why its ring is no longer read. It has been told to die.
     fault: Option<RingError>,
 }
@@ -33,60 +37,64 @@ impl Worker {
 
 /// Dropping this kills every worker.
 pub struct Workers {
-    python: PathBuf,
+    servers: ForkServers,
     doorbell: AsyncFd<Doorbell>,
-    /// `None` from its death until the next worker is wanted.
-    server: Option<AsyncFd<ForkServer>>,
     all: FxHashMap<WorkerId, Worker>,
+    /// The worker at each place of the doorbell.
+    places: Vec<Option<WorkerId>>,
+    /// Kept between turns for its capacity.
+    callers: Vec<usize>,
+    looks_at_all: bool,
+    unflushed: Vec<WorkerId>,
     exits: Vec<(WorkerId, String)>,
+    pids: Pids,
 }
 
 impl Workers {
-    /// Starts the fork server, which warms up while the node joins.
     pub fn new(python: PathBuf) -> io::Result<Self> {
-        let doorbell = watch(Doorbell::new()?)?;
-        let mut workers =
-            Self { python, doorbell, server: None, all: FxHashMap::default(), exits: Vec::new() };
-        workers.server()?;
-        Ok(workers)
+        let (servers, doorbell) = (ForkServers::new(python)?, watch(Doorbell::new()?)?);
+        let (all, places, callers, looks_at_all, unflushed, exits, pids) = Default::default();
+        Ok(Self { servers, doorbell, all, places, callers, looks_at_all, unflushed, exits, pids })
     }
 
-    fn server(&mut self) -> io::Result<&mut ForkServer> {
-        let server = match self.server.take() {
-            Some(server) => server,
-            None => {
-                let mut command = Command::new(&self.python);
-                // Without -P, files in the node's working folder would shadow a client's modules.
-                command.args(["-P", "-m", "hopstep._worker"]).stdout(io::stderr());
-                watch(ForkServer::spawn(command)?)?
-            }
-        };
-        Ok(self.server.insert(server).get_mut())
-    }
-
-    pub fn start(&mut self, worker: WorkerId) {
-        let started = NodeEnd::new(self.doorbell.get_ref()).and_then(|(link, descriptors)| {
-            self.all.insert(worker, Worker { link, fault: None });
-            self.server().map(|server| server.start(worker, descriptors))
-        });
-        if let Err(error) = started {
+    pub fn start(&mut self, worker: WorkerId, profile: &Profile) {
+        if let Err(error) = self.try_start(worker, profile) {
             warn!("could not start a worker: {error}");
             self.exits.push((worker, format!("could not start: {error}")));
         }
     }
 
-    pub fn kill(&mut self, worker: WorkerId) {
-        if let Some(server) = &mut self.server {
-            server.get_mut().kill(worker);
+    fn try_start(&mut self, worker: WorkerId, profile: &Profile) -> io::Result<()> {
+        let place = self.places.iter().position(Option::is_none).unwrap_or(self.places.len());
+        if place == MAX_WORKERS {
+            return Err(io::Error::other(format!("the node has {MAX_WORKERS} already")));
         }
+        let (link, descriptors) = NodeEnd::new(self.doorbell(), place)?;
+        self.places.resize(self.places.len().max(place + 1), None);
+        self.places[place] = Some(worker);
+        self.all.insert(worker, Worker { link, place, is_unflushed: false, fault: None });
+        self.servers.start(worker, profile, descriptors)
+    }
+
+    pub fn kill(&mut self, worker: WorkerId) {
+        self.servers.kill(worker);
     }
 
     pub fn link(&self, worker: WorkerId) -> Option<&NodeEnd> {
         self.all.get(&worker).map(|worker| &worker.link)
     }
 
-    pub fn link_mut(&mut self, worker: WorkerId) -> Option<&mut NodeEnd> {
-        self.all.get_mut(&worker).map(|worker| &mut worker.link)
+    pub fn pids(&self) -> Pids {
+        self.pids.clone()
+    }
+
+    /// Queues a message until `flush`.
+    pub fn tell(&mut self, id: WorkerId, message: ToWorker) {
+        let Some(worker) = self.all.get_mut(&id) else { return };
+        worker.link.tell(message);
+        if !std::mem::replace(&mut worker.is_unflushed, true) {
+            self.unflushed.push(id);
+        }
     }
 
     /// Adds every waiting message to `messages`, and returns the workers that ended after writing theirs.
@@ -101,73 +109,88 @@ impl Workers {
         }
         // Exits are read first, so that the rings below hold those workers' last words.
         self.read_reports(context);
-        self.use_rings(|worker, link| {
-            link.fill()?;
-            while let Some(message) = link.next_message()? {
-                messages.push((worker, message));
+        self.doorbell.get_ref().take_callers(self.places.len(), &mut self.callers);
+        // A worker that has spoilt its ring or the doorbell makes no call.
+        if std::mem::take(&mut self.looks_at_all) {
+            self.callers.extend(0..self.places.len());
+        }
+        let callers = self.callers.drain(..).filter_map(|place| *self.places.get(place)?);
+        for id in callers.chain(self.exits.iter().map(|(id, _)| *id)) {
+            let read = |link: &mut NodeEnd| {
+                link.fill()?;
+                while let Some(message) = link.next_message()? {
+                    messages.push((id, message));
+                }
+                Ok(())
+            };
+            if self.all.get_mut(&id).is_some_and(|worker| worker.breaks_on(read)) {
+                self.servers.kill(id);
             }
-            Ok(())
-        });
+        }
         std::mem::take(&mut self.exits)
     }
 
+    /// The next `drain` reads every ring, called or not.
+    pub fn look_at_all(&mut self) {
+        self.looks_at_all = true;
+    }
+
     pub fn forget(&mut self, worker: WorkerId) {
-        self.all.remove(&worker);
+        if let Some(worker) = self.all.remove(&worker) {
+            self.places[worker.place] = None;
+        }
     }
 
     /// Writes what was queued, with one doorbell for each worker that has news.
     pub fn flush(&mut self) {
-        self.use_rings(|_, link| link.flush());
+        self.unflushed.retain(|id| {
+            let Some(worker) = self.all.get_mut(id) else { return false };
+            if worker.breaks_on(NodeEnd::flush) {
+                self.servers.kill(*id);
+            }
+            worker.is_unflushed = worker.link.needs_flush();
+            worker.is_unflushed
+        });
     }
 
-    /// Has the workers ring from now on. False if there is already something to drain.
-    pub fn may_sleep(&self, returns_soon: bool) -> bool {
-        self.exits.is_empty()
-            && self.all.values().all(|worker| worker.fault.is_some() || worker.link.may_sleep(returns_soon))
+    /// Has calls of this urgency ring from now on. False if there is already something to drain.
+    pub fn may_sleep(&self, woken_by: Urgency) -> bool {
+        self.exits.is_empty() && self.doorbell().may_sleep(self.places.len(), woken_by)
     }
 
     pub fn doorbell(&self) -> &Doorbell {
         self.doorbell.get_ref()
     }
 
-    fn use_rings(&mut self, mut action: impl FnMut(WorkerId, &mut NodeEnd) -> Result<(), RingError>) {
-        for (&id, worker) in &mut self.all {
-            if worker.breaks_on(|link| action(id, link))
-                && let Some(server) = &mut self.server
-            {
-                server.get_mut().kill(id);
-            }
+    /// Lets every worker clean up and leave, and kills those that take too long.
+    pub async fn close(mut self) {
+        for id in self.all.keys().copied().collect::<Vec<_>>() {
+            self.tell(id, ToWorker::Exit);
         }
+        let all_gone = poll_fn(|context| {
+            self.drain(context, &mut Vec::new()).into_iter().for_each(|(id, _)| self.forget(id));
+            self.flush();
+            if !self.may_sleep(Urgency::Now) {
+                context.waker().wake_by_ref();
+            }
+            if self.all.is_empty() { Ready(()) } else { Pending }
+        });
+        let _ = tokio::time::timeout(CLEAN_UP_TIME, all_gone).await;
     }
 
     fn read_reports(&mut self, context: &mut Context) {
-        while let Some(server) = &mut self.server
-            && let Ready(Ok(mut ready)) = server.poll_read_ready_mut(context)
-        {
-            match ready.try_io(|server| server.get_mut().next_report()) {
-                Err(_would_block) => {}
-                Ok(Ok(Report::Started { worker, pid })) => debug!("worker {} has pid {pid}", worker.0),
-                Ok(Ok(Report::Exited { worker, how })) => {
-                    let fault = self.all.get(&worker).and_then(|worker| worker.fault.as_ref());
-                    let how = fault.map_or(how, |fault| format!("killed by its node: {fault}"));
-                    debug!("worker {} ended: {how}", worker.0);
-                    self.exits.push((worker, how));
-                }
-                Ok(Err(_)) => {
-                    let how = format!("its fork server ended: {}", server.get_mut().stop());
-                    warn!("every worker is lost, as {how}");
-                    self.server = None;
-                    let unreported =
-                        self.all.keys().filter(|id| !self.exits.iter().any(|(gone, _)| gone == *id));
-                    let lost: Vec<_> = unreported.map(|&worker| (worker, how.clone())).collect();
-                    self.exits.extend(lost);
-                }
+        self.servers.read_reports(context, |report| match report {
+            Report::Started { worker, pid } => {
+                debug!("worker {} has pid {pid}", worker.0);
+                self.pids.lock().insert(worker, pid);
             }
-        }
+            Report::Exited { worker, how } => {
+                let fault = self.all.get(&worker).and_then(|worker| worker.fault.as_ref());
+                let how = fault.map_or(how, |fault| format!("killed by its node: {fault}"));
+                debug!("worker {} ended: {how}", worker.0);
+                self.pids.lock().remove(&worker);
+                self.exits.push((worker, how));
+            }
+        });
     }
-}
-
-fn watch<T: AsRawFd>(source: T) -> io::Result<AsyncFd<T>> {
-    // SAFETY: a `Doorbell` and a `ForkServer` each own one descriptor, which stays open until they are dropped.
-    Ok(unsafe { AsyncFd::register_with_interest(source, Interest::READABLE) }?)
 }

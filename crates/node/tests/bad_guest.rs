@@ -38,6 +38,7 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
         data_dir: folder.path().to_owned(),
         slots: 1,
         credential: credential(Role::Node),
+        memory: None,
         metrics: None,
         retention: DEFAULT_RETENTION,
         store_limit_bytes: DEFAULT_STORE_LIMIT_BYTES,

@@ -20,6 +20,8 @@ pub enum Message {
         task: TaskId,
         why: Abort,
     },
+    /// Owner to executor: a live task that is not its parent waits for it, so it must not be deferred.
+    Needed(TaskId),
     /// Executor to owner.
     Done {
         task: TaskId,
@@ -88,7 +90,7 @@ pub struct Run {
     #[serde(deserialize_with = "crate::wire::shared")]
     pub spec: Arc<Spec>,
     pub attempt: u32,
-    /// It must not share its process: a neighbour has crashed it before, or it may run only once.
+    /// It should not share its process, though it may: a neighbour has crashed it before, or it may run only once.
     pub solo: bool,
     /// One for each of `spec.call.deps`.
     pub deps: Vec<Dep>,

@@ -33,6 +33,8 @@ pub enum Failure {
     Lost,
     /// The task can never run here, or is past a limit.
     Refused,
+    /// Its node ran short, and it was the furthest over its share.
+    OutOfMemory,
 }
 
 impl Failure {
@@ -44,6 +46,7 @@ impl Failure {
             Self::Cancelled => "TaskCancelledError",
             Self::Lost => "ObjectLostError",
             Self::Refused => "RefusedError",
+            Self::OutOfMemory => "OutOfMemoryError",
         }
     }
 }

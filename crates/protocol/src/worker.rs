@@ -3,6 +3,7 @@
 //! **Grants.** A process is granted one count on each result of its launches, on each `Put` and `OpenJob`,
 //! and on each entry of `refs` in every payload that it is sent, used or not. It returns each with `Release`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,48 @@ use crate::debug;
 use crate::limits::SEATS;
 use crate::peer::Manner;
 use crate::survey::{Response, Survey};
-use crate::{Blob, BlobId, Call, JobId, Mint, ObjectId, Outcome, Payload, Printed, Spec, Stream, Ticket};
+use crate::{
+    Blob, BlobId, Call, Function, JobId, Mint, ObjectId, Outcome, Payload, Printed, Spec, Stream, Ticket,
+};
+
+/// How long an interrupted task's `finally` blocks may take, and a leaving worker's exit handlers.
+pub const CLEAN_UP_TIME: Duration = Duration::from_secs(5);
+/// A task that blocks within this time of its start need not wait for a slot.
+pub const BRIEF_TURN: Duration = Duration::from_millis(2);
+
+/// What all the tasks of one worker have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub client: u64,
+    pub code: BlobId,
+    /// For numerical libraries' pools.
+    pub threads: u32,
+    pub env: BTreeMap<String, String>,
+    /// Other tasks run there while one waits.
+    pub is_shared: bool,
+}
+
+impl Profile {
+    pub fn plain(client: u64, code: BlobId) -> Self {
+        Self { client, code, threads: 1, env: BTreeMap::new(), is_shared: false }
+    }
+
+    pub fn of(call: &Call, is_shared: bool) -> Self {
+        let (client, env) = (call.options.tenant.client, call.options.process().env.clone());
+        Self { client, code: call.code, threads: threads_for(call), env, is_shared }
+    }
+
+    /// Whether this is `Profile::of(call, is_shared)`.
+    pub fn fits(&self, call: &Call, is_shared: bool) -> bool {
+        (self.client, self.code, self.threads, self.is_shared)
+            == (call.options.tenant.client, call.code, threads_for(call), is_shared)
+            && self.env == call.options.process().env
+    }
+}
+
+fn threads_for(call: &Call) -> u32 {
+    (call.options.milli_cpus / 1000).max(1)
+}
 
 /// Pairs a reply with its request. Chosen by the process that asks.
 pub type RequestId = u64;
@@ -22,7 +64,7 @@ pub type RequestId = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToWorker {
     /// A worker's first message.
-    Setup { node: String, mint: Mint, code: Blob },
+    Setup { node: String, mint: Mint, code: Blob, profile: Profile },
     /// Comes once, before the first task that needs it.
     Functions(Blob),
     /// An offer: the worker must win the seat before it starts the task, as the node can take it back.
@@ -35,6 +77,8 @@ pub enum ToWorker {
     },
     /// The attempt has been given up: end it, its waits too. It must still send `Finished`.
     Interrupt(Ticket),
+    /// End every attempt, flush files, run exit handlers and leave.
+    Exit,
     /// One task has run for long: wake the tasks whose replies have come, though the slot is taken.
     Nudge,
     /// The node has let go of the large values that it sent last. Only the ring reads this.
@@ -160,6 +204,8 @@ pub enum FromWorker {
         ticket: Ticket,
         ending: Ending,
     },
+    /// A call of this function ran for over `BRIEF_TURN` before it blocked or ended.
+    LongTurn(Function),
     /// Answers `Interrupt`, and so shows that nothing is stuck holding Python's lock.
     Interrupted(Ticket),
     Output {

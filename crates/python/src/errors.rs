@@ -7,6 +7,7 @@ use pyo3::{PyErr, import_exception};
 
 import_exception!(hopstep.exceptions, GetTimeoutError);
 import_exception!(hopstep.exceptions, ObjectLostError);
+import_exception!(hopstep.exceptions, OutOfMemoryError);
 import_exception!(hopstep.exceptions, RefusedError);
 import_exception!(hopstep.exceptions, TaskCancelledError);
 import_exception!(hopstep.exceptions, TaskTimeoutError);
@@ -18,6 +19,7 @@ pub fn of_failure(failure: Failure, why: String) -> PyErr {
         Failure::TimedOut => TaskTimeoutError::new_err(why),
         Failure::Cancelled => TaskCancelledError::new_err(why),
         Failure::Lost => ObjectLostError::new_err(why),
+        Failure::OutOfMemory => OutOfMemoryError::new_err(why),
         Failure::Refused => RefusedError::new_err(why),
     }
 }

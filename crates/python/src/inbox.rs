@@ -24,6 +24,10 @@ impl<T> Inbox<T> {
         *self.value.lock() = Some(value);
     }
 
+    pub fn has_thread_of(&self, other: &Self) -> bool {
+        self.thread.id() == other.thread.id()
+    }
+
     pub fn wake(&self) {
         self.thread.unpark();
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hopstep_protocol::worker::{FromWorker, ToWorker};
 use hopstep_protocol::{Blob, BlobId, wire};
-use hopstep_ring::{Doorbell, NodeEnd, WorkerEnd};
+use hopstep_ring::{Doorbell, NodeEnd, Urgency, WorkerEnd};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -37,7 +37,7 @@ fn sleeper(source: &dyn AsRawFd) -> impl FnMut() + use<> {
 
 fn through_rings(window: usize, task: Duration) {
     let doorbell = Doorbell::new().unwrap();
-    let (mut node, descriptors) = NodeEnd::new(&doorbell).unwrap();
+    let (mut node, descriptors) = NodeEnd::new(&doorbell, 0).unwrap();
     let WorkerEnd { mut sender, mut receiver, signals } = WorkerEnd::open(descriptors).unwrap();
     let worker = thread::spawn(move || {
         for _ in 0..MESSAGES {
@@ -46,13 +46,13 @@ fn through_rings(window: usize, task: Duration) {
                 if let Some(ToWorker::Functions(blob)) = receiver.try_recv().unwrap() {
                     break blob;
                 }
-                signals.wake_node();
+                signals.call_node(Urgency::Now);
                 signals.wait(seen, None);
             };
             work(task);
             sender.send(&FromWorker::Define(blob)).unwrap();
         }
-        signals.wake_node();
+        signals.call_node(Urgency::Now);
     });
     let (mut sleep, message) = (sleeper(&doorbell), ToWorker::Functions(blob()));
     let (mut sent, mut answered) = (0, 0);
@@ -60,9 +60,10 @@ fn through_rings(window: usize, task: Duration) {
         (sent..MESSAGES.min(answered + window)).for_each(|_| node.tell(message.clone()));
         sent = MESSAGES.min(answered + window);
         node.flush().unwrap();
-        if node.may_sleep(false) {
+        if doorbell.may_sleep(1, Urgency::Soon) {
             sleep();
         }
+        doorbell.take_callers(1, &mut Vec::new());
         node.fill().unwrap();
         answered += std::iter::from_fn(|| node.next_message().unwrap()).count();
     }

@@ -8,12 +8,13 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus};
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::{WorkerId, wire};
 use rustix::io::Errno;
 use rustix::net::{
-    AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
-    recv, sendmsg, socketpair,
+    AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, Shutdown, SocketFlags,
+    SocketType, recv, sendmsg, shutdown, socketpair,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,8 @@ use crate::Descriptors;
 
 /// More than any request or report needs.
 pub(crate) const PACKET_BYTES: usize = 512;
-pub(crate) const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
+pub(crate) const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
+const STOP_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -43,7 +45,7 @@ pub enum Report {
     },
 }
 
-/// Nothing here blocks. Dropping it kills the fork server, and the kernel then kills its workers.
+/// Only `stop` blocks. Dropping it ends the fork server, its workers and their subprocesses.
 pub struct ForkServer {
     process: Child,
     socket: OwnedFd,
@@ -56,12 +58,6 @@ impl ForkServer {
     pub fn spawn(mut command: Command) -> io::Result<Self> {
         let (socket, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        // A slot is one core, and a pool of threads does not survive a fork.
-        for variable in ["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"] {
-            if std::env::var_os(variable).is_none() {
-                command.env(variable, "1");
-            }
-        }
         Ok(Self { process: command.stdin(theirs).spawn()?, socket, backlog: VecDeque::new() })
     }
 
@@ -84,8 +80,14 @@ impl ForkServer {
         report.map_err(io::Error::other)
     }
 
-    /// Kills and reaps the fork server, and says how it ended. No worker runs on after this.
+    /// Ends and reaps the fork server, and says how it ended. No worker runs on after this.
     pub fn stop(&mut self) -> String {
+        // It kills all that is below it when its socket ends.
+        let _ = shutdown(&self.socket, Shutdown::Both);
+        let deadline = Instant::now() + STOP_WITHIN;
+        while matches!(self.process.try_wait(), Ok(None)) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         let _ = self.process.kill();
         self.process.wait().map_or_else(|error| error.to_string(), describe)
     }

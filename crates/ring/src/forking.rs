@@ -1,6 +1,7 @@
 //! The fork server's own loop.
 
-use std::fs::File;
+use std::collections::HashSet;
+use std::fs::{self, File};
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
@@ -12,7 +13,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, recvmsg, send};
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, kill_process, pidfd_open,
+    Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, kill_process, pidfd_open, set_child_subreaper,
     set_parent_process_death_signal, waitpid,
 };
 
@@ -28,7 +29,7 @@ struct Child {
 }
 
 /// Serves the node on standard input, and returns `Ok` only in a forked worker, whose input is `/dev/null`.
-/// When the node goes, the process ends, and the kernel kills its workers.
+/// A worker's subprocesses end with it. When the node goes, this process kills its workers and ends.
 ///
 /// `fork` returns what `fork(2)` does: 0 in the child. Call this on the main thread, with no other running.
 /// `on_signal` is called when a signal has interrupted the wait.
@@ -41,13 +42,16 @@ pub fn serve(
         .map_err(|_| io::Error::other("only a hopstep node can start a fork server"))?;
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
     // The socket's end would not be noticed by a fork server that is stopped.
-    set_parent_process_death_signal(Some(Signal::KILL))?;
+    set_parent_process_death_signal(Some(Signal::CONT))?;
     let server = getpid();
+    set_child_subreaper(Some(server))?;
     let mut children: Vec<Child> = Vec::new();
     loop {
         if let Some(ended) = wait_for_event(&socket, &children, &mut on_signal)? {
             let Child { worker, pid, .. } = children.swap_remove(ended);
-            report(&socket, &Report::Exited { worker, how: reap(pid) });
+            let how = reap(pid);
+            kill_children_but(&children);
+            report(&socket, &Report::Exited { worker, how });
             continue;
         }
         match next_request(&socket) {
@@ -93,7 +97,10 @@ fn next_request(socket: &OwnedFd) -> (Request, Vec<OwnedFd>) {
     let received =
         recvmsg(socket, &mut [IoSliceMut::new(&mut packet)], &mut ancillary, RecvFlags::CMSG_CLOEXEC);
     let request = received.ok().and_then(|received| wire::decode(&packet[..received.bytes]).next()?.ok());
-    let Some(request) = request else { signal_hook::low_level::exit(0) };
+    let Some(request) = request else {
+        kill_children_but(&[]);
+        signal_hook::low_level::exit(0)
+    };
     let passed = ancillary.drain().filter_map(|message| match message {
         RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors),
         _ => None,
@@ -123,11 +130,28 @@ fn reap(pid: Pid) -> String {
     }
 }
 
+/// What a dead worker leaves comes to this process, one generation at a time.
+fn kill_children_but(workers: &[Child]) {
+    let spared: HashSet<_> = workers.iter().map(|child| child.pid).collect();
+    loop {
+        let listed = fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
+        let children = listed.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
+        let is_killed = |pid: &Pid| !spared.contains(pid) && kill_process(*pid, Signal::KILL).is_ok();
+        let killed: Vec<_> = children.filter(is_killed).collect();
+        if killed.is_empty() {
+            return;
+        }
+        killed.into_iter().for_each(|pid| drop(reap(pid)));
+    }
+}
+
 fn become_worker(server: Pid, descriptors: Descriptors) -> io::Result<WorkerEnd> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // The signal does not come for a parent that died before it was asked for.
     if getppid() != Some(server) {
         signal_hook::low_level::exit(1);
     }
+    // Or a subprocess whose parent has ended would be taken for a dead worker's.
+    set_child_subreaper(Some(getpid()))?;
     WorkerEnd::open(descriptors)
 }

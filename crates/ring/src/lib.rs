@@ -7,19 +7,22 @@
 //! A node holds a [`ForkServer`], a [`Doorbell`] and a [`NodeEnd`] for each worker. The fork server's process
 //! calls [`serve`], which returns a [`WorkerEnd`] in each forked worker.
 
+mod doorbell;
 mod fork_server;
 mod forking;
 mod frames;
 mod heap;
+mod mapping;
 mod node_end;
 mod recent;
 mod segment;
 mod stream;
 mod worker_end;
 
+pub use doorbell::{Doorbell, MAX_WORKERS, Urgency};
 pub use fork_server::{ForkServer, Report};
 pub use forking::serve;
 pub use frames::RingError;
 pub use heap::trim_heap;
-pub use node_end::{Doorbell, NodeEnd};
+pub use node_end::NodeEnd;
 pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};

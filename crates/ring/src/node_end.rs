@@ -1,47 +1,19 @@
 //! The node's side. Nothing here blocks.
 
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Release, SeqCst};
-use std::time::Duration;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
-use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
 use crate::frames::{Frames, Outgoing};
 use crate::recent::Recent;
-use crate::segment::{Direction, NODE_ASLEEP, NODE_AWAKE, NODE_CALLED, NODE_DOZING, Segment};
+use crate::segment::{Direction, Segment};
 use crate::stream::{Reader, Writer};
-use crate::{Descriptors, RingError};
-
-/// How all of a node's workers wake it. Watch it edge-triggered.
-pub struct Doorbell(OwnedFd);
-
-impl Doorbell {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
-    }
-
-    /// Forgets earlier rings. Call it before the workers are asked to ring.
-    pub fn clear(&self) {
-        let _ = rustix::io::read(&self.0, &mut [0; 8]);
-    }
-
-    /// Blocks until it has rung since `clear`, or the time is up.
-    pub fn wait(&self, most: Duration) {
-        let _ = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], most.try_into().ok().as_ref());
-    }
-}
-
-impl AsRawFd for Doorbell {
-    fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
-    }
-}
+use crate::{Descriptors, Doorbell, RingError};
 
 /// The node's end of the link to one worker. Dropping it makes the worker exit.
 pub struct NodeEnd {
@@ -56,10 +28,11 @@ pub struct NodeEnd {
 }
 
 impl NodeEnd {
-    /// Makes a link, and what a worker needs to open its end.
-    pub fn new(doorbell: &Doorbell) -> io::Result<(Self, Descriptors)> {
-        let memory = Segment::create()?;
-        let segment = Arc::new(Segment::map(&memory)?);
+    /// Makes a link, and what a worker needs to open its end. No other live worker may have this `place`.
+    pub fn new(doorbell: &Doorbell, place: usize) -> io::Result<(Self, Descriptors)> {
+        let (segment, memory) = Segment::create()?;
+        segment.header().place.store(place as u32, Release);
+        let (segment, [page, event]) = (Arc::new(segment), doorbell.descriptors()?);
         let (urgent_bell, theirs) = UnixStream::pair()?;
         urgent_bell.set_nonblocking(true)?;
         let end = Self {
@@ -72,7 +45,7 @@ impl NodeEnd {
             urgent_bell,
             has_urgent: false,
         };
-        Ok((end, Descriptors([memory, theirs.into(), doorbell.0.try_clone()?])))
+        Ok((end, Descriptors([memory, theirs.into(), page, event])))
     }
 
     /// Queues a message until `flush`. An offer also fills its seat.
@@ -112,10 +85,14 @@ impl NodeEnd {
         Ok(())
     }
 
-    /// Takes in all that the worker has written, for `next_message`. The node now counts as awake.
+    /// Whether a later `flush` has anything to do, even if nothing more is queued.
+    pub fn needs_flush(&self) -> bool {
+        !self.outgoing.is_empty() || self.recent.is_in_use()
+    }
+
+    /// Takes in all that the worker has written, for `next_message`.
     pub fn fill(&mut self) -> Result<(), RingError> {
         let header = self.segment.header();
-        header.node.0.swap(NODE_AWAKE, SeqCst);
         if self.reader.read(self.incoming.tail())? {
             header.room_up.0.ring();
         }
@@ -124,14 +101,6 @@ impl NodeEnd {
 
     pub fn next_message(&mut self) -> Result<Option<FromWorker>, RingError> {
         self.incoming.pop(MAX_MESSAGE_BYTES)
-    }
-
-    /// Asks the worker to use the doorbell from now on. False if there is something to read first.
-    /// A node that `returns_soon` by itself is woken only for what cannot wait.
-    pub fn may_sleep(&self, returns_soon: bool) -> bool {
-        let rest = if returns_soon { NODE_DOZING } else { NODE_ASLEEP };
-        self.segment.header().node.0.swap(rest, SeqCst) != NODE_CALLED
-            && (returns_soon || self.reader.is_empty())
     }
 
     /// Withdraws an offer. False if the worker has claimed it.

@@ -52,6 +52,10 @@ impl Recent {
         }
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.used.is_some()
+    }
+
     /// At the node: empties a list that has gone unused, and gives the message that does so in the worker.
     pub fn expire(&mut self) -> Option<ToWorker> {
         self.used.take_if(|used| used.elapsed() >= KEPT_FOR)?;

@@ -2,29 +2,22 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::ptr::{self, NonNull};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use hopstep_protocol::limits::SEATS;
 use hopstep_protocol::worker::Seat;
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::io::Errno;
 use rustix::thread::futex;
+
+use crate::mapping::Mapping;
 
 /// The size of each direction's ring. Larger messages stream through it.
 pub const RING_BYTES: usize = 256 << 10;
 const HEADER_BYTES: usize = 4096;
 const SEGMENT_BYTES: usize = HEADER_BYTES + 2 * RING_BYTES;
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
-
-/// Values of `Header::node`.
-pub const NODE_AWAKE: u32 = 0;
-pub const NODE_ASLEEP: u32 = 1;
-pub const NODE_CALLED: u32 = 2;
-/// Asleep, but sure to look again within a millisecond or two.
-pub const NODE_DOZING: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub enum Direction {
@@ -48,7 +41,8 @@ pub struct Cursors {
 #[repr(C)]
 pub struct Header {
     cursors: [Cursors; 2],
-    pub node: Line<AtomicU32>,
+    /// The worker's place in its node's doorbell.
+    pub place: AtomicU32,
     /// Wakes the worker's idle task thread.
     pub ordinary: Line<Bell>,
     /// Wakes a worker's thread that found the up ring full.
@@ -91,54 +85,35 @@ impl Bell {
         }
     }
 
-    /// Sleeps unless the bell has rung since `rings()` gave `seen`. It may return early.
-    pub fn wait(&self, seen: u32, timeout: Option<Duration>) {
-        if self.rings() == seen {
+    /// Sleeps unless the bell has rung since `rings()` gave `seen`. It may return early. False if a signal came.
+    pub fn wait(&self, seen: u32, timeout: Option<Duration>) -> bool {
+        self.rings() != seen || {
             self.asleep.store(1, SeqCst);
             let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
-            let _ = futex::wait(&self.rings, futex::Flags::empty(), seen, timeout.as_ref());
+            futex::wait(&self.rings, futex::Flags::empty(), seen, timeout.as_ref()) != Err(Errno::INTR)
         }
     }
 }
 
 /// One process's mapping of the shared memory.
-pub struct Segment(NonNull<u8>);
-
-// SAFETY: the header is all atomics, and each ring has one reader and one writer, which keep to their parts.
-unsafe impl Send for Segment {}
-// SAFETY: as above.
-unsafe impl Sync for Segment {}
+pub struct Segment(Mapping<SEGMENT_BYTES>);
 
 impl Segment {
-    /// Makes zeroed memory. Its size is sealed, so a worker cannot shrink it under the node.
-    pub fn create() -> io::Result<OwnedFd> {
-        let memory = memfd_create("hopstep-ring", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        ftruncate(&memory, SEGMENT_BYTES as u64)?;
-        fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Ok(memory)
+    pub fn create() -> io::Result<(Self, OwnedFd)> {
+        Mapping::create("hopstep-ring").map(|(mapping, memory)| (Self(mapping), memory))
     }
 
     pub fn map(memory: impl AsFd) -> io::Result<Self> {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel picks the address, so nothing that is already mapped is replaced.
-        let start = unsafe { mmap(ptr::null_mut(), SEGMENT_BYTES, access, MapFlags::SHARED, memory, 0)? };
-        Ok(Self(NonNull::new(start.cast()).expect("mmap never picks address 0")))
+        Mapping::open(memory).map(Self)
     }
 
     pub fn header(&self) -> &Header {
         // SAFETY: the mapping is page-aligned, holds a header and lives as long as `self`.
-        unsafe { self.0.cast().as_ref() }
+        unsafe { self.0.start().cast().as_ref() }
     }
 
     /// The first of a ring's `RING_BYTES` bytes.
     pub fn ring(&self, direction: Direction) -> *mut u8 {
-        self.0.as_ptr().wrapping_add(HEADER_BYTES + direction as usize * RING_BYTES)
-    }
-}
-
-impl Drop for Segment {
-    fn drop(&mut self) {
-        // SAFETY: this is the whole mapping, and every reference into it borrows `self`.
-        let _ = unsafe { munmap(self.0.as_ptr().cast(), SEGMENT_BYTES) };
+        self.0.start().as_ptr().wrapping_add(HEADER_BYTES + direction as usize * RING_BYTES)
     }
 }

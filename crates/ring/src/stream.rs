@@ -62,10 +62,6 @@ impl Reader {
         Self { segment, direction, read: 0 }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.segment.header().cursors(self.direction).written.0.load(SeqCst) == self.read
-    }
-
     /// Moves all published bytes to the end of `into`. False if there were none.
     pub fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, RingError> {
         let cursors = self.segment.header().cursors(self.direction);

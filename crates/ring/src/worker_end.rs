@@ -12,14 +12,14 @@ use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::RingError;
 use crate::frames::{Frames, Outgoing};
 use crate::recent::Recent;
-use crate::segment::{Direction, NODE_ASLEEP, NODE_CALLED, NODE_DOZING, Segment};
+use crate::segment::{Direction, Segment};
 use crate::stream::{Reader, Writer};
+use crate::{Doorbell, RingError, Urgency};
 
 /// The shared memory, the worker's urgent doorbell and the node's doorbell.
-pub struct Descriptors(pub(crate) [OwnedFd; 3]);
+pub struct Descriptors(pub(crate) [OwnedFd; 4]);
 
 /// A worker's end of the link to its node. A process that a task forks must not use it.
 pub struct WorkerEnd {
@@ -29,11 +29,13 @@ pub struct WorkerEnd {
 }
 
 impl WorkerEnd {
-    pub fn open(Descriptors([memory, urgent_bell, node_bell]): Descriptors) -> io::Result<Self> {
+    pub fn open(Descriptors([memory, urgent_bell, page, event]): Descriptors) -> io::Result<Self> {
         let segment = Arc::new(Segment::map(memory)?);
         let writer = Writer::new(segment.clone(), Direction::Up);
         let reader = Reader::new(segment.clone(), Direction::Down);
-        let signals = Arc::new(Signals { segment, urgent_bell, node_bell });
+        let (node_bell, place) =
+            (Doorbell::open([page, event])?, segment.header().place.load(SeqCst) as usize);
+        let signals = Arc::new(Signals { segment, urgent_bell, node_bell, place });
         Ok(Self {
             sender: Sender { writer, outgoing: Outgoing::default(), signals: signals.clone() },
             receiver: Receiver {
@@ -55,8 +57,7 @@ pub struct Sender {
 }
 
 impl Sender {
-    /// Writes a message without waking the node: follow with [`Signals::wake_node`] or
-    /// [`Signals::wake_node_soon`]. Once this returns, the message outlives the worker.
+    /// Writes a message without waking the node: follow with [`Signals::call_node`]. Once this returns, the message outlives the worker.
     ///
     /// It blocks only while the ring is full, and the node drains that whatever this process does.
     /// After `TooLarge`, nothing was written and the stream is still good.
@@ -65,13 +66,14 @@ impl Sender {
         let room = &self.signals.segment.header().room_up.0;
         loop {
             let written = self.outgoing.drain(|bytes| self.writer.write(bytes))?;
+            self.signals.node_bell.note_written(self.signals.place);
             if self.outgoing.is_empty() {
                 return Ok(());
             }
             if written == 0 {
                 let seen = room.rings();
                 if self.writer.is_full() {
-                    self.signals.wake_node();
+                    self.signals.call_node(Urgency::Now);
                     room.wait(seen, None);
                 }
             }
@@ -100,7 +102,7 @@ impl Receiver {
             }
             let wants_room = &self.signals.segment.header().wants_room_down;
             if wants_room.load(SeqCst) != 0 && wants_room.swap(0, SeqCst) != 0 {
-                self.signals.wake_node();
+                self.signals.call_node(Urgency::Now);
             }
         }
     }
@@ -110,7 +112,8 @@ impl Receiver {
 pub struct Signals {
     segment: Arc<Segment>,
     urgent_bell: OwnedFd,
-    node_bell: OwnedFd,
+    node_bell: Doorbell,
+    place: usize,
 }
 
 impl Signals {
@@ -124,18 +127,14 @@ impl Signals {
         self.segment.header().running.0.store(ticket.map_or(0, |ticket| ticket.0), Release);
     }
 
-    /// Has the node read what was sent. This is a system call only if the node is asleep.
-    pub fn wake_node(&self) {
-        if matches!(self.segment.header().node.0.swap(NODE_CALLED, SeqCst), NODE_ASLEEP | NODE_DOZING) {
-            let _ = rustix::io::write(&self.node_bell, &1u64.to_ne_bytes());
-        }
+    /// Whether the node has yet to take this offer back.
+    pub fn is_offered(&self, seat: Seat) -> bool {
+        self.segment.header().seats[seat.index()].load(SeqCst) == seat.0
     }
 
-    /// Has the node read what was sent within a millisecond or two.
-    pub fn wake_node_soon(&self) {
-        if self.segment.header().node.0.load(SeqCst) == NODE_ASLEEP {
-            self.wake_node();
-        }
+    /// Has the node read what was sent. False if it is left to look by itself, as it will soon enough.
+    pub fn call_node(&self, urgency: Urgency) -> bool {
+        self.node_bell.call(urgency)
     }
 
     /// How often the ordinary doorbell has rung. Read it, then look for work, then pass it to `wait`.
@@ -144,9 +143,9 @@ impl Signals {
     }
 
     /// Sleeps on the ordinary doorbell, unless it has rung since `seen`. It may return early.
-    /// The node rings it after every write.
-    pub fn wait(&self, seen: u32, timeout: Option<Duration>) {
-        self.segment.header().ordinary.0.wait(seen, timeout);
+    /// The node rings it after every write. False if a signal came.
+    pub fn wait(&self, seen: u32, timeout: Option<Duration>) -> bool {
+        self.segment.header().ordinary.0.wait(seen, timeout)
     }
 
     /// Rings the ordinary doorbell from inside the worker, as after pumping work for an idle thread.

@@ -6,12 +6,21 @@ use std::thread;
 use bytes::Bytes;
 use hopstep_protocol::worker::{FromWorker, Offer, Seat, ToWorker};
 use hopstep_protocol::{Blob, BlobId, Call, Function, JobId, Options, Payload, Spec, TaskId, Ticket};
-use hopstep_ring::{Doorbell, NodeEnd, WorkerEnd};
+use hopstep_ring::{Doorbell, NodeEnd, Urgency, WorkerEnd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+const PLACE: usize = 70;
+const PLACES: usize = PLACE + 1;
+
+fn callers(doorbell: &Doorbell) -> Vec<usize> {
+    let mut callers = Vec::new();
+    doorbell.take_callers(PLACES, &mut callers);
+    callers
+}
 
 fn link() -> (Doorbell, NodeEnd, WorkerEnd) {
     let doorbell = Doorbell::new().unwrap();
-    let (node, descriptors) = NodeEnd::new(&doorbell).unwrap();
+    let (node, descriptors) = NodeEnd::new(&doorbell, PLACE).unwrap();
     (doorbell, node, WorkerEnd::open(descriptors).unwrap())
 }
 
@@ -26,12 +35,17 @@ fn rings_within(doorbell: &Doorbell, seconds: i64) -> bool {
 /// Turns as a node does until a message comes. A lost wake-up fails the test.
 fn receive(doorbell: &Doorbell, node: &mut NodeEnd) -> FromWorker {
     loop {
-        node.fill().unwrap();
+        if callers(doorbell) == [PLACE] {
+            node.fill().unwrap();
+        }
         node.flush().unwrap();
         if let Some(message) = node.next_message().unwrap() {
             return message;
         }
-        assert!(!node.may_sleep(false) || rings_within(doorbell, 60), "the node was never woken");
+        assert!(
+            !doorbell.may_sleep(PLACES, Urgency::Soon) || rings_within(doorbell, 60),
+            "the node was never woken"
+        );
     }
 }
 
@@ -64,11 +78,11 @@ fn messages_of_any_size_come_back_in_order_with_no_lost_wake_up() {
             match receiver.try_recv().unwrap() {
                 Some(ToWorker::Functions(blob)) => {
                     sender.send(&FromWorker::Define(blob)).unwrap();
-                    signals.wake_node();
+                    signals.call_node(Urgency::Now);
                     echoed += 1;
                 }
                 Some(other) => panic!("{other:?}"),
-                None => signals.wait(seen, None),
+                None => _ = signals.wait(seen, None),
             }
         }
     });
@@ -87,7 +101,7 @@ fn a_full_ring_wakes_the_thread_on_the_urgent_doorbell() {
             signals.wait_urgent(None);
         }
         sender.send(&FromWorker::Nodes(7)).unwrap();
-        signals.wake_node();
+        signals.call_node(Urgency::Now);
     });
     node.tell(ToWorker::Functions(blob(3 << 20)));
     assert!(matches!(receive(&doorbell, &mut node), FromWorker::Nodes(7)));
@@ -96,14 +110,14 @@ fn a_full_ring_wakes_the_thread_on_the_urgent_doorbell() {
 
 #[test]
 fn the_doorbell_rings_only_for_a_sleeping_node() {
-    let (doorbell, mut node, worker) = link();
-    worker.signals.wake_node();
-    assert!(!rings_within(&doorbell, 0) && !node.may_sleep(false));
-    node.fill().unwrap();
-    assert!(node.may_sleep(false));
-    worker.signals.wake_node();
+    let (doorbell, _node, worker) = link();
+    worker.signals.call_node(Urgency::Now);
+    assert!(!rings_within(&doorbell, 0) && !doorbell.may_sleep(PLACES, Urgency::Soon));
+    assert_eq!(callers(&doorbell), []);
+    assert!(doorbell.may_sleep(PLACES, Urgency::Soon));
+    worker.signals.call_node(Urgency::Now);
     assert!(rings_within(&doorbell, 0));
-    worker.signals.wake_node();
+    worker.signals.call_node(Urgency::Now);
     assert!(!rings_within(&doorbell, 0));
 }
 
@@ -137,13 +151,13 @@ fn exactly_one_side_wins_each_seat() {
 
 #[test]
 fn a_lazy_write_wakes_only_a_node_that_would_not_look_by_itself() {
-    let (doorbell, mut node, mut worker) = link();
-    assert!(node.may_sleep(true));
+    let (doorbell, _node, mut worker) = link();
+    assert!(doorbell.may_sleep(PLACES, Urgency::Prompt));
     worker.sender.send(&FromWorker::Nodes(1)).unwrap();
-    worker.signals.wake_node_soon();
-    assert!(!rings_within(&doorbell, 0) && !node.may_sleep(false));
-    node.fill().unwrap();
-    assert!(node.may_sleep(false));
-    worker.signals.wake_node_soon();
+    worker.signals.call_node(Urgency::Soon);
+    assert!(!rings_within(&doorbell, 0) && !doorbell.may_sleep(PLACES, Urgency::Soon));
+    assert_eq!(callers(&doorbell), [PLACE]);
+    assert!(doorbell.may_sleep(PLACES, Urgency::Soon));
+    worker.signals.call_node(Urgency::Soon);
     assert!(rings_within(&doorbell, 0));
 }

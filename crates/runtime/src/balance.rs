@@ -94,19 +94,22 @@ impl Balance {
 
 impl<H: Host> Runtime<H> {
     fn own_load(&self) -> Load {
-        let lane = &self.lanes[0];
-        let in_workers: u32 = lane.workers.iter().map(|worker| self.workers[worker].runnable).sum();
-        Load {
-            runnable: in_workers + lane.queue.len() as u32,
-            nested: lane.queue.nested() as u32,
-            received: 0,
+        let in_workers: u32 = self.busy_in_production().map(|(_, worker)| worker.runnable).sum();
+        let mut load = Load { runnable: in_workers + self.admission.deferred() as u32, ..Load::default() };
+        for queue in self.lanes.production_queues() {
+            load.runnable += queue.len() as u32;
+            load.nested += queue.nested() as u32;
         }
+        load
     }
 
     /// Whether every slot is busy, so that a task which arrived now could not start.
     pub fn is_saturated(&self) -> bool {
-        let busy = self.lanes[0].workers.iter().filter(|worker| self.workers[worker].runnable > 0);
-        self.slots > 0 && busy.count() >= self.slots as usize
+        self.slots > 0 && self.busy_in_production().count() >= self.slots as usize
+    }
+
+    fn has_queue(&self) -> bool {
+        self.lanes.production_queues().next().is_some()
     }
 
     pub(crate) fn refresh_own_load(&mut self) {
@@ -150,7 +153,7 @@ impl<H: Host> Runtime<H> {
         }
         let load = self.own_load();
         if self.now < self.balance.next_look {
-            if !self.lanes[0].queue.is_empty()
+            if self.has_queue()
                 || self.balance.links.iter().any(|(peer, link)| self.is_misled(*peer, link, load))
             {
                 self.timers.set(Alarm::Balance, self.balance.next_look);
@@ -163,7 +166,7 @@ impl<H: Host> Runtime<H> {
         for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.balance.note_traffic(peer);
         }
-        if !self.lanes[0].queue.is_empty() {
+        if self.has_queue() {
             self.shed_load();
         }
     }
@@ -183,10 +186,14 @@ impl<H: Host> Runtime<H> {
 
     /// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
     fn shed_load(&mut self) {
-        let movable = self.lanes[0].queue.iter().take(QUEUE_PER_SLOT as usize).filter(|ticket| {
-            let options = &self.attempts[ticket].spec.call.options;
-            options.node.is_none() && options.milli_cpus <= 1000
-        });
+        let movable = self
+            .lanes
+            .production_queues()
+            .flat_map(|queue| queue.iter().take(QUEUE_PER_SLOT as usize))
+            .filter(|ticket| {
+                let options = &self.attempts[ticket].spec.call.options;
+                options.node.is_none() && options.milli_cpus <= 1000
+            });
         let (mut waited, fresh): (Vec<_>, Vec<_>) =
             movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + PATIENCE);
         let mut look_again = !fresh.is_empty();

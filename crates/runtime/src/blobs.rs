@@ -119,7 +119,9 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn ship_functions(&mut self, id: WorkerId, group: BlobId) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if worker.blobs.insert(group) {
-            worker.draining |= worker.blobs.len() > MAX_WORKER_BLOBS;
+            if worker.blobs.len() > MAX_WORKER_BLOBS {
+                worker.drain();
+            }
             if let Some(blob) = self.blobs.get(group) {
                 self.host.tell(id, ToWorker::Functions(blob.clone()));
             }
@@ -136,7 +138,7 @@ impl<H: Host> Runtime<H> {
         let calls = calls.chain(self.attempts.values().map(|attempt| &attempt.spec.call));
         let mut used: FxHashSet<_> = calls.flat_map(|call| [call.code, call.function.group]).collect();
         for worker in self.workers.values() {
-            used.extend(worker.blobs.iter().chain(&worker.defined).chain(&worker.code));
+            used.extend(worker.blobs.iter().chain(&worker.defined).chain([&worker.profile.code]));
         }
         self.blobs.stored.retain(|id, _| used.contains(id));
     }

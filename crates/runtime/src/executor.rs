@@ -10,8 +10,10 @@ use hopstep_protocol::{
     Ticket, WorkerId,
 };
 
+use crate::admission::{Footprint, Need};
 use crate::agent::AttemptDebug;
 use crate::estate::{MAX_CARGO_BYTES, too_large};
+use crate::lanes::LaneId;
 use crate::objects::Waiter;
 use crate::owner::cancelled;
 use crate::timers::Alarm;
@@ -35,6 +37,9 @@ pub struct Attempt {
     pub borrowed: Vec<ObjectId>,
     /// How many of its threads are blocked or paused. It has a slot only while none is.
     pub waits: u32,
+    /// From when it first blocks.
+    pub footprint: Option<Footprint>,
+    pub need: Need,
     /// It may list children that have ended.
     pub children: Vec<TaskId>,
     #[cfg(feature = "debugger")]
@@ -47,8 +52,10 @@ pub enum AttemptState {
     /// It waits for this many blobs, values or answers.
     Preparing(u32),
     Queued {
-        lane: Option<PeerId>,
+        lane: LaneId,
     },
+    /// It waits for a process, or for memory.
+    Deferred,
     Offered {
         worker: WorkerId,
         seat: Seat,
@@ -71,6 +78,8 @@ impl Attempt {
             deps: Vec::new(),
             borrowed: Vec::new(),
             waits: 0,
+            footprint: None,
+            need: Need::Ordinary,
             children: Vec::new(),
             #[cfg(feature = "debugger")]
             launches: 0,
@@ -95,10 +104,14 @@ impl Attempt {
         attempt
     }
 
+    pub fn lane(&self) -> LaneId {
+        self.debug.lane().map_or(LaneId::Client(self.spec.call.options.tenant.client), LaneId::Session)
+    }
+
     pub fn worker(&self) -> Option<WorkerId> {
         match self.state {
             AttemptState::Offered { worker, .. } | AttemptState::Running(worker) => Some(worker),
-            AttemptState::Preparing(_) | AttemptState::Queued { .. } => None,
+            AttemptState::Preparing(_) | AttemptState::Queued { .. } | AttemptState::Deferred => None,
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::worker::{Seat, ToWorker};
+use hopstep_protocol::worker::{Profile, Seat, ToWorker};
 use hopstep_protocol::{Identity, PeerId, Silence, Ticket, WorkerId};
 
 /// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
@@ -52,7 +52,7 @@ pub trait Host {
     fn identity(&self, guest: PeerId) -> Option<Identity>;
 
     /// Starts a process. If that fails, or when it ends, `on_worker_exit` follows.
-    fn start_worker(&mut self, _worker: WorkerId) {}
+    fn start_worker(&mut self, _worker: WorkerId, _profile: &Profile) {}
 
     fn kill_worker(&mut self, _worker: WorkerId) {}
 

@@ -4,6 +4,7 @@ use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::worker::{FromWorker, Reply};
 use hopstep_protocol::{PeerId, WorkerId};
 
+use crate::lanes::LaneId;
 use crate::requests::Goal;
 use crate::{Host, Runtime};
 
@@ -19,6 +20,7 @@ impl<H: Host> Runtime<H> {
             Message::Done { task, attempt, verdict, estate } => {
                 self.take_verdict(from, task, attempt, verdict, estate)
             }
+            Message::Needed(task) => self.take_needed(from, task),
             Message::Load(load) => self.note_load(from, load),
             Message::HasWork => self.balance.note_has_work(from),
             Message::NeedBlob(blob) => self.serve_blob(from, blob),
@@ -86,6 +88,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Leave => self.report_what_is_left(),
             FromWorker::Started(ticket) => self.start_clock(ticket),
             FromWorker::Finished { ticket, ending } => self.finish(ticket, ending),
+            FromWorker::LongTurn(function) => self.habits.note_long_turn(function),
             FromWorker::Interrupted(_) => self.note_responsive(worker),
             FromWorker::Output { by, stream, text } => self.print(by, stream, text),
             #[cfg(feature = "debugger")]
@@ -109,5 +112,6 @@ impl<H: Host> Runtime<H> {
         self.jobs_lost_peer(peer);
         self.surveys_lost_peer(peer);
         self.balance.forget(peer);
+        self.drain_lane(LaneId::Client(peer.0));
     }
 }

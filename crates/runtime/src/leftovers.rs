@@ -8,7 +8,7 @@ impl<H: Host> Runtime<H> {
         let stats = self.stats();
         let tables = [
             ("tasks", stats.tasks_owned == 0 && self.owned_bytes == 0),
-            ("room", self.room.is_empty()),
+            ("room", self.room.is_empty() && self.admission.is_empty()),
             ("attempts", stats.tasks_alive == 0 && self.tickets.is_empty()),
             ("objects", stats.objects == 0),
             ("loans", self.peers.loans.values().all(|loans| loans.is_empty())),

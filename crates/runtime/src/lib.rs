@@ -5,6 +5,7 @@
 //!
 //! A runtime talks to itself as to any other peer, so a local task takes the same path as a remote one.
 
+mod admission;
 #[cfg_attr(feature = "debugger", path = "agent/mod.rs")]
 #[cfg_attr(not(feature = "debugger"), path = "no_agent.rs")]
 mod agent;
@@ -14,11 +15,13 @@ mod cancel;
 mod estate;
 mod executor;
 mod failures;
+mod habits;
 mod host;
 mod input;
 mod lanes;
 mod leftovers;
 mod loans;
+mod memory;
 mod objects;
 mod output;
 mod owner;
@@ -29,12 +32,14 @@ mod requests;
 mod room;
 mod saved;
 mod seal;
+mod slots;
 mod succession;
 mod survey;
 mod tempo;
 mod timers;
 mod unread;
 mod usage;
+mod worker;
 mod workers;
 
 use std::collections::VecDeque;
@@ -43,6 +48,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 pub use host::Host;
+pub use memory::MemoryUse;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
@@ -112,9 +118,10 @@ pub struct Runtime<H> {
 
     attempts: FxHashMap<Ticket, Box<executor::Attempt>>,
     tickets: FxHashMap<(PeerId, TaskId), Ticket>,
-    /// Production's lane, and then one for each session with work here.
-    lanes: Vec<lanes::Lane>,
-    workers: FxHashMap<WorkerId, workers::Worker>,
+    lanes: lanes::Lanes,
+    habits: habits::Habits,
+    admission: admission::Admission,
+    workers: FxHashMap<WorkerId, worker::Worker>,
     last_worker: u32,
 
     surveys: survey::Surveys,
@@ -156,7 +163,9 @@ impl<H: Host> Runtime<H> {
             backlog: Default::default(),
             attempts: Default::default(),
             tickets: Default::default(),
-            lanes: vec![lanes::Lane::default()],
+            lanes: Default::default(),
+            habits: Default::default(),
+            admission: Default::default(),
             workers: Default::default(),
             last_worker: WorkerId::CLIENT.0,
             surveys: Default::default(),
@@ -168,7 +177,7 @@ impl<H: Host> Runtime<H> {
             agent: Default::default(),
         };
         if runtime.me.is_guest() {
-            runtime.workers.insert(WorkerId::CLIENT, workers::Worker::client());
+            runtime.workers.insert(WorkerId::CLIENT, worker::Worker::client());
             runtime.attempts.insert(Ticket::CLIENT, executor::Attempt::client(runtime.me));
         }
         runtime
@@ -194,7 +203,7 @@ impl<H: Host> Runtime<H> {
             if !self.inbox.is_empty() {
                 continue;
             }
-            self.fill_lanes();
+            self.fill_slots();
             self.balance_load();
             self.free_unheld();
             self.spread_holds();
@@ -214,6 +223,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Tick => self.tick(),
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Stuck(worker) => self.check_stuck(worker),
+            Alarm::Admission => self.admit_if_stalled(),
             Alarm::Reap => self.reap_workers(),
             Alarm::Release(object) => self.release(object),
             Alarm::Unclaimed(heir) => self.release_heirlooms_of(heir),
@@ -236,7 +246,7 @@ impl<H: Host> Runtime<H> {
         let (sessions, tasks_paused) = self.sessions_and_pauses();
         Stats {
             tasks_owned: self.owned.len() as u64,
-            tasks_queued: self.lanes.iter().map(|lane| lane.queue.len() as u64).sum(),
+            tasks_queued: (self.lanes.queued() + self.admission.deferred()) as u64,
             tasks_alive: (self.attempts.len() - own_process) as u64,
             objects: self.objects.len() as u64,
             workers: (self.workers.len() - own_process) as u64,

@@ -291,7 +291,9 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn serve_value(&mut self, to: PeerId, id: ObjectId) {
-        if !self.wait_for(id, Waiter::Borrower(to)) {
+        if self.wait_for(id, Waiter::Borrower(to)) {
+            self.note_needed(id);
+        } else {
             self.send_value(to, id, false);
         }
     }

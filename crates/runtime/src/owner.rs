@@ -28,6 +28,8 @@ pub struct Owned {
     /// A process has been lost under it, so from now on it runs in one of its own.
     pub solo: bool,
     pub cancelled: bool,
+    /// A live task other than its parent waits for it.
+    pub is_needed: bool,
     /// An attempt has failed its audit by reading an alias of one of this call's own refs.
     #[cfg(feature = "debugger")]
     pub has_met_alias: bool,
@@ -71,6 +73,7 @@ impl Owned {
             retries_used: 0,
             solo: false,
             cancelled: false,
+            is_needed: false,
             #[cfg(feature = "debugger")]
             has_met_alias: false,
             debug: OwnedDebug::default(),
@@ -237,8 +240,8 @@ impl<H: Host> Runtime<H> {
             Verdict::Failed(Failure::TimedOut, why) => {
                 self.retry_or_fail(task, Mishap::TimedOut, failed(Failure::TimedOut, &why))
             }
-            Verdict::Failed(Failure::Crashed, why) => {
-                self.retry_or_fail(task, Mishap::Crashed, failed(Failure::Crashed, &why))
+            Verdict::Failed(failure @ (Failure::Crashed | Failure::OutOfMemory), why) => {
+                self.retry_or_fail(task, Mishap::Crashed, failed(failure, &why))
             }
             Verdict::Failed(failure, why) => self.fail(task, Outcome::Failed(failure, why)),
             // Only a retry of its parent can give it refs that work, and reading this brings one about.

@@ -40,8 +40,9 @@ impl<H: Host> Runtime<H> {
         let mut run = None;
         while let Some(task) = self.backlog.peek() {
             let ready = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready);
-            if let Some(&(depth, spread)) =
-                ready.map(|owned| (owned.spec.depth, owned.spec.call.options.spread)).as_ref()
+            if let Some(&(depth, spread)) = ready
+                .map(|it| (it.spec.depth + u32::from(it.is_needed), it.spec.call.options.spread))
+                .as_ref()
             {
                 let next = run
                     .filter(|(node, left)| *left > 0 && self.has_room(*node, depth))
@@ -84,6 +85,8 @@ impl<H: Host> Runtime<H> {
         };
         match choice {
             Choice::Node(node) => self.dispatch(task, node),
+            // New jobs that wait for a process must not crowd out one that they wait for.
+            Choice::NoRoom if self.owned[&task].is_needed => self.backlog.push(depth + 1, task),
             Choice::NoRoom => self.backlog.push(depth, task),
             Choice::Impossible(_) => _ = self.timers.set(Alarm::Unplaceable(task), self.now + JOIN_PATIENCE),
         }
@@ -217,5 +220,8 @@ impl<H: Host> Runtime<H> {
             self.marked_task_sent(task, node);
         }
         self.send(node, Message::Run(run));
+        if self.owned[&task].is_needed {
+            self.send(node, Message::Needed(task));
+        }
     }
 }

@@ -6,7 +6,7 @@ use hopstep_protocol::{Failure, ObjectId, Outcome, Ticket, WorkerId};
 
 use crate::agent::RequestDebug;
 use crate::estate::{MAX_CARGO_BYTES, too_large};
-use crate::objects::{Waiter, is_lost};
+use crate::objects::{Object, Waiter, is_lost};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -66,7 +66,10 @@ impl<H: Host> Runtime<H> {
             std::mem::take(&mut request.objects)
         });
         for &id in objects.iter().flatten() {
-            self.wait_for(id, Waiter::Request(key));
+            let is_anothers = |object: &Object| object.maker != Some(by);
+            if self.wait_for(id, Waiter::Request(key)) && self.objects.get(&id).is_some_and(is_anothers) {
+                self.note_needed(id);
+            }
         }
         self.requests.entry(key).and_modify(|request| request.objects = objects.unwrap_or_default());
         if keeps_order {

@@ -22,8 +22,6 @@ use crate::{Host, Runtime};
 /// A runtime is overloaded past this many unfinished tasks, or this many bytes of their arguments.
 const MAX_OWNED_TASKS: usize = 200_000;
 const MAX_OWNED_BYTES: usize = 512 << 20;
-/// No new job starts on a node with this many tasks under way, as each blocked one keeps a thread.
-const MAX_STARTED: u32 = 4096;
 /// Blocked launchers are polled, so that a task's end costs nothing for their sake.
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
@@ -92,10 +90,6 @@ impl<H: Host> Runtime<H> {
 
     pub fn is_overloaded(&self) -> bool {
         self.is_too_large(Crowd::Moving) || self.is_too_large(Crowd::Held)
-    }
-
-    pub(crate) fn has_room_for_job(&self, started: u32) -> bool {
-        started < MAX_STARTED + self.room.held_waits.min(MAX_STARTED)
     }
 
     /// What keeps the attempt from launching, if anything does.

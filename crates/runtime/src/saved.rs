@@ -281,6 +281,9 @@ impl<H: Host> Runtime<H> {
             return self.relay_job_request(peer, JobRequest::Find(job));
         };
         running.watchers.push(peer);
+        if !peer.is_guest() {
+            self.note_needed(job.0.result(0));
+        }
         self.debugger_new_job_watcher(job, peer);
     }
 

@@ -14,6 +14,7 @@ pub enum Alarm {
     Balance,
     Deadlock,
     Stuck(WorkerId),
+    Admission,
     Reap,
     /// Ends the hold on a large value or a polled result, which was kept in case it is wanted again.
     Release(ObjectId),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::worker::{Seat, ToWorker};
+use hopstep_protocol::worker::{Profile, Seat, ToWorker};
 use hopstep_protocol::{Identity, PeerId, Role, Silence, Ticket, WorkerId};
 use hopstep_runtime::Host;
 
@@ -100,7 +100,7 @@ impl Host for SimHost {
         guest.is_guest().then(identity)
     }
 
-    fn start_worker(&mut self, worker: WorkerId) {
+    fn start_worker(&mut self, worker: WorkerId, _: &Profile) {
         self.workers.insert(worker, Worker::new(self.me, worker));
     }
 

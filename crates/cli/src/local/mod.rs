@@ -32,6 +32,7 @@ const TRIES: usize = 3;
 #[derive(Serialize, Deserialize)]
 struct Memo {
     workers: Option<u32>,
+    memory: Option<u64>,
     /// The cluster has served, so a node with an empty disk must join it and not found another.
     founded: bool,
 }
@@ -63,9 +64,10 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     hopstep_node::raise_file_limit();
     folder::ensure_credentials(&dir)?;
     let memo = fs::read(dir.join(MEMO_FILE)).ok().and_then(|text| serde_json::from_slice(&text).ok());
-    let memo = memo.unwrap_or(Memo { workers: None, founded: dir.join(MEMO_FILE).exists() });
+    let memo = memo.unwrap_or(Memo { workers: None, memory: None, founded: dir.join(MEMO_FILE).exists() });
     let workers = args.workers.or(memo.workers).unwrap_or((cores() / args.nodes).max(1));
-    let launcher = Launcher::new(python, &dir, workers);
+    let memory = args.memory.map(|size| size.as_u64()).or(memo.memory);
+    let launcher = Launcher::new(python, &dir, workers, memory);
 
     let mut tries = 1;
     while let Err(error) = bring_up(&launcher, &dir, args.nodes, memo.founded).await {
@@ -74,7 +76,10 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
         }
         tries += 1;
     }
-    fs::write(dir.join(MEMO_FILE), serde_json::to_vec(&Memo { workers: Some(workers), founded: true })?)?;
+    fs::write(
+        dir.join(MEMO_FILE),
+        serde_json::to_vec(&Memo { workers: Some(workers), memory, founded: true })?,
+    )?;
     say(format_args!("{} serving. Use --cluster, or set HOPSTEP_CLUSTER, with:", count(args.nodes as usize)));
     say(file.display());
     Ok(())

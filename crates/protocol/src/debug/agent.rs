@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Marker, Readings, Reason, SessionRoute, StepId};
 use crate::peer::Loan;
-use crate::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket};
+use crate::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 /// How fast the timers that depend on a task run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ pub struct ReaderSearch {
 /// What a debug worker can load before its task is known.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spare {
-    pub code: BlobId,
+    pub profile: crate::worker::Profile,
     pub modules: Vec<String>,
 }
 

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::ffi::c_long;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hopstep_protocol::worker::Offer;
@@ -19,7 +19,6 @@ use super::Worker;
 use super::output::Unsent;
 use crate::launch::Ration;
 
-/// Its atomics change only under Python's lock.
 pub struct Attempt {
     pub ticket: Ticket,
     task: TaskId,
@@ -30,6 +29,8 @@ pub struct Attempt {
     /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
     interruptible: AtomicU64,
     interrupted: AtomicBool,
+    /// Its own thread has had the `KeyboardInterrupt`.
+    is_unwinding: AtomicBool,
     ended: AtomicBool,
     pub ration: Ration,
     pub unsent: Mutex<Unsent>,
@@ -57,6 +58,7 @@ impl Attempt {
             is_routine,
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
+            is_unwinding: AtomicBool::new(false),
             ended: AtomicBool::new(false),
             ration: Ration::default(),
             unsent: Mutex::default(),
@@ -66,15 +68,20 @@ impl Attempt {
     }
 
     pub fn is_interrupted(&self) -> bool {
-        self.interrupted.load(Relaxed)
+        self.interrupted.load(SeqCst)
+    }
+
+    /// Whether its own thread must still be made to raise.
+    pub fn awaits_interrupt(&self) -> bool {
+        self.is_interrupted() && self.interruptible.load(SeqCst) != 0 && !self.is_unwinding.load(SeqCst)
     }
 
     pub fn has_ended(&self) -> bool {
-        self.ended.load(Relaxed)
+        self.ended.load(SeqCst)
     }
 
     pub fn end(&self) {
-        self.ended.store(true, Relaxed);
+        self.ended.store(true, SeqCst);
     }
 
     pub fn check_alive(&self, py: Python<'_>) -> PyResult<()> {
@@ -84,6 +91,7 @@ impl Attempt {
     pub fn why_over(&self, py: Python<'_>) -> PyErr {
         if self.is_interrupted() {
             // This takes the place of the one that is pending, which would cut the task's clean-up short.
+            self.is_unwinding.fetch_or(self.interruptible.load(SeqCst) == this_thread(), SeqCst);
             drop_pending_interrupt(py);
             PyKeyboardInterrupt::new_err("the task was cancelled or timed out")
         } else {
@@ -93,26 +101,29 @@ impl Attempt {
 
     /// Runs `work` so that `interrupt` raises inside it, and never after it.
     pub fn interruptibly<T>(&self, py: Python<'_>, work: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
-        self.check_alive(py)?;
-        self.interruptible.store(this_thread(), Relaxed);
-        let result = work();
-        self.interruptible.store(0, Relaxed);
+        self.interruptible.store(this_thread(), SeqCst);
+        let result = self.check_alive(py).and_then(|()| work());
+        self.interruptible.store(0, SeqCst);
         if self.is_interrupted() {
             drop_pending_interrupt(py);
         }
         result
     }
 
-    pub fn interrupt(&self, py: Python<'_>) {
-        self.interrupted.store(true, Relaxed);
-        let exception = py.get_type::<PyKeyboardInterrupt>();
-        let thread = self.interruptible.load(Relaxed);
-        if thread != 0 {
-            // SAFETY: Python's lock is held, and `exception` is a live exception type.
-            unsafe { ffi::PyThreadState_SetAsyncExc(thread as c_long, exception.as_ptr()) };
-        }
-        #[cfg(feature = "debugger")]
-        hopstep_tracer::interrupt(self.ticket, &exception);
+    /// `main` is the thread that runs it, unless the worker is shared. A signal cannot reach any other.
+    pub fn interrupt(&self, main: Option<libc::pthread_t>) {
+        self.interrupted.store(true, SeqCst);
+        main.into_iter().for_each(super::ending::interrupt);
+        Python::attach(|py| {
+            let exception = py.get_type::<PyKeyboardInterrupt>();
+            let thread = self.interruptible.load(SeqCst);
+            if main.is_none() && self.awaits_interrupt() {
+                // SAFETY: Python's lock is held, and `exception` is a live exception type.
+                unsafe { ffi::PyThreadState_SetAsyncExc(thread as c_long, exception.as_ptr()) };
+            }
+            #[cfg(feature = "debugger")]
+            hopstep_tracer::interrupt(self.ticket, &exception);
+        });
     }
 }
 
@@ -178,6 +189,10 @@ impl Owned {
     #[pyo3(signature = (*args, **kwargs))]
     fn __call__(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
         let py = args.py();
+        // gevent's threads take turns on the main one, which is its task's own.
+        if Worker::get().is_some_and(Worker::is_on_main_thread) {
+            return self.callable.call(py, args, kwargs);
+        }
         let _working = Working::on(&self.attempt, true);
         #[cfg(feature = "debugger")]
         let _traced = crate::debug::SideThread::start(py, &self.attempt, self.serves);

@@ -26,6 +26,11 @@ impl Habit {
         earlier == FIRST_CALLS && options.milli_cpus <= Options::default().milli_cpus
     }
 
+    /// Whether a call before this one has loaded the function.
+    pub fn is_warm(&self) -> bool {
+        self.calls.load(Relaxed) > 1
+    }
+
     /// A call has first blocked after this long, or has ended without.
     pub fn note_block(&self, after: Option<Duration>) {
         self.blocks_soon.store(after.is_some_and(|after| after < SOON), Relaxed);

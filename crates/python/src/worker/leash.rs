@@ -96,8 +96,7 @@ impl Leash {
 
     /// A task starts or resumes on the leash's own thread.
     pub fn before_task(self: &Arc<Self>, is_routine: bool) {
-        let is_brisk = pace::count_turn();
-        if !is_routine || !is_brisk {
+        if !is_routine || !pace::count_turn() {
             return self.untie();
         }
         let mut state = self.state.lock();

@@ -1,6 +1,12 @@
-//! A worker process: its link to the node, its control thread and its pool of task threads.
+//! A worker process: its link to the node, and the threads that run its tasks.
+//!
+//! A worker runs one task at a time, on its main thread, and starts no other until that has ended. A control
+//! thread takes the messages that cannot wait. In a shared worker, for `shares_process=True`, the main thread is
+//! the control thread, and a pool of threads takes turns at tasks.
 
 pub mod attempts;
+mod context;
+mod ending;
 mod habit;
 pub mod leash;
 pub mod output;
@@ -14,11 +20,12 @@ use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 pub use attempts::Attempt;
 use hopstep_protocol::worker::{Ending, FromWorker, Reply, RequestId, ToWorker};
 use hopstep_protocol::{BlobId, Ticket};
-use hopstep_ring::{Receiver, Sender, Signals, WorkerEnd};
+use hopstep_ring::{Receiver, Sender, Signals, Urgency, WorkerEnd};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -30,17 +37,21 @@ pub use task::Loaded;
 
 use crate::courier::Courier;
 use crate::inbox::Inbox;
-use crate::link::{Link, Port, Slot};
+use crate::link::{Link, Port, Slot, granted};
 use crate::{bundle, imported};
 
 /// The same as a main thread's, so that code recurses as deeply in a task as in a script.
 const STACK_BYTES: usize = 8 << 20;
+/// A signal that comes just before a system call does not end it, so an interrupt is sent again this often.
+const REPEAT_INTERRUPT: Duration = Duration::from_millis(50);
 
 static WORKER: OnceLock<Worker> = OnceLock::new();
 
 pub struct Worker {
     pub node: String,
     pub code: BlobId,
+    /// The thread that runs every task, unless the worker is shared.
+    main: Option<MainThread>,
     link: OnceLock<Arc<Link>>,
     signals: Arc<Signals>,
     sender: Mutex<Sender>,
@@ -56,12 +67,17 @@ pub struct Worker {
     unfit: Option<String>,
 }
 
+struct MainThread {
+    sleeper: Sleeper,
+    id: libc::pthread_t,
+}
+
 struct Incoming {
     receiver: Receiver,
     groups: FxHashMap<BlobId, Arc<Functions>>,
 }
 
-/// Runs the fork server. Each worker that it forks calls `prepare`, and then runs tasks until it is killed.
+/// Runs the fork server. Each worker that it forks calls `prepare`, and then runs tasks until it ends.
 #[pyfunction]
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     let fork = || Ok::<i32, io::Error>(imported!(py, "os", "fork")?.call0()?.extract()?);
@@ -71,12 +87,15 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
         let seen = signals.rings();
         match receiver.try_recv().map_err(io::Error::other)? {
             Some(message) => break message,
-            None => signals.wait(seen, None),
+            None => _ = signals.wait(seen, None),
         }
     };
-    let ToWorker::Setup { node, mint, code } = first else {
+    let ToWorker::Setup { node, mint, code, profile } = first else {
         return Err(PyRuntimeError::new_err("a worker's first message must be its set-up"));
     };
+    // SAFETY: it only reads the calling thread's id.
+    let main = (!profile.is_shared)
+        .then(|| MainThread { sleeper: Inbox::new(), id: unsafe { libc::pthread_self() } });
     let worker = WORKER.get_or_init(|| Worker {
         unfit: bundle::install(py, &code, &node).err(),
         node,
@@ -87,19 +106,18 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
         unannounced: AtomicBool::new(false),
         has_backlog: AtomicBool::new(false),
         incoming: Mutex::new(Incoming { receiver, groups: FxHashMap::default() }),
-        schedule: Mutex::default(),
+        schedule: Mutex::new(Schedule::new(main.as_ref().map(|main| main.sleeper.clone()))),
+        main,
         callbacks: Courier::default(),
     });
     drop(code);
     worker.link.get_or_init(|| Link::install(Port::Worker(worker), mint));
-    prepare.call0()?;
-    py.detach(|| {
-        loop {
-            worker.pump();
-            worker.reschedule(None);
-            worker.signals.wait_urgent(None);
-        }
-    })
+    prepare.call1((profile.is_shared, profile.env))?;
+    let Some(main) = &worker.main else { return py.detach(|| worker.control()) };
+    ending::catch_interrupts(py)?;
+    ending::spawn_without_signals(|| worker.control())?;
+    worker.run_tasks(py, &main.sleeper, None);
+    ending::exit(py, worker)
 }
 
 impl Worker {
@@ -111,6 +129,30 @@ impl Worker {
         self.link.get().expect("set before any task runs")
     }
 
+    /// Whether the caller is the thread that runs every task.
+    pub fn is_on_main_thread(&self) -> bool {
+        // SAFETY: it only reads the calling thread's id.
+        self.main.as_ref().is_some_and(|main| main.id == unsafe { libc::pthread_self() })
+    }
+
+    /// Takes the messages that cannot wait for a task's thread.
+    fn control(&'static self) -> ! {
+        loop {
+            self.pump();
+            self.reschedule(None);
+            let (interrupted, is_over) = self.schedule.lock().look_for_ends();
+            if is_over && self.main.is_none() {
+                Python::attach(|py| ending::exit(py, self));
+            }
+            if let Some(main) =
+                self.main.as_ref().filter(|_| interrupted.iter().any(|it| it.awaits_interrupt()))
+            {
+                ending::interrupt(main.id);
+            }
+            self.signals.wait_urgent((!interrupted.is_empty()).then_some(REPEAT_INTERRUPT));
+        }
+    }
+
     /// Writes a message, and leaves the node asleep.
     pub fn post(&self, message: &FromWorker) {
         self.sender.lock().send(message).expect("values are limited so that every message fits");
@@ -119,19 +161,17 @@ impl Worker {
 
     pub fn send(&self, message: &FromWorker) {
         self.post(message);
-        if self.has_backlog.load(Relaxed) { self.announce_soon() } else { self.announce() }
+        self.call_node(if self.has_backlog.load(Relaxed) { Urgency::Soon } else { Urgency::Prompt });
     }
 
-    fn announce_soon(&self) {
-        if self.unannounced.load(SeqCst) {
-            self.signals.wake_node_soon();
+    fn call_node(&self, urgency: Urgency) {
+        if self.unannounced.swap(false, SeqCst) && !self.signals.call_node(urgency) {
+            self.unannounced.store(true, SeqCst);
         }
     }
 
     pub fn announce(&self) {
-        if self.unannounced.swap(false, SeqCst) {
-            self.signals.wake_node();
-        }
+        self.call_node(Urgency::Now);
     }
 
     pub fn ask(
@@ -147,11 +187,16 @@ impl Worker {
         self.schedule.lock().await_reply(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
         let is_routine = attempt.is_routine && !attempts::is_side_thread();
-        let wake = py.detach(|| self.sleep(&me));
+        let wake = self.sleep_through_signals(py, &me).inspect_err(|_| {
+            self.withdraw(request);
+            if let Some(Wake::Reply(reply)) = me.take() {
+                granted(&reply).for_each(|id| self.post(&FromWorker::Release(id)));
+            }
+        })?;
         me.leash.before_task(is_routine);
         match wake {
             Wake::Reply(reply) => Ok(reply),
-            Wake::Run(_) | Wake::Over => Err(attempt.why_over(py)),
+            _ => Err(attempt.why_over(py)),
         }
     }
 
@@ -178,8 +223,7 @@ impl Worker {
     /// Marks an attempt as blocked or not, for a reason other than a request.
     #[cfg(feature = "debugger")]
     pub fn set_paused(&'static self, ticket: Ticket, paused: bool) {
-        let change = if paused { Schedule::block } else { Schedule::unblock };
-        change(&mut self.schedule.lock(), ticket);
+        self.schedule.lock().set_paused(ticket, paused);
         self.reschedule(None);
     }
 
@@ -187,22 +231,36 @@ impl Worker {
         self.schedule.lock().attempt(ticket)
     }
 
-    /// Sleeps until this thread has something to do. While no task runs, one sleeper watches the ring, so
-    /// the thread that a message is for is often the one that reads it.
-    fn sleep(&'static self, me: &Sleeper) -> Wake {
+    /// `sleep`, with Python's signal handlers run as their signals come.
+    fn sleep_through_signals(&'static self, py: Python<'_>, me: &Sleeper) -> PyResult<Wake> {
+        loop {
+            match py.detach(|| self.sleep(me)) {
+                Some(wake) => return Ok(wake),
+                None => py.check_signals()?,
+            }
+        }
+    }
+
+    /// Sleeps until this thread has something to do, or a signal comes. While no task runs, one sleeper watches
+    /// the ring, so the thread that a message is for is often the one that reads it.
+    fn sleep(&'static self, me: &Sleeper) -> Option<Wake> {
         loop {
             let seen = self.signals.rings();
             self.pump();
             let watching = self.reschedule(Some(me));
             if let Some(wake) = me.take() {
-                return wake;
+                return Some(wake);
             }
             if watching {
                 me.leash.before_watch();
             }
-            me.leash
-                .while_asleep(|| if watching { self.signals.wait(seen, None) } else { std::thread::park() });
-            if let Some(wake) = me.take() {
+            let mut is_signalled = false;
+            me.leash.while_asleep(|| match watching {
+                true => is_signalled = !self.signals.wait(seen, None),
+                false => std::thread::park(),
+            });
+            let wake = me.take();
+            if wake.is_some() || is_signalled && self.main.is_some() {
                 return wake;
             }
         }
@@ -214,17 +272,19 @@ impl Worker {
         let effects = self.schedule.lock().settle(me, &self.signals);
         effects.unused_grants.into_iter().for_each(|id| self.post(&FromWorker::Release(id)));
         self.has_backlog.store(effects.has_backlog, Relaxed);
-        if effects.runs_low || !effects.has_backlog {
-            self.announce();
-        } else {
-            self.announce_soon();
-        }
+        effects.long_turns.into_iter().for_each(|function| self.post(&FromWorker::LongTurn(function)));
+        self.call_node(match (effects.runs_low, effects.has_backlog) {
+            (true, _) => Urgency::Now,
+            (false, false) => Urgency::Prompt,
+            (false, true) => Urgency::Soon,
+        });
         if !effects.callbacks.is_empty() || !effects.spawn.is_empty() {
             // A new thread would inherit the tie.
             leash::untie();
         }
         effects.callbacks.into_iter().for_each(|callback| self.callbacks.call(callback));
         if let [next] = &effects.wake[..]
+            && self.main.is_none()
             && me.is_some_and(|me| me.is_empty())
         {
             next.leash.pull();
@@ -239,31 +299,38 @@ impl Worker {
         effects.is_watcher
     }
 
-    /// Starts a pool thread.
-    fn spawn(&'static self, first: Option<Box<task::Started>>) {
-        self.spawn_after(first, |_| {});
+    /// Runs what the schedule gives this thread, until it is told to end.
+    fn run_tasks(&'static self, py: Python<'_>, me: &Sleeper, mut started: Option<Box<task::Started>>) {
+        loop {
+            let finished = started.take().map(|started| task::run(py, self, *started));
+            self.schedule.lock().rest(finished, me);
+            // A handler that a task has left behind has nobody to raise to.
+            let wake = loop {
+                match self.sleep_through_signals(py, me) {
+                    Ok(wake) => break wake,
+                    Err(error) => error.write_unraisable(py, None),
+                }
+            };
+            match wake {
+                Wake::Run(next) => {
+                    me.leash.before_task(next.attempt.is_routine);
+                    started = Some(next);
+                }
+                #[cfg(feature = "debugger")]
+                Wake::Import(modules) => self.import_ahead(py, &modules),
+                Wake::Reply(_) | Wake::Over => return,
+            }
+        }
     }
 
-    fn spawn_after(
-        &'static self,
-        first: Option<Box<task::Started>>,
-        begin: impl FnOnce(Python<'_>) + Send + 'static,
-    ) {
+    /// Starts a thread of a shared worker's pool.
+    fn spawn(&'static self, first: Option<Box<task::Started>>) {
         let pool_thread = move |py: Python<'_>| {
-            begin(py);
             let me = Inbox::new();
-            let mut started = first;
-            loop {
-                let finished = started.take().map(|started| task::run(py, self, *started));
-                self.schedule.lock().rest(finished, &me);
-                let Wake::Run(next) = py.detach(|| self.sleep(&me)) else {
-                    // It may have been the one that watched the ring.
-                    self.reschedule(None);
-                    return me.leash.untie();
-                };
-                me.leash.before_task(next.attempt.is_routine);
-                started = Some(next);
-            }
+            self.run_tasks(py, &me, first);
+            // It may have been the one that watched the ring.
+            self.reschedule(None);
+            me.leash.untie();
         };
         let builder = std::thread::Builder::new().name("hopstep-task".into()).stack_size(STACK_BYTES);
         if let Err(error) = builder.spawn(move || Python::attach(pool_thread)) {
@@ -285,9 +352,13 @@ impl Worker {
                 }
                 ToWorker::Functions(blob) => drop(incoming.groups.insert(blob.id, Functions::new(blob))),
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
-                ToWorker::Interrupt(ticket) => Python::attach(|py| self.interrupt(py, ticket)),
+                ToWorker::Interrupt(ticket) => self.interrupt(ticket),
+                ToWorker::Exit => {
+                    let live = self.schedule.lock().close().unwrap_or_else(|| ending::exit_now(1));
+                    live.into_iter().for_each(|ticket| self.interrupt(ticket));
+                }
                 #[cfg(feature = "debugger")]
-                ToWorker::Import(modules) => self.import_ahead(modules),
+                ToWorker::Import(modules) => self.schedule.lock().import_ahead(modules),
                 #[cfg(feature = "debugger")]
                 ToWorker::Debug(message) => Python::attach(|py| crate::debug::handle(py, self, *message)),
                 ToWorker::Setup { .. } | ToWorker::DropValues | ToWorker::Print(_) => {}
@@ -295,10 +366,10 @@ impl Worker {
         }
     }
 
-    fn interrupt(&self, py: Python<'_>, ticket: Ticket) {
+    fn interrupt(&self, ticket: Ticket) {
         let was_queued = self.schedule.lock().drop_offer(ticket, &self.signals);
         if let Some(attempt) = self.attempt(ticket) {
-            attempt.interrupt(py);
+            attempt.interrupt(self.main.as_ref().map(|main| main.id));
             self.schedule.lock().give_up(ticket);
         }
         self.post(&FromWorker::Interrupted(ticket));
@@ -312,6 +383,5 @@ impl Worker {
 /// Ends a worker that cannot go on. Its node retries its tasks.
 fn die(why: impl std::fmt::Display) -> ! {
     eprintln!("hopstep worker: {why}");
-    // SAFETY: `_exit` takes no pointer and runs no handler.
-    unsafe { libc::_exit(70) }
+    ending::exit_now(70)
 }

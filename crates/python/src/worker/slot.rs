@@ -1,14 +1,15 @@
 //! Who has the worker's one slot. This decides; `Worker` does the waking.
 //!
 //! An attempt counts against the slot unless one of its threads is blocked. A new task starts only when none
-//! counts. Tasks whose replies have come resume first, unless the new one is known to block at once.
+//! counts, and in a worker that is not shared, only when none lives. Tasks whose replies have come resume first,
+//! unless the new one is known to block at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hopstep_protocol::worker::{Offer, Reply, RequestId, Seat};
-use hopstep_protocol::{ObjectId, Ticket};
+use hopstep_protocol::worker::{BRIEF_TURN, Offer, Reply, RequestId, Seat};
+use hopstep_protocol::{Function, ObjectId, Ticket};
 use hopstep_ring::Signals;
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
@@ -28,6 +29,8 @@ pub type Sleeper = Arc<Inbox<Wake>>;
 pub enum Wake {
     Run(Box<Started>),
     Reply(Reply),
+    #[cfg(feature = "debugger")]
+    Import(Vec<String>),
     /// The attempt that asked has been interrupted, or has ended. For an idle thread: it is to end.
     Over,
 }
@@ -61,8 +64,25 @@ struct Live {
     /// Its threads that are blocked or paused. Being given up counts as one more, for good.
     blocks: u32,
     requests: SmallVec<[RequestId; 1]>,
-    /// Until it first blocks: its function's habit, and when it started.
-    first_turn: Option<(Arc<Habit>, Instant)>,
+    pauses: u32,
+    /// Until it first blocks.
+    first_turn: Option<Turn>,
+}
+
+struct Turn {
+    function: Function,
+    habit: Arc<Habit>,
+    began: Instant,
+}
+
+impl Turn {
+    fn end(self, blocks: bool, effects: &mut Effects) {
+        let length = self.began.elapsed();
+        self.habit.note_block(blocks.then_some(length));
+        if length > BRIEF_TURN && self.habit.is_warm() {
+            effects.long_turns.push(self.function);
+        }
+    }
 }
 
 /// What must be done once the lock is released.
@@ -75,6 +95,7 @@ pub struct Effects {
     pub spawn: SmallVec<[Option<Box<Started>>; 1]>,
     pub callbacks: Vec<Py<PyAny>>,
     pub unused_grants: Vec<ObjectId>,
+    pub long_turns: Vec<Function>,
     pub has_backlog: bool,
     pub runs_low: bool,
     pub is_watcher: bool,
@@ -82,6 +103,12 @@ pub struct Effects {
 
 #[derive(Default)]
 pub struct Schedule {
+    /// The thread that runs every task, unless the worker is shared.
+    main: Option<Sleeper>,
+    /// No more tasks start, and the worker ends with its last.
+    is_closed: bool,
+    #[cfg(feature = "debugger")]
+    imports: Option<Vec<String>>,
     /// Deepest first, then oldest first.
     offers: VecDeque<Queued>,
     live: FxHashMap<Ticket, Live>,
@@ -102,6 +129,23 @@ pub struct Schedule {
 }
 
 impl Schedule {
+    pub fn new(main: Option<Sleeper>) -> Self {
+        Self { main, ..Self::default() }
+    }
+
+    /// Gives the attempts that must be interrupted, or `None` if one is paused and so may not run another line.
+    pub fn close(&mut self) -> Option<Vec<Ticket>> {
+        self.is_closed = true;
+        let uninterrupted = self.live.iter().filter(|(_, live)| !live.attempt.is_interrupted());
+        uninterrupted.map(|(ticket, live)| (live.pauses == 0).then_some(*ticket)).collect()
+    }
+
+    /// The attempts that have been interrupted and have yet to end, and whether the worker has nothing left to do.
+    pub fn look_for_ends(&self) -> (Vec<Arc<Attempt>>, bool) {
+        let interrupted = self.live.values().map(|live| &live.attempt).filter(|it| it.is_interrupted());
+        (interrupted.cloned().collect(), self.is_closed && self.live.is_empty())
+    }
+
     pub fn attempt(&self, ticket: Ticket) -> Option<Arc<Attempt>> {
         self.live.get(&ticket).map(|live| live.attempt.clone())
     }
@@ -116,7 +160,8 @@ impl Schedule {
             functions.as_ref().and_then(|it| it.habit(&offer)).is_some_and(|it| it.blocks_soon());
         self.last_offer = Some(offer.seat);
         self.offers.insert(place, Queued { offer, functions, blocks_soon });
-        self.low_mark = self.backlog() * 2 / 5;
+        // An empty queue is worth a call only from a worker that has had one.
+        self.low_mark = (self.backlog() * 2 / 5).max(usize::from(self.backlog() + self.unblocked.len() > 1));
     }
 
     /// Forgets an offer that has not started. True if the node now takes it to have started.
@@ -134,14 +179,14 @@ impl Schedule {
         self.effects.unused_grants.extend(payloads.flat_map(|payload| &payload.refs));
     }
 
-    pub fn block(&mut self, ticket: Ticket) {
+    fn block(&mut self, ticket: Ticket) {
         if let Some(live) = self.live.get_mut(&ticket) {
             live.blocks += 1;
             self.unblocked.retain(|other| *other != ticket);
         }
     }
 
-    pub fn unblock(&mut self, ticket: Ticket) {
+    fn unblock(&mut self, ticket: Ticket) {
         if let Some(live) = self.live.get_mut(&ticket).filter(|live| live.blocks > 0) {
             live.blocks -= 1;
             if live.blocks == 0 {
@@ -150,22 +195,26 @@ impl Schedule {
         }
     }
 
-    /// No task starts until `free_slot`.
     #[cfg(feature = "debugger")]
-    pub fn keep_slot(&mut self, by: Ticket) {
-        self.unblocked.push(by);
+    pub fn set_paused(&mut self, ticket: Ticket, paused: bool) {
+        let Some(live) = self.live.get_mut(&ticket) else { return };
+        live.pauses = live.pauses.saturating_add_signed(if paused { 1 } else { -1 });
+        if paused { self.block(ticket) } else { self.unblock(ticket) }
     }
 
+    /// The main thread imports these before its first task.
     #[cfg(feature = "debugger")]
-    pub fn free_slot(&mut self, by: Ticket) {
-        self.unblocked.retain(|other| *other != by);
+    pub fn import_ahead(&mut self, modules: Vec<String>) {
+        self.imports = Some(modules);
     }
 
     pub fn await_reply(&mut self, request: RequestId, by: Ticket, slot: Slot, asker: Asker) {
-        let Some(live) = self.live.get_mut(&by) else { return self.tell(asker, Wake::Over) };
+        let Some(live) = self.live.get_mut(&by).filter(|live| !live.attempt.is_interrupted()) else {
+            return self.tell(asker, Wake::Over);
+        };
         live.requests.push(request);
-        if let Some((habit, started)) = live.first_turn.take_if(|_| slot == Slot::Freed) {
-            habit.note_block(Some(started.elapsed()));
+        if let Some(turn) = live.first_turn.take_if(|_| slot == Slot::Freed) {
+            turn.end(true, &mut self.effects);
         }
         self.requests.insert(request, Request { by, slot, asker });
         if slot == Slot::Freed {
@@ -186,7 +235,7 @@ impl Schedule {
 
     pub fn answer(&mut self, request: RequestId, reply: Reply, aside: bool) {
         let keeps_slot = self.requests.get(&request).is_some_and(|request| request.slot == Slot::Kept);
-        if aside || keeps_slot {
+        if aside || keeps_slot || self.main.is_some() {
             self.resume(request, reply);
         } else {
             self.answered.push_back(Answer { request, reply, after: self.last_offer });
@@ -217,13 +266,13 @@ impl Schedule {
         }
     }
 
-    /// A pool thread is free, having `finished` an attempt or just started.
+    /// A thread is free, having `finished` an attempt or just started.
     pub fn rest(&mut self, finished: Option<Ticket>, me: &Sleeper) {
         match finished {
             Some(ticket) => {
                 self.give_up(ticket);
-                if let Some((habit, _)) = self.live.remove(&ticket).and_then(|live| live.first_turn) {
-                    habit.note_block(None);
+                if let Some(turn) = self.live.remove(&ticket).and_then(|live| live.first_turn) {
+                    turn.end(false, &mut self.effects);
                 }
             }
             None => self.watcher_starts = false,
@@ -248,13 +297,61 @@ impl Schedule {
     /// Gives out the slot if it is free, and sees that a thread watches the ring if it stays free.
     /// `me` is the calling thread, if it is about to sleep.
     pub fn settle(&mut self, me: Option<&Sleeper>, signals: &Signals) -> Effects {
+        let is_watcher = if self.main.is_some() {
+            self.settle_alone(me, signals)
+        } else {
+            self.settle_shared(me, signals)
+        };
+        self.effects.wake.retain(|sleeper| me.is_none_or(|me| !Arc::ptr_eq(me, sleeper)));
+        let backlog = if self.unblocked.is_empty() { 0 } else { self.backlog() };
+        let runs_low = backlog < self.low_mark;
+        if runs_low {
+            self.low_mark = 0;
+        }
+        Effects { has_backlog: backlog > 0, runs_low, is_watcher, ..std::mem::take(&mut self.effects) }
+    }
+
+    /// The main thread always sleeps on the ring's doorbell, and no other does. Says whether `me` is that thread.
+    fn settle_alone(&mut self, me: Option<&Sleeper>, signals: &Signals) -> bool {
+        while let Some(main) = self.idle.last().cloned() {
+            assert!(self.live.is_empty(), "a worker that is not shared has one live task");
+            #[cfg(feature = "debugger")]
+            if let Some(modules) = self.imports.take() {
+                self.idle.clear();
+                self.tell(Asker::Thread(main), Wake::Import(modules));
+                break;
+            }
+            if self.is_closed {
+                self.idle.clear();
+                self.tell(Asker::Thread(main), Wake::Over);
+            } else if let Some(queued) = self.offers.pop_front() {
+                self.start(queued, signals);
+            } else {
+                break;
+            }
+        }
+        // The node takes back what is queued behind a task that blocks. Those offers must not keep their refs.
+        while let Some(gone) =
+            self.offers.pop_back_if(|it| self.unblocked.is_empty() && !signals.is_offered(it.offer.seat))
+        {
+            self.return_grants(&gone.offer);
+        }
+        signals.set_running(self.live.keys().next().copied());
+        let is_main = |sleeper: &Sleeper| self.main.as_ref().is_some_and(|main| main.has_thread_of(sleeper));
+        let is_me = me.is_some_and(is_main);
+        self.effects.ring = !is_me && self.effects.wake.iter().any(is_main);
+        is_me
+    }
+
+    /// Says whether `me` watches the ring.
+    fn settle_shared(&mut self, me: Option<&Sleeper>, signals: &Signals) -> bool {
         let is_me = |sleeper: &Sleeper| me.is_some_and(|me| Arc::ptr_eq(me, sleeper));
         while self.unblocked.is_empty() {
             if let Some(queued) = self.take_partner(is_me) {
                 self.start(queued, signals);
             } else if let Some(Answer { request, reply, .. }) = self.answered.pop_front() {
                 self.resume(request, reply);
-            } else if let Some(queued) = self.offers.pop_front() {
+            } else if let Some(queued) = self.offers.pop_front_if(|_| !self.is_closed) {
                 self.start(queued, signals);
             } else {
                 break;
@@ -272,14 +369,7 @@ impl Schedule {
         if is_idle && self.watcher.is_none() {
             self.appoint_watcher(me);
         }
-        self.effects.wake.retain(|sleeper| !is_me(sleeper));
-        let is_watcher = self.watcher.as_ref().is_some_and(is_me);
-        let backlog = self.backlog();
-        let runs_low = backlog < self.low_mark;
-        if runs_low {
-            self.low_mark = 0;
-        }
-        Effects { has_backlog: backlog > 0, runs_low, is_watcher, ..std::mem::take(&mut self.effects) }
+        self.watcher.as_ref().is_some_and(is_me)
     }
 
     /// A free thread that is about to wake another first starts a task that will block at once. So the two
@@ -306,10 +396,13 @@ impl Schedule {
             return self.return_grants(&offer);
         }
         let habit = functions.as_ref().and_then(|functions| functions.habit(&offer));
-        let is_routine = habit.is_some_and(|habit| habit.count_call(&offer.spec.call.options));
-        let first_turn = habit.map(|habit| (habit.clone(), Instant::now()));
+        let is_routine =
+            habit.is_some_and(|habit| habit.count_call(&offer.spec.call.options)) && self.main.is_none();
+        let function = offer.spec.call.function;
+        let first_turn = habit.map(|habit| Turn { function, habit: habit.clone(), began: Instant::now() });
         let attempt = Arc::new(Attempt::new(&offer, is_routine));
-        let live = Live { attempt: attempt.clone(), blocks: 0, requests: SmallVec::new(), first_turn };
+        let live =
+            Live { attempt: attempt.clone(), blocks: 0, pauses: 0, requests: SmallVec::new(), first_turn };
         self.live.insert(offer.ticket, live);
         self.unblocked.push(offer.ticket);
         let started = Box::new(Started { offer, functions, attempt });

@@ -7,11 +7,11 @@ use hopstep_protocol::worker::{Ending, FromWorker, Offer};
 use hopstep_protocol::{Blob, Options, Payload, Ticket};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyInt, PyTuple};
 use smallvec::SmallVec;
 
 use super::attempts::Working;
+use super::context::Context;
 use super::habit::Habit;
 use super::{Attempt, Worker, die, output};
 use crate::function::RemoteFunction;
@@ -77,7 +77,9 @@ pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket 
     let attempt = started.attempt.clone();
     let _working = Working::on(&attempt, false);
     let mut task = Task { py, worker, started, inputs: SmallVec::new() };
-    let loaded = task.load();
+    // In a shared worker, an import that is cut short would spoil the other tasks' modules.
+    let loaded =
+        if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() };
     #[cfg(feature = "debugger")]
     if let Some(matched) = crate::debug::test_catches(&task.started.offer, &loaded) {
         attempt.end();
@@ -151,16 +153,14 @@ impl<'py> Task<'py> {
         Ok(Loaded { function, args, kwargs })
     }
 
-    /// Calls the function in a context of its own, so that no `ContextVar` outlives a task.
     fn call(&self, loaded: Loaded<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let context = Context::new(self.py)?;
+        let value = self.call_in(&context, loaded);
+        context.end().and(value)
+    }
+
+    fn call_in(&self, context: &Context<'py>, loaded: Loaded<'py>) -> PyResult<Bound<'py, PyAny>> {
         let (py, offer) = (self.py, &self.started.offer);
-        static RUN: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        let class = imported!(py, "_contextvars", "Context")?;
-        let run = RUN.get_or_try_init(py, || class.getattr("run").map(Bound::unbind))?.bind(py);
-        let context = class.call0()?;
-        let mut call = SmallVec::<[_; 8]>::from_iter([context.as_borrowed(), loaded.function.as_borrowed()]);
-        call.extend(loaded.args.iter_borrowed());
-        let call = PyTuple::new(py, call)?;
         let is_timed = self.options().timeout.is_some();
         #[cfg(feature = "debugger")]
         let is_timed = is_timed || crate::debug::is_marked(offer);
@@ -170,14 +170,14 @@ impl<'py> Task<'py> {
         #[cfg(feature = "debugger")]
         crate::debug::enter(offer, &loaded.function);
         let kwargs = (!loaded.kwargs.is_empty()).then_some(&loaded.kwargs);
-        let value = run.call(call, kwargs)?;
+        let value = context.run(&loaded.function, loaded.args.iter_borrowed(), kwargs)?;
         let kind = value.get_type();
         if kind.is(imported!(py, "types", "CoroutineType")?) {
-            run.call1((context, imported!(py, "hopstep._futures", "run")?, value))
+            context.run(imported!(py, "hopstep._futures", "run")?, [value.as_borrowed()], None)
         } else if kind.is(imported!(py, "types", "GeneratorType")?) && self.options().returns > 1 {
             // One more than is wanted shows that there are too many.
             let most = imported!(py, "itertools", "islice")?.call1((value, self.options().returns + 1))?;
-            run.call1((context, py.get_type::<PyTuple>(), most))
+            context.run(py.get_type::<PyTuple>().as_any(), [most.as_borrowed()], None)
         } else {
             Ok(value)
         }

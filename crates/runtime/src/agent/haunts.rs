@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Spare};
+use hopstep_protocol::debug::AgentMessage;
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rand::RngExt;
 
@@ -125,9 +125,10 @@ impl<H: Host> Runtime<H> {
         let Some(route) = self.route_of(ticket).filter(|_| ticket != Ticket::CLIENT) else { return };
         let spec = self.attempts[&ticket].spec.clone();
         // A module may be fit only for the node that its task names.
-        let modules = if spec.call.options.node.is_none() { self.modules_of(&spec.call) } else { Vec::new() };
+        let mut spare = self.spare_for(&spec.call);
+        spare.modules.retain(|_| spec.call.options.node.is_none());
         let elsewhere = spec.call.options.spread.then(|| self.haunt_for_steps(route.session, spec.depth + 1));
-        let prepare = AgentMessage::Prepare { route, spare: Spare { code: spec.call.code, modules } };
+        let prepare = AgentMessage::Prepare { route, spare };
         if let Some(node) = elsewhere.unwrap_or(Some(self.me)) {
             self.tell_agent(node, prepare);
         }

@@ -39,7 +39,6 @@ mod stops;
 mod strays;
 mod subscriptions;
 mod urge;
-mod vacancies;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -115,8 +114,7 @@ pub enum Alarm {
     Sought(JobId),
     Leases,
     Prepare(Ticket),
-    Spares(BlobId),
-    Dismiss,
+    Spare(PeerId),
 }
 
 impl<H: Host> Runtime<H> {
@@ -255,8 +253,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Stranded(object) => self.give_up_on_adoption(object),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
             Alarm::Untaken(ticket) => self.give_up_on_taker(ticket),
-            Alarm::Dismiss => self.dismiss_worker(),
-            Alarm::Spares(code) => self.top_up_spares(code),
+            Alarm::Spare(session) => self.top_up_spare(session),
             Alarm::Prepare(ticket) => self.prepare_next_step(ticket),
             Alarm::Leases => self.report_silences(),
             Alarm::Sought(job) => _ = self.agent.sought.remove(&job),

@@ -1,20 +1,21 @@
 //! Debug workers that are forked before their task comes, and meanwhile import its modules.
+//!
+//! A debug worker serves one session and one client, and ends with the session.
 
 use std::time::Duration;
 
 use hopstep_protocol::debug::{SessionRoute, Spare};
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{BlobId, Call, PeerId, Ticket, WorkerId};
+use hopstep_protocol::worker::{Profile, ToWorker};
+use hopstep_protocol::{Call, PeerId, Ticket, WorkerId};
 
 use super::Alarm;
 use super::haunts::AFTER_STOP;
+use crate::lanes::LaneId;
 use crate::{Host, Runtime};
 
-/// For this long after a `Prepare`, other tasks leave a worker empty for the session's step.
+/// For this long after a `Prepare`, a worker is kept empty for the session's step.
 const EXPECTED_FOR: Duration = Duration::from_secs(30);
-/// However many sessions may step here, few do so at once.
-const MOST_EXPECTED: usize = 2;
 /// The node's own thread reads a function's pickle for its modules.
 const MOST_READ_BYTES: usize = 64 << 10;
 
@@ -27,9 +28,10 @@ pub struct ExpectedStep {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(super) fn modules_of(&self, call: &Call) -> Vec<String> {
+    pub(super) fn spare_for(&self, call: &Call) -> Spare {
         let group = self.blobs.get(call.function.group).filter(|group| group.bytes.len() <= MOST_READ_BYTES);
-        group.map(|group| hopstep_pickled::modules(&group.bytes)).unwrap_or_default()
+        let modules = group.map(|group| hopstep_pickled::modules(&group.bytes)).unwrap_or_default();
+        Spare { profile: Profile::of(call, false), modules }
     }
 
     pub(super) fn expect_step(&mut self, from: PeerId, route: SessionRoute, spare: Spare) {
@@ -37,67 +39,63 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let Some(subscription) = self.agent.sessions.get_mut(&route.session) else { return };
-        let (code, now) = (spare.code, self.now);
+        let (profile, now) = (spare.profile.clone(), self.now);
         subscription.used_at = Some(now);
         subscription.expected = Some(ExpectedStep { until: now + EXPECTED_FOR, spare, came_with: None });
-        if self.blobs.get(code).is_none() {
+        if self.blobs.get(profile.code).is_none() {
             // The next stop asks again.
-            return self.send(from, Message::NeedBlob(code));
+            return self.send(from, Message::NeedBlob(profile.code));
         }
-        if let Some(warmest) =
-            self.vacant_workers(code).into_iter().max_by_key(|id| self.workers[id].idle_since)
-        {
-            self.workers.entry(warmest).and_modify(|worker| worker.idle_since = now);
+        let warmest = self.vacant_workers(route.session, &profile).next();
+        match warmest.and_then(|id| self.workers.get_mut(&id)) {
+            Some(worker) => worker.idle_since = now,
+            None => self.top_up_spare(route.session),
         }
-        self.top_up_spares(code);
     }
 
-    pub(super) fn expected_steps(&self, code: BlobId) -> impl Iterator<Item = (PeerId, &Spare)> {
-        let expected = self.agent.sessions.iter().filter_map(move |(session, subscription)| {
-            let ExpectedStep { until, spare, came_with } = subscription.expected.as_ref()?;
-            let is_here = came_with.is_some_and(|ticket| self.attempts.contains_key(&ticket));
-            (self.now < *until && spare.code == code && !is_here).then_some((*session, spare))
-        });
-        expected.take(MOST_EXPECTED)
+    /// The spare that the session's next step would need.
+    fn expected_spare(&self, session: PeerId) -> Option<&Spare> {
+        let ExpectedStep { until, spare, came_with } =
+            self.agent.sessions.get(&session)?.expected.as_ref()?;
+        let is_here = came_with.is_some_and(|ticket| self.attempts.contains_key(&ticket));
+        (self.now < *until && !is_here).then_some(spare)
     }
 
-    /// If the worker was there for another step, it is replaced.
+    /// If the worker was there for a step, and another task has taken it, it is replaced.
     pub(super) fn note_worker_taken(&mut self, session: PeerId, ticket: Ticket) {
-        let attempt = &self.attempts[&ticket];
         let expected = self.agent.sessions.get_mut(&session).and_then(|it| it.expected.as_mut());
-        if let Some(expected) = expected.filter(|_| attempt.debug.is_awaited()) {
+        if let Some(expected) = expected.filter(|_| self.attempts[&ticket].debug.is_awaited()) {
             expected.came_with = Some(ticket);
         }
-        let code = attempt.spec.call.code;
-        if self.expected_steps(code).next().is_some() {
-            self.set_alarm(Alarm::Spares(code), AFTER_STOP);
+        if self.expected_spare(session).is_some() {
+            self.set_alarm(Alarm::Spare(session), AFTER_STOP);
         }
     }
 
-    pub(super) fn top_up_spares(&mut self, code: BlobId) {
-        let unserved = self.expected_steps(code).nth(self.vacant_workers(code).len());
-        if let Some((session, spare)) = unserved.filter(|_| self.blobs.get(code).is_some()) {
-            self.fork_spare(session, spare.clone());
+    pub(super) fn top_up_spare(&mut self, session: PeerId) {
+        if let Some(spare) = self.expected_spare(session).cloned() {
+            self.fork_spare(session, spare);
         }
     }
 
     /// An attempt's worker starts while the breakpoints are on their way.
     pub(super) fn fork_ahead_for(&mut self, session: PeerId, ticket: Ticket) {
         let call = &self.attempts[&ticket].spec.call;
-        let has_worker = self.lanes.iter().any(|it| it.session == Some(session) && !it.workers.is_empty());
-        if !has_worker && self.blobs.get(call.code).is_some() && self.vacant_workers(call.code).is_empty() {
-            self.fork_spare(session, Spare { code: call.code, modules: self.modules_of(call) });
+        if self.lanes.count_workers(LaneId::Session(session)) == 0 && !call.options.process().shared {
+            self.fork_spare(session, self.spare_for(call));
         }
     }
 
-    fn vacant_workers(&self, code: BlobId) -> Vec<WorkerId> {
-        let debug_workers = self.lanes[1..].iter().flat_map(|lane| &lane.workers);
-        debug_workers.copied().filter(|id| self.workers[id].is_vacant_for(code)).collect()
+    fn vacant_workers(&self, session: PeerId, profile: &Profile) -> impl Iterator<Item = WorkerId> {
+        self.lanes.idle(LaneId::Session(session)).filter(move |id| self.workers[id].profile == *profile)
     }
 
-    fn fork_spare(&mut self, session: PeerId, Spare { code, modules }: Spare) {
-        let id = self.fork_worker(code);
-        self.lane_mut(Some(session)).workers.push(id);
+    fn fork_spare(&mut self, session: PeerId, Spare { profile, modules }: Spare) {
+        let is_wanted = !profile.is_shared && self.vacant_workers(session, &profile).next().is_none();
+        if !is_wanted || self.blobs.get(profile.code).is_none() {
+            return;
+        }
+        let id = self.fork_worker(LaneId::Session(session), profile);
         self.workers.entry(id).and_modify(|worker| worker.was_spare = true);
         if !modules.is_empty() {
             self.agent.importing.insert(id, modules.clone());
@@ -107,12 +105,34 @@ impl<H: Host> Runtime<H> {
 
     /// No attempt waits for an import that it would not have made itself, as that may never end.
     pub(crate) fn end_spares_unfit_for(&mut self, ticket: Ticket) {
-        if self.agent.importing.is_empty() {
-            return;
+        let attempt = &self.attempts[&ticket];
+        let Some(session) = attempt.debug.lane().filter(|_| !self.agent.importing.is_empty()) else { return };
+        let Spare { profile, modules: needed } = self.spare_for(&attempt.spec.call);
+        let is_unfit =
+            |id: &WorkerId| self.agent.importing.get(id).is_some_and(|its| !needed.starts_with(its));
+        let unfit: Vec<_> = self.vacant_workers(session, &profile).filter(is_unfit).collect();
+        unfit.into_iter().for_each(|id| self.kill(id));
+    }
+
+    /// Whether an attempt's worker has its function loaded, so that its callers' timers need not stop meanwhile.
+    pub(super) fn is_warm_for(&self, ticket: Ticket) -> bool {
+        let attempt = &self.attempts[&ticket];
+        let groups = attempt.worker().and_then(|worker| self.agent.warm.get(&worker));
+        groups.is_some_and(|groups| groups.contains(&attempt.spec.call.function.group))
+    }
+
+    pub(super) fn note_warm(&mut self, ticket: Ticket) {
+        let attempt = &self.attempts[&ticket];
+        if let Some(worker) = attempt.worker() {
+            self.agent.warm.entry(worker).or_default().insert(attempt.spec.call.function.group);
         }
-        let call = &self.attempts[&ticket].spec.call;
-        let (needed, mut unfit) = (self.modules_of(call), self.vacant_workers(call.code));
-        unfit.retain(|id| self.agent.importing.get(id).is_some_and(|modules| !needed.starts_with(modules)));
-        unfit.into_iter().for_each(|id| self.drain(id));
+    }
+
+    /// An edit need not wake an empty worker, which is introduced again with its next task.
+    pub(super) fn forget_vacant_tracers(&mut self, session: PeerId) {
+        let Some(subscription) = self.agent.sessions.get_mut(&session) else { return };
+        for id in self.lanes.idle(LaneId::Session(session)).filter(|id| self.workers[id].alive == 0) {
+            subscription.tracers.remove(&id);
+        }
     }
 }

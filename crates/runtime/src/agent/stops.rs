@@ -27,8 +27,10 @@ impl<H: Host> Runtime<H> {
             (state.entry, state.setting_up) = (None, false);
         });
         self.end_lingering(ticket);
-        // A thread that was paused in a sleep still has the worker's slot.
-        self.make_way_for_pause(worker, ticket);
+        // No other task starts beside a paused one in a shared worker, as it could keep Python's lock for ever.
+        if self.workers.get(&worker).is_some_and(|it| it.profile.is_shared) {
+            self.drain(worker);
+        }
         // Its session may have ended since, and another may have marked it as passive.
         if self.is_working(ticket) && self.attempts[&ticket].debug.lane().is_some() {
             self.show_when_held(paused);
@@ -175,7 +177,9 @@ impl<H: Host> Runtime<H> {
                 Some((StepError::TaskFinished, "the task ended before it came to another line".into()))
             }
             Some(Verdict::Returned(_) | Verdict::Raised { .. } | Verdict::Bounced(_)) => None,
-            Some(Verdict::Failed(Failure::Crashed, why)) => Some((StepError::MachineLost, why.clone())),
+            Some(Verdict::Failed(Failure::Crashed | Failure::OutOfMemory, why)) => {
+                Some((StepError::MachineLost, why.clone()))
+            }
             Some(Verdict::Failed(_, why)) => Some((StepError::TaskFinished, why.clone())),
             Some(Verdict::LostRef) => Some((
                 StepError::MachineLost,

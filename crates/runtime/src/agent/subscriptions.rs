@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::fence::{Fence, LAST_WORD};
 use crate::executor::AttemptState;
+use crate::lanes::LaneId;
 use crate::{Host, Runtime};
 
 /// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
@@ -249,7 +250,11 @@ impl<H: Host> Runtime<H> {
         for &worker in subscription.tracers.keys() {
             self.tell_tracer(worker, ToTracer::End { session });
         }
-        self.leave_workers_behind(session);
+        let lane = LaneId::Session(session);
+        for worker in self.workers_where(|worker| worker.lane == lane && worker.alive > 0) {
+            self.tell_tracer(worker, ToTracer::End { session });
+        }
+        self.drain_lane(lane);
         self.resume_attaches();
     }
 

@@ -21,6 +21,7 @@ const GROUP: BlobId = BlobId([2; 16]);
 pub struct Worker {
     pub seats: BTreeSet<Seat>,
     pub is_dead: bool,
+    is_shared: bool,
     inbox: VecDeque<(Duration, ToWorker)>,
     offers: VecDeque<Offer>,
     threads: Vec<Thread>,
@@ -64,7 +65,7 @@ impl Worker {
     pub fn new(peer: PeerId, id: WorkerId) -> Self {
         let (seats, inbox, offers, threads, output, sessions) = Default::default();
         let process = Process { peer, id, mint: Mint::new(peer, id), serial: 0, output, sessions };
-        Self { seats, is_dead: false, inbox, offers, threads, process }
+        Self { seats, is_dead: false, is_shared: false, inbox, offers, threads, process }
     }
 
     pub fn client(peer: PeerId, index: usize, cx: &mut Context) -> Self {
@@ -164,7 +165,9 @@ impl Worker {
             let is_free = self.process.id == WorkerId::CLIENT || self.running().is_none();
             if let Some(woken) = self.threads.iter_mut().find(|thread| is_free && thread.wants_slot()) {
                 woken.has_slot = true;
-            } else if let Some(offer) = self.offers.pop_front_if(|_| is_free) {
+            } else if let Some(offer) =
+                self.offers.pop_front_if(|_| is_free && (self.is_shared || self.threads.is_empty()))
+            {
                 self.start(offer, cx);
             } else {
                 return self.schedule(cx);
@@ -192,6 +195,8 @@ impl Worker {
                 self.with_thread(ticket, cx, |turn| turn.interrupt());
                 self.threads.retain(|thread| !matches!(thread.state, State::Ended));
             }
+            ToWorker::Exit => self.is_dead = true,
+            ToWorker::Setup { profile, .. } => self.is_shared = profile.is_shared,
             ToWorker::Nudge => {
                 self.threads.iter_mut().for_each(|thread| thread.has_slot |= thread.wants_slot())
             }
