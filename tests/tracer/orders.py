@@ -7,6 +7,7 @@ import enum
 import functools
 import gc
 import sys
+import time
 import uuid
 import warnings
 import weakref
@@ -133,3 +134,36 @@ def price_order(order):
     customer = f"customer {order.number}"
     refs = [price_leg.remote(leg) for leg in order.legs]
     return sum(hopstep.get(refs))  # @sums
+
+
+def order_with_a_bad_leg(number):
+    bad = order(number)
+    bad.legs[1].km = 0
+    return bad
+
+
+@hopstep.remote
+def fails_when_told(gate):
+    (gate / "started").touch()
+    while not (gate / "open").exists():
+        time.sleep(0.01)
+    raise LookupError("no rate")  # @told
+
+
+def surcharge(km):
+    fuel = km * 2  # @surcharge
+    return Leg(lane="fuel", km=fuel)
+
+
+@hopstep.remote
+def totals(kms):
+    total = 0
+    for km in kms:
+        total += surcharge(km).km  # @adds
+    rounded = total + 1  # @after
+    return {"total": rounded}  # @returns
+
+
+@hopstep.remote
+def reads_totals(kms):
+    return hopstep.get(totals.remote(kms))

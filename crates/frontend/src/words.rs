@@ -64,20 +64,23 @@ pub fn into_target(text: &str) -> Target {
     }
 }
 
-/// What follows `catch`: `[COUNT] FUNCTION [if CONDITION]`.
+/// What follows `catch`: `[COUNT] FUNCTION [raises] [if CONDITION]`.
 pub fn catch_spec(text: &str) -> Result<CatchSpec> {
     let (head, condition) = match text.split_once(" if ") {
         Some((head, condition)) => (head, Some(condition.trim().to_owned())),
         None => (text, None),
     };
-    let (count, function) = match head.split_whitespace().collect::<Vec<_>>()[..] {
+    let mut words: Vec<_> = head.split_whitespace().collect();
+    let is_flag = |word: &&str| ["raises", "--raises"].contains(word);
+    let raises = words.len() > 1 && words.extract_if(.., |word| is_flag(word)).count() > 0;
+    let (count, function) = match words[..] {
         [function] => (Ok(1), function),
         [count, function] => (count.parse(), function),
         _ => (Ok(0), ""),
     };
     match (count, function.parse().map(|spec: PointSpec| spec.location)) {
         (Ok(count @ 1..), Ok(Location::Function(function))) => {
-            Ok(CatchSpec { condition, count, ..CatchSpec::next(function) })
+            Ok(CatchSpec { condition, raises, count, ..CatchSpec::next(function) })
         }
         _ => bail!("a catch names a task's function, as in: catch 2 price_route if order['lane'] == 'X'"),
     }
@@ -92,6 +95,8 @@ mod tests {
         let spec = catch_spec("3 pricing.route if a if b else c").unwrap();
         assert_eq!((spec.count, &*spec.function), (3, "pricing.route"));
         assert_eq!(spec.condition.as_deref(), Some("a if b else c"));
+        assert!(!spec.raises && !catch_spec("raises").unwrap().raises);
+        assert!(catch_spec("2 route raises if km > 1").is_ok_and(|spec| spec.raises && spec.count == 2));
         for bad in ["", "0 route", "route if", "pricing.py:3", "a b c"] {
             assert!(catch_spec(bad).is_err(), "{bad}");
         }

@@ -30,6 +30,11 @@ impl Blobs {
         self.stored.get(&id)
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn function_names(&self) -> impl Iterator<Item = &String> {
+        self.stored.values().flat_map(|blob| &blob.functions)
+    }
+
     pub fn function_name<'a>(&'a self, call: &'a Call) -> &'a str {
         let group = self.get(call.function.group);
         let name = group.and_then(|group| group.functions.get(call.function.index as usize));

@@ -179,6 +179,17 @@ impl Session {
         self.call(Request::ResumeAll, expect!(Count))
     }
 
+    /// Completes the stop's backtrace. An ancestor that launched before the attach, as a caught task's did, has
+    /// recorded no frames, so it is asked where it is now.
+    pub fn find_ancestors(&self, stop: StopKey) -> Pending<()> {
+        self.act(Request::Inspect { stop, frame: 0, what: Inspection::Ancestors })
+    }
+
+    /// What the function or task that the stop's step has just left returned: one variable, or none.
+    pub fn returned(&self, stop: StopKey) -> Pending<Scope> {
+        self.inspect(stop, 0, Inspection::Returned)
+    }
+
     /// `frame` is an index into the stop's backtrace, here and below.
     pub fn locals(&self, stop: StopKey, frame: usize) -> Pending<Scope> {
         self.inspect(stop, frame, Inspection::Locals)

@@ -13,6 +13,8 @@ pub const MAX_TEXT_BYTES: usize = 64 << 10;
 
 /// How long a catch stays set, unless the caller chooses.
 pub const CATCH_LASTS: Duration = Duration::from_secs(600);
+/// How long a catch waits for some node to know its function, before it says that none does.
+pub(crate) const CATCH_SEEN_WITHIN: Duration = Duration::from_secs(1);
 pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 
 /// The longest wait for peers to acknowledge an edit, an attach or a listing.

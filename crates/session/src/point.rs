@@ -148,13 +148,15 @@ pub struct CatchSpec {
     pub function: String,
     /// Over the task's parameters. It may only look at plain data.
     pub condition: Option<String>,
+    /// Only tasks that raise, which stop in their failed frame.
+    pub raises: bool,
     pub count: u32,
     pub lasts: Duration,
 }
 
 impl CatchSpec {
     pub fn next(function: impl Into<String>) -> Self {
-        Self { function: function.into(), condition: None, count: 1, lasts: CATCH_LASTS }
+        Self { function: function.into(), condition: None, raises: false, count: 1, lasts: CATCH_LASTS }
     }
 }
 

@@ -68,9 +68,16 @@ pub enum Request {
 
 #[derive(Clone, Debug)]
 pub enum Inspection {
+    /// Finds the frames of the ancestors that launched before the attach.
+    Ancestors,
+    Returned,
     Locals,
     Eval(String),
-    Children { expression: String, path: Vec<u32>, range: Range<u32> },
+    Children {
+        expression: String,
+        path: Vec<u32>,
+        range: Range<u32>,
+    },
 }
 
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! A pause, as it is shown.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::debug::{self, AttemptAt, Hop, Reason, StepId, StopId, Stopped, Who};
 use hopstep_protocol::{JobId, TaskId};
@@ -34,13 +34,15 @@ pub struct Stop {
     /// The stop that its step began at.
     pub from: Option<StopKey>,
     pub(crate) raw: Stopped,
+    /// `raw.lineage`, once the ancestors that recorded no frames have been asked for theirs.
+    pub(crate) found_lineage: Arc<OnceLock<Vec<Arc<Hop>>>>,
 }
 
 /// One row of a backtrace.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
     pub function: String,
-    /// Empty, with line 0, for a task that launched the next before the attach.
+    /// Empty, with line 0, for a task that launched the next before the attach, and is not found running.
     pub file: String,
     pub line: u32,
     pub node: String,
@@ -88,6 +90,7 @@ impl Stop {
             step: raw.paused.step,
             from: None,
             raw,
+            found_lineage: Arc::default(),
         })
     }
 
@@ -104,7 +107,7 @@ impl Stop {
         };
         let mut rows: Vec<_> =
             self.raw.paused.frames.iter().map(|frame| row(&self.raw.who, 0, frame)).collect();
-        for (hop, hops) in self.raw.lineage.iter().rev().zip(1..) {
+        for (hop, hops) in self.lineage().iter().rev().zip(1..) {
             rows.extend(hop.frames.iter().map(|launch| row(&hop.who, hops, &launch.frame)));
             if hop.frames.is_empty() {
                 let bare = debug::Frame { function: hop.who.function.clone(), file: String::new(), line: 0 };
@@ -132,8 +135,12 @@ impl Stop {
 
     /// An attach has found out where the attempt stands in its job.
     pub(crate) fn retrace(&mut self, who: Who, lineage: Vec<Arc<Hop>>) {
-        self.parent = parent(&lineage);
+        (self.parent, self.found_lineage) = (parent(&lineage), Arc::default());
         (self.raw.who, self.raw.lineage, self.raw.unattached) = (who, lineage, false);
+    }
+
+    fn lineage(&self) -> &[Arc<Hop>] {
+        self.found_lineage.get().unwrap_or(&self.raw.lineage)
     }
 
     /// What its machine calls it.
@@ -153,8 +160,7 @@ impl Stop {
     pub(crate) fn origin(&self, frame: usize) -> Option<Origin<'_>> {
         let paused = (0..self.raw.paused.frames.len() as u32).map(|index| Origin::Paused { index });
         let launches = self
-            .raw
-            .lineage
+            .lineage()
             .iter()
             .rev()
             .flat_map(|hop| (0..hop.frames.len().max(1)).map(move |index| Origin::Launch { hop, index }));

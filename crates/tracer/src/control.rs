@@ -22,7 +22,7 @@ use crate::mode::Mode;
 use crate::search::Held;
 use crate::state::{self, State, fail};
 use crate::stop::{self, Scene};
-use crate::{ThreadHandle, alarm, backend, motion, source};
+use crate::{ThreadHandle, alarm, backend, failures, motion, source};
 
 /// How long a thread has to reach a line by itself, before it is shown as paused where it is.
 const HALT_PATIENCE: Duration = Duration::from_millis(20);
@@ -51,6 +51,9 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
             .unwrap_or_else(|error| fail(stop.ticket, step, StepError::Invalid, exception(py, &error))),
         ToTracer::Armed { step, success } => state::with(|state| state.armed(step, success)),
         ToTracer::Pause { ticket, step, reason } => halt(py, ticket, step, reason),
+        ToTracer::Clock { .. } => {}
+        ToTracer::Watch { ticket, catches } => failures::watch(ticket, &catches),
+        ToTracer::Take { ticket, take } => failures::answer(ticket, take),
         ToTracer::Disarm(step) => state::with(|state| state.disarm(step)),
         ToTracer::Ask { id, ticket, query } => {
             let answer =
@@ -109,6 +112,7 @@ pub(crate) fn halt_in_place(py: Python<'_>, thread: ThreadHandle, wanted: StepId
 /// For `ToWorker::Interrupt`: each paused thread of the attempt wakes and raises `exception`,
 /// which must not derive from `Exception`.
 pub fn interrupt(ticket: Ticket, exception: &Bound<'_, PyType>) {
+    failures::answer(ticket, false);
     if !is_active() {
         return;
     }
@@ -128,6 +132,12 @@ pub fn interrupt(ticket: Ticket, exception: &Bound<'_, PyType>) {
 fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option<Answer>> {
     let (frame, question) = match query {
         Query::Source(file) => return source_of(py, ticket, &file).map(Some),
+        Query::Stack => {
+            let stack = stacks(py, ticket)?.into_iter().map(|(_, stack)| stack).find(|it| !it.is_empty());
+            let frames = stack.filter(|stack| stack.len() <= MAX_LAUNCH_FRAMES).into_iter().flatten();
+            return Ok(Some(Answer::Stack(frames.map(|view| view.shown).collect())));
+        }
+        Query::Returned(frame) => (frame, Question::Returned),
         Query::Locals(frame) => (frame, Question::Locals),
         Query::Eval(frame, text) => (frame, Question::Value(Expression::parse(py, &text))),
         Query::Children { frame, expression, path, start, count } => {
@@ -146,9 +156,12 @@ fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option
     Ok(answer)
 }
 
-/// The shown frames of each of an attempt's threads.
+/// The shown frames of each of an attempt's threads. It need not be traced.
 fn stacks(py: Python<'_>, ticket: Ticket) -> PyResult<Vec<(ThreadHandle, Vec<View>)>> {
-    let threads = state::with(|state| state.threads_of(ticket));
+    let mut threads = host().map_or_else(Vec::new, |host| host.threads(py, ticket));
+    if threads.is_empty() {
+        threads = state::with(|state| state.threads_of(ticket));
+    }
     threads.into_iter().map(|thread| Ok((thread, stack_from(Live::of_thread(py, thread))?))).collect()
 }
 

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{Reason, StepError};
+use hopstep_protocol::debug::{FromTracer, Reason, Remark, StepError, StepId};
 use hopstep_protocol::{PeerId, Ticket};
 use pyo3::prelude::*;
 
 use crate::breakpoints::{self, Points, Visit};
 use crate::frames::{Live, Origin, address, stack_from};
 use crate::guard::{contained, is_active, is_unseen};
+use crate::hooks::RETURNED;
+use crate::host::send;
+use crate::inspect::display::{Reprs, Width, variable};
 use crate::mode::{Anchor, Mode, Position, Stride};
 use crate::search::{self, Reached};
 use crate::sites::Sites;
@@ -25,7 +28,7 @@ pub(crate) enum Event {
     /// Anything else at which a paused thread can park, such as a jump within a line.
     Jump,
     /// A frame ends for good.
-    Return { raised: bool },
+    Return,
 }
 
 impl Event {
@@ -33,7 +36,7 @@ impl Event {
         match self {
             Self::Start => sites.has_entry(),
             Self::Line(line) => sites.has_line(line),
-            Self::Jump | Self::Return { .. } => false,
+            Self::Jump | Self::Return => false,
         }
     }
 }
@@ -63,7 +66,7 @@ impl State {
             // An untraced thread binds too, so that it can switch the event off.
             return may_have_site && self.unbound(code).is_some();
         };
-        let is_stepped = matches!(event, Event::Line(_) | Event::Return { .. }) && thread.mode.watches(code);
+        let is_stepped = matches!(event, Event::Line(_) | Event::Return) && thread.mode.watches(code);
         let matters = may_have_site || is_stepped || thread.stop.is_some();
         if thread.meter.count(matters) {
             self.slow_down(me);
@@ -76,7 +79,7 @@ impl State {
         self.may_have_site(code, event)
             || self.threads.values().any(|thread| match event {
                 Event::Start | Event::Jump => thread.is_unparked(),
-                Event::Line(_) | Event::Return { .. } => thread.watches(code),
+                Event::Line(_) | Event::Return => thread.watches(code),
             })
     }
 }
@@ -87,18 +90,23 @@ pub(crate) fn matters(py: Python<'_>, code: usize, event: Event) -> bool {
     is_active() && state::with(|state| state.glance(me, code, event))
 }
 
-/// Acts on an event of the calling thread's innermost frame.
-pub(crate) fn dispatch(py: Python<'_>, code: usize, event: Event) -> PyResult<()> {
+/// Acts on an event of the calling thread's innermost frame. `value` is what that returns.
+pub(crate) fn dispatch(
+    py: Python<'_>,
+    code: usize,
+    event: Event,
+    value: Option<&Bound<'_, PyAny>>,
+) -> PyResult<()> {
     contained(py, || {
         let Some(frame) = Live::current(py).filter(|frame| address(&frame.code().0) == code) else {
             return Ok(());
         };
         breakpoints::bind(&frame)?;
-        if is_unseen() || !frame.is_shown()? { Ok(()) } else { attend(py, &frame, event) }
+        if is_unseen() || !frame.is_shown()? { Ok(()) } else { attend(py, &frame, event, value) }
     })
 }
 
-fn attend(py: Python<'_>, frame: &Live<'_>, event: Event) -> PyResult<()> {
+fn attend(py: Python<'_>, frame: &Live<'_>, event: Event, value: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
     let me = ThreadHandle::current(py);
     // A thread that was paused from outside first leaves the standard library, whose locks its neighbours need.
     if state::with(|state| state.stop_mut(me).is_some()) && frame.code().origin()? == Origin::Library {
@@ -109,9 +117,9 @@ fn attend(py: Python<'_>, frame: &Live<'_>, event: Event) -> PyResult<()> {
         Event::Start => on_start(py, frame),
         Event::Line(line) => on_line(py, frame, line),
         Event::Jump => Ok(()),
-        Event::Return { raised } => {
+        Event::Return => {
             // A step that begins at a stop on this very return is measured from a frame that is still to end.
-            while on_return(py, frame, raised)? {}
+            while on_return(py, frame, value)? {}
             Ok(())
         }
     }
@@ -170,8 +178,8 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
     stop::pause_here(py, scene, reason, step)
 }
 
-/// True if the thread paused, and has now been resumed.
-fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
+/// With no `value`, the frame has raised. True if the thread paused, and has now been resumed.
+fn on_return(py: Python<'_>, frame: &Live<'_>, value: Option<&Bound<'_, PyAny>>) -> PyResult<bool> {
     let (me, ending, code) = (ThreadHandle::current(py), address(&frame.0), address(&frame.code().0));
     if state::with(|state| state.search_mut(me).is_some_and(|search| search.anchor.is(ending, code))) {
         return search::settle(py, Reached::Return(frame));
@@ -197,9 +205,13 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
             );
             Mode::Run
         }
-        None => Mode::Leaving(step),
-        Some(_) if stride == Stride::Finish && !raised => {
-            let Some(scene) = Scene::new(py, callers, Stage::InLine)? else { return Ok(false) };
+        None => {
+            report_result(py, step, value);
+            Mode::Leaving(step)
+        }
+        Some(_) if stride == Stride::Finish && value.is_some() => {
+            let Some(mut scene) = Scene::new(py, callers, Stage::InLine)? else { return Ok(false) };
+            value.inspect(|value| scene.show_outcome(RETURNED, value));
             return stop::pause_here(py, scene, Reason::Step, Some(step)).map(|()| true);
         }
         Some(caller) => {
@@ -212,4 +224,14 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, raised: bool) -> PyResult<bool> {
     );
     backend::sync(py)?;
     Ok(false)
+}
+
+/// The step lands in another task, so the value is shown now. No user code runs, as the step must not wait.
+fn report_result(py: Python<'_>, step: StepId, value: Option<&Bound<'_, PyAny>>) {
+    let ticket = state::with(|state| Some(state.threads.get(&ThreadHandle::current(py))?.ticket));
+    let value = value.and_then(|value| variable(RETURNED, value, Width::RESULT, Reprs::Stored));
+    if let Some((ticket, mut value)) = ticket.zip(value) {
+        (value.children, value.object) = (0, None);
+        send(FromTracer::Remark { ticket, remark: Remark::Returned { step, value } });
+    }
 }

@@ -256,6 +256,8 @@ pub(crate) struct View {
     pub frame: Shared,
     /// Outermost first.
     comprehensions: Vec<Shared>,
+    /// The exception or the returned value that the stop is about, and its name in expressions.
+    pub outcome: Option<(&'static str, Shared)>,
 }
 
 impl View {
@@ -267,6 +269,9 @@ impl View {
         let scope = self.live(py).scope()?;
         for frame in &self.comprehensions {
             Live(frame.bind(py).clone()).copy_locals(scope.locals.bind(py))?;
+        }
+        if let Some((name, value)) = &self.outcome {
+            scope.locals.bind(py).set_item(name, &**value)?;
         }
         Ok(scope)
     }
@@ -295,6 +300,7 @@ fn views<'py>(stack: impl Iterator<Item = (Live<'py>, u32)>) -> PyResult<Vec<Vie
                 shown: Frame { function: code.name()?, file: code.file()?, line },
                 frame: share(&frame.0),
                 comprehensions: Vec::new(),
+                outcome: None,
             }),
         }
         shown_caller = Some(code);

@@ -17,6 +17,10 @@ use crate::state::{self, State};
 use crate::stop::{self, Scene, Stage};
 use crate::{ThreadHandle, backend, control};
 
+/// What expressions call the exception at a failure, and the value after a `finish`, as in pdb.
+pub(crate) const EXCEPTION: &str = "__exception__";
+pub(crate) const RETURNED: &str = "__return__";
+
 /// A session's `Configure` is sent before its first offer, but is read by another thread.
 const CONFIGURE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -127,7 +131,8 @@ fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
 }
 
 pub(crate) fn pause_in_failure(py: Python<'_>, error: &PyErr, step: Option<StepId>) -> PyResult<()> {
-    let Some(scene) = Scene::new(py, stack_of_error(py, error)?, Stage::Failed)? else { return Ok(()) };
+    let Some(mut scene) = Scene::new(py, stack_of_error(py, error)?, Stage::Failed)? else { return Ok(()) };
+    scene.show_outcome(EXCEPTION, error.value(py));
     stop::pause_here(py, scene, Reason::Raised(display::exception(py, error)), step)
 }
 

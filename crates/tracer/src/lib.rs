@@ -14,6 +14,7 @@ mod backend;
 mod breakpoints;
 mod control;
 mod events;
+mod failures;
 mod fast_locals;
 mod frames;
 #[cfg(fuzzing)]
@@ -33,6 +34,7 @@ mod state;
 mod stop;
 
 pub use control::{handle, interrupt};
+pub use failures::raised;
 pub use guard::{Unseen, in_sandbox, is_active, unseen};
 pub use hooks::{
     Launching, after_wait, before_wait, breakpoint, enlist, enter, is_traced, launch, leave, script_returned,

@@ -39,6 +39,8 @@ pub(crate) enum Stride {
     Step { enters_launch: bool },
     /// To the frame's next line.
     Next,
+    /// To the frame's first line at or past this one.
+    Until(u32),
     /// To the frame's return.
     Finish,
 }
@@ -117,6 +119,7 @@ impl Mode {
                 self.watches(here.code).then(|| reason.clone())
             }
             Self::Stepping { stride: Stride::Finish, .. } => None,
+            Self::Stepping { stride: Stride::Until(line), .. } if here.line < *line => None,
             Self::Stepping { anchor, .. } if anchor.is(here.frame, here.code) => {
                 (here.line != anchor.line).then_some(Reason::Step)
             }

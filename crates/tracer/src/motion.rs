@@ -44,6 +44,9 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         Motion::Step => departure.stride(py, Stride::Step { enters_launch: false }),
         Motion::StepOrInto => departure.stride(py, Stride::Step { enters_launch: true }),
         Motion::Next => departure.stride(py, Stride::Next),
+        Motion::Until(line) => {
+            departure.stride(py, Stride::Until(line.unwrap_or(departure.view.shown.line + 1)));
+        }
         Motion::Finish => departure.stride(py, Stride::Finish),
         Motion::Into(target) => departure.step_into(py, target)?,
         Motion::Follow(None) if ticket == Ticket::CLIENT => {

@@ -9,7 +9,7 @@ use hopstep_protocol::debug::{Candidate, FromTracer, Paused, Reason, StepError, 
 use hopstep_protocol::{TaskId, Ticket};
 use pyo3::prelude::*;
 
-use crate::frames::{Live, Origin, View, stack_from};
+use crate::frames::{Live, Origin, View, share, stack_from};
 use crate::host::{host, send};
 use crate::mode::Mode;
 use crate::search::Held;
@@ -68,6 +68,11 @@ impl Scene {
         let is_users = |frame: &Live<'_>| frame.code().origin().is_ok_and(|origin| origin == Origin::User);
         let innermost = Live::of_thread(py, thread).and_then(|frame| frame.outwards().find(is_users));
         Self::new(py, stack_from(innermost)?, Stage::InLine)
+    }
+
+    pub fn show_outcome(&mut self, name: &'static str, value: &Bound<'_, PyAny>) {
+        let value = share(value);
+        self.stack.iter_mut().for_each(|view| view.outcome = Some((name, value.clone())));
     }
 
     pub fn show_line(&mut self, line: u32) {

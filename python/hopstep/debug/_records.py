@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Frame:
-    """A row of a backtrace. A launch from before an attach has no file, and line 0."""
+    """A row of a backtrace. A task whose place is unknown has no file, and line 0."""
 
     function: str
     file: str
@@ -92,6 +92,7 @@ class CatchInfo:
     id: int
     function: str
     condition: str | None
+    raises: bool
     count: int
     taken: int
 

@@ -135,13 +135,20 @@ class Session:
         self._handle.stop_on_raise(on)
 
     def catch(
-        self, function: str, condition: str | None = None, *, count: int = 1, expires: float = 600
+        self,
+        function: str,
+        condition: str | None = None,
+        *,
+        raises: bool = False,
+        count: int = 1,
+        expires: float = 600,
     ) -> Catch:
-        """Stops the next `count` calls of a task, marked or not, whose arguments match.
+        """Stops the next `count` calls of a task in live traffic whose arguments match.
 
-        The condition may look at plain data only. It needs the oncall role.
+        With `raises`, it takes only those that raise, in their failed frame. The condition may
+        look at plain data only. It needs the oncall role.
         """
-        return Catch(self._handle, self._handle.catch(function, condition, count, expires))
+        return Catch(self._handle, self._handle.catch(function, condition, raises, count, expires))
 
     def catches(self) -> list[CatchInfo]:
         return [CatchInfo(**row) for row in self._handle.catches()]

@@ -58,6 +58,15 @@ class Stop:
         """Like `next`, but enters a function that the line calls."""
         return Stop(self._handle.step(timeout))
 
+    def until(self, line: int | None = None, timeout: float | None = 5) -> "Stop":
+        """Like `next`, but runs to a line past this one, as out of a loop, or at or past `line`."""
+        return Stop(self._handle.until(line, timeout))
+
+    @property
+    def retval(self) -> str | None:
+        """The repr of what the function or task that `finish` has just left returned."""
+        return self._handle.retval()
+
     def finish(self, timeout: float | None = 5) -> "Stop":
         """Runs until this function returns. From the task's own, it follows the result."""
         return Stop(self._handle.finish(timeout))

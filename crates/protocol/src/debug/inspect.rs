@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::StepId;
 use crate::ObjectId;
 
 /// What a session wants its marked work to stop at.
@@ -52,6 +53,11 @@ pub enum Remark {
         point: u32,
         needs: String,
     },
+    /// This step has run off the end of the task, which returned this.
+    Returned {
+        step: StepId,
+        value: Variable,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,10 +99,16 @@ pub enum Query {
     },
     /// The text of a file, as the task's code was loaded from it.
     Source(String),
+    /// What the function that a `finish` has just left returned: one variable, or none.
+    Returned(FrameOf),
+    /// Where a running attempt is now. It need not be traced.
+    Stack,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
+    /// Innermost first.
+    Stack(Vec<Frame>),
     Variables(Vec<Variable>),
     Value(Variable),
     Source(String),
@@ -125,6 +137,8 @@ pub struct Catch {
     pub function: String,
     /// Over the task's parameters. It may only look at plain data.
     pub condition: Option<String>,
+    /// Only a task that raises, as it does. The condition then sees its function's variables.
+    pub raises: bool,
 }
 
 impl Catch {

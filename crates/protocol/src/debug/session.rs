@@ -257,7 +257,9 @@ pub enum Notice {
     /// A task that had matched can no longer stop for that, and why.
     Untaken(TaskId, String),
     CatchRefused(String),
-    /// This catch's condition names something that is no parameter of the task.
+    /// The sender has code or tasks of this catch's function.
+    CatchSeen(u32),
+    /// This catch's condition raised, or could not be judged.
     CatchFailed(u32, String),
     Tasks(u64, Vec<TaskRow>),
     Object(u64, Option<ObjectRow>),

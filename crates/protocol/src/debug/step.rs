@@ -59,8 +59,10 @@ pub struct Candidate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Motion {
     Continue,
-    /// Off the end of a task, these three become `Follow(None)`.
+    /// Off the end of a task, these four become `Follow(None)`.
     Next,
+    /// To the first line of this frame at or past this one, or else past the present one.
+    Until(Option<u32>),
     Step,
     Finish,
     Into(Target),

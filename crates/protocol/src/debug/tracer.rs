@@ -16,6 +16,7 @@ pub enum OfferDebug {
     /// Trace the task, and with `stop`, pause before its first statement. `Configure` came earlier.
     Marked { session: PeerId, stop: Option<(Option<StepId>, Reason)> },
     /// Test the arguments first. If one matches, send `Matched` in place of running the task.
+    /// Catches of failures are tested only if it raises.
     Test(Vec<(PeerId, Catch)>),
 }
 
@@ -61,6 +62,22 @@ pub enum ToTracer {
         ticket: Ticket,
         step: StepId,
         reason: Reason,
+    },
+    /// The attempt's clock goes at this pace, and has lost this much since it began. Its event loops go by it.
+    Clock {
+        ticket: Ticket,
+        pace: super::Pace,
+        lag_nanos: i64,
+    },
+    /// As `OfferDebug::Test`, for catches of failures that were set after the attempt's offer.
+    Watch {
+        ticket: Ticket,
+        catches: Vec<(PeerId, Catch)>,
+    },
+    /// Answers `Raised`. If `take`, the attempt is now that session's, and stops in its failed frame.
+    Take {
+        ticket: Ticket,
+        take: bool,
     },
     /// The step is over: stop stepping for it, free its launches, and let breakpoints fire again.
     Disarm(StepId),
@@ -127,6 +144,12 @@ pub enum FromTracer {
     },
     /// In place of `Finished`: the task has not run, and the worker has forgotten it.
     Matched {
+        ticket: Ticket,
+        session: PeerId,
+        catch: u32,
+    },
+    /// The task has raised, and matches a catch of failures. It gives up its slot until `Take`.
+    Raised {
         ticket: Ticket,
         session: PeerId,
         catch: u32,

@@ -148,7 +148,7 @@ pub fn begin(py: Python<'_>, attempt: &Attempt) {
 pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<FromWorker> {
     let OfferDebug::Test(catches) = offer.debug.as_deref()? else { return None };
     let Loaded { function, args, kwargs } = loaded.as_ref().ok()?;
-    let (session, catch) = tracer::test_catches(catches, function, args, Some(kwargs))?;
+    let (session, catch) = tracer::test_catches(offer.ticket, catches, function, args, Some(kwargs))?;
     Some(FromWorker::Debug(Box::new(FromTracer::Matched { ticket: offer.ticket, session, catch })))
 }
 
@@ -166,12 +166,14 @@ pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
 
 #[inline]
 pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
+    let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
+    let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
     attempt.threads.lock().own = None;
     if !tracer::is_active() {
         return value;
     }
-    let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
-    tracer::leave(py, attempt.ticket, error).and(value)
+    let error = error.filter(|_| matches!(caught, Ok(false)));
+    caught.and(tracer::leave(py, attempt.ticket, error)).and(value)
 }
 
 /// While this lives, the tracer takes the calling thread to be one of an attempt's.

@@ -125,10 +125,11 @@ impl SessionHandle {
         py: Python<'_>,
         function: String,
         condition: Option<String>,
+        raises: bool,
         count: u32,
         lasts: f64,
     ) -> PyResult<u32> {
-        let spec = CatchSpec { function, condition, count, lasts: seconds(lasts)? };
+        let spec = CatchSpec { function, condition, raises, count, lasts: seconds(lasts)? };
         Ok(self.0.call(py, |session| session.catch(spec))?.id)
     }
 

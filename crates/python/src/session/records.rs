@@ -93,13 +93,21 @@ pub(super) struct CatchRecord {
     id: u32,
     function: String,
     condition: Option<String>,
+    raises: bool,
     count: u32,
     taken: u32,
 }
 
 impl From<CatchPoint> for CatchRecord {
     fn from(CatchPoint { id, spec, taken }: CatchPoint) -> Self {
-        Self { id, function: spec.function, condition: spec.condition, count: spec.count, taken }
+        Self {
+            id,
+            function: spec.function,
+            condition: spec.condition,
+            raises: spec.raises,
+            count: spec.count,
+            taken,
+        }
     }
 }
 

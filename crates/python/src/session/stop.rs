@@ -80,6 +80,15 @@ impl StopHandle {
         self.go(py, Motion::Step, timeout)
     }
 
+    fn until(&self, py: Python<'_>, line: Option<u32>, timeout: Option<f64>) -> PyResult<Self> {
+        self.go(py, Motion::Until(line), timeout)
+    }
+
+    fn retval(&self, py: Python<'_>) -> PyResult<Option<String>> {
+        let mut scope = self.open.call(py, |session| session.returned(self.stop().key))?;
+        Ok(scope.variables.pop().map(|variable| variable.display))
+    }
+
     fn finish(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Self> {
         self.go(py, Motion::Finish, timeout)
     }
@@ -107,6 +116,7 @@ impl StopHandle {
     fn backtrace(&self, py: Python<'_>) -> PyResult<Vec<FrameRecord>> {
         let stop = self.stop();
         self.open.call(py, |session| session.check(stop.key))?;
+        self.open.call(py, |session| session.find_ancestors(stop.key))?;
         Ok(stop.backtrace().into_iter().map(Into::into).collect())
     }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Catch, Notice, OfferDebug, Reason};
-use hopstep_protocol::{JobId, PeerId, Role, Ticket};
+use hopstep_protocol::debug::{Catch, Notice, OfferDebug, Reason, ToTracer};
+use hopstep_protocol::{JobId, PeerId, Role, Ticket, WorkerId};
 
 use super::Alarm;
 use crate::executor::AttemptState;
@@ -16,6 +16,8 @@ pub struct Catching {
     pub session: PeerId,
     catch: Catch,
     only: Option<Vec<JobId>>,
+    /// The session has been told that its function is known here.
+    is_seen: bool,
 }
 
 impl<H: Host> Runtime<H> {
@@ -32,8 +34,19 @@ impl<H: Host> Runtime<H> {
             );
         }
         self.welcome(session);
-        self.agent.catches.retain(|catching| catching.session != session);
-        self.agent.catches.extend(catches.into_iter().map(|(catch, only)| Catching { session, catch, only }));
+        let old: Vec<_> = self.agent.catches.extract_if(.., |catching| catching.session == session).collect();
+        let waits_for_failures = catches.iter().any(|(catch, _)| catch.raises);
+        for (catch, only) in catches {
+            let was_seen = old.iter().any(|it| it.catch.id == catch.id && it.is_seen);
+            let is_seen = was_seen || self.blobs.function_names().any(|name| catch.may_name(name));
+            if is_seen && !was_seen {
+                self.notify(session, Notice::CatchSeen(catch.id));
+            }
+            self.agent.catches.push(Catching { session, catch, only, is_seen });
+        }
+        if waits_for_failures {
+            self.watch_running_attempts();
+        }
         self.cancel_alarm(Alarm::Catches(session));
         self.set_alarm(Alarm::Catches(session), lasts);
     }
@@ -46,10 +59,36 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn catches_to_test(&self, ticket: Ticket) -> Option<Box<OfferDebug>> {
+    /// A task that has already started can still raise.
+    fn watch_running_attempts(&mut self) {
+        let unmarked = self.attempts.iter().filter(|(_, attempt)| attempt.debug.lane().is_none());
+        let mut running: Vec<_> = unmarked.filter_map(|(ticket, it)| Some((*ticket, it.worker()?))).collect();
+        running.sort_unstable_by_key(|(ticket, _)| *ticket);
+        for (ticket, worker) in running {
+            let catches = self.catches_for(ticket);
+            if catches.iter().any(|(_, catch)| catch.raises) {
+                self.tell_tracer(worker, ToTracer::Watch { ticket, catches });
+            }
+        }
+    }
+
+    pub(super) fn catches_to_test(&mut self, ticket: Ticket) -> Option<Box<OfferDebug>> {
         if self.agent.catches.is_empty() {
             return None;
         }
+        let tests = self.catches_for(ticket);
+        for (session, catch) in &tests {
+            let own =
+                self.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (*session, catch.id));
+            if own.is_some_and(|own| !std::mem::replace(&mut own.is_seen, true)) {
+                self.notify(*session, Notice::CatchSeen(catch.id));
+            }
+        }
+        (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
+    }
+
+    /// The catches that may yet take this attempt.
+    fn catches_for(&self, ticket: Ticket) -> Vec<(PeerId, Catch)> {
         let attempt = &self.attempts[&ticket];
         let function = self.function_name(&attempt.spec.call);
         let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
@@ -58,12 +97,20 @@ impl<H: Host> Runtime<H> {
         let is_new = |it: &&Catching| !matched.contains(&(it.session, it.catch.id));
         let relevant =
             self.agent.catches.iter().filter(|it| it.catch.may_name(function) && free_for(it.session));
-        let tests: Vec<_> = relevant
-            .filter(covers)
-            .filter(is_new)
-            .map(|catching| (catching.session, catching.catch.clone()))
-            .collect();
-        (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
+        relevant.filter(covers).filter(is_new).map(|it| (it.session, it.catch.clone())).collect()
+    }
+
+    /// Unlike any other match, the attempt keeps its worker, where its failed frames are.
+    pub(super) fn note_raised(&mut self, worker: WorkerId, ticket: Ticket, session: PeerId, catch: u32) {
+        let is_wanted = self.is_working(ticket)
+            && self.attempts[&ticket].worker() == Some(worker)
+            && self.attempt_state(ticket).is_none_or(|state| state.caught_by.is_none())
+            && self.catches_for(ticket).iter().any(|(its, it)| (*its, it.id) == (session, catch));
+        if !is_wanted {
+            return self.tell_tracer(worker, ToTracer::Take { ticket, take: false });
+        }
+        self.begin_wait(ticket);
+        self.offer_match(ticket, session, catch);
     }
 
     pub(super) fn note_matched(&mut self, ticket: Ticket, session: PeerId, catch: u32) {
@@ -73,7 +120,12 @@ impl<H: Host> Runtime<H> {
         self.leave_worker(ticket);
         let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
         attempt.state = AttemptState::Preparing(1);
-        let (job, task) = (attempt.spec.job, attempt.spec.call.task);
+        self.offer_match(ticket, session, catch);
+    }
+
+    fn offer_match(&mut self, ticket: Ticket, session: PeerId, catch: u32) {
+        let spec = &self.attempts[&ticket].spec;
+        let (job, task) = (spec.job, spec.call.task);
         self.change_attempt(ticket, |state| {
             state.caught_by = Some(session);
             state.matched.push((session, catch));
@@ -145,7 +197,14 @@ impl<H: Host> Runtime<H> {
         self.cancel_alarm(Alarm::Untaken(ticket));
         if self.attempt_state(ticket).is_some_and(|state| state.caught_by.is_some()) {
             self.change_attempt(ticket, |state| state.caught_by = None);
-            self.prerequisite_ready(ticket);
+            match self.attempts[&ticket].worker() {
+                Some(worker) => {
+                    let take = self.attempts[&ticket].debug.is_awaited();
+                    self.end_wait(ticket);
+                    self.tell_tracer(worker, ToTracer::Take { ticket, take });
+                }
+                None => self.prerequisite_ready(ticket),
+            }
         }
     }
 }

@@ -234,6 +234,7 @@ impl<H: Host> Runtime<H> {
             FromTracer::CatchFailed { session, catch, error } => {
                 self.notify(session, Notice::CatchFailed(catch, error))
             }
+            FromTracer::Raised { ticket, session, catch } => self.note_raised(worker, ticket, session, catch),
             FromTracer::Matched { ticket, session, catch } => self.note_matched(ticket, session, catch),
         }
     }

@@ -125,8 +125,11 @@ impl<H: Host> Runtime<H> {
     pub(super) fn ask(&mut self, session: PeerId, id: u64, ticket: Ticket, query: Query) {
         // One worker can serve two sessions, whose ids may be equal.
         let ours = self.next_serial();
+        // A caught task's ancestors are not traced, but can be looked at.
+        let attempt =
+            self.attempts.get(&ticket).filter(|it| it.debug.session() == Some(session) && !it.given_up);
         let (Some(worker), Some(subscription)) =
-            (self.traced_worker(session, ticket), self.agent.sessions.get_mut(&session))
+            (attempt.and_then(|attempt| attempt.worker()), self.agent.sessions.get_mut(&session))
         else {
             return self.notify(session, Notice::Answer(id, Answer::Gone));
         };

@@ -7,7 +7,7 @@ use hopstep_protocol::debug::{Catch, Command};
 use hopstep_protocol::{PeerId, Role};
 
 use super::{Engine, check_length};
-use crate::limits::{MAX_CATCH_LASTS, MAX_CATCHES, MAX_PAUSED};
+use crate::limits::{CATCH_SEEN_WITHIN, MAX_CATCH_LASTS, MAX_CATCHES, MAX_PAUSED};
 use crate::{CallId, CatchPoint, CatchSpec, Error, EventKind, Reply, Result, Stop};
 
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub(super) struct Catches {
     sent: Vec<(u32, bool)>,
     /// Why a node refused the latest list.
     refusal: Option<String>,
+    /// The new catches whose function no node has said that it knows.
+    unseen: BTreeSet<u32>,
 }
 
 impl Catches {
@@ -29,6 +31,10 @@ impl Catches {
 
     pub fn next_deadline(&self) -> Option<Duration> {
         self.set.values().map(|(_, expires)| *expires).min()
+    }
+
+    pub fn note_seen(&mut self, id: u32) {
+        self.unseen.remove(&id);
     }
 
     pub fn clear(&mut self) {
@@ -56,6 +62,7 @@ impl Engine {
         let point = CatchPoint { id: self.points.next_id(), spec, taken: 0 };
         self.catches.set.insert(point.id, (point.clone(), expires));
         self.catches.refusal = None;
+        self.catches.unseen.insert(point.id);
         self.push_catches_if_changed();
         self.probe(self.catches.holders.clone(), move |engine, gathered| {
             // The session itself is probably cut off. Work that its user starts next could outrun the catch.
@@ -65,10 +72,20 @@ impl Engine {
                 let why = "no machine answers, so the catch is not set".into();
                 return engine.reply(call, Err(Error::MachineLost(why)));
             }
+            let (id, function) = (point.id, point.spec.function.clone());
+            engine.after(CATCH_SEEN_WITHIN, move |engine| engine.report_if_unseen(id, &function));
             let refusal = engine.catches.refusal.clone();
             engine.reply(call, refusal.map_or(Ok(Reply::Catch(point)), |why| Err(Error::Forbidden(why))));
         });
         Ok(())
+    }
+
+    fn report_if_unseen(&mut self, id: u32, function: &str) {
+        if self.catches.unseen.remove(&id) && self.catches.has(id) {
+            let detail =
+                format!("no node has seen a task called {function}; catch {id} stays set, in case one comes");
+            self.event(EventKind::BreakpointUnmatched, None, None, detail);
+        }
     }
 
     /// No wait is needed: a match that is already on its way is refused.
@@ -106,7 +123,8 @@ impl Engine {
     fn catch_command(&self) -> Command {
         let catches = self.catches.set.values().map(|(CatchPoint { id, spec, .. }, _)| {
             let only = (!self.catch_has_room(*id)).then(|| self.matches.reserved(*id).collect());
-            (Catch { id: *id, function: spec.function.clone(), condition: spec.condition.clone() }, only)
+            let CatchSpec { function, condition, raises, .. } = spec.clone();
+            (Catch { id: *id, function, condition, raises }, only)
         });
         let last = self.catches.set.values().map(|(_, expires)| *expires).max().unwrap_or_default();
         Command::Catch { catches: catches.collect(), lasts: last.saturating_sub(self.now) }

@@ -23,7 +23,25 @@ impl Engine {
             check_length(expression)?;
         }
         let stop = self.stops.usable(key)?;
+        if let (Inspection::Returned, Some(value)) =
+            (&what, stop.step.and_then(|it| self.points.returned_in(it)))
+        {
+            self.reply(call, Ok(Reply::Scope(Scope { variables: vec![value.clone()], live: true })));
+        } else if matches!(what, Inspection::Ancestors) || frame >= stop.raw.paused.frames.len() {
+            self.find_ancestors(stop, move |engine| {
+                let asked = engine.inspect_frame(call, key, frame, what);
+                asked.unwrap_or_else(|error| engine.reply(call, Err(error)));
+            });
+        } else {
+            self.inspect_frame(call, key, frame, what)?;
+        }
+        Ok(())
+    }
+
+    fn inspect_frame(&mut self, call: CallId, key: StopKey, frame: usize, what: Inspection) -> Result<()> {
+        let stop = self.stops.usable(key)?;
         match origin(&stop, frame)? {
+            _ if matches!(what, Inspection::Ancestors) => self.reply(call, Ok(Reply::Done)),
             Origin::Paused { index } => {
                 let frame = FrameOf::Stop { serial: stop.raw.paused.stop.serial, index };
                 self.ask_paused(call, &stop, query(frame, what));
@@ -129,6 +147,8 @@ fn origin(stop: &Stop, frame: usize) -> Result<Origin<'_>> {
 
 fn query(frame: FrameOf, what: Inspection) -> Query {
     match what {
+        Inspection::Ancestors => Query::Stack,
+        Inspection::Returned => Query::Returned(frame),
         Inspection::Locals => Query::Locals(frame),
         Inspection::Eval(expression) => Query::Eval(frame, expression),
         Inspection::Children { expression, path, range } => {
@@ -146,7 +166,7 @@ fn answer(mut gathered: Gathered) -> Option<Result<Reply>> {
         Answer::Value(variable) => live(vec![variable]),
         Answer::Source(text) => Some(Ok(Reply::Source(text))),
         Answer::Error(why) => Some(Err(Error::Evaluation(why))),
-        Answer::Gone => None,
+        Answer::Stack(_) | Answer::Gone => None,
     }
 }
 
@@ -163,7 +183,7 @@ fn as_at_launch(launch: Option<&LaunchFrame>, what: &Inspection) -> Result<Reply
         Inspection::Eval(expression) => {
             all.find(|variable| variable.name == expression.trim()).map(|one| vec![one])
         }
-        Inspection::Children { .. } => None,
+        _ => None,
     };
     let why = "this frame is no longer live: only its variables as they were at the launch can be shown";
     let variables = variables.ok_or_else(|| Error::Evaluation(why.into()))?;

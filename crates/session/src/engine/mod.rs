@@ -5,6 +5,7 @@
 
 mod admin;
 mod admission;
+mod ancestors;
 mod attach;
 mod cancels;
 mod catches;
@@ -244,6 +245,7 @@ impl Engine {
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
             Notice::Unplaced(likeness) => self.likenesses.note(likeness),
             Notice::Resembles { task, own, wanted } => self.on_resembles(from, task, own, wanted),
+            Notice::CatchSeen(catch) => self.catches.note_seen(catch),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {
                 self.matches.note_hop(from, job, task);

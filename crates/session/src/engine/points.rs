@@ -1,14 +1,16 @@
 //! Breakpoints: edits, which reach every subscriber, and hits, which are counted here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Breakpoint, Breakpoints, Command, Config, Location, Remark, Who};
+use hopstep_protocol::debug::{
+    Breakpoint, Breakpoints, Command, Config, Location, Remark, StepId, Variable, Who,
+};
 use hopstep_protocol::{PeerId, TaskId};
 
 use super::errands::Expect;
 use super::{Engine, check_length};
-use crate::limits::{ACK_WITHIN, MAX_BREAKPOINTS};
+use crate::limits::{ACK_WITHIN, MAX_BREAKPOINTS, MAX_PAUSED};
 use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Update};
 
 #[derive(Default)]
@@ -21,6 +23,8 @@ pub(super) struct Points {
     errors: BTreeMap<u32, String>,
     /// Those that have been reported as forking.
     slow: BTreeSet<u32>,
+    /// What the tasks returned that the latest steps ran off the end of.
+    returned: VecDeque<(StepId, Variable)>,
 }
 
 impl Points {
@@ -38,6 +42,10 @@ impl Points {
             })
         };
         ids.iter().copied().filter(&mut counts).collect()
+    }
+
+    pub fn returned_in(&self, step: StepId) -> Option<&Variable> {
+        self.returned.iter().find(|(its, _)| *its == step).map(|(_, value)| value)
     }
 
     pub fn pass(&mut self, ids: &[u32]) {
@@ -186,6 +194,10 @@ impl Engine {
             }
             Remark::Bound { point, file, line } => self.on_bound(point, file, line),
             Remark::BadCondition { point, error } => self.on_bad_condition(point, error, task, node),
+            Remark::Returned { step, value } => {
+                self.points.returned.truncate(MAX_PAUSED - 1);
+                self.points.returned.push_front((step, value));
+            }
             Remark::Forks { point, needs } => {
                 if self.points.all.contains_key(&point) && self.points.slow.insert(point) {
                     let detail = format!(

@@ -110,6 +110,7 @@ impl Engine {
                 return Err(Error::Invalid("continuing has no landing: resume instead".into()));
             }
             Motion::Next | Motion::Step | Motion::StepOrInto => "to finish its line",
+            Motion::Until(_) => "to get to a later line",
             Motion::Finish => "to return",
             Motion::Into(Target::Only | Target::Index(_)) => "to launch the child",
             Motion::Into(Target::Name(name)) => super::check_length(name).map(|()| "to launch the child")?,

@@ -128,6 +128,7 @@ impl Worker {
                     self.process.report(refuse(ticket, step, StepError::TaskFinished));
                 }
             }
+            ToTracer::Clock { .. } | ToTracer::Watch { .. } | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),
             ToTracer::Ask { id, .. } => self.process.report(FromTracer::Answer { id, answer: Answer::Gone }),
         }
@@ -165,7 +166,7 @@ impl Turn<'_> {
                 Err(_) => self.fail(step, StepError::Invalid),
             },
             Motion::Continue => self.resume(Mode::Run, None),
-            Motion::Next | Motion::Step | Motion::StepOrInto | Motion::Finish => {
+            Motion::Next | Motion::Until(_) | Motion::Step | Motion::StepOrInto | Motion::Finish => {
                 self.resume(Mode::Next(step), None)
             }
             Motion::Into(target) => self.step_into(target, step),

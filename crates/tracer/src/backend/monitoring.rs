@@ -110,9 +110,13 @@ impl Api {
 type Reply = PyResult<Option<Py<PyAny>>>;
 
 fn dispatch(code: &Bound<'_, PyAny>, event: Event) -> Reply {
+    dispatch_with(code, event, None)
+}
+
+fn dispatch_with(code: &Bound<'_, PyAny>, event: Event, value: Option<&Bound<'_, PyAny>>) -> Reply {
     let (py, code) = (code.py(), address(code));
     if events::matters(py, code, event) {
-        events::dispatch(py, code, event)?;
+        events::dispatch(py, code, event, value)?;
     } else if !(is_active() && state::with(|state| state.wants(code, event))) {
         return Ok(Some(api(py)?.disable.clone_ref(py)));
     }
@@ -135,8 +139,8 @@ fn on_jump(code: &Bound<'_, PyAny>, _from: i64, _to: i64) -> Reply {
 }
 
 #[pyfunction]
-fn on_return(code: &Bound<'_, PyAny>, _offset: i64, _value: &Bound<'_, PyAny>) -> Reply {
-    dispatch(code, Event::Return { raised: false })
+fn on_return(code: &Bound<'_, PyAny>, _offset: i64, value: &Bound<'_, PyAny>) -> Reply {
+    dispatch_with(code, Event::Return, Some(value))
 }
 
 /// This event and the next cannot be switched off by place.
@@ -147,5 +151,5 @@ fn on_throw(code: &Bound<'_, PyAny>, _offset: i64, _exception: &Bound<'_, PyAny>
 
 #[pyfunction]
 fn on_unwind(code: &Bound<'_, PyAny>, _offset: i64, _exception: &Bound<'_, PyAny>) -> PyResult<()> {
-    dispatch(code, Event::Return { raised: true }).map(drop)
+    dispatch(code, Event::Return).map(drop)
 }

@@ -118,18 +118,21 @@ unsafe extern "C" fn trace(
         TRACE_LINE => LAST_LINES.with_borrow_mut(|lines| lines.line(py, address(&frame.0), frame.line())),
         TRACE_RETURN => {
             LAST_LINES.with_borrow_mut(|lines| lines.frames.pop_if(|(last, _)| *last == address(&frame.0)));
-            Event::Return { raised: value.is_null() }
+            Event::Return
         }
         _ => return 0,
     };
     if !events::matters(py, code, event) {
         return 0;
     }
-    let is_yield = event == Event::Return { raised: false } && is_yielding(&frame).unwrap_or(false);
+    // SAFETY: CPython passes a live object, or null for a frame that has raised.
+    let value = unsafe { Bound::from_borrowed_ptr_or_opt(py, value) }.filter(|_| event == Event::Return);
+    let is_yield = value.is_some() && is_yielding(&frame).unwrap_or(false);
     let event = if is_yield { Event::Jump } else { event };
     // PyO3 only frees objects at once on a thread that it knows to be attached.
-    let outcome =
-        Python::try_attach(|py| events::dispatch(py, code, event).map_err(|error| error.restore(py)));
+    let outcome = Python::try_attach(|py| {
+        events::dispatch(py, code, event, value.as_ref()).map_err(|error| error.restore(py))
+    });
     -c_int::from(outcome == Some(Err(())))
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Catch, FromTracer};
+use hopstep_protocol::{PeerId, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyNameError;
 use pyo3::intern;
@@ -13,6 +13,7 @@ use pyo3::types::{PyDict, PyTuple};
 
 use super::display::exception;
 use super::expression::{Expression, Failure};
+use crate::failures;
 use crate::frames::{Code, Scope, unwrapped};
 use crate::guard::contained;
 use crate::host::send;
@@ -29,12 +30,16 @@ static REPORTED: Mutex<BTreeSet<(PeerId, u32)>> = Mutex::new(BTreeSet::new());
 /// For `OfferDebug::Test`: the session and id of the first catch that this call matches. No user code runs:
 /// a condition that needs any does not match, and nor does one that raises. The session is told of both.
 pub fn test_catches(
+    ticket: Ticket,
     catches: &[(PeerId, Catch)],
     function: &Bound<'_, PyAny>,
     args: &Bound<'_, PyTuple>,
     kwargs: Option<&Bound<'_, PyDict>>,
 ) -> Option<(PeerId, u32)> {
     let py = function.py();
+    failures::watch(ticket, catches);
+    let mut catches = catches.iter().filter(|(_, catch)| !catch.raises).peekable();
+    catches.peek()?;
     let test = || {
         let globals = match unwrapped(function) {
             Some(inner) => inner.getattr(intern!(py, "__globals__"))?.cast_into()?,

@@ -30,6 +30,7 @@ pub(crate) struct Width {
 impl Width {
     pub const EXPRESSION: Self = Self { whole: 64 << 10, cut: 1000 };
     pub const VARIABLE: Self = Self { whole: 16 << 10, cut: 500 };
+    pub const RESULT: Self = Self { whole: 1000, cut: 500 };
     pub const BRIEF: Self = Self { whole: 100, cut: 80 };
 }
 

@@ -10,6 +10,7 @@ use super::expression::{Expression, Failure, printed};
 use super::members::{self, Member};
 use super::sandbox;
 use crate::frames::Scope;
+use crate::hooks::RETURNED;
 
 /// How long the reprs of one answer may take, and those of one variable among several.
 const REPRS_LIMIT: Duration = Duration::from_secs(2);
@@ -18,6 +19,7 @@ const MAX_CHILDREN: usize = 1000;
 
 pub(crate) enum Question {
     Locals,
+    Returned,
     Value(Expression),
     Children { of: Expression, path: Vec<u32>, start: u32, count: u32 },
 }
@@ -66,6 +68,10 @@ impl Question {
         };
         let answer = match self {
             Self::Locals => list(members::named(scope.locals.bind(py))),
+            Self::Returned => {
+                let value = scope.locals.bind(py).get_item(RETURNED)?;
+                list(value.map(|value| (RETURNED.to_owned(), value)).into_iter().collect())
+            }
             Self::Value(expression) => {
                 let value = evaluate(expression)?;
                 variable("", &value, Width::EXPRESSION, reprs(REPRS_LIMIT)).map(Answer::Value)

@@ -1,0 +1,91 @@
+//! Catches of failures. The task runs untraced, and is offered to the session only once it has raised.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Catch, FromTracer};
+use hopstep_protocol::{PeerId, Ticket};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+
+use crate::frames::{Scope, stack_of_error};
+use crate::guard::{contained, unseen};
+use crate::host::{host, send};
+use crate::inspect::catch::holds;
+use crate::names::is_named;
+use crate::{control, hooks};
+
+/// A task that succeeds leaves its entry behind, so that it pays nothing as it ends. The oldest entries go.
+const MAX_WATCHED: usize = 4096;
+/// The agent always answers sooner, unless it has given the attempt up.
+const TAKE_PATIENCE: Duration = Duration::from_secs(15);
+
+type Catches = Vec<(PeerId, Catch)>;
+
+/// Newest first.
+static WATCHED: Mutex<VecDeque<(Ticket, Catches)>> = Mutex::new(VecDeque::new());
+/// The attempts that wait for `Take`.
+static OFFERED: Mutex<Vec<(Ticket, Sender<bool>)>> = Mutex::new(Vec::new());
+
+/// Remembers those of the catches that wait for a failure, in place of any earlier ones.
+pub(crate) fn watch(ticket: Ticket, catches: &[(PeerId, Catch)]) {
+    let catches: Catches = catches.iter().filter(|(_, catch)| catch.raises).cloned().collect();
+    if !catches.is_empty() {
+        let mut watched = WATCHED.lock();
+        watched.truncate(MAX_WATCHED - 1);
+        watched.push_front((ticket, catches));
+    }
+}
+
+pub(crate) fn answer(ticket: Ticket, take: bool) {
+    OFFERED.lock().extract_if(.., |(its, _)| *its == ticket).for_each(|(_, waiter)| _ = waiter.send(take));
+}
+
+/// For every attempt whose own exception is about to end it, before `leave`. True if a catch has stopped it.
+#[cold]
+pub fn raised(py: Python<'_>, ticket: Ticket, error: &PyErr) -> PyResult<bool> {
+    let catches = WATCHED.lock().iter().find(|(its, _)| *its == ticket).map(|(_, catches)| catches.clone());
+    contained(py, || {
+        for (session, catch) in catches.into_iter().flatten() {
+            let scope = failed_scope(py, error, &catch.function)?;
+            if scope.is_some_and(|scope| holds(py, session, &catch, &scope))
+                && offer(py, ticket, session, catch.id)
+            {
+                control::trace(py, ticket, Some(session));
+                return hooks::pause_in_failure(py, error, None).map(|()| true);
+            }
+        }
+        Ok(false)
+    })
+}
+
+/// The variables of the task's own function, beneath its decorators. `None` if it is another of that name.
+fn failed_scope(py: Python<'_>, error: &PyErr, function: &str) -> PyResult<Option<Scope>> {
+    let _unseen = unseen();
+    let stack = stack_of_error(py, error)?;
+    let bare = function.rsplit('.').next().unwrap_or(function);
+    // A decorator may have raised before it called the function.
+    let Some(view) = stack.iter().rfind(|view| view.shown.function == bare).or(stack.last()) else {
+        return Ok(None);
+    };
+    let frame = view.live(py);
+    if view.shown.function == bare && !is_named(&frame.code(), &frame.globals()?, function)? {
+        return Ok(None);
+    }
+    let scope = view.scope(py)?;
+    scope.locals.bind(py).set_item(hooks::EXCEPTION, error.value(py))?;
+    Ok(Some(scope))
+}
+
+fn offer(py: Python<'_>, ticket: Ticket, session: PeerId, catch: u32) -> bool {
+    let Some(host) = host() else { return false };
+    let (waiter, verdict) = mpsc::channel();
+    OFFERED.lock().push((ticket, waiter));
+    send(FromTracer::Raised { ticket, session, catch });
+    host.free_slot(py, ticket);
+    let take = py.detach(move || verdict.recv_timeout(TAKE_PATIENCE)).unwrap_or(false);
+    answer(ticket, false);
+    host.retake_slot(py, ticket);
+    take
+}
