@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
@@ -32,15 +33,69 @@ async def value_of(ref: "_core.ObjectRef[T]") -> T:
     return _core.get(ref)
 
 
-def future_of(ref: "_core.ObjectRef[T]") -> "concurrent.futures.Future[T]":
-    future: concurrent.futures.Future[T] = concurrent.futures.Future()
-    future.set_running_or_notify_cancel()
+def _clock() -> float:
+    """In a debugged task, this clock leaves out pauses."""
+    return float(concurrent.futures._base.time.monotonic())  # type: ignore[attr-defined]
 
-    def resolve() -> None:
+
+class _Event(threading.Event):
+    """Its timeout goes by the task's clock."""
+
+    def wait(self, timeout: float | None = None) -> bool:
+        if timeout is None:
+            return super().wait()
+        deadline = _clock() + timeout
+        while not super().wait(timeout) and (timeout := deadline - _clock()) > 0:
+            timeout = max(timeout, 0.001)
+        return self.is_set()
+
+
+class _Waiters(list[Any]):
+    """`wait` and `as_completed` of `concurrent.futures` add their waiter before it is used."""
+
+    def append(self, waiter: Any) -> None:
+        if not isinstance(waiter.event, _Event):
+            waiter.event = _Event()
+        super().append(waiter)
+
+
+class Future(concurrent.futures.Future[T]):
+    """The runtime keeps its timeouts, as it does those of `get`."""
+
+    def __init__(self, ref: "_core.ObjectRef[T]") -> None:
+        super().__init__()
+        self._ref: _core.ObjectRef[T] | None = ref
+        self._waiters = _Waiters()
+        self.set_running_or_notify_cancel()
+        _core.when_ready(ref, _core.owned(self._resolve))
+
+    def _resolve(self) -> None:
+        assert self._ref is not None
         try:
-            future.set_result(_core.get(ref))
+            self.set_result(_core.get(self._ref))
         except BaseException as error:
-            future.set_exception(error)
+            self.set_exception(error)
+        finally:
+            self._ref = None
 
-    _core.when_ready(ref, _core.owned(resolve))
-    return future
+    def _await(self, timeout: float | None) -> float | None:
+        """Waits out the timeout if the runtime can keep it, and gives what is left."""
+        if timeout is None or timeout <= 0 or (ref := self._ref) is None:
+            return timeout
+        try:
+            ready, _ = _core.wait([ref], timeout=timeout)
+        except (RuntimeError, ConnectionError):  # The thread is no task's, or the client has gone.
+            return timeout
+        if ready:
+            concurrent.futures.wait([self], timeout)
+        return 0
+
+    def result(self, timeout: float | None = None) -> T:
+        return super().result(self._await(timeout))
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        return super().exception(self._await(timeout))
+
+
+def future_of(ref: "_core.ObjectRef[T]") -> "concurrent.futures.Future[T]":
+    return Future(ref)

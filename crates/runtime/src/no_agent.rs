@@ -6,7 +6,6 @@ use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerI
 
 use crate::objects::{Object, Waiter};
 use crate::owner::{Mishap, Owned};
-use crate::requests::Request;
 use crate::{Host, Runtime};
 
 #[derive(Default)]
@@ -77,7 +76,6 @@ impl<H: Host> Runtime<H> {
         awaits_adoption(ObjectId) -> bool;
         debug_request(&Waiting) -> RequestDebug;
         debugger_changed_launcher(TaskId, Option<Ticket>);
-        debugger_closed_request(&Request);
         debugger_timed_out(u64);
         debugger_disowned(&Owned);
         debugger_failing(TaskId, &Outcome);
@@ -106,7 +104,6 @@ impl<H: Host> Runtime<H> {
         drops_owner(Ticket, PeerId, TaskId) -> bool;
         finish_in_order(u64) -> bool;
         is_claiming_for_store(&rustc_hash::FxHashSet<ObjectId>) -> bool;
-        is_too_early(&Request, ObjectId) -> bool;
         must_claim_arguments(Ticket) -> bool;
         puts_off_lost_read(u64) -> bool;
         sessions_and_pauses() -> (u64, u64);

@@ -223,5 +223,9 @@ impl<H: Host> Runtime<H> {
         if self.owned[&task].is_needed {
             self.send(node, Message::Needed(task));
         }
+        #[cfg(feature = "debugger")]
+        if !self.agent.is_dormant() {
+            self.debugger_dispatched(task, node);
+        }
     }
 }

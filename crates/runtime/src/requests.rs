@@ -16,10 +16,10 @@ pub struct Request {
     id: RequestId,
     pub objects: Vec<ObjectId>,
     pub goal: Goal,
-    aside: bool,
+    pub aside: bool,
     /// False for a poll, which has a timeout of zero.
     pub blocks: bool,
-    timed: bool,
+    pub timed: bool,
     /// It is among the waiters of its pending objects.
     pub registered: bool,
     pub debug: RequestDebug,
@@ -45,7 +45,6 @@ impl<H: Host> Runtime<H> {
         }
         let key = self.next_serial();
         let debug = self.debug_request(&waiting);
-        let keeps_order = debug.keeps_order();
         let objects = waiting.objects;
         if let Goal::Ready { ready, .. } = &mut goal {
             *ready = objects.iter().filter(|id| !self.is_pending(**id)).count() as u32;
@@ -55,6 +54,10 @@ impl<H: Host> Runtime<H> {
             key,
             Request { worker, by, id, objects, goal, aside, blocks, timed, registered: false, debug },
         );
+        #[cfg(feature = "debugger")]
+        if !self.agent.is_dormant() {
+            self.debugger_new_request(key, timeout);
+        }
         if self.try_finish(key) {
             return;
         }
@@ -63,15 +66,16 @@ impl<H: Host> Runtime<H> {
         }
         let objects = self.requests.get_mut(&key).map(|request| {
             request.registered = true;
-            std::mem::take(&mut request.objects)
+            (std::mem::take(&mut request.objects), request.debug.keeps_order())
         });
-        for &id in objects.iter().flatten() {
+        let (objects, keeps_order) = objects.unwrap_or_default();
+        for &id in &objects {
             let is_anothers = |object: &Object| object.maker != Some(by);
             if self.wait_for(id, Waiter::Request(key)) && self.objects.get(&id).is_some_and(is_anothers) {
                 self.note_needed(id);
             }
         }
-        self.requests.entry(key).and_modify(|request| request.objects = objects.unwrap_or_default());
+        self.requests.entry(key).and_modify(|request| request.objects = objects);
         if keeps_order {
             self.debugger_waiting(key);
         }
@@ -118,9 +122,9 @@ impl<H: Host> Runtime<H> {
                     Some(&failed) => vec![failed],
                     None => request.objects.clone(),
                 };
-                let request = &self.requests[&key];
-                if request.debug.keeps_order() && read.iter().any(|id| self.is_too_early(request, *id)) {
-                    self.request_timed_out(key);
+                #[cfg(feature = "debugger")]
+                if request.debug.keeps_order() && self.misses_deadline(key) {
+                    self.reply_timed_out(key);
                     return true;
                 }
                 self.read(key, read)
@@ -136,7 +140,9 @@ impl<H: Host> Runtime<H> {
 
     fn reply_ready(&mut self, key: u64) {
         let Some(request) = self.requests.get(&key) else { return };
-        let is_ready = |id| !self.is_pending(id) && !self.is_too_early(request, id);
+        let is_ready = |id| !self.is_pending(id);
+        #[cfg(feature = "debugger")]
+        let is_ready = |id| is_ready(id) && !self.is_too_late(request, id);
         let ready = (0..).zip(&request.objects).filter(|(_, id)| is_ready(**id)).map(|(index, _)| index);
         self.reply(key, Reply::Ready(ready.collect()));
     }
@@ -177,6 +183,14 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn request_timed_out(&mut self, key: u64) {
+        #[cfg(feature = "debugger")]
+        if self.extends_timeout(key) {
+            return;
+        }
+        self.reply_timed_out(key);
+    }
+
+    pub(crate) fn reply_timed_out(&mut self, key: u64) {
         self.debugger_timed_out(key);
         match self.requests.get(&key).map(|request| request.goal) {
             Some(Goal::Values { .. }) => self.reply(key, Reply::TimedOut),
@@ -217,7 +231,8 @@ impl<H: Host> Runtime<H> {
         if request.blocks {
             self.end_wait(request.by);
         }
-        self.debugger_closed_request(&request);
+        #[cfg(feature = "debugger")]
+        self.debugger_closed_request(key, &request);
     }
 
     fn unregister(&mut self, key: u64, request: &Request) {

@@ -1,155 +1,236 @@
-//! In a race, a result is credited only with time that the debugger really cost it.
+//! Each debugged result carries the time at which it would have ended with no pause.
 //!
-//! Summing the pace that one has been told would also count a wait that was needed anyway, or a pause that is long
-//! over. So an attempt's lag is measured where it runs, and every word on its pace carries the figure. The sum stands
-//! in only until the next word, and the last comes before the value.
+//! A pending result has a clock, and cannot end before the time that this reads. The clock goes at the pace that its
+//! source last gave, and each word from the source sets it. The last word comes just before the value.
+//! Only lags are sent, so machines' clocks need not agree.
 
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, History, LagReport, Pace};
-use hopstep_protocol::{ObjectId, PeerId, TaskId};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::holds::Timed;
-use super::pace::Lag;
+use super::pace::{Clock, LONG_AGO, NEGLIGIBLE, Time, ZERO, duration, time};
 use crate::objects::Waiter;
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
-/// A smaller correction is not worth a message of its own.
-pub(super) const NEGLIGIBLE: Duration = Duration::from_millis(10);
+#[derive(Default)]
+pub struct ResultTime {
+    pub clock: Clock,
+    ended: Option<Time>,
+    /// The clock counts every pause that came before the result. Otherwise it is only the real time.
+    is_known: bool,
+    /// Its launcher's lag at the launch.
+    pub inherited: Time,
+    /// The part of its lag that its executor does not know of. `None` until an adopted attempt has spoken.
+    untold: Option<Time>,
+    dispatched: Option<Time>,
+    /// The lag of the client's thread that last waited for it. A client has no clock to keep that on.
+    pub waiters_lag: Time,
+}
+
+impl ResultTime {
+    fn starting_behind(lag: Time, now: Duration) -> Self {
+        let mut clock = Clock::default();
+        clock.set(time(now) - lag, now);
+        Self { clock, is_known: true, inherited: lag, ..Self::default() }
+    }
+
+    pub fn end(&mut self, now: Duration) {
+        self.clock.set_pace(Pace::Normal, now);
+        self.ended = Some(self.clock.read(now));
+    }
+}
+
+/// When a result ended or, if it is pending, the earliest that it can.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub at: Time,
+    pub is_known: bool,
+}
+
+impl Arrival {
+    /// An unknown result may have been held up by all the pauses that gave its reader this `lag`.
+    pub fn earliest(self, lag: Time) -> Time {
+        if self.is_known { self.at } else { self.at - lag }
+    }
+}
 
 impl<H: Host> Runtime<H> {
-    /// Notes that a task has been sent to an executor, or is no longer there.
-    pub(super) fn track_executor(&mut self, task: TaskId) {
-        let Some(owned) = self.owned.get(&task) else { return };
-        let source = match owned.state {
-            OwnedState::Sent(executor) => Some((executor, owned.attempt)),
-            OwnedState::Needs(_) | OwnedState::Ready => None,
-            OwnedState::Inherited(_) => return,
+    pub(super) fn result_time(&self, id: ObjectId) -> Option<&ResultTime> {
+        Some(&self.objects.get(&id)?.debug.watch.as_ref()?.time)
+    }
+
+    pub(super) fn arrival(&self, id: ObjectId) -> Arrival {
+        let result = self.result_time(id);
+        let at = match self.outcome(id) {
+            None if self.is_pending(id) => result.map(|it| it.clock).unwrap_or_default().read(self.now),
+            _ => result.and_then(|it| it.ended).unwrap_or(LONG_AGO),
         };
-        let (now, mut behind) = (self.now, None);
-        for id in owned.spec.call.results() {
-            let watch = self.objects.get(&id).map(|object| object.debug.watch.as_deref());
-            let Some((lag, launcher)) =
-                watch.map(|it| it.map(|it| (it.lag, it.launcher)).unwrap_or_default())
-            else {
-                continue;
-            };
-            if lag.source() == source {
-                continue;
-            }
-            let is_evicted = lag.source().is_some_and(|(executor, _)| self.peers.is_gone(executor));
-            // With no debugger it would have set out when its last argument came.
-            let owned = &self.owned[&task];
-            let deps = &owned.spec.call.deps;
-            let (earliest, latest) = self.arrival(deps.iter().copied(), deps.len(), launcher, lag.inherited);
-            let launched = owned.debug.launched_at.saturating_sub(lag.inherited);
-            let came = deps.iter().filter_map(|id| Some(self.timed_result(*id)?.0)).max();
-            let least = came.unwrap_or_default().saturating_sub(latest.max(launched));
-            self.correct_lag(id, |lag| {
-                lag.lose_source(is_evicted, now);
-                if let Some(source) = source {
-                    lag.set_exact(
-                        lag.exact(now).max(least).min(now.saturating_sub(earliest.max(launched))),
-                        now,
-                    );
-                    lag.begin_at(source, now);
-                    behind = Some(lag.exact(now));
-                }
+        // A cancellation would have cut a failure short, if a pause had not delayed it.
+        let is_cut_short = matches!(self.outcome(id), Some(Outcome::Failed(..)));
+        Arrival { at, is_known: !is_cut_short && result.is_some_and(|it| it.is_known) }
+    }
+
+    pub(super) fn is_late(&self, id: ObjectId) -> bool {
+        self.is_pending(id) && self.result_time(id).is_some_and(|it| it.clock.is_late(self.now))
+    }
+
+    /// The earliest that any of the pending ones can end, if that is in the past.
+    pub(super) fn earliest_pending(&self, objects: &[ObjectId]) -> Option<Time> {
+        objects.iter().filter(|id| self.is_late(**id)).map(|id| self.arrival(*id).at).min()
+    }
+
+    /// Has the end of a pending result noted, for a reader that is `lag` behind.
+    pub(super) fn time_result(&mut self, id: ObjectId, lag: Time) {
+        let Some(object) = self.objects.get_mut(&id).filter(|it| it.outcome.is_none()) else { return };
+        let is_launched_here = object.task.is_some() && object.lender.is_none();
+        let result = &mut object.debug.watch_mut().time;
+        if !result.is_known && JobId::with_result(id).is_some() {
+            let pace = result.clock.pace;
+            *result = ResultTime::starting_behind(lag, self.now);
+            result.clock.set_pace(pace, self.now);
+        }
+        result.is_known |= is_launched_here;
+    }
+
+    /// A launch after a pause is late by as much, even if the session has detached since.
+    pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
+        let now = self.now;
+        let parent = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| &state.time);
+        let (lag, timed_until) = parent.map(|it| (it.clock.lag(now), it.passes_on_until(now))).unzip();
+        let spec = self.owned[&task].spec.clone();
+        let argument = self.earliest_pending(&spec.call.deps);
+        if lag.is_none() && argument.is_none() {
+            return;
+        }
+        if let Some(until) = timed_until.filter(|until| now < *until) {
+            self.change_task(task, |state| state.timed_until = until);
+        }
+        spec.call.deps.iter().for_each(|id| self.time_result(*id, ZERO));
+        for id in spec.call.results() {
+            let mut result = ResultTime::starting_behind(lag.unwrap_or_default(), now);
+            result.clock.set(argument.into_iter().fold(result.clock.read(now), Ord::min), now);
+            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().time = result);
+        }
+    }
+
+    /// With no debugger the task would have set out when its last argument came. Its executor counts on from there.
+    #[cold]
+    pub(crate) fn debugger_dispatched(&mut self, task: TaskId, executor: PeerId) {
+        let (now, Some(owned)) = (self.now, self.owned.get(&task)) else { return };
+        let Some(result) = owned.spec.call.results().find_map(|id| self.result_time(id)) else { return };
+        let arguments = owned.spec.call.deps.iter().map(|id| self.arrival(*id).earliest(result.inherited));
+        let launched = time(owned.debug.launched_at) - result.inherited;
+        let start = arguments.fold(result.clock.read(now).max(launched), Ord::max);
+        let (lag, state) = (time(now) - start, owned.debug.state.as_deref());
+        let lasts = state.map_or(Duration::ZERO, |state| state.timed_until.saturating_sub(now));
+        let tells = lag > NEGLIGIBLE && (owned.debug.marker().is_some() || !lasts.is_zero());
+        let untold = Some(if tells { ZERO } else { lag });
+        self.set_results(task, |result| {
+            (result.untold, result.dispatched) = (untold, Some(start));
+            start
+        });
+        if tells {
+            self.tell_agent(executor, AgentMessage::KeepTime { task, behind: duration(lag), lasts });
+        }
+    }
+
+    pub(super) fn hear_executors_lag(&mut self, task: TaskId, lag: Duration) {
+        let now = self.now;
+        self.set_results(task, |result| {
+            // With no dispatch noted, the task was not late when it left.
+            let by_clock = result.dispatched.map(|_| result.clock.lag(now) - time(lag));
+            time(now) - *result.untold.get_or_insert(by_clock.unwrap_or_default()) - time(lag)
+        });
+    }
+
+    /// An adopted attempt counts as having begun with its new launch, and as being this old.
+    pub(super) fn take_head_start(&mut self, task: TaskId, age: Duration) {
+        let now = time(self.now);
+        self.set_results(task, |result| {
+            result.untold = None;
+            *result.dispatched.get_or_insert(now) + time(age)
+        });
+    }
+
+    fn set_results(&mut self, task: TaskId, time_of: impl Fn(&mut ResultTime) -> Time) {
+        for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
+            self.set_result(id, &time_of);
+        }
+    }
+
+    pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, lag: Duration) {
+        let (now, Some(object)) = (self.now, self.objects.get(&id)) else { return };
+        if JobId::with_result(id).is_some() {
+            // Each of a saved job's owners counts from its own start.
+            let is_new = object.debug.watch.as_ref().is_none_or(|watch| watch.paced_by != Some(from));
+            return self.set_result(id, |result| {
+                let by_clock = (result.clock.lag(now) - time(lag)).max(result.inherited);
+                let untold = result.untold.filter(|_| !is_new).unwrap_or(by_clock);
+                time(now) - *result.untold.insert(untold) - time(lag)
             });
         }
-        if let Some(((executor, _), behind)) = source.zip(behind) {
-            self.tell_lateness(executor, task, behind);
-        }
-    }
-
-    /// With this, the lags of all that an attempt borrows and launches count from the same run with no debugger.
-    fn tell_lateness(&mut self, executor: PeerId, task: TaskId, behind: Duration) {
-        let Some(state) = &self.owned[&task].debug.state else { return };
-        let lasts = state.timed_until.saturating_sub(self.now);
-        let is_news = match &state.marker {
-            Some(marker) => marker.adopt.is_none() && behind > NEGLIGIBLE,
-            None => !lasts.is_zero(),
-        };
-        if is_news {
-            self.tell_agent(executor, AgentMessage::KeepTime { task, behind, lasts });
-        }
-    }
-
-    pub(super) fn hear_executors_lag(&mut self, from: PeerId, task: TaskId, attempt: u32, theirs: LagReport) {
-        self.track_executor(task);
-        let now = self.now;
-        for id in self.owned[&task].spec.call.results() {
-            self.correct_lag(id, |lag| lag.hear((from, attempt), theirs, now));
-        }
-    }
-
-    pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, theirs: LagReport) {
-        let task = self.objects.get(&id).and_then(|object| self.owned.get(&object.task?));
+        let task = object.task.and_then(|task| self.owned.get(&task));
         if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {
-            let now = self.now;
-            self.correct_lag(id, |lag| lag.hear_lender(from, theirs, now));
+            self.set_result(id, |_| time(now) - time(lag));
         }
     }
 
-    /// An adopted attempt is credited neither with what it had done, nor with the lag that it had.
-    pub(super) fn take_head_start(&mut self, task: TaskId, by: Duration) {
-        self.track_executor(task);
-        for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
-            self.correct_lag(id, |lag| lag.adopt(by));
-        }
-    }
-
-    pub(super) fn exact_lag(&self, id: ObjectId) -> Duration {
-        let watch = self.objects.get(&id).and_then(|object| object.debug.watch.as_ref());
-        watch.map_or(Duration::ZERO, |watch| watch.lag.exact(self.now))
-    }
-
-    fn correct_lag(&mut self, id: ObjectId, change: impl FnOnce(&mut Lag)) {
+    /// Sets a pending result's clock, and sets back those of the tasks that take it as an argument.
+    fn set_result(&mut self, id: ObjectId, time_of: impl FnOnce(&mut ResultTime) -> Time) {
         let now = self.now;
-        let mut dependents = self.change_lag(id, change);
+        let mut readers = self.set_one_result(id, time_of);
         // Not by recursion, as a chain of arguments can be very long.
-        while let Some((id, least)) = dependents.pop() {
-            dependents.extend(self.change_lag(id, |lag| lag.set_exact(lag.exact(now).max(least), now)));
+        while let Some((id, latest)) = readers.pop() {
+            readers.extend(self.set_one_result(id, |result| result.clock.read(now).min(latest)));
         }
     }
 
-    /// Tells a result's waiters of a change. Gives the results that may now be as late, with that lag.
-    fn change_lag(&mut self, id: ObjectId, change: impl FnOnce(&mut Lag)) -> Vec<(ObjectId, Duration)> {
-        let mut dependents = Vec::new();
+    fn set_one_result(
+        &mut self,
+        id: ObjectId,
+        time_of: impl FnOnce(&mut ResultTime) -> Time,
+    ) -> Vec<(ObjectId, Time)> {
+        let mut readers = Vec::new();
         let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else {
-            return dependents;
+            return readers;
         };
-        let lag = &mut object.debug.watch_mut().lag;
-        let old = lag.exact(self.now);
-        change(lag);
-        let new = lag.exact(self.now);
-        if old.abs_diff(new) <= NEGLIGIBLE {
-            return dependents;
+        let result = &mut object.debug.watch_mut().time;
+        let (old, new) = (result.clock.read(self.now), time_of(result));
+        result.clock.set(new, self.now);
+        result.is_known = true;
+        if (new - old).abs() <= NEGLIGIBLE {
+            return readers;
         }
         let waiters = object.waiters.clone();
-        // A borrower passes on only cuts, as a rise could go round between two of them for ever.
-        if new < old || object.task.is_some() {
+        // A borrower passes on only steps forward, as one back could go round between two of them for ever.
+        if new > old || object.task.is_some() {
             self.tell_borrowers_lag(id, &waiters);
         }
         for waiter in waiters {
             match waiter {
-                Waiter::Request(key) if new < old => self.agent.unsettled.push_back(Timed::Request(key)),
+                Waiter::Request(key) if new > old => self.agent.unsettled.push_back(Timed::Request(key)),
                 Waiter::Request(key) => self.wait_from_behind(key, new),
-                Waiter::Task(task) if new > old => {
+                Waiter::Task(task) if new < old => {
                     let results = self.owned.get(&task).map(|owned| owned.spec.call.results());
-                    dependents.extend(results.into_iter().flatten().map(|id| (id, new)));
+                    readers.extend(results.into_iter().flatten().map(|id| (id, new)));
                 }
                 _ => {}
             }
         }
-        dependents
+        readers
+    }
+
+    /// How long ago the result would have got this far, or ended.
+    pub(super) fn lag_of(&self, id: ObjectId) -> Option<LagReport> {
+        let arrival = Some(self.arrival(id)).filter(|it| it.is_known && it.at != LONG_AGO)?;
+        Some(LagReport { lost: duration(time(self.now) - arrival.at), taken_at: Duration::ZERO })
     }
 
     pub(crate) fn history_of(&self, id: ObjectId) -> Option<History> {
-        let watch = self.objects.get(&id)?.debug.watch.as_ref().filter(|it| it.lag.source().is_some())?;
-        let ready_for = watch.resolved_at.filter(|_| !self.is_pending(id)).map(|at| self.now - at);
-        Some(History { lag: LagReport { lost: watch.lag.exact(self.now), taken_at: self.now }, ready_for })
+        self.lag_of(id).map(|lag| History { lag, ready_for: None })
     }
 
     /// A borrower may ask long after a pause, or after the result has come.
@@ -159,23 +240,24 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(crate) fn take_history(&mut self, from: PeerId, id: ObjectId, History { lag, ready_for }: History) {
-        let object = self.objects.get_mut(&id).filter(|it| it.outcome.is_none() && it.asked == Some(from));
-        if let Some(object) = object {
-            object.debug.watch_mut().lag.came_at = ready_for.map(|time| self.now.saturating_sub(time));
-            self.hear_lenders_lag(from, id, lag);
+    pub(crate) fn take_history(&mut self, from: PeerId, id: ObjectId, history: History) {
+        if self.objects.get(&id).is_some_and(|it| it.asked == Some(from)) {
+            self.hear_lenders_lag(from, id, history.lag.lost);
         }
     }
 
     pub(super) fn tell_borrowers_lag(&mut self, id: ObjectId, waiters: &[Waiter]) {
-        for peer in waiters.iter().filter_map(|waiter| waiter.peer()) {
-            self.tell_pace(peer, id, self.object_pace(id));
+        let pace = self.object_pace(id);
+        for &waiter in waiters {
+            match waiter {
+                Waiter::Borrower(peer) | Waiter::Heir(peer) => self.tell_pace(peer, id, pace),
+                Waiter::Job(job) => self.tell_job_watchers(job, pace),
+                _ => {}
+            }
         }
     }
 
     pub(super) fn tell_pace(&mut self, peer: PeerId, id: ObjectId, pace: Pace) {
-        let watch = self.objects.get(&id).and_then(|object| object.debug.watch.as_ref());
-        let lag = watch.map(|watch| LagReport { lost: watch.lag.exact(self.now), taken_at: self.now });
-        self.tell_agent(peer, AgentMessage::Pace { object: id, pace, lag });
+        self.tell_agent(peer, AgentMessage::Pace { object: id, pace, lag: self.lag_of(id) });
     }
 }

@@ -7,6 +7,8 @@
 use hopstep_protocol::debug::{AgentMessage, AttemptAt, Hold, LagReport, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
+use super::pace::ZERO;
+pub(super) use super::pace::stands_still;
 use crate::objects::{Object, Waiter};
 use crate::owner::OwnedState;
 use crate::requests::Request;
@@ -23,10 +25,6 @@ pub enum Timed {
 
 fn pace_if(condition: bool, pace: Pace) -> Pace {
     if condition { pace } else { Pace::Normal }
-}
-
-pub(super) fn stands_still(pace: Pace) -> bool {
-    pace > Pace::Slow
 }
 
 impl<H: Host> Runtime<H> {
@@ -67,9 +65,10 @@ impl<H: Host> Runtime<H> {
             state.paused_at = Some(self.now);
         }
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
-        state.lag.set_pace(hold.result, self.now);
+        state.time.set_pace(own, hold.result, state.marker.is_some(), self.now);
         let is_owed = std::mem::take(&mut state.unreported);
         self.report_if_news(ticket, is_owed);
+        self.clock_settled(ticket);
     }
 
     pub(crate) fn debugger_started(&mut self, ticket: Ticket) {
@@ -78,7 +77,7 @@ impl<H: Host> Runtime<H> {
             self.linger_if_landing(ticket);
             self.change_attempt(ticket, |state| {
                 // Its timeout has just been set, at the normal pace.
-                state.timer = Default::default();
+                (state.timer, state.time.is_overdue) = Default::default();
                 state.setting_up = false;
                 state.entry = None;
             });
@@ -91,7 +90,7 @@ impl<H: Host> Runtime<H> {
             .get(&task)
             .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
         {
-            self.hear_executors_lag(from, task, attempt, lag);
+            self.hear_executors_lag(task, lag.lost);
             self.change_task(task, |state| state.reported = hold);
         }
     }
@@ -129,7 +128,6 @@ impl<H: Host> Runtime<H> {
         if let Some(hold) = self.hold_between_attempts(task) {
             self.change_task(task, |state| state.reported = hold);
         }
-        self.track_executor(task);
         let Some(owned) = self.owned.get_mut(&task) else { return };
         let Some(state) = &mut owned.debug.state else { return };
         // A step is on its way to the task, and its machine's silence must end that step before any timer does.
@@ -198,7 +196,7 @@ impl<H: Host> Runtime<H> {
         if JobId::with_result(id).is_none() && self.objects.get(&id).is_some_and(has_other_source) {
             return;
         }
-        lag.into_iter().for_each(|lag| self.hear_lenders_lag(from, id, lag));
+        lag.into_iter().for_each(|lag| self.hear_lenders_lag(from, id, lag.lost));
         self.take_pace(from, id, pace);
         if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
             watch.paced_by = Some(from);
@@ -220,7 +218,7 @@ impl<H: Host> Runtime<H> {
         self.objects
             .get(&id)
             .and_then(|object| object.debug.watch.as_ref())
-            .map_or(Pace::Normal, |watch| watch.lag.pace)
+            .map_or(Pace::Normal, |watch| watch.time.clock.pace)
     }
 
     pub(super) fn set_object_pace(&mut self, id: ObjectId, pace: Pace) {
@@ -229,7 +227,7 @@ impl<H: Host> Runtime<H> {
         else {
             return;
         };
-        object.debug.watch_mut().lag.set_pace(pace, self.now);
+        object.debug.watch_mut().time.clock.set_pace(pace, self.now);
         for waiter in object.waiters.clone() {
             self.shift_waiter(id, waiter, old, pace);
         }
@@ -238,6 +236,9 @@ impl<H: Host> Runtime<H> {
     #[cold]
     pub(crate) fn debugger_new_waiter(&mut self, id: ObjectId, waiter: Waiter) {
         self.shift_waiter(id, waiter, Pace::Normal, self.object_pace(id));
+        if let (Waiter::Request(key), true) = (waiter, self.is_late(id)) {
+            self.agent.unsettled.push_back(Timed::Request(key));
+        }
         if let Some(peer) = waiter.peer() {
             self.debugger_sent_value(id, peer);
         }
@@ -247,9 +248,8 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn debugger_resolved(&mut self, id: ObjectId, waiters: &[Waiter]) {
         let old = self.object_pace(id);
         let Some(watch) = self.objects.get_mut(&id).map(|object| object.debug.watch_mut()) else { return };
-        let was_late = watch.lag.is_of_note(self.now);
-        watch.lag.set_pace(Pace::Normal, self.now);
-        watch.resolved_at = Some(watch.lag.came_at.take().unwrap_or(self.now));
+        let was_late = watch.time.clock.is_late(self.now);
+        watch.time.end(self.now);
         if let Some(token) = watch.token {
             self.report_waiting(token, None, "a reader of the result, which is ready".into());
             self.report_if_produced(token);
@@ -273,7 +273,7 @@ impl<H: Host> Runtime<H> {
                     self.agent.unsettled.push_back(Timed::Request(key));
                 }
             }
-            Waiter::Task(task) => self.change_task(task, |state| state.arguments.shift(from, to)),
+            Waiter::Task(task) => self.shift_argument(task, from, to),
             Waiter::Borrower(peer) | Waiter::Heir(peer) => self.tell_pace(peer, id, to),
             Waiter::Alias(old) => self.set_object_pace(old, to),
             Waiter::Job(job) => self.tell_job_watchers(job, to),
@@ -286,23 +286,34 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn tell_job_watchers(&mut self, job: JobId, pace: Pace) {
-        let Some(running) = self.saved.running_mut(job) else { return };
-        running.pace = pace;
-        for watcher in running.watchers.clone() {
-            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace, lag: None });
+    fn shift_argument(&mut self, task: TaskId, from: Pace, to: Pace) {
+        let mut is_timed = true;
+        self.change_task(task, |state| {
+            state.arguments.shift(from, to);
+            is_timed = std::mem::replace(&mut state.times_arguments, true);
+        });
+        if !is_timed {
+            self.owned[&task].spec.clone().call.deps.iter().for_each(|id| self.time_result(*id, ZERO));
         }
     }
 
+    pub(super) fn tell_job_watchers(&mut self, job: JobId, pace: Pace) {
+        let Some(running) = self.saved.running_mut(job) else { return };
+        running.pace = pace;
+        running.watchers.clone().into_iter().for_each(|watcher| self.tell_job_pace(job, watcher));
+    }
+
     pub(crate) fn debugger_new_job_watcher(&mut self, job: JobId, watcher: PeerId) {
-        if self.saved.running_mut(job).is_some_and(|running| running.pace != Pace::Normal) {
+        let is_late = self.is_late(job.0.result(0));
+        if self.saved.running_mut(job).is_some_and(|running| is_late || running.pace != Pace::Normal) {
             self.tell_job_pace(job, watcher);
         }
     }
 
     pub(super) fn tell_job_pace(&mut self, job: JobId, watcher: PeerId) {
         if let Some(pace) = self.saved.running_mut(job).map(|running| running.pace) {
-            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace, lag: None });
+            let lag = self.lag_of(job.0.result(0));
+            self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace, lag });
         }
     }
 
@@ -317,27 +328,39 @@ impl<H: Host> Runtime<H> {
     }
 
     fn settle_request(&mut self, key: u64) {
+        self.order_late_request(key);
         let Some(request) = self.requests.get_mut(&key) else { return };
         let Some(state) = &mut request.debug.0 else { return };
-        let (by, old, pace) = (request.by, state.timer.pace, state.objects.slowest());
+        let (old, pace) = (state.timer.pace, state.objects.slowest());
         state.timer.set_pace(pace, Alarm::Request(key), &mut self.timers, self.now);
-        self.shift_wait(by, old, pace);
-        if self.requests[&key].debug.keeps_order() {
+        let (by, aside, keeps_order) = (request.by, request.aside, request.debug.keeps_order());
+        self.shift_wait(by, aside, old, pace);
+        if keeps_order {
             self.try_finish(key);
         }
     }
 
-    pub(crate) fn debugger_closed_request(&mut self, request: &Request) {
-        self.catch_up(request);
-        let pace = request.debug.0.as_ref().map_or(Pace::Normal, |state| state.timer.pace);
-        self.shift_wait(request.by, pace, Pace::Normal);
+    #[inline]
+    pub(crate) fn debugger_closed_request(&mut self, key: u64, request: &Request) {
+        if let Some(state) = &request.debug.0 {
+            self.shift_wait(request.by, request.aside, state.timer.pace, Pace::Normal);
+            self.catch_up(key, request);
+        }
     }
 
-    fn shift_wait(&mut self, by: Ticket, from: Pace, to: Pace) {
-        if from != to && by != Ticket::CLIENT {
+    fn shift_wait(&mut self, by: Ticket, aside: bool, from: Pace, to: Pace) {
+        if from == to {
+            return;
+        }
+        if by != Ticket::CLIENT {
             self.room.held_waits += u32::from(stands_still(to));
             self.room.held_waits -= u32::from(stands_still(from));
-            self.change_attempt(by, |state| state.waits.shift(from, to));
         }
+        self.change_attempt(by, |state| {
+            state.waits.shift(from, to);
+            if !aside {
+                state.time.blocked.shift(from, to);
+            }
+        });
     }
 }

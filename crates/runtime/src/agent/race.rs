@@ -1,199 +1,185 @@
 //! A pause must not decide which refs a `wait` returns.
 //!
-//! In marked work, results are ordered by when they would have come with no debugger. A wait goes on for as long
-//! as a pending result could still turn out to be among the first. A result that came during the waiter's pause,
-//! but would have come after its timeout, does not count.
+//! An attempt that a pause has touched has a clock. A wait ends, by that clock, when its results would have come.
+//! It goes on for as long as a pending result could still turn out to be among the first.
+
+mod clock;
+mod deadlines;
+mod futures;
 
 use std::time::Duration;
 
+pub use clock::AttemptTime;
+use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::{Reply, Waiting};
-use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 
+use self::deadlines::TOLERANCE;
+use self::futures::is_future;
 use super::Alarm;
-use super::credit::NEGLIGIBLE;
-use super::pace::Lag;
-use super::state::{RequestDebug, RequestRecord, Watch};
+use super::pace::{LONG_AGO, NEGLIGIBLE, Time, ZERO, duration, stands_still, time};
+use super::state::RequestDebug;
 use crate::requests::{Goal, Request};
 use crate::{Host, Runtime};
 
-/// How often a wait looks at a result that is catching up.
-const LOOK_AGAIN: Duration = Duration::from_millis(5);
-/// Marked work is a little slower in ways that are not measured, which must not cause a timeout.
-const TOLERANCE: Duration = Duration::from_millis(100);
-/// What a job launches is timed for this long after its session has left it. It must not pay for ever.
-const AFTERMATH: Duration = Duration::from_secs(60);
+/// A request that goes by undebugged time.
+#[derive(Clone, Copy)]
+pub struct Order {
+    /// When it was made, or first met a late result.
+    asked_at: Time,
+    /// Its asker's lag then.
+    lag: Time,
+    /// The part of that for which the asker is known to have stood still.
+    sure_lag: Time,
+    timeout: Option<Time>,
+    /// Another of the attempt's threads was held as it began, so it says nothing of the attempt's clock.
+    is_beside_a_hold: bool,
+    /// Its place among the attempt's futures that are ready.
+    queued: Option<Time>,
+}
+
+impl Order {
+    fn began(&self) -> Time {
+        self.asked_at - self.lag
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.queued.is_some()
+    }
+}
+
+fn order_of(request: &Request) -> Option<Order> {
+    request.debug.0.as_ref()?.order
+}
 
 impl<H: Host> Runtime<H> {
+    #[inline]
     pub(crate) fn debug_request(&self, waiting: &Waiting) -> RequestDebug {
-        let state = self.attempt_state(waiting.by).filter(|state| state.ordered);
-        let blocks = waiting.timeout.is_none_or(|timeout| !timeout.is_zero());
-        RequestDebug(((state.is_some() || waiting.marking) && blocks).then(|| {
-            let lag = state.map_or(Duration::ZERO, |state| state.lag.at(self.now));
-            let began = self.now.saturating_sub(lag);
-            // The lag may be another thread's, which must not use up this one's timeout.
-            let is_alone = self.attempts.get(&waiting.by).is_none_or(|attempt| attempt.waits <= 1);
-            let ordered_until = waiting.timeout.filter(|_| is_alone).map(|it| began.saturating_add(it));
-            Box::new(RequestRecord {
-                ordered_from: Some(began),
-                ordered_until,
-                behind: lag,
-                ..Default::default()
-            })
-        }))
+        RequestDebug(None, waiting.by == Ticket::CLIENT && !waiting.marking)
     }
 
-    /// A wait can order only results whose times are noted, and some of its results may be unmarked.
+    /// Orders a new request if its asker has a clock.
     #[cold]
-    pub(crate) fn debugger_waiting(&mut self, key: u64) {
-        let Some(request) = self.requests.get(&key).filter(|request| request.debug.keeps_order()) else {
+    pub(crate) fn debugger_new_request(&mut self, key: u64, timeout: Option<Duration>) {
+        let request = &self.requests[&key];
+        let Some(state) = self.attempt_state(request.by) else { return };
+        let lag = if state.ordered {
+            state.time.clock.lag(self.now)
+        } else {
+            let results = request.objects.iter().filter_map(|id| self.result_time(*id));
+            match results.map(|it| it.waiters_lag).max() {
+                Some(lag) if lag > ZERO && self.holds_out(request) => lag,
+                _ => return,
+            }
+        };
+        self.order_request(key, lag, timeout);
+    }
+
+    /// Orders a request that has met a late result. If it is a task's, the task has a clock from now on.
+    pub(super) fn order_late_request(&mut self, key: u64) {
+        let Some(request) = self.requests.get(&key).filter(|it| it.blocks && !it.debug.keeps_order()) else {
             return;
         };
-        for id in &request.objects {
-            self.objects.entry(*id).and_modify(|object| _ = object.debug.watch_mut());
+        if request.by != Ticket::CLIENT {
+            self.begin_keeping_order(request.by);
+        } else if !is_future(request) {
+            self.change_attempt(Ticket::CLIENT, |_| {});
+            self.order_running_request(key);
         }
-        self.wait_from_behind(key, self.greatest_lag(&request.objects));
-    }
-
-    /// One who waits for a late result may turn out to be as late. `catch_up` settles that.
-    pub(super) fn wait_from_behind(&mut self, key: u64, lag: Duration) {
-        if let Some(request) = self.requests.get(&key).filter(|request| request.debug.keeps_order()) {
-            self.set_clock(request.by, Duration::ZERO, self.now.saturating_sub(lag));
-        }
-    }
-
-    fn greatest_lag(&self, objects: &[ObjectId]) -> Duration {
-        let pending = objects.iter().filter(|id| self.is_pending(**id));
-        pending.map(|id| self.exact_lag(*id)).max().unwrap_or_default()
     }
 
     /// An attach may find the attempt in the middle of a wait.
     pub(super) fn begin_keeping_order(&mut self, ticket: Ticket) {
         self.change_attempt(ticket, |state| state.ordered = true);
         if self.attempts.get(&ticket).is_some_and(|attempt| attempt.waits > 0) {
-            let waits =
-                self.requests.iter_mut().filter(|(_, request)| request.by == ticket && request.blocks);
-            let mut keys = Vec::new();
-            for (key, request) in waits {
-                request.debug.0.get_or_insert_default().ordered_from.get_or_insert(self.now);
-                keys.push(*key);
-            }
-            keys.into_iter().for_each(|key| self.debugger_waiting(key));
+            let waits = self.requests.iter().filter(|(_, it)| it.by == ticket && !it.debug.keeps_order());
+            let mut keys: Vec<_> = waits.map(|(key, _)| *key).collect();
+            keys.sort_unstable();
+            keys.into_iter().for_each(|key| self.order_running_request(key));
         }
     }
 
-    /// A launch after a pause is late by as much, even if the session has detached since.
-    pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
-        let state = self.attempt_state(launcher).filter(|state| state.ordered);
-        let inherited = state.map(|state| state.lag.at(self.now));
-        let timed_until = state.map(|state| state.timed_until.unwrap_or(self.now.saturating_add(AFTERMATH)));
-        if let Some(until) = timed_until.filter(|until| self.now < *until) {
-            self.change_task(task, |state| state.timed_until = until);
-        }
-        let call = &self.owned[&task].spec.call;
-        let mut lag = Lag::starting_from(inherited.unwrap_or_default());
-        // Until it is sent, it may be as late as an argument.
-        lag.set(lag.inherited.max(self.greatest_lag(&call.deps)), self.now);
-        for id in call.results().filter(|_| inherited.is_some() || !lag.at(self.now).is_zero()) {
-            self.objects.entry(id).and_modify(|object| {
-                let watch = object.debug.watch_mut();
-                (watch.lag, watch.launcher) = (lag, inherited.map(|_| launcher));
-            });
-        }
+    fn order_running_request(&mut self, key: u64) {
+        let alarm = crate::timers::Alarm::Request(key);
+        let due = self.timers.cancel(alarm).inspect(|due| _ = self.timers.set(alarm, *due));
+        self.order_request(key, ZERO, due.map(|due| due.saturating_sub(self.now)));
+        self.debugger_waiting(key);
     }
 
-    /// The attempt has been launched by one that was debugged.
-    pub(super) fn keep_time(&mut self, owner: PeerId, task: TaskId, behind: Duration, lasts: Duration) {
-        let Some(&ticket) = self.tickets.get(&(owner, task)) else { return };
-        // Our clock may not go back that far.
-        let (now, behind) = (self.now, behind.min(self.attempts[&ticket].arrived));
-        self.change_attempt(ticket, |state| {
-            state.timed_until = state.marker.is_none().then(|| now.saturating_add(lasts.min(AFTERMATH)));
-            state.lag.set(state.lag.own(now).saturating_add(behind), now);
-            state.lag.inherited = behind;
-        });
-        self.begin_keeping_order(ticket);
-    }
-
-    /// For how long an attempt would have run by now with no debugger.
-    pub(super) fn undebugged_age(&self, ticket: Ticket) -> Duration {
-        let lag = self.attempt_state(ticket).map(|state| state.lag).unwrap_or_default();
-        (self.now - self.attempts[&ticket].arrived).saturating_sub(lag.own(self.now))
-    }
-
-    /// A failure has no time of its own, as it may be a cancellation that the pause delayed.
-    pub(super) fn timed_result(&self, id: ObjectId) -> Option<(Duration, &Watch)> {
-        let object = self.objects.get(&id).filter(|it| !matches!(it.outcome, Some(Outcome::Failed(..))))?;
-        let watch = object.debug.watch.as_deref()?;
-        Some((watch.resolved_at?, watch))
-    }
-
-    /// The earliest and the latest that `needed` of these results would have come with no debugger, by the clock of
-    /// one who was `behind` on beginning to wait. What another launched may have been behind by as much.
-    pub(super) fn arrival(
-        &self,
-        results: impl Iterator<Item = ObjectId>,
-        needed: usize,
-        by: Option<Ticket>,
-        behind: Duration,
-    ) -> (Duration, Duration) {
-        let bounds = |id| {
-            let Some((resolved_at, watch)) = self.timed_result(id) else { return (Duration::ZERO, self.now) };
-            let latest = resolved_at.saturating_sub(watch.lag.exact(self.now));
-            (if watch.launcher == by { latest } else { latest.saturating_sub(behind) }, latest)
+    fn order_request(&mut self, key: u64, lag: Time, timeout: Option<Duration>) {
+        let Some(request) = self.requests.get_mut(&key).filter(|request| request.blocks) else { return };
+        let mut order = Order {
+            asked_at: time(self.now),
+            lag,
+            sure_lag: ZERO,
+            timeout: timeout.map(time),
+            is_beside_a_hold: false,
+            queued: None,
         };
-        let (mut earliest, mut latest): (Vec<_>, Vec<_>) = results.map(bounds).unzip();
-        if needed == 0 || latest.len() < needed {
-            return (earliest.into_iter().take(needed).max().unwrap_or_default(), self.now);
+        let state = self.attempts.get_mut(&request.by).and_then(|attempt| attempt.debug.0.as_mut());
+        if let Some(state) = state.filter(|state| state.ordered) {
+            order.is_beside_a_hold = stands_still(state.waits.slowest()) || !state.pauses.is_empty();
+            let is_alone = !request.aside && (request.by != Ticket::CLIENT || state.time.requests.is_empty());
+            order.sure_lag = if is_alone { state.time.sure_lag(self.now) } else { ZERO };
+            state.time.requests.insert(key);
         }
-        (*earliest.select_nth_unstable(needed - 1).1, *latest.select_nth_unstable(needed - 1).1)
+        request.debug.0.get_or_insert_default().order = Some(order);
     }
 
-    /// Whether a result is here only because the request's task was paused for longer than its timeout.
-    /// That is known only by the clock of the attempt that launched it.
-    pub(crate) fn is_too_early(&self, request: &Request, id: ObjectId) -> bool {
-        let until = request.debug.0.as_ref().and_then(|state| state.ordered_until);
-        until.is_some_and(|until| {
-            self.timed_result(id).is_some_and(|(resolved_at, watch)| {
-                watch.launcher == Some(request.by)
-                    && resolved_at.saturating_sub(watch.lag.at(self.now)) > until.saturating_add(TOLERANCE)
-            })
-        })
+    /// The thread that drives a session must not wait out a pause that only it can end.
+    fn holds_out(&self, request: &Request) -> bool {
+        !request.debug.1 && !is_future(request) || self.attempt_state(request.by).is_some_and(|it| it.ordered)
     }
 
-    /// With no debugger the task would have waited until these results came, and no longer.
-    pub(super) fn catch_up(&mut self, request: &Request) {
-        let Some(state) = &request.debug.0 else { return };
-        let Some(began) = state.ordered_from else { return };
-        let (objects, count) = match request.goal {
+    /// An ordered request has to wait. It can order only results whose ends are noted.
+    #[cold]
+    pub(crate) fn debugger_waiting(&mut self, key: u64) {
+        let Some(request) = self.requests.get(&key) else { return };
+        let Some(order) = order_of(request) else { return };
+        let objects = request.objects.clone();
+        objects.iter().for_each(|id| self.time_result(*id, order.lag));
+        if let Some(earliest) = self.earliest_pending(&objects) {
+            self.wait_from_behind(key, earliest);
+        }
+    }
+
+    /// Whoever waits for a result may turn out to be as late. `catch_up` settles that.
+    pub(super) fn wait_from_behind(&mut self, key: u64, earliest: Time) {
+        self.order_late_request(key);
+        let Some(by) = self.requests.get(&key).filter(|it| it.blocks).map(|it| it.by) else { return };
+        if self.clock_of(by).is_some_and(|clock| earliest < clock.read(self.now)) {
+            self.set_clock(by, earliest);
+        }
+    }
+
+    /// With no debugger the asker would have waited until these results came, or until its timeout, and no longer.
+    pub(super) fn catch_up(&mut self, key: u64, request: &Request) {
+        let Some(order) = order_of(request) else { return };
+        let (objects, needed) = match request.goal {
             // It ends at the first error.
             Goal::Values { next } => (&request.objects[..request.objects.len().min(next + 1)], usize::MAX),
             Goal::Ready { count, .. } => (&request.objects[..], count as usize),
         };
-        let came =
-            objects.iter().copied().filter(|id| !self.is_pending(*id) && !self.is_too_early(request, *id));
-        let (earliest, latest) = self.arrival(came, count.min(objects.len()), Some(request.by), state.behind);
-        self.set_clock(request.by, earliest.max(began), latest.max(began));
-    }
-
-    /// With no debugger the wait would have lasted until its timeout too.
-    pub(crate) fn debugger_timed_out(&mut self, key: u64) {
-        let request = self.requests.get(&key);
-        if let Some((by, until)) = request.and_then(|it| Some((it.by, it.debug.0.as_ref()?.ordered_until?))) {
-            self.set_clock(by, until, until);
-        }
-    }
-
-    /// With no debugger, the attempt would have got to where it is between these two times.
-    fn set_clock(&mut self, ticket: Ticket, earliest: Duration, latest: Duration) {
-        let now = self.now;
-        let Some(old) = self.attempt_state(ticket).map(|state| state.lag.at(now)) else { return };
-        let new = old.max(now.saturating_sub(latest)).min(now.saturating_sub(earliest));
-        if new != old {
-            self.change_attempt(ticket, |state| {
-                state.unreported |= old.abs_diff(new) > NEGLIGIBLE;
-                state.lag.set(new, now);
-            });
+        let came = objects.iter().filter(|id| !self.is_pending(**id) && !self.is_too_late(request, **id));
+        let mut times: Vec<_> = came.map(|id| self.arrival(*id).earliest(order.lag)).collect();
+        let ended = match needed.min(objects.len()).checked_sub(1).filter(|last| *last < times.len()) {
+            Some(last) => Some(*times.select_nth_unstable(last).1),
+            None if request.debug.0.as_ref().is_some_and(|state| state.has_timed_out) => {
+                order.timeout.map(|timeout| order.began() + timeout)
+            }
+            None => None,
+        };
+        let ended = ended.unwrap_or(LONG_AGO).max(order.began()).min(time(self.now));
+        if self.clock_of(request.by).is_some() {
+            self.forget_future(request.by, key, order);
+            self.end_request_at(request.by, key, ended, is_future(request), order.is_beside_a_hold);
+        } else if self.holds_out(request) {
+            let lag = Some(time(self.now) - ended).filter(|lag| *lag > NEGLIGIBLE).unwrap_or_default();
+            for id in &request.objects {
+                if let Some(watch) = self.objects.get_mut(id).and_then(|it| it.debug.watch.as_mut()) {
+                    watch.time.waiters_lag = lag;
+                }
+            }
         }
     }
 
@@ -201,45 +187,58 @@ impl<H: Host> Runtime<H> {
     #[cold]
     pub(crate) fn finish_in_order(&mut self, key: u64) -> bool {
         let request = &self.requests[&key];
-        let (Goal::Ready { count, .. }, Some(state)) = (request.goal, &request.debug.0) else { return false };
-        let began = state.ordered_from.unwrap_or_default();
-        let mut order = Vec::with_capacity(request.objects.len());
-        for (index, id) in (0u32..).zip(&request.objects).filter(|(_, id)| !self.is_too_early(request, **id))
-        {
-            let watch = self.objects.get(id).and_then(|object| object.debug.watch.as_deref());
-            let pending = self.is_pending(*id);
-            let lag = watch.map(|watch| watch.lag).unwrap_or_default();
-            let real = if pending { Some(self.now) } else { watch.and_then(|watch| watch.resolved_at) };
-            let real = real.unwrap_or_default();
-            // A lender says nothing of unmarked work. If that comes at once, it would have with no pause too.
-            let is_untold =
-                lag.source().is_none() && self.objects.get(id).is_some_and(|it| it.task.is_none());
-            let is_prompt = real <= began.saturating_add(state.behind).saturating_add(TOLERANCE);
-            let lost = if is_untold && is_prompt { state.behind } else { lag.exact(self.now) };
-            let time = real.saturating_add(lag.head_start).saturating_sub(lost);
-            // What was ready when the wait began goes in list order, as it does with no debugger.
-            order.push((time.max(began), pending && time >= began, index, pending.then_some(lag.pace)));
+        let (Goal::Ready { count, .. }, Some(order)) = (request.goal, order_of(request)) else {
+            return false;
+        };
+        if is_future(request) {
+            return self.queue_future(key);
         }
-        order.retain(|(.., pending)| !state.urged || pending.is_none());
-        if order.len() < request.objects.len().min(count as usize) {
-            // All that it lacks has come, but too late.
+        let holds_out = self.holds_out(request) && request.debug.0.as_ref().is_some_and(|it| !it.urged);
+        let mut runners = Vec::with_capacity(request.objects.len());
+        for (index, &id) in (0u32..).zip(&request.objects) {
+            let (arrival, is_pending) = (self.arrival(id), self.is_pending(id));
+            if is_pending && !holds_out || self.is_too_late(request, id) {
+                continue;
+            }
+            // A lender says nothing of unmarked work. If that comes at once, it would have with no pause too.
+            let at = if arrival.at <= order.asked_at + TOLERANCE {
+                arrival.earliest(order.lag)
+            } else {
+                arrival.at
+            };
+            // What was ready when the wait began goes in list order, as it does with no debugger.
+            runners.push((at.max(order.began()), is_pending && at >= order.began(), index, at, is_pending));
+        }
+        let count = request.objects.len().min(count as usize);
+        if runners.iter().filter(|(.., is_pending)| !is_pending).count() < count {
+            // What it lacks has come too late, or is yet to come.
             let is_over = !request.objects.iter().any(|id| self.is_pending(*id));
             if is_over {
-                self.request_timed_out(key);
+                self.reply_timed_out(key);
             }
             return is_over;
         }
-        order.sort_unstable();
-        order.truncate(count as usize);
-        let Some(fastest) = order.iter().filter_map(|(.., pending)| *pending).min() else {
-            let mut ready: Vec<_> = order.into_iter().map(|(_, _, index, _)| index).collect();
-            ready.sort_unstable();
-            self.reply(key, Reply::Ready(ready));
+        runners.sort_unstable();
+        let mut ready = runners.iter().filter(|(.., is_pending)| !is_pending).take(count);
+        let last = ready.clone().last().map_or(LONG_AGO, |(at, ..)| *at);
+        let rivals = || runners.iter().take(count).filter(|(.., is_pending)| *is_pending);
+        let Some(earliest) = rivals().map(|(_, _, _, at, _)| *at).min() else {
+            let mut indices: Vec<_> = ready.by_ref().map(|(_, _, index, ..)| *index).collect();
+            indices.sort_unstable();
+            self.reply(key, Reply::Ready(indices));
             return true;
         };
-        if fastest < Pace::Stopped {
-            self.set_alarm(Alarm::Order(key), LOOK_AGAIN);
+        // A rival that stands still brings the wait back here when it moves.
+        if rivals()
+            .any(|(_, _, index, ..)| self.object_pace(request.objects[*index as usize]) < Pace::Stopped)
+        {
+            self.look_again(key, last - earliest);
         }
         false
+    }
+
+    fn look_again(&mut self, key: u64, after: Time) {
+        self.cancel_alarm(Alarm::Order(key));
+        self.set_alarm(Alarm::Order(key), duration(after).max(Duration::from_millis(1)));
     }
 }

@@ -10,7 +10,7 @@ use hopstep_protocol::debug::{AgentMessage, Hold, LagReport, Pace};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
-use super::holds::stands_still;
+use super::pace::stands_still;
 use super::showing::PROBE_PATIENCE;
 use super::state::AttemptRecord;
 use crate::{Host, Runtime};
@@ -132,10 +132,8 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let Some(state) = &mut attempt.debug.0 else { return };
-        let (hold, lag) = (
-            state.hold_to_report(),
-            LagReport { lost: state.lag.own(self.now), taken_at: self.now - attempt.arrived },
-        );
+        let (hold, lag) =
+            (state.hold_to_report(), LagReport { lost: state.time.lag(self.now), taken_at: Duration::ZERO });
         let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
         state.report.note(hold, owner, self.now);
         for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {

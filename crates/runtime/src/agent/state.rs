@@ -9,10 +9,12 @@ use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::audit::Audit;
+use super::credit::ResultTime;
 use super::holds::Timed;
 use super::ledger::Ledger;
-use super::pace::{Lag, PacedTimer, Tally};
+use super::pace::{PacedTimer, Tally};
 use super::places::Places;
+use super::race::{AttemptTime, Order};
 use super::reports::Report;
 use super::strays::Told;
 use crate::room::HeldShare;
@@ -35,10 +37,7 @@ pub struct Watch {
     pub arbiter: Option<PeerId>,
     pub read: bool,
     pub token: Option<Token>,
-    pub lag: Lag,
-    pub resolved_at: Option<Duration>,
-    /// The attempt whose clock `lag` counts from.
-    pub launcher: Option<Ticket>,
+    pub time: ResultTime,
     pub made_on: Option<PeerId>,
     /// The peer that last said how it goes.
     pub paced_by: Option<PeerId>,
@@ -112,6 +111,8 @@ pub struct TaskRecord {
     /// Its executor's last word. It outlasts a lost attempt, until the session approves the retry.
     pub reported: Hold,
     pub arguments: Tally,
+    /// The ends of its arguments are being noted.
+    pub times_arguments: bool,
     /// What its launcher and its results have been told.
     pub hold: Hold,
     pub share: Option<HeldShare>,
@@ -156,7 +157,7 @@ pub struct AttemptRecord {
     pub marker: Option<Marker>,
     /// What an attach brought while another session still had the attempt.
     pub next_marker: Option<Marker>,
-    /// It or a recent ancestor was marked once, so its waits keep their order after a detach too.
+    /// It or a recent ancestor was marked once, or it has waited for a late result. So its waits go by its clock.
     pub ordered: bool,
     /// Its worker's tracer knows of it.
     pub traced: bool,
@@ -188,9 +189,7 @@ pub struct AttemptRecord {
     /// The owner may believe another `Hold`.
     pub unreported: bool,
     pub timer: PacedTimer,
-    pub lag: Lag,
-    /// Until when what it launches is timed too, if it was unmarked from the start.
-    pub timed_until: Option<Duration>,
+    pub time: AttemptTime,
     /// When it or a descendant was last paused.
     pub paused_at: Option<Duration>,
 
@@ -237,19 +236,16 @@ impl AttemptDebug {
     }
 }
 
+/// The flag says that the asker is a client's thread that drives a session.
 #[derive(Default)]
-pub struct RequestDebug(pub(super) Option<Box<RequestRecord>>);
+pub struct RequestDebug(pub(super) Option<Box<RequestRecord>>, pub(super) bool);
 
 #[derive(Default)]
 pub struct RequestRecord {
     pub objects: Tally,
     pub timer: PacedTimer,
-    /// For a wait in marked work: when it would have begun with no debugger.
-    pub ordered_from: Option<Duration>,
-    /// And when it would have run out.
-    pub ordered_until: Option<Duration>,
-    /// Its task's lag when it began.
-    pub behind: Duration,
+    pub order: Option<Order>,
+    pub has_timed_out: bool,
     /// A step is stuck behind it, so it takes what is ready.
     pub urged: bool,
     pub claiming: bool,
@@ -263,7 +259,7 @@ impl RequestDebug {
     }
 
     pub fn keeps_order(&self) -> bool {
-        self.0.as_ref().is_some_and(|state| state.ordered_from.is_some())
+        self.0.as_ref().is_some_and(|state| state.order.is_some())
     }
 }
 

@@ -13,15 +13,11 @@ use hopstep_protocol::limits::ASSURANCE;
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashSet;
 
-use super::state::AttemptRecord;
+use super::state::{AttemptRecord, RequestRecord};
 use crate::executor::Attempt;
 use crate::owner::OwnedState;
-use crate::requests::{Goal, Request};
+use crate::requests::Goal;
 use crate::{Host, Runtime};
-
-fn is_held(request: &Request) -> bool {
-    request.debug.0.as_ref().is_some_and(|state| state.timer.pace >= Pace::Stopped)
-}
 
 impl<H: Host> Runtime<H> {
     pub(super) fn urge_step(&mut self, session: PeerId, step: StepId, follows: bool, number: u64) {
@@ -55,7 +51,7 @@ impl<H: Host> Runtime<H> {
         let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else {
             return;
         };
-        let Some(watch) = object.debug.watch.as_mut().filter(|it| it.lag.pace >= Pace::Stopped) else {
+        let Some(watch) = object.debug.watch.as_mut().filter(|it| it.time.clock.pace >= Pace::Stopped) else {
             return;
         };
         if watch.urged.replace(round.number) == Some(round.number) {
@@ -87,7 +83,14 @@ impl<H: Host> Runtime<H> {
     }
 
     fn held_requests(&self, by: Ticket) -> impl Iterator<Item = u64> + '_ {
-        self.requests.iter().filter(move |(_, it)| it.by == by && is_held(it)).map(|(key, _)| *key)
+        let is_stopped = self.attempt_state(by).is_some_and(|state| state.time.clock.pace >= Pace::Stopped);
+        let is_held = move |state: &RequestRecord| {
+            state.timer.pace >= Pace::Stopped || is_stopped && state.order.is_some_and(|it| it.is_queued())
+        };
+        self.requests
+            .iter()
+            .filter(move |(_, it)| it.by == by && it.debug.0.as_deref().is_some_and(is_held))
+            .map(|(key, _)| *key)
     }
 
     fn urge_attempt(&mut self, ticket: Ticket, round: Round) {

@@ -167,14 +167,6 @@ fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
 }
 
 #[test]
-fn a_result_that_a_pause_sent_into_a_freeze_keeps_its_place() {
-    let mut scene = Scene::stuck();
-    scene.at(9).went(QUICK, Pace::Normal, SECOND * 5, SECOND * 6);
-    scene.returns(QUICK);
-    assert_eq!(scene.winner(), Some(QUICK));
-}
-
-#[test]
 fn a_follow_whose_session_says_no_more_decides_no_race() {
     let mut scene = Scene::stuck();
     let objects = vec![scene.tasks[SLOW].result(0)];

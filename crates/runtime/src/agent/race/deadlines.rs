@@ -1,0 +1,66 @@
+//! A pause must not decide whether a result came within a timeout.
+//!
+//! A request's timer stands still while a result that it waits for does, so nothing times out during a pause.
+//! The results' own times have the last word, as the others go on meanwhile.
+
+use std::num::Saturating;
+
+use hopstep_protocol::ObjectId;
+
+use super::order_of;
+use crate::agent::pace::{NEGLIGIBLE, Time, duration};
+use crate::requests::{Goal, Request};
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+/// Marked work is a little slower in ways that are not measured, which must not cause a timeout.
+pub const TOLERANCE: Time = Saturating(100_000_000);
+
+impl<H: Host> Runtime<H> {
+    /// Whether a result is here, but with no pause would have missed the request's timeout.
+    pub(crate) fn is_too_late(&self, request: &Request, id: ObjectId) -> bool {
+        let Some((order, timeout)) = order_of(request).and_then(|it| Some((it, it.timeout?))) else {
+            return false;
+        };
+        let Some(result) = self.result_time(id).filter(|_| !self.is_pending(id)) else { return false };
+        // In any thread, no more time can have passed since the launch than really did.
+        let began = order.asked_at - order.sure_lag.max(result.inherited.min(order.lag));
+        self.arrival(id).earliest(order.lag) > began + timeout + TOLERANCE
+    }
+
+    /// For a `get` that has all its values, or its first error.
+    #[cold]
+    pub(crate) fn misses_deadline(&self, key: u64) -> bool {
+        let Some(request) = self.requests.get(&key).filter(|it| it.timed) else {
+            return false;
+        };
+        let Goal::Values { next } = request.goal else { return false };
+        request.objects.iter().take(next + 1).any(|id| self.is_too_late(request, *id))
+    }
+
+    /// The timer has run out. It is set again if an earlier pause may be all that has kept the results from coming.
+    #[cold]
+    pub(crate) fn extends_timeout(&mut self, key: u64) -> bool {
+        let Some(request) = self.requests.get(&key).filter(|request| self.holds_out(request)) else {
+            return false;
+        };
+        let Some((order, timeout)) = order_of(request).and_then(|it| Some((it, it.timeout?))) else {
+            return false;
+        };
+        let pending = request.objects.iter().filter(|id| self.is_pending(**id));
+        let clocks = pending.map(|id| self.arrival(*id).earliest(order.lag));
+        let decisive = if matches!(request.goal, Goal::Values { .. }) { clocks.max() } else { clocks.min() };
+        let left = decisive.map(|clock| order.began() + timeout - clock).filter(|left| *left > NEGLIGIBLE);
+        let state = self.requests.get_mut(&key).and_then(|request| request.debug.0.as_mut());
+        if let Some((state, left)) = state.zip(left) {
+            state.timer.set_left(duration(left), Alarm::Request(key), &mut self.timers, self.now);
+        }
+        left.is_some()
+    }
+
+    pub(crate) fn debugger_timed_out(&mut self, key: u64) {
+        if let Some(state) = self.requests.get_mut(&key).and_then(|request| request.debug.0.as_mut()) {
+            state.has_timed_out = true;
+        }
+    }
+}
