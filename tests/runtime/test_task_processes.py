@@ -189,17 +189,11 @@ def test_a_chain_that_cannot_fit_is_refused_and_fits_in_shared_processes(make_cl
     assert hopstep.get(descend.options(**shared).remote(1000, **shared)) == 1000
 
 
-@hopstep.remote
-def read(boxed):
-    return hopstep.get(boxed[0])
-
-
 def test_new_jobs_queue_unless_a_live_task_waits_on_them(make_cluster, tmp_path):
     cluster = make_cluster(2, 1)
-    gate = gated.options(node="n1").remote(tmp_path / "go", "opened")
-    on_n0 = read.options(node="n0")
+    on_n0 = hopstep.remote(lambda boxed: hopstep.get(boxed[0])).options(node="n0")
     # It is the same function as its readers, and comes to its node after all of them.
-    late = on_n0.remote(echo.options(node="n1").remote([gate]))
+    late = on_n0.remote(gated.options(node="n1").remote(tmp_path / "go", [hopstep.put("opened")]))
     readers = [on_n0.remote([late]) for _ in range(900)]
     eventually(lambda: len(cluster.processes("n0")) > 500, 60)
     assert hopstep.get(echo.options(node="n0").remote("served")) == "served"
@@ -225,7 +219,7 @@ def test_num_cpus_sets_the_threads_of_numerical_libraries(make_cluster):
 def test_env_vars_reach_their_task_alone(cluster):
     region = hopstep.remote(lambda: os.environ.get("REGION"))
     north = region.options(runtime_env={"env_vars": {"REGION": "north"}})
-    assert hopstep.get([north.remote(), region.remote()] * 1) == ["north", None]
+    assert hopstep.get([north.remote(), region.remote()]) == ["north", None]
     assert hopstep.get([region.remote() for _ in range(20)]) == [None] * 20
 
 
