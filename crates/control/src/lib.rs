@@ -66,7 +66,7 @@ impl Control {
         let shared = life.clone();
         let thread = std::thread::Builder::new().name("control".into()).spawn(move || {
             let _ = runtime.block_on(async {
-                begin(&shared, store, incoming, asked);
+                tokio::spawn(begin(shared.clone(), store, incoming, asked));
                 stopped.await
             });
             drop(runtime);
@@ -147,15 +147,15 @@ impl Drop for Control {
     }
 }
 
-fn begin(
-    life: &Arc<Life>,
+async fn begin(
+    life: Arc<Life>,
     store: Option<Store>,
     incoming: Incoming,
     asked: mpsc::UnboundedReceiver<JobRequest>,
 ) {
-    let known = member::known_addresses(life);
+    let known = member::known_addresses(&life);
     let is_blank = store.as_ref().is_none_or(|store| store.log.vote().is_none());
-    let founds = life.config.found && known.is_none() && is_blank;
+    let founds = life.config.found && known.is_none() && is_blank && !member::finds_cluster(&life).await;
 
     let own = (founds || store.is_some()).then(|| life.config.me.address.clone());
     // In turns, as either list may have gone stale.

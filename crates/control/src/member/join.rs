@@ -5,16 +5,18 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
 use crate::life::Life;
+use crate::roster::Roster;
 use crate::serve::HOLD_JOIN_FOR;
 use crate::store::blocking;
 use crate::wire::{Backoff, Purpose, Welcome, within};
+use crate::{Error, MAX_JOIN_ADDRESSES};
 
 /// The voters' addresses, one a line. It also shows that this folder has been in a cluster.
 const VOTERS_FILE: &str = "voters";
@@ -25,6 +27,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const REFUSED_FOR: Duration = Duration::from_millis(2500);
 /// The most that is added to a pause: after any answer, and after many timeouts in a row.
 const JITTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
+const FOUNDER_WAITS: Duration = Duration::from_secs(2);
 const SEEK_EVERY: Duration = Duration::from_secs(2);
 
 /// When several contacts lead to one leader, it is asked once at a time.
@@ -34,6 +37,20 @@ type Turns = Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>;
 pub fn known_addresses(life: &Life) -> Option<Vec<String>> {
     let text = std::fs::read(life.path(VOTERS_FILE)).ok()?;
     Some(String::from_utf8_lossy(&text).lines().map(str::to_owned).collect())
+}
+
+/// Whether a node on the join list is in a cluster that has other voters than this one. A founder that has lost its
+/// disk must then join that, as a second cluster would know none of the saved jobs and free all their keys.
+pub async fn finds_cluster(life: &Arc<Life>) -> bool {
+    let others = life.config.join.iter().filter(|address| **address != life.config.me.address);
+    let ask = |address| async move { life.dial(address, Purpose::News(0)).await?.recv::<Roster>().await };
+    let asking = others.take(MAX_JOIN_ADDRESSES).map(|address| within(FOUNDER_WAITS, ask(address.as_str())));
+    let rosters = join_all(asking.collect::<Vec<_>>()).await;
+    let is_found = rosters.iter().flatten().any(|it| it.seating.voter_ids().any(|seat| seat != life.seat));
+    if is_found {
+        tracing::warn!("the cluster exists already, so this node joins it and founds none");
+    }
+    is_found
 }
 
 /// Tries every contact until one leads to the leader, or all that the operator named have refused.

@@ -9,7 +9,7 @@ mod rota;
 use std::sync::Arc;
 
 use hopstep_protocol::saved::JobRequest;
-pub use join::known_addresses;
+pub use join::{finds_cluster, known_addresses};
 pub use lease::{Lease, boot_time};
 pub use orders::{list_guests, order};
 #[cfg(test)]

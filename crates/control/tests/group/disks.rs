@@ -84,6 +84,18 @@ fn a_founders_disk_from_when_it_was_alone_starts_no_second_cluster() {
 }
 
 #[test]
+fn a_wiped_founder_that_is_told_to_found_again_joins_its_cluster() {
+    let mut rig = Rig::up(3);
+    rig.complete(1, "kept");
+    rig.kill(0);
+    rig.wipe(0);
+    rig.start_as(0, "n0", true).unwrap();
+    rig.settle();
+    assert_eq!(rig.ask(0, find("kept")), rig.ask(1, find("kept")));
+    rig.assert_complete("kept");
+}
+
+#[test]
 fn new_voters_get_a_snapshot_once_the_log_is_gone() {
     let mut rig = Rig::new(3);
     rig.start_as(0, "n0", true).unwrap();
