@@ -9,6 +9,10 @@ use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use hopstep_net::NodeAddress;
 use hopstep_protocol::Member;
 
+use crate::cancel::CancelArgs;
+use crate::failures::FailuresArgs;
+use crate::top::TopArgs;
+
 const MAX_LOCAL_NODES: i64 = 10_000;
 const MAX_SLOTS: i64 = Member::MAX_SLOTS as i64;
 const MAX_NAME_BYTES: usize = 64;
@@ -32,6 +36,12 @@ pub enum Command {
     Down(DownArgs),
     /// Show each node, and whether it is up or lost
     Status(StatusArgs),
+    /// Show what the cluster is doing, and for whom
+    Top(TopArgs),
+    /// List recent failed tasks, where each error began
+    Failures(FailuresArgs),
+    /// End a job and all its tasks, for good
+    Cancel(CancelArgs),
     /// Run one node, on a real machine
     Node(Box<NodeArgs>),
     /// Create a cluster's credentials, and issue or revoke an engineer's

@@ -1,13 +1,17 @@
 //! The hopstep command.
 
 mod args;
+mod cancel;
 mod connect;
 mod credentials;
+mod failures;
 mod folder;
 mod local;
 mod logging;
 mod node;
 mod status;
+mod table;
+mod top;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -44,6 +48,9 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Up(up) => block_on(local::up(up, cluster, python))?,
         Command::Down(down) => block_on(local::down(down, cluster))?,
         Command::Status(status) => block_on(status::status(status, cluster))?,
+        Command::Top(top) => top::top(top, cluster)?,
+        Command::Failures(failures) => failures::failures(failures, cluster)?,
+        Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
         Command::Credentials(action) => block_on(credentials::credentials(action, cluster))?,
         Command::Demo(rest) => return kestrel("demo", &rest.args, cluster, python),

@@ -8,13 +8,14 @@ use anyhow::Result;
 use hopstep_net::{Cluster, Event, Net};
 use hopstep_node::admin;
 use hopstep_protocol::limits::SUSPECT_AFTER;
-use hopstep_protocol::{Member, PeerId, printable};
+use hopstep_protocol::{Member, PeerId};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 use crate::args::StatusArgs;
 use crate::connect::{cluster_file, visit};
 use crate::say;
+use crate::table::table;
 
 const PROBE_FOR: Duration = SUSPECT_AFTER.saturating_add(Duration::from_millis(500));
 
@@ -40,7 +41,7 @@ struct Row {
 pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
     let cluster = Cluster::load(cluster_file(cluster)?)?;
     let status = visit(&cluster, &cluster.load_credential()?, gather).await?;
-    say(if args.json { serde_json::to_string_pretty(&status)? } else { table(&status) });
+    say(if args.json { serde_json::to_string_pretty(&status)? } else { text(&status) });
     Ok(())
 }
 
@@ -80,24 +81,17 @@ async fn probe(net: &mut Net) -> HashSet<PeerId> {
     silent
 }
 
-fn table(status: &Status) -> String {
-    let mut rows = vec![["NAME", "STATE", "ADDRESS", "SLOTS", "CONTROL", "PID", "DATA"].map(String::from)];
-    rows.extend(status.nodes.iter().map(|node| {
+fn text(status: &Status) -> String {
+    let rows = status.nodes.iter().map(|node| {
         let leads = status.leader.as_ref() == Some(&node.name);
         let part = [(leads, "leader"), (node.voter, "voter")].into_iter().find(|(plays, _)| *plays);
         let (slots, pid) = (node.workers.to_string(), node.pid.to_string());
         let part = part.map_or("-", |(_, part)| part);
-        [&node.name, node.state, &node.address, &slots, part, &pid, &node.data_dir].map(printable)
-    }));
-    let widths: [usize; 7] =
-        std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).fold(0, usize::max));
-    let line = |row: &[String; 7]| {
-        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
-        cells.join("  ").trim_end().to_owned()
-    };
-    let mut lines: Vec<_> = rows.iter().map(line).collect();
+        [&node.name, node.state, &node.address, &slots, part, &pid, &node.data_dir].map(String::from).into()
+    });
+    let mut text = table(&["NAME", "STATE", "ADDRESS", "SLOTS", "CONTROL", "PID", "DATA"], rows);
     if status.leader.is_none() {
-        lines.push("The control group has no leader: tasks run on, but saved jobs and joins wait.".into());
+        text += "\nThe control group has no leader: tasks run on, but saved jobs and joins wait.";
     }
-    lines.join("\n")
+    text
 }

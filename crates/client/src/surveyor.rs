@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::limits::SUSPECT_AFTER;
 use hopstep_protocol::survey::{Answer, Question, Response, Survey};
-use hopstep_protocol::{JobId, PeerId};
+use hopstep_protocol::{JobId, PeerId, TaskId};
 
 /// A node that is silent for longer has been evicted.
 const ANSWER_WITHIN: Duration = SUSPECT_AFTER.saturating_add(Duration::from_secs(1));
@@ -17,6 +17,33 @@ pub enum Cancellation {
     NotRunning,
     /// Why not.
     Forbidden(String),
+}
+
+/// Why no node has given a failed task's record.
+#[derive(Debug, thiserror::Error)]
+pub enum NoSuchFailure {
+    #[error("task {0} is {1}'s: its failure needs the oncall role")]
+    Forbidden(TaskId, String),
+    #[error(
+        "the arguments of task {0} were too large to keep, or have made room for those of later failures"
+    )]
+    NotKept(TaskId),
+    #[error("no failure of task {0} is known, but {1} does not answer")]
+    Silent(TaskId, String),
+    #[error("no failure of task {0} is kept: `hopstep failures` lists those that are")]
+    Unknown(TaskId),
+}
+
+impl NoSuchFailure {
+    pub fn new(task: TaskId, responses: &[Response]) -> Self {
+        let refusal = responses.iter().find_map(|response| match &response.answer {
+            Some(Answer::Forbidden(user)) => Some(Self::Forbidden(task, user.to_string())),
+            Some(Answer::NotKept) => Some(Self::NotKept(task)),
+            _ => None,
+        });
+        let silent = responses.iter().find(|response| response.answer.is_none());
+        refusal.or(silent.map(|it| Self::Silent(task, it.name.clone()))).unwrap_or(Self::Unknown(task))
+    }
 }
 
 pub trait Surveyor {

@@ -1,12 +1,15 @@
-//! Prometheus metrics. Nothing is kept for them: each scrape reads the driver's own counts.
+//! Prometheus metrics. Nothing is kept for them: each scrape reads the runtime's own counts.
 
-use std::io;
+use std::{fmt, io};
 
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use hopstep_protocol::usage::Histogram;
 use hopstep_runtime::Runtime;
 use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -16,6 +19,9 @@ use tokio::sync::{mpsc, oneshot};
 use crate::host::NodeHost;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The last is written as `+Inf`.
+const BOUNDS_SECONDS: [f64; 14] =
+    [0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 60.0, 600.0, f64::MAX];
 
 /// A request for the page of metrics.
 pub type Scrape = oneshot::Sender<String>;
@@ -30,9 +36,28 @@ pub async fn serve(listener: TcpListener, driver: mpsc::Sender<Scrape>) -> io::R
     axum::serve(listener, Router::new().route("/metrics", get(scrape))).await
 }
 
+#[derive(Debug)]
+struct Times(Histogram);
+
+impl EncodeMetric for Times {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let mut buckets = BOUNDS_SECONDS.map(|bound| (bound, 0));
+        for (time, count) in self.0.buckets() {
+            buckets[BOUNDS_SECONDS.partition_point(|bound| *bound < time.as_secs_f64())].1 += count;
+        }
+        let count = buckets.iter().map(|(_, count)| count).sum();
+        encoder.encode_histogram::<NoLabelSet>(self.0.total().as_secs_f64(), count, &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
 pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     let NodeHost { net, control, .. } = &runtime.host;
     let (stats, traffic, group) = (runtime.stats(), net.counters(), control.group());
+    let totals = runtime.totals();
     let members_up = net.members().filter(|member| member.up).count() as u64;
     let is_voter = group.voters.iter().any(|voter| voter == name);
     let gauges = [
@@ -58,6 +83,7 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     ];
     let counters = [
         ("tasks_finished", "Tasks that have finished", stats.tasks_finished),
+        ("tasks_failed", "Attempts that raised, timed out or lost their worker", totals.failed),
         ("tasks_retried", "Attempts after a task's first", stats.tasks_retried),
         ("messages_sent", "Messages sent to other peers", traffic.messages_sent),
         ("batches_sent", "Batches of messages sent", traffic.batches_sent),
@@ -73,6 +99,13 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     }
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
+    }
+    let times = [
+        ("task_run_seconds", "From an attempt's start to its end", totals.latency.run),
+        ("task_queue_seconds", "From an attempt's arrival here to its start", totals.latency.queue),
+    ];
+    for (name, help, histogram) in times {
+        registry.register(name, help, Times(histogram));
     }
     let mut page = String::new();
     encode(&mut page, &registry).expect("writing to a string cannot fail");

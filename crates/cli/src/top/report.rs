@@ -1,0 +1,195 @@
+//! The nodes' answers, summed.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use hopstep_client::{Surveyor, Tool};
+use hopstep_protocol::PeerId;
+use hopstep_protocol::survey::{Answer, Question, Response, Survey};
+use hopstep_protocol::usage::{Activity, FunctionUsage, Histogram, Usage};
+use serde::Serialize;
+
+use crate::table::cell;
+
+/// A client that has gone never answers, though its last tasks may still be ending.
+const CLIENTS_ANSWER_WITHIN: Duration = Duration::from_millis(200);
+
+/// Each list has the busiest first.
+#[derive(Serialize)]
+pub struct Report {
+    pub nodes: Vec<NodeRow>,
+    pub clients: Vec<ClientRow>,
+    pub functions: Vec<FunctionRow>,
+}
+
+/// `finished` and `failed` are of the last minute.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Counts {
+    pub running: u64,
+    pub blocked: u64,
+    pub queued: u64,
+    pub finished: u64,
+    pub failed: u64,
+    pub per_second: f64,
+}
+
+#[derive(Default, Serialize)]
+pub struct NodeRow {
+    pub name: String,
+    pub answered: bool,
+    pub slots: u32,
+    pub workers: u32,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub paused: u64,
+    pub memory_used: Option<u64>,
+    pub memory_total: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct ClientRow {
+    pub client: String,
+    pub user: String,
+    /// Of the tasks that are running, from 0 to 1.
+    pub share: f64,
+    #[serde(flatten)]
+    pub counts: Counts,
+    /// The one that it runs most.
+    pub function: String,
+}
+
+#[derive(Serialize)]
+pub struct FunctionRow {
+    pub function: String,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub queue_p50_ms: Option<f64>,
+    pub queue_p99_ms: Option<f64>,
+}
+
+#[derive(Default)]
+struct ClientSum {
+    user: String,
+    activity: Activity,
+    /// The weight of each function, over the nodes where it is the client's busiest.
+    functions: BTreeMap<String, (u64, u64)>,
+}
+
+impl From<Activity> for Counts {
+    fn from(Activity { running, blocked, queued, finished, failed, per_second }: Activity) -> Self {
+        let per_second = (f64::from(per_second) * 10.0).round() / 10.0;
+        Self { running, blocked, queued, finished: finished.saturating_sub(failed), failed, per_second }
+    }
+}
+
+impl Counts {
+    fn rank(&self) -> Reverse<(u64, u64)> {
+        Reverse((self.running + self.queued, self.finished + self.failed))
+    }
+}
+
+fn usage_in(answer: Option<Answer>) -> Option<Usage> {
+    if let Some(Answer::Usage(usage)) = answer { Some(*usage) } else { None }
+}
+
+impl Report {
+    pub fn gather(tool: &mut Tool, within: Duration) -> Result<Self> {
+        let question = Question::Usage;
+        let (mut nodes, mut clients, mut functions) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        let responses = tool.survey(Survey { question, asks_nodes: true, clients: Vec::new(), within })?;
+        for Response { name, answer, .. } in responses {
+            let usage = usage_in(answer);
+            nodes.push(NodeRow::new(name, usage.as_ref()));
+            usage.into_iter().for_each(|usage| add(usage, &mut clients, &mut functions));
+        }
+        // Most of a flood waits in its client.
+        let busy = clients.iter().filter(|(peer, sum)| peer.is_guest() && sum.activity.weight().0 > 0);
+        let busy = busy.map(|(peer, _)| *peer).collect();
+        let survey = Survey { question, asks_nodes: false, clients: busy, within: CLIENTS_ANSWER_WITHIN };
+        for Response { peer, answer, .. } in tool.survey(survey)? {
+            let unsent = usage_in(answer).map_or(0, |usage| usage.unsent);
+            clients.entry(peer).and_modify(|sum| sum.activity.queued += unsent);
+        }
+        let running = clients.values().map(|sum| sum.activity.running).sum();
+        let mut clients: Vec<_> =
+            clients.into_iter().map(|(id, sum)| ClientRow::new(id, sum, running)).collect();
+        let mut functions: Vec<_> = functions.into_values().map(FunctionRow::new).collect();
+        nodes.sort_by_cached_key(|row| {
+            (row.answered, Reverse(row.counts.running + row.counts.queued), row.name.len(), row.name.clone())
+        });
+        clients.sort_by_key(|row| row.counts.rank());
+        functions.sort_by_key(|row| row.counts.rank());
+        Ok(Self { nodes, clients, functions })
+    }
+}
+
+fn add(
+    usage: Usage,
+    clients: &mut BTreeMap<PeerId, ClientSum>,
+    functions: &mut BTreeMap<String, FunctionUsage>,
+) {
+    for row in usage.clients {
+        let sum = clients.entry(PeerId(row.client)).or_default();
+        sum.user = cell(&row.user);
+        sum.activity.add(&row.activity);
+        let (function, (demand, finished)) = row.busiest;
+        let weight = sum.functions.entry(cell(&function)).or_default();
+        *weight = (weight.0 + demand, weight.1 + finished);
+    }
+    for row in usage.functions {
+        let sum = functions.entry(row.function.to_string()).or_default();
+        sum.activity.add(&row.activity);
+        sum.latency.add(&row.latency);
+        sum.function = row.function;
+    }
+}
+
+impl NodeRow {
+    fn new(name: String, usage: Option<&Usage>) -> Self {
+        let Some(usage) = usage else { return Self { name, ..Self::default() } };
+        let mut activity = Activity { queued: usage.unsent, ..Activity::default() };
+        usage.clients.iter().for_each(|client| activity.add(&client.activity));
+        Self {
+            name,
+            answered: true,
+            slots: usage.slots,
+            workers: usage.workers,
+            counts: activity.into(),
+            paused: usage.paused,
+            memory_used: usage.memory.map(|memory| memory.used),
+            memory_total: usage.memory.map(|memory| memory.total),
+        }
+    }
+}
+
+impl ClientRow {
+    fn new(client: PeerId, ClientSum { user, activity, functions }: ClientSum, running: u64) -> Self {
+        let busiest = functions.into_iter().max_by_key(|(_, weight)| *weight);
+        Self {
+            client: client.to_string(),
+            user,
+            share: activity.running as f64 / running.max(1) as f64,
+            counts: activity.into(),
+            function: busiest.map(|(function, _)| function).unwrap_or_default(),
+        }
+    }
+}
+
+impl FunctionRow {
+    fn new(FunctionUsage { function, activity, latency }: FunctionUsage) -> Self {
+        let millis =
+            |times: &Histogram, share| times.quantile(share).map(|it| it.as_micros() as f64 / 1000.0);
+        Self {
+            function: cell(&function),
+            counts: activity.into(),
+            p50_ms: millis(&latency.run, 0.5),
+            p99_ms: millis(&latency.run, 0.99),
+            queue_p50_ms: millis(&latency.queue, 0.5),
+            queue_p99_ms: millis(&latency.queue, 0.99),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Making a new call out of one that a node has kept because it failed.
+
+use std::collections::BTreeMap;
+
+use aho_corasick::AhoCorasick;
+use bytes::Bytes;
+use hopstep_protocol::debug::{LaunchDebug, SessionRoute};
+use hopstep_protocol::survey::{Answer, FailedCall, Question};
+use hopstep_protocol::worker::{FromWorker, Launch};
+use hopstep_protocol::{Blob, BlobId, Call, Failure, JobId, Mint, ObjectId, Outcome, TaskId, Ticket};
+
+use crate::{NoSuchFailure, Surveyor};
+
+/// A job of the client that launches it. It shares no id with the original, which may still be running.
+pub struct Replay {
+    /// The client must have defined these when it launches.
+    pub blobs: Vec<Blob>,
+    objects: Vec<(ObjectId, Outcome)>,
+    pub call: Call,
+}
+
+/// The task's last failed attempt.
+pub fn failed_call<S: Surveyor>(
+    asker: &mut S,
+    task: TaskId,
+) -> Result<Result<FailedCall, NoSuchFailure>, S::Error> {
+    let responses = asker.ask_nodes(Question::FailedCall(task))?;
+    let why = NoSuchFailure::new(task, &responses);
+    let calls = responses.into_iter().filter_map(|response| match response.answer {
+        Some(Answer::FailedCall(call)) => Some(*call),
+        _ => None,
+    });
+    Ok(calls.max_by_key(|call| call.attempt).ok_or(why))
+}
+
+impl Replay {
+    pub fn new(FailedCall { mut call, mut blobs, objects, .. }: FailedCall, mint: &mut Mint) -> Self {
+        let inner = objects.iter().flat_map(|(_, value)| value.refs().iter().copied());
+        let names = Names::new(call.refs().chain(inner), mint);
+        let mut values: BTreeMap<_, _> = objects.into_iter().collect();
+        let objects = names.new_ids.iter().map(|(old, new)| {
+            let why = || format!("the value of ref {old} was not kept, as the failed task had not read it");
+            let mut value = values.remove(old).unwrap_or_else(|| Outcome::Failed(Failure::Refused, why()));
+            if let Outcome::Value(payload) | Outcome::Raised(payload) = &mut value {
+                names.rename(&mut payload.bytes, &mut payload.refs);
+            }
+            (*new, value)
+        });
+        let objects = objects.collect();
+        // The call lists the refs that its function has captured.
+        if let Some(group) = blobs.iter_mut().find(|blob| blob.id == call.function.group) {
+            names.rename(&mut group.bytes, &mut call.args.refs.clone());
+            group.id = BlobId::of(&group.bytes);
+            call.function.group = group.id;
+        }
+        names.rename(&mut call.args.bytes, &mut call.args.refs);
+        call.deps.iter_mut().for_each(|id| *id = names.new_ids[id]);
+        // One run is the point, and the debugger slows it.
+        (call.options.max_retries, call.options.timeout) = (0, None);
+        call.options.returns = call.options.returns.max(1);
+        call.task = mint.task(call.options.returns);
+        Self { blobs, objects, call }
+    }
+
+    pub fn job(&self) -> JobId {
+        JobId(self.call.task)
+    }
+
+    /// What launches it as work of this session. The client is granted its results.
+    pub fn messages(self, session: SessionRoute) -> impl Iterator<Item = FromWorker> {
+        let releases: Vec<_> = self.objects.iter().map(|(id, _)| FromWorker::Release(*id)).collect();
+        let debug = Some(Box::new(LaunchDebug { marking: Some(session), frames: Vec::new(), held: false }));
+        let launch = Launch { by: Ticket::CLIENT, call: self.call, debug };
+        [FromWorker::Restore(self.objects), FromWorker::Launch(launch)].into_iter().chain(releases)
+    }
+}
+
+struct Names {
+    new_ids: BTreeMap<ObjectId, ObjectId>,
+    finder: AhoCorasick,
+    /// In the order of the finder's patterns.
+    replacements: Vec<[u8; 16]>,
+}
+
+impl Names {
+    fn new(old: impl Iterator<Item = ObjectId>, mint: &mut Mint) -> Self {
+        let new_ids: BTreeMap<_, _> = old.map(|id| (id, mint.object())).collect();
+        let finder = AhoCorasick::new(new_ids.keys().map(|id| id.0.to_bytes()))
+            .expect("a message holds few enough ids");
+        Self { replacements: new_ids.values().map(|id| id.0.to_bytes()).collect(), new_ids, finder }
+    }
+
+    /// A pickle holds each of its refs as the 16 bytes of the id.
+    fn rename(&self, pickle: &mut Bytes, refs: &mut [ObjectId]) {
+        if !refs.is_empty() {
+            *pickle = self.finder.replace_all_bytes(pickle, &self.replacements).into();
+            refs.iter_mut().for_each(|id| *id = self.new_ids[id]);
+        }
+    }
+}
