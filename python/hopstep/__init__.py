@@ -72,4 +72,5 @@ def _after_fork() -> None:
 
 
 os.register_at_fork(after_in_child=_after_fork)
+_core.watch_imports()
 atexit.register(shutdown)

@@ -17,6 +17,10 @@ from hopstep.exceptions import (
     WorkerCrashedError,
 )
 
+_NOT_SHIPPED = (
+    "A client ships the modules that it imports or names in an import, with their packages, less "
+    "runtime_env's excludes. Name any other in runtime_env's py_modules, or install it on the nodes"
+)
 _MAX_TEXT = 1 << 20
 # Each task that passes an error on copies its text, which must not grow with the chain's depth.
 _MAX_PASSED_ON_TEXT = 32 << 10
@@ -30,6 +34,7 @@ class Packed:
     """Unpickles as the exception that the reader raises."""
 
     def __init__(self, error: BaseException, function: str, node: str) -> None:
+        _explain_missing_module(error)
         earlier = _from_another_task(error)
         limit = _MAX_TEXT if earlier is None else _MAX_PASSED_ON_TEXT
         text = _shortened(_traceback_of(error, earlier), limit)
@@ -47,6 +52,12 @@ class Packed:
         # Nodes read these arguments too: see `hopstep_pickled::raised`.
         facts = (self._type_name, self._message, self._function, self._text)
         return _unpack, (*facts, _pickles_of(self._cause), self._is_passed_on)
+
+
+def _explain_missing_module(error: BaseException) -> None:
+    if type(error) is ModuleNotFoundError and error.name and _NOT_SHIPPED not in str(error):
+        error.msg = f"{error.msg}. {_NOT_SHIPPED}"
+        error.args = (error.msg,)
 
 
 def _from_another_task(error: BaseException | None) -> TaskError | None:

@@ -1,10 +1,14 @@
-"""Imports a client's modules from its code bundle, under the paths that the client has."""
+"""Imports a client's modules from its code bundle. Their code keeps the client's paths."""
 
+import _posixsubprocess
+import errno
+import functools
 import io
 import linecache
 import os
+import pickle
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from importlib.machinery import (
     EXTENSION_SUFFIXES,
     ExtensionFileLoader,
@@ -14,22 +18,79 @@ from importlib.machinery import (
     SourceFileLoader,
 )
 from importlib.util import decode_source, spec_from_file_location
-from types import CodeType
+from multiprocessing.reduction import ForkingPickler
+from pathlib import PosixPath
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from hopstep import _core
+from hopstep import _core, _pickler, _state
 
+_bundle: _core.Bundle
 _read_lines_from_disk = linecache.updatecache
 
 
+class _Resource(PosixPath):
+    """A file of a shipped package. One that stayed at home is a link to the client's path."""
+
+    def is_file(self, **options: bool) -> bool:
+        return super().is_file(**options) or (self.is_symlink() and not super().exists())
+
+    def exists(self, **options: bool) -> bool:
+        return super().exists(**options) or self.is_symlink()
+
+    def open(self, *args: Any, **kwargs: Any) -> Any:
+        if self.is_symlink() and not super().exists():
+            problem = (
+                "This file stayed with the client: name its package in runtime_env's py_modules"
+            )
+            raise FileNotFoundError(errno.ENOENT, problem, os.readlink(self))
+        return super().open(*args, **kwargs)
+
+
 class _Loader(SourceFileLoader):
+    def __init__(self, name: str, location: str, clients_path: str) -> None:
+        super().__init__(name, location)
+        self._clients_path = clients_path
+
     def get_data(self, path: str) -> bytes:
-        text = _core.bundled_file(path)
-        return super().get_data(path) if text is None else text
+        data = _bundle.read(self._clients_path if path == self.path else path)
+        return _Resource(path).read_bytes() if data is None else data
 
     def get_code(self, fullname: str) -> CodeType:
         """Never from a cached file, which may be another version's."""
-        return self.source_to_code(self.get_data(self.path), self.path)
+        return self.source_to_code(self.get_data(self.path), self._clients_path)
+
+    def exec_module(self, module: ModuleType) -> None:
+        with _state.importing(self.name):
+            super().exec_module(module)
+
+    def get_resource_reader(self, name: str) -> Any:  # type: ignore[override]
+        return _Resources(os.path.dirname(self._clients_path))
+
+
+class _Resources:
+    def __init__(self, folder: str) -> None:
+        self._folder = folder
+
+    def files(self) -> _Resource:
+        _bundle.write()
+        return _Resource(_bundle.locate(self._folder))
+
+
+def _location(path: str, is_in_package: bool) -> str:
+    """Where code finds what is at the client's `path`: there, unless only our copy would do."""
+    if _bundle.is_asked_for(path) or (is_in_package and not os.path.exists(path)):
+        _bundle.write()
+        return _bundle.locate(path)
+    return path
+
+
+def _spec(name: str, path: str) -> ModuleSpec | None:
+    is_package = os.path.basename(path) == "__init__.py"
+    location = _location(path, is_package or "." in name)
+    if is_package:
+        _Folder(os.path.dirname(path), os.path.dirname(location))
+    return spec_from_file_location(name, location, loader=_Loader(name, location, path))
 
 
 class _Finder:
@@ -37,37 +98,51 @@ class _Finder:
     def find_spec(
         name: str, path: Sequence[str] | None, target: object = None
     ) -> ModuleSpec | None:
-        found = _core.bundled_module(name)
+        found = _bundle.module(name)
         if found is None:
             return None
-        location, text = found
-        if text is None:
-            return _namespace_package(name, location, path)
-        spec = spec_from_file_location(name, location, loader=_Loader(name, location))
-        if os.path.basename(location) == "__init__.py":
-            _hide_sources(os.path.dirname(location))
-        return spec
+        clients_path, is_file = found
+        return _spec(name, clients_path) if is_file else _namespace(name, clients_path, path)
 
 
-def _namespace_package(name: str, folder: str, path: Sequence[str] | None) -> ModuleSpec:
+def _namespace(name: str, folder: str, path: Sequence[str] | None) -> ModuleSpec:
     """As in Python, an installed package wins over a bare folder, and installed parts join it."""
-    installed = PathFinder.find_spec(name, path)
+    location, ours = _location(folder, True), _bundle.locate("")
+    others = [it for it in (sys.path if path is None else path) if not it.startswith(ours)]
+    installed = PathFinder.find_spec(name, others) if "." not in name or others else None
     if installed is not None and installed.loader is not None:
         return installed
-    others = (installed and installed.submodule_search_locations) or []
+    parts = (installed and installed.submodule_search_locations) or []
     spec = ModuleSpec(name, None, is_package=True)
-    spec.submodule_search_locations = [folder, *(other for other in others if other != folder)]
-    _hide_sources(folder)
+    spec.submodule_search_locations = [location, *(it for it in parts if it != location)]
+    _Folder(folder, location)
     return spec
 
 
-def _hide_sources(folder: str) -> None:
-    """What this machine has at the client's path may be stale. Only compiled modules count."""
-    sys.path_importer_cache[folder] = FileFinder(folder, (ExtensionFileLoader, EXTENSION_SUFFIXES))
+class _Folder:
+    """One of the client's folders. What this machine has at its path may be stale, so of that only
+    compiled modules count."""
+
+    def __init__(self, clients_path: str, location: str) -> None:
+        self.path, self._clients_path = location, clients_path
+        self._compiled = FileFinder(location, (ExtensionFileLoader, EXTENSION_SUFFIXES))
+        sys.path_importer_cache[location] = self
+
+    def find_spec(self, name: str, target: ModuleType | None = None) -> ModuleSpec | None:
+        path = _bundle.module_in(self._clients_path, name.rpartition(".")[2])
+        return _spec(name, path) if path else self._compiled.find_spec(name, target)
+
+    def iter_modules(self, prefix: str = "") -> Iterator[tuple[str, bool]]:
+        """For pkgutil."""
+        for name, path in _bundle.modules_in(self._clients_path).items():
+            yield prefix + name, os.path.basename(path) == "__init__.py"
+
+    def invalidate_caches(self) -> None:
+        self._compiled.invalidate_caches()
 
 
 def _read_lines(filename: str, module_globals: dict[str, Any] | None = None) -> list[str]:
-    text = _core.bundled_file(filename)
+    text = _bundle.read(filename)
     if text is None:
         return _read_lines_from_disk(filename, module_globals)
     lines = io.StringIO(decode_source(text).removesuffix("\n") + "\n").readlines()
@@ -76,6 +151,39 @@ def _read_lines(filename: str, module_globals: dict[str, Any] | None = None) -> 
     return lines
 
 
+def _start_process(fork_exec: Callable[..., int], *args: Any) -> int:
+    """A pool's new interpreter imports from our `sys.path`, so the files must be there."""
+    _bundle.write()
+    return fork_exec(*args)
+
+
+def _reduce_for_pool(pickler: object, value: object) -> object:
+    """A pool's processes cannot import the client's script."""
+    if isinstance(value, FunctionType | type) and value.__module__ == "__main__":
+        return pickle.loads, (_pickler.dumps(value),)
+    return NotImplemented
+
+
+def set_variables(variables: Mapping[str, str]) -> None:
+    os.environ.update(variables)
+    # Then the imports here are meant to give other values than the client's.
+    if (bundle := _core.installed_bundle()) and any(map(bundle.mentions, variables)):
+        _state.takes_initial_values = False
+
+
 def install() -> None:
+    """In the fork server."""
+    ForkingPickler.reducer_override = _reduce_for_pool  # type: ignore[assignment, method-assign]
+
+
+def enter(bundle: _core.Bundle) -> None:
+    """In a new worker."""
+    global _bundle
+    _bundle = bundle
+    set_variables(bundle.env_vars)
+    if bundle.working_dir is not None:
+        os.chdir(_location(bundle.working_dir, True))
+    sys.path[:0] = [_Folder(root, bundle.locate(root)).path for root in bundle.roots()]
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder)
     linecache.updatecache = _read_lines
+    _posixsubprocess.fork_exec = functools.partial(_start_process, _posixsubprocess.fork_exec)

@@ -2,19 +2,37 @@
 
 import copyreg
 import io
+import linecache
 from collections.abc import Callable
-from types import CodeType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
+from hopstep import _core
+
+_CODE = (FunctionType, type, ModuleType)
+
 
 def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[object, ...]]:
     make, args = cloudpickle.Pickler.dispatch_table[CodeType](code)
-    return _restore_code, (make, args, code.co_filename)
+    return _restore_code, (make, args, code.co_filename, *_cell_lines(code.co_filename))
 
 
-def _restore_code(make: type[CodeType], args: tuple[Any, ...], filename: str) -> CodeType:
+def _cell_lines(filename: str) -> tuple[list[str], ...]:
+    """A notebook keeps a cell's text only in linecache, with no time of change."""
+    entry: Any = linecache.cache.get(filename, ())
+    if len(entry) < 4 or entry[1] is not None:
+        return ()
+    bundle = _core.installed_bundle()
+    return () if bundle and bundle.has(filename) else (entry[2],)
+
+
+def _restore_code(
+    make: type[CodeType], args: tuple[Any, ...], filename: str, lines: list[str] | None = None
+) -> CodeType:
+    if lines is not None:
+        linecache.cache.setdefault(filename, (sum(map(len, lines)), None, lines, filename))
     return make(*args).replace(co_filename=filename)
 
 
@@ -26,6 +44,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # It is asked about every object, and cloudpickle's own ChainMap answers in Python.
         self.dispatch_table = copyreg.dispatch_table | _REDUCERS
         super().__init__(file, protocol)
+
+    def reducer_override(self, value: object) -> object:
+        if not issubclass(type(value), _CODE):
+            return NotImplemented
+        _core.note_pickled(value)
+        return super().reducer_override(value)
 
 
 def dumps(value: object) -> bytes:

@@ -2,7 +2,6 @@
 
 import contextvars  # noqa: F401
 import gc
-import os
 import sys
 import threading
 from collections.abc import Callable
@@ -37,7 +36,7 @@ def _submit_for_task(
 
 
 def _prepare_worker(is_shared: bool, env: dict[str, str]) -> None:
-    os.environ.update(env)
+    _importer.set_variables(env)
     if is_shared:
         _cores.install()
     _preload.prepare_worker()

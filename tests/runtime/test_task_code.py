@@ -13,7 +13,7 @@ def run(shared_cluster, write_script):
     return lambda source: run_script(write_script(source), cluster=shared_cluster).stdout
 
 
-def test_modules_beside_the_script_reach_the_nodes_imported_or_not(run, write_script):
+def test_modules_that_the_code_names_reach_the_nodes_imported_or_not(run, write_script):
     write_script("import hopstep\n@hopstep.remote\ndef base(): return 1", "tariff.py")
     write_script("RATE = 2", "lazy.py")
     write_script("RATE = 3", "by_name.py")
@@ -25,16 +25,16 @@ def test_modules_beside_the_script_reach_the_nodes_imported_or_not(run, write_sc
         import glob, os, hopstep, tariff
 
         @hopstep.remote
-        def rates(name):
+        def rates():
             import lazy, pack.near
             from bare.inner import leaf
-            rest = [lazy, __import__(name), pack.near, leaf]
+            rest = [lazy, __import__("by_name"), pack.near, leaf]
             return [hopstep.get(tariff.base.remote()), *(module.RATE for module in rest)]
 
         hopstep.get(tariff.base.remote())
         for file in glob.glob(os.path.dirname(__file__) + "/**/*.py", recursive=True):
             os.remove(file)
-        print(hopstep.get(rates.remote("by_name")))
+        print(hopstep.get(rates.remote()))
     """)
     assert out == "[1, 2, 3, 4, 5]\n"
 

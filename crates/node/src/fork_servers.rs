@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::task::Context;
 use std::task::Poll::Ready;
 
 use hopstep_protocol::WorkerId;
 use hopstep_protocol::worker::Profile;
-use hopstep_ring::{Descriptors, ForkServer, Report};
+use hopstep_ring::{Descriptors, FILES_VARIABLE, ForkServer, Report};
 use rustc_hash::FxHashSet;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -38,13 +38,18 @@ struct Server {
 /// Dropping this kills every worker.
 pub struct ForkServers {
     python: PathBuf,
+    /// Where workers put their clients' files.
+    files: PathBuf,
     all: Vec<Server>,
 }
 
 impl ForkServers {
     /// Starts the server for default options, which warms up while the node joins.
-    pub fn new(python: PathBuf) -> io::Result<Self> {
-        let mut servers = Self { python, all: Vec::new() };
+    pub fn new(python: PathBuf, data_dir: &Path) -> io::Result<Self> {
+        let files = data_dir.join("files");
+        // They are never synced, so those of an earlier life may be damaged.
+        let _ = std::fs::remove_dir_all(&files);
+        let mut servers = Self { python, files, all: Vec::new() };
         servers.server(1, &BTreeMap::new())?;
         Ok(servers)
     }
@@ -60,7 +65,7 @@ impl ForkServers {
         }
         let mut command = Command::new(&self.python);
         // Without -P, files in the node's working folder would shadow a client's modules.
-        command.args(["-P", "-m", "hopstep._worker"]).stdout(io::stderr());
+        command.args(["-P", "-m", "hopstep._worker"]).stdout(io::stderr()).env(FILES_VARIABLE, &self.files);
         let counts = THREAD_COUNTS.into_iter().filter(|name| std::env::var_os(name).is_none());
         command.envs(counts.map(|name| (name, threads.to_string()))).envs(env);
         let process = watch(ForkServer::spawn(command)?)?;

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::task::Context;
 use std::task::Poll::{Pending, Ready};
 
@@ -51,8 +51,8 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn new(python: PathBuf) -> io::Result<Self> {
-        let (servers, doorbell) = (ForkServers::new(python)?, watch(Doorbell::new()?)?);
+    pub fn new(python: PathBuf, data_dir: &Path) -> io::Result<Self> {
+        let (servers, doorbell) = (ForkServers::new(python, data_dir)?, watch(Doorbell::new()?)?);
         let (all, places, callers, looks_at_all, unflushed, exits, pids) = Default::default();
         Ok(Self { servers, doorbell, all, places, callers, looks_at_all, unflushed, exits, pids })
     }

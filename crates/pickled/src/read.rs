@@ -41,6 +41,7 @@ pub fn read(pickle: &[u8]) -> Option<Graph<'_>> {
 impl<'a> Machine<'a> {
     fn step(&mut self, code: u8) -> Option<()> {
         match code {
+            op::PROTO => _ = self.take(1)?,
             op::FRAME => _ = self.take(8)?,
             op::MARK => self.marks.push(self.stack.len()),
             op::POP => self.discard()?,

@@ -7,13 +7,13 @@ use hopstep_protocol::{Options, wire};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyNotImplementedError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyString, PyTuple, PyType};
-use pyo3::{PyTraverseError, PyVisit, intern};
+use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple, PyType};
+use pyo3::{IntoPyObjectExt, PyTraverseError, PyVisit, intern};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::group::{self, Shipped};
 use crate::link::Link;
-use crate::{bundle, imported, launch, options};
+use crate::{bundle, imported, launch, options, state};
 
 /// The most ways of passing arguments that are remembered to fit a function's signature.
 const REMEMBERED_SHAPES: usize = 256;
@@ -74,13 +74,21 @@ impl RemoteFunction {
         drop(earlier);
     }
 
-    /// The function's group. It is pickled on the first call only.
+    /// The function's group. It is pickled again only once something that it holds by value has changed.
     pub fn ship(slf: &Bound<'_, Self>, link: &Arc<Link>) -> PyResult<Shipped> {
         let known = slf.get().shipped.lock().clone();
-        match known.filter(|shipped| Arc::ptr_eq(&shipped.group.link, link)) {
-            Some(shipped) => Ok(shipped),
-            None => Shipped::new(link, slf).inspect(|shipped| slf.get().set_shipped(shipped.clone())),
-        }
+        let (shipped, is_new) = match known.filter(|shipped| shipped.is_current(slf.py(), link)) {
+            Some(shipped) => (shipped, false),
+            None => (Shipped::new(link, slf)?, true),
+        };
+        // After the pickling, which shows what the function can reach.
+        let shipped = match shipped.with_state(state::current(slf.py(), link)?) {
+            Some(changed) => changed,
+            None if is_new => shipped,
+            None => return Ok(shipped),
+        };
+        slf.get().set_shipped(shipped.clone());
+        Ok(shipped)
     }
 
     /// Raises what calling the function with these arguments would, if they do not fit its signature.
@@ -125,18 +133,6 @@ impl RemoteFunction {
             bound => bound.map(drop),
         }
     }
-
-    /// The name under which a worker that imports the function's module finds this very object.
-    fn importable_name<'py>(slf: &Bound<'py, Self>) -> Option<Bound<'py, PyAny>> {
-        let module_name =
-            slf.getattr("__module__").ok().filter(|name| name.ne("__main__").unwrap_or(false))?;
-        let module = imported!(slf.py(), "sys", "modules").ok()?.get_item(module_name).ok()?;
-        module.getattr("__spec__").ok().filter(|spec| !spec.is_none())?;
-        let name = slf.getattr("__qualname__").ok()?;
-        let path = name.cast::<PyString>().ok()?.to_str().ok()?;
-        let found = path.split('.').try_fold(module, |holder, part| holder.getattr(part).ok())?;
-        found.is(slf).then_some(name)
-    }
 }
 
 #[pymethods]
@@ -173,8 +169,9 @@ impl RemoteFunction {
     }
 
     fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        if let Some(name) = Self::importable_name(slf) {
-            return Ok(name);
+        if let Some((_, name)) = state::importable_as(slf) {
+            state::note_pickled(slf)?;
+            return name.into_bound_py_any(slf.py());
         }
         group::meet(slf);
         let (py, this) = (slf.py(), slf.get());

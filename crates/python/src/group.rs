@@ -5,13 +5,15 @@
 use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
-use hopstep_protocol::{Blob, BlobId, Function};
+use bytes::Bytes;
+use hopstep_protocol::{Blob, BlobId, Function, ObjectId};
 use pyo3::prelude::*;
 
 use crate::function::RemoteFunction;
 use crate::link::{Defined, Link};
-use crate::pickling;
+use crate::pickling::{self, Pickled};
 use crate::refs::ObjectRef;
+use crate::state::{self, State, Watch};
 
 type Members = Vec<Py<RemoteFunction>>;
 
@@ -21,18 +23,51 @@ thread_local! {
     static MEMBERS: RefCell<Option<Members>> = const { RefCell::new(None) };
 }
 
+/// A blob with the client's state still reads as the group's pickle, as it begins by pushing the state as
+/// bytes and popping it: these opcodes, a length in four bytes, the state, and `POP`.
+const PUSH: &[u8] = b"\x80\x05B";
+const POP: &[u8] = b"0";
+
+/// The pickle of a group's functions.
+struct Pickle {
+    bytes: Bytes,
+    functions: Vec<String>,
+    captured: Vec<Py<ObjectRef>>,
+    /// In a client: what it holds by value, and the count of reloads when it was made.
+    made_from: Option<(Watch, u64)>,
+}
+
+/// A pickle, with the client's state.
 pub struct Group {
-    pub link: Arc<Link>,
+    link: Arc<Link>,
+    pickle: Arc<Pickle>,
+    state: Option<BlobId>,
+    /// The refs that the state captured.
+    captured: Vec<Py<ObjectRef>>,
     blob: Blob,
-    /// The refs that the functions captured. Every call lists them.
-    pub captured: Vec<Py<ObjectRef>>,
     defined: OnceLock<Defined>,
 }
 
 #[derive(Clone)]
 pub struct Shipped {
-    pub group: Arc<Group>,
+    group: Arc<Group>,
     index: u32,
+}
+
+impl Group {
+    fn new(link: &Arc<Link>, pickle: Arc<Pickle>, state: Option<&State>) -> Arc<Self> {
+        let bytes = match state {
+            None => pickle.bytes.clone(),
+            Some(State { bytes, .. }) => {
+                [PUSH, &(bytes.len() as u32).to_le_bytes(), bytes, POP, &pickle.bytes].concat().into()
+            }
+        };
+        let blob = Blob { id: BlobId::of(&bytes), functions: pickle.functions.clone(), bytes };
+        let captured = state.iter().flat_map(|state| &state.captured);
+        let captured = Python::attach(|py| captured.map(|held| held.clone_ref(py)).collect());
+        let (link, state) = (link.clone(), state.map(|state| state.id));
+        Arc::new(Self { link, pickle, state, captured, blob, defined: OnceLock::new() })
+    }
 }
 
 impl Shipped {
@@ -40,12 +75,31 @@ impl Shipped {
     pub fn new(link: &Arc<Link>, root: &Bound<'_, RemoteFunction>) -> PyResult<Self> {
         let (pickled, members) =
             gather(|| pickling::dump(root, || format!("the function {}", root.get().name())));
-        let pickled = pickled?;
-        let members = or_only(members, root);
-        let functions = members.iter().map(|member| member.get().name().to_owned()).collect();
-        let blob = Blob { id: BlobId::of(&pickled.bytes), functions, bytes: pickled.bytes };
-        let group = Group { link: link.clone(), blob, captured: pickled.refs, defined: OnceLock::new() };
-        Ok(Self { group: Arc::new(group), index: 0 })
+        let Pickled { bytes, refs: captured } = pickled?;
+        let functions = or_only(members, root).iter().map(|member| member.get().name().to_owned()).collect();
+        let made_from =
+            if link.is_worker() { None } else { Some((state::watch_by_value(root)?, state::reloads())) };
+        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from });
+        Ok(Self { group: Group::new(link, pickle, None), index: 0 })
+    }
+
+    /// Whether pickling the function again would give the same.
+    pub fn is_current(&self, py: Python<'_>, link: &Arc<Link>) -> bool {
+        let made_from = self.group.pickle.made_from.as_ref();
+        Arc::ptr_eq(&self.group.link, link)
+            && made_from.is_none_or(|(watch, reloads)| *reloads == state::reloads() && !watch.has_changed(py))
+    }
+
+    /// The same function with this state, or `None` if it has that.
+    pub fn with_state(&self, state: Option<Arc<State>>) -> Option<Self> {
+        let Group { link, pickle, .. } = &*self.group;
+        (self.group.state != state.as_ref().map(|state| state.id))
+            .then(|| Self { group: Group::new(link, pickle.clone(), state.as_deref()), index: self.index })
+    }
+
+    /// The refs that the functions and the state captured. Every call lists them.
+    pub fn captured(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        pickling::ids(&self.group.pickle.captured).chain(pickling::ids(&self.group.captured))
     }
 
     /// What a call names it by.
@@ -55,16 +109,56 @@ impl Shipped {
     }
 }
 
-/// Unpickles a group, and gives its functions by index.
-pub fn load(py: Python<'_>, link: &Arc<Link>, blob: &Blob) -> PyResult<Members> {
-    let (loaded, members) = gather(|| pickling::load_functions(py, link, blob.bytes.clone()));
-    let (root, captured) = loaded?;
-    let group =
-        Arc::new(Group { link: link.clone(), blob: blob.clone(), captured, defined: OnceLock::new() });
-    for (member, index) in members.iter().zip(0..) {
-        member.get().set_shipped(Shipped { group: group.clone(), index });
+/// A group as a worker gets it. Its first task unpickles it.
+pub struct Received {
+    pub blob: Blob,
+    state: Option<(BlobId, Bytes)>,
+    pickle: Bytes,
+    members: OnceLock<Members>,
+}
+
+impl Received {
+    pub fn new(blob: Blob) -> Self {
+        let (length, start) = (blob.bytes.strip_prefix(PUSH).and_then(<[u8]>::first_chunk), PUSH.len() + 4);
+        let end =
+            length.map(|it| start + u32::from_le_bytes(*it) as usize).filter(|end| *end < blob.bytes.len());
+        let state = end.map(|end| blob.bytes.slice(start..end)).map(|bytes| (BlobId::of(&bytes), bytes));
+        let pickle = blob.bytes.slice(end.map_or(0, |end| end + POP.len())..);
+        Self { blob, state, pickle, members: OnceLock::new() }
     }
-    Ok(or_only(members, root.cast()?))
+
+    /// For a task that is about to run: puts the client's state in place, and gives the function at `index`.
+    pub fn enter<'py>(
+        &self,
+        py: Python<'py>,
+        link: &Arc<Link>,
+        index: u32,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        match &self.state {
+            Some((id, bytes)) => state::enter(py, link, *id, bytes)?,
+            None => state::leave(py)?,
+        }
+        if self.members.get().is_none() {
+            let _ = self.members.set(self.load(py, link)?);
+        }
+        let member = self.members.get().and_then(|members| members.get(index as usize));
+        member.map(|member| member.get().function(py).cloned()).transpose()
+    }
+
+    fn load(&self, py: Python<'_>, link: &Arc<Link>) -> PyResult<Members> {
+        let (loaded, members) = gather(|| pickling::load_functions(py, link, self.pickle.clone()));
+        let (root, captured) = loaded?;
+        let (bytes, functions) = (self.pickle.clone(), self.blob.functions.clone());
+        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from: None });
+        let applied = state::current(py, link)?;
+        let captured = applied.iter().flat_map(|it| &it.captured).map(|held| held.clone_ref(py)).collect();
+        let (link, state, blob) = (link.clone(), self.state.as_ref().map(|(id, _)| *id), self.blob.clone());
+        let group = Arc::new(Group { link, pickle, state, captured, blob, defined: OnceLock::new() });
+        for (member, index) in members.iter().zip(0..) {
+            member.get().set_shipped(Shipped { group: group.clone(), index });
+        }
+        Ok(or_only(members, root.cast()?))
+    }
 }
 
 /// Notes a function that is being pickled by value, or restored.

@@ -105,10 +105,11 @@ impl Invocation<'_, '_> {
         #[cfg(feature = "debugger")]
         let _unseen = hopstep_tracer::unseen();
         self.function.get().check_signature(self.args, self.kwargs)?;
-        let shipped = RemoteFunction::ship(self.function, &caller.link)?;
         let (mut pickled, deps) = self.pickle_arguments()?;
+        // After the arguments, whose code may read the client's state too.
+        let shipped = RemoteFunction::ship(self.function, &caller.link)?;
         let mut args = pickled.take_payload();
-        args.refs.extend(pickling::ids(&shipped.group.captured));
+        args.refs.extend(shipped.captured());
         // Last, as pickling can import modules.
         let (code, _defined) = match &caller.link.port {
             Port::Client(client) => client.code(py, &caller.link).map(|code| (code.id, Some(code)))?,

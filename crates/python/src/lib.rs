@@ -18,6 +18,7 @@ mod pickling;
 mod refs;
 #[cfg(feature = "debugger")]
 mod session;
+mod state;
 mod surveys;
 mod waits;
 mod worker;
@@ -81,13 +82,14 @@ mod _core {
     #[pymodule_export]
     use crate::{
         breakpoint,
-        bundle::{bundled_file, bundled_module},
+        bundle::{Installed, installed_bundle, watch_imports},
         client::{Connection, disown, init, is_initialized, shutdown},
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
         main,
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},
+        state::{check_ref, note_pickled, origin_of},
         waits::{cancel, cluster_resources, get, nodes, put, wait, when_ready, withdraw},
         worker::attempts::{TaskContext, current, owned, unowned},
         worker::leash::untie,

@@ -26,3 +26,6 @@ pub use frames::RingError;
 pub use heap::trim_heap;
 pub use node_end::NodeEnd;
 pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};
+
+/// Names the folder where a node's workers put their clients' files.
+pub const FILES_VARIABLE: &str = "HOPSTEP_FILES";

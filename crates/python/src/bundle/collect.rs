@@ -2,7 +2,6 @@
 //!
 //! Each is read as soon as it is noticed, so that a later edit of its file changes nothing.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
@@ -10,18 +9,16 @@ use std::sync::{Arc, LazyLock};
 use hopstep_protocol::limits::MAX_CODE_BYTES;
 use hopstep_protocol::{Blob, BlobId, wire};
 use parking_lot::Mutex;
-use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyModule};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::nearby::Nearby;
-use super::{Bundle, Modules, Source, python_version};
-use crate::imported;
+use super::named::{Named, Scope};
+use super::{Bundle, Extras, MAIN, Modules, RuntimeEnv, Source, python_version, too_large, top_level};
 use crate::worker::Worker;
-
-const MAIN: &str = "__main__";
+use crate::{imported, state};
 
 static COLLECTOR: LazyLock<Mutex<Collector>> = LazyLock::new(Mutex::default);
 
@@ -31,18 +28,18 @@ struct Collector {
     module_count: usize,
     /// Each module's `__spec__`, which a reload replaces.
     seen: FxHashMap<String, Py<PyAny>>,
-    /// Top-level names that nothing nearby may shadow.
+    /// Top-level names that nothing of the client's may shadow.
     libraries: FxHashSet<String>,
     /// The folders that the imported modules were found in.
-    roots: BTreeSet<PathBuf>,
+    roots: Vec<PathBuf>,
     imported: Modules,
-    nearby: Nearby,
+    named: Named,
+    env: RuntimeEnv,
     blob: Option<Arc<Blob>>,
 }
 
 /// A module that has not been looked at yet.
 struct Found {
-    name: String,
     spec: Py<PyAny>,
     file: Option<PathBuf>,
     is_in_package: bool,
@@ -51,10 +48,48 @@ struct Found {
 /// The bundle for a launch. Unless something has been imported since the last, this only counts modules.
 pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     notice_imports(py)?;
-    COLLECTOR.lock().blob(py)
+    if let Some(blob) = &COLLECTOR.lock().blob {
+        return Ok(blob.clone());
+    }
+    let stdlib = stdlib(py)?;
+    let entries = py.import("sys")?.getattr("path")?.try_iter()?.flatten();
+    let folders = entries
+        .filter_map(|entry| std::path::absolute(Path::new(".").join(entry.extract::<PathBuf>().ok()?)).ok());
+    let folders = folders.filter(|folder| !is_installed(folder, stdlib)).collect();
+    COLLECTOR.lock().build(python_version(py), folders)
 }
 
-/// Like `notice_imports`, but it also sees that the function's module has been loaded afresh.
+/// Reads the files now, as they may be edited before the first launch. That raises any error.
+pub fn read_ahead(py: Python<'_>) {
+    let _ = current(py);
+}
+
+/// For a new client.
+pub fn configure(env: RuntimeEnv) {
+    let mut collector = COLLECTOR.lock();
+    collector.named.restart();
+    (collector.env, collector.blob) = (env, None);
+    drop(collector);
+    state::invalidate();
+}
+
+/// Whether `name` is a module of the client's own, which it has imported and which workers get.
+pub fn is_shipped(name: &str) -> bool {
+    let collector = COLLECTOR.lock();
+    collector.imported.get(name).is_some_and(|it| !collector.env.excludes(it.path(), &collector.roots))
+}
+
+/// Notes what a script's function imports, as a cell or a prompt has no file to search.
+pub fn name_imports(names: &[String]) {
+    let mut collector = COLLECTOR.lock();
+    for name in names {
+        if collector.named.add_name(top_level(name)) {
+            collector.blob = None;
+        }
+    }
+}
+
+/// Like `notice_imports`, but it also sees that the function's module has been replaced by hand.
 pub fn notice_definition(function: &Bound<'_, PyAny>) -> PyResult<()> {
     let py = function.py();
     if Worker::get().is_some() {
@@ -62,9 +97,9 @@ pub fn notice_definition(function: &Bound<'_, PyAny>) -> PyResult<()> {
     }
     if let Ok(name) = function.getattr(intern!(py, "__module__"))
         && let Some(module) = modules(py)?.get_item(&name)?
-        && unseen(&name, &module).is_some()
+        && let Ok(name) = name.extract()
     {
-        COLLECTOR.lock().module_count = 0;
+        notice_unannounced(name, &module)?;
     }
     notice_imports(py)
 }
@@ -75,29 +110,67 @@ pub fn notice_imports(py: Python<'_>) -> PyResult<()> {
     if count == COLLECTOR.lock().module_count {
         return Ok(());
     }
-    let found: Vec<_> = modules.copy()?.iter().filter_map(|(name, module)| unseen(&name, &module)).collect();
-    let os_file: PathBuf = imported!(py, "os", "__file__")?.extract()?;
-    let stdlib_names = imported!(py, "sys", "stdlib_module_names")?;
-    let is_first = COLLECTOR.lock().libraries.is_empty();
-    let stdlib_names = if is_first { stdlib_names.extract()? } else { FxHashSet::default() };
-
-    let mut collector = COLLECTOR.lock();
-    collector.libraries.extend(stdlib_names);
-    collector.module_count = count;
-    let stdlib = os_file.parent().unwrap_or(&os_file);
-    let replaced: Vec<_> = found.into_iter().filter_map(|found| collector.add(found, stdlib)).collect();
-    drop(collector);
-    drop(replaced);
-    Ok(())
+    if COLLECTOR.lock().module_count == 0 {
+        let stdlib_names: FxHashSet<String> = imported!(py, "sys", "stdlib_module_names")?.extract()?;
+        COLLECTOR.lock().libraries.extend(stdlib_names);
+    }
+    let modules = modules.copy()?;
+    // All are read before any is recorded, which has to know whose classes are the client's own.
+    let mut own = Vec::new();
+    for (name, module) in &modules {
+        if let Ok(name) = name.extract::<&str>()
+            && notice(name, &module)?
+        {
+            own.push((name.to_owned(), module));
+        }
+    }
+    COLLECTOR.lock().module_count = count;
+    own.iter().try_for_each(|(name, module)| state::record_late(name, module))
 }
 
-fn modules(py: Python<'_>) -> PyResult<&Bound<'_, PyDict>> {
+/// For a module whose import nobody saw end.
+fn notice_unannounced(name: &str, module: &Bound<'_, PyAny>) -> PyResult<()> {
+    if notice(name, module)? { state::record_late(name, module) } else { Ok(()) }
+}
+
+/// For a module whose import or reload has just ended.
+pub(super) fn notice_import(name: &str, module: &Bound<'_, PyAny>) -> PyResult<()> {
+    notice(name, module)?;
+    let is_own = COLLECTOR.lock().imported.contains_key(name);
+    if is_own { state::record(name, module) } else { Ok(()) }
+}
+
+/// A reload that fails leaves the old code in place, under a new spec.
+pub(super) fn keep_text(name: &str, spec: &Bound<'_, PyAny>) {
+    let replaced = COLLECTOR.lock().seen.insert(name.to_owned(), spec.clone().unbind());
+    drop(replaced);
+}
+
+/// True if the module is new and the client's own.
+fn notice(name: &str, module: &Bound<'_, PyAny>) -> PyResult<bool> {
+    let Some(found) = unseen(name, module) else { return Ok(false) };
+    let stdlib = stdlib(module.py())?;
+    let mut collector = COLLECTOR.lock();
+    let replaced = collector.add(name, found, stdlib);
+    let is_own = name != MAIN && collector.imported.contains_key(name);
+    drop(collector);
+    drop(replaced);
+    Ok(is_own)
+}
+
+pub(super) fn modules(py: Python<'_>) -> PyResult<&Bound<'_, PyDict>> {
     Ok(imported!(py, "sys", "modules")?.cast()?)
 }
 
+fn stdlib(py: Python<'_>) -> PyResult<&'static Path> {
+    static FOLDER: PyOnceLock<PathBuf> = PyOnceLock::new();
+    let file = FOLDER.get_or_try_init(py, || imported!(py, "os", "__file__")?.extract())?;
+    Ok(file.parent().unwrap_or(file))
+}
+
 /// It reads the module's dict, as `getattr` would make a lazy module load.
-fn unseen(name: &Bound<'_, PyAny>, module: &Bound<'_, PyAny>) -> Option<Found> {
-    let (py, name) = (name.py(), name.extract::<&str>().ok()?);
+fn unseen(name: &str, module: &Bound<'_, PyAny>) -> Option<Found> {
+    let py = module.py();
     let attributes = module.cast::<PyModule>().ok()?.dict();
     let spec = attributes.get_item(intern!(py, "__spec__")).ok()?.map_or_else(|| py.None(), Bound::unbind);
     if COLLECTOR.lock().seen.get(name).is_some_and(|seen| seen.is(&spec)) {
@@ -106,7 +179,7 @@ fn unseen(name: &Bound<'_, PyAny>, module: &Bound<'_, PyAny>) -> Option<Found> {
     let file = attributes.get_item(intern!(py, "__file__")).ok()?.and_then(|file| file.extract().ok());
     let package = attributes.get_item(intern!(py, "__package__")).ok()?;
     let is_in_package = package.is_some_and(|it| it.extract::<&str>().is_ok_and(|it| !it.is_empty()));
-    Some(Found { name: name.to_owned(), spec, file, is_in_package })
+    Some(Found { spec, file, is_in_package })
 }
 
 fn is_installed(file: &Path, stdlib: &Path) -> bool {
@@ -115,30 +188,31 @@ fn is_installed(file: &Path, stdlib: &Path) -> bool {
 
 impl Collector {
     /// Gives the spec that it replaces.
-    fn add(&mut self, Found { name, spec, file, is_in_package }: Found, stdlib: &Path) -> Option<Py<PyAny>> {
-        let top = name.split('.').next().unwrap_or_default();
+    fn add(
+        &mut self,
+        name: &str,
+        Found { spec, file, is_in_package }: Found,
+        stdlib: &Path,
+    ) -> Option<Py<PyAny>> {
+        let top = top_level(name);
         match file.and_then(|file| std::path::absolute(file).ok()) {
             // It was run with -m, so what lies beside it is found through its package.
             Some(file) if name == MAIN && is_in_package => self.read(MAIN, &file),
-            file if name == MAIN => self.add_script(file, stdlib),
+            Some(file) if name == MAIN => self.add_script(&file, stdlib),
+            // Another name for the script.
+            _ if name == "__mp_main__" => {}
             Some(file) if top == "hopstep" || is_installed(&file, stdlib) => {
                 self.libraries.insert(top.to_owned());
             }
-            Some(file) if file.extension().is_some_and(|it| it == "py") => self.add_module(&name, &file),
+            Some(file) if file.extension().is_some_and(|it| it == "py") => self.add_module(name, &file),
             _ => {}
         }
-        self.seen.insert(name, spec)
+        self.seen.insert(name.to_owned(), spec)
     }
 
-    fn add_script(&mut self, file: Option<PathBuf>, stdlib: &Path) {
-        let folder = match file.filter(|file| file.is_file()) {
-            Some(file) => {
-                self.read(MAIN, &file);
-                file.canonicalize().ok().and_then(|file| file.parent().map(Path::to_owned))
-            }
-            // A prompt, or `python -c`.
-            None => std::env::current_dir().ok(),
-        };
+    fn add_script(&mut self, file: &Path, stdlib: &Path) {
+        self.read(MAIN, file);
+        let folder = file.canonicalize().ok().and_then(|file| file.parent().map(Path::to_owned));
         if let Some(folder) = folder.filter(|it| !is_installed(it, stdlib)) {
             self.add_root(folder);
         }
@@ -163,7 +237,8 @@ impl Collector {
     }
 
     fn add_root(&mut self, folder: PathBuf) {
-        if self.roots.insert(folder) {
+        if !self.roots.contains(&folder) {
+            self.roots.push(folder);
             self.blob = None;
         }
     }
@@ -171,27 +246,40 @@ impl Collector {
     fn read(&mut self, name: &str, file: &Path) {
         if let Ok(text) = fs::read(file) {
             self.imported.insert(name.to_owned(), Source { path: file.into(), text: Some(text.into()) });
+            self.named.scan_again(name);
             self.blob = None;
         }
     }
 
-    fn blob(&mut self, py: Python<'_>) -> PyResult<Arc<Blob>> {
-        if let Some(blob) = &self.blob {
-            return Ok(blob.clone());
+    /// `search_path` is the client's own part of `sys.path`.
+    fn build(&mut self, python: (u8, u8), search_path: Vec<PathBuf>) -> PyResult<Arc<Blob>> {
+        let Self { env, named, libraries, .. } = self;
+        let roots = [search_path, self.roots.clone()].concat();
+        let is_excluded = |path: &Path| env.excludes(path, &roots);
+        let mut imported = env.modules.clone();
+        imported.retain(|name, _| !libraries.contains(top_level(name)) || is_module_asked_for(env, name));
+        imported.extend(self.imported.clone().into_iter().filter(|(_, it)| !is_excluded(it.path())));
+        named.search(&Scope { roots: &roots, imported: &imported, libraries, is_excluded: &is_excluded })?;
+
+        let mut modules = named.modules.clone();
+        modules.extend(imported);
+        let mut extras: Extras = env.extras.clone();
+        for (path, data) in &named.files {
+            extras.files.entry(path.clone()).or_insert_with(|| data.clone());
         }
-        self.nearby.search(&self.roots, &self.imported, &self.libraries);
-        let mut modules = self.nearby.modules.clone();
-        modules.extend(self.imported.clone());
-        let bytes = wire::encode_one(&Bundle { python: python_version(py), modules });
+        let bundle = Bundle { python, modules, extras };
+        let bytes = wire::encode_one(&bundle);
         if bytes.len() > MAX_CODE_BYTES {
-            return Err(PyValueError::new_err(format!(
-                "this program's own modules take {} MiB, and at most {} MiB is shipped: \
-                 install the largest on the nodes and here",
-                bytes.len() >> 20,
-                MAX_CODE_BYTES >> 20
-            )));
+            let largest = bundle.files().max_by_key(|(_, data)| data.map(|data| data.len()));
+            return Err(too_large(largest.map_or(Path::new(MAIN), |(path, _)| path)));
         }
         let blob = Blob { id: BlobId::of(&bytes), functions: Vec::new(), bytes: bytes.into() };
         Ok(self.blob.insert(Arc::new(blob)).clone())
     }
+}
+
+/// Whether `py_modules` names its package, which may then be an installed one.
+fn is_module_asked_for(env: &RuntimeEnv, name: &str) -> bool {
+    let top = env.modules.get(top_level(name));
+    top.is_some_and(|it| env.extras.asked_for.contains(it.package().unwrap_or(it.path()).as_os_str()))
 }

@@ -1,30 +1,67 @@
-//! The code bundle: the source text that a client ships, and that its workers import from.
+//! The code bundle: the source text and files that a client ships, and that its workers import from.
 
 mod collect;
-mod nearby;
+mod hooks;
+mod installed;
+mod mirror;
+mod named;
+mod runtime_env;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-pub use collect::{current, notice_definition, notice_imports};
-use hopstep_protocol::{Blob, wire};
+pub use collect::{configure, current, is_shipped, name_imports, notice_definition, read_ahead};
+pub use hooks::watch_imports;
+use hopstep_protocol::wire;
+pub use installed::{Installed, install, installed_bundle};
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+pub use runtime_env::RuntimeEnv;
 use serde::{Deserialize, Serialize};
 
-static INSTALLED: OnceLock<Modules> = OnceLock::new();
+/// The script's name among the modules.
+pub const MAIN: &str = "__main__";
 
-/// By dotted name. The script is `__main__`.
+/// By dotted name.
 type Modules = BTreeMap<String, Source>;
+/// By the client's path. `None` for a file of a package that stayed with the client.
+type Files = BTreeMap<OsString, Option<Bytes>>;
 
+/// Saved jobs store this, so fields are only ever added at the end.
 #[derive(Serialize, Deserialize)]
 struct Bundle {
     /// Pickled functions are bytecode, which only this minor version can run.
     python: (u8, u8),
     modules: Modules,
+    extras: Extras,
+}
+
+/// What 0.3.0's bundles lack.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Extras {
+    files: Files,
+    /// The folders and files that `working_dir` and `py_modules` name.
+    asked_for: BTreeSet<OsString>,
+    /// With a random number, so that no other client's tasks find what this one's write there.
+    working_dir: Option<(OsString, u64)>,
+    env_vars: BTreeMap<String, String>,
+}
+
+impl Bundle {
+    fn decode(bytes: &[u8]) -> Result<Self, wire::Malformed> {
+        wire::decode_one(bytes).or_else(|_| {
+            let (python, modules) = wire::decode_one(bytes)?;
+            Ok(Self { python, modules, extras: Extras::default() })
+        })
+    }
+
+    /// Every file, with its contents if they were shipped.
+    fn files(&self) -> impl Iterator<Item = (&Path, Option<&Bytes>)> {
+        let sources = self.modules.values().filter(|source| source.text.is_some());
+        let sources = sources.map(|source| (source.path(), source.text.as_ref()));
+        sources.chain(self.extras.files.iter().map(|(path, data)| (Path::new(path), data.as_ref())))
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -40,8 +77,16 @@ impl Source {
         Self { path: path.into(), text: None }
     }
 
-    fn size(&self) -> usize {
-        self.text.as_ref().map_or(0, Bytes::len)
+    fn path(&self) -> &Path {
+        Path::new(&self.path)
+    }
+
+    /// Its folder, if it is a package.
+    fn package(&self) -> Option<&Path> {
+        match self.text {
+            None => Some(self.path()),
+            Some(_) => self.path().parent().filter(|_| self.path().ends_with("__init__.py")),
+        }
     }
 }
 
@@ -50,31 +95,19 @@ fn python_version(py: Python<'_>) -> (u8, u8) {
     (version.major, version.minor)
 }
 
-/// Makes `code` this worker's bundle, or says why its tasks cannot run here.
-pub fn install(py: Python<'_>, code: &Blob, node: &str) -> Result<(), String> {
-    let Bundle { python: theirs, modules } =
-        wire::decode_one(&code.bytes).map_err(|_| "the client's code bundle is malformed")?;
-    let ours = python_version(py);
-    if theirs != ours {
-        return Err(format!(
-            "the client runs Python {}.{} and node {node} runs Python {}.{}: they must match",
-            theirs.0, theirs.1, ours.0, ours.1
-        ));
-    }
-    INSTALLED.get_or_init(|| modules);
-    Ok(())
+fn is_word(letter: char) -> bool {
+    letter.is_alphanumeric() || letter == '_'
 }
 
-/// The path and text of a module in this worker's bundle.
-#[pyfunction]
-pub fn bundled_module<'py>(py: Python<'py>, name: &str) -> Option<(OsString, Option<Bound<'py, PyBytes>>)> {
-    let source = INSTALLED.get()?.get(name)?;
-    Some((source.path.clone(), source.text.as_ref().map(|text| PyBytes::new(py, text))))
+pub fn top_level(name: &str) -> &str {
+    name.split('.').next().unwrap_or_default()
 }
 
-/// The text of a file in this worker's bundle.
-#[pyfunction]
-pub fn bundled_file(py: Python<'_>, path: OsString) -> Option<Bound<'_, PyBytes>> {
-    let source = INSTALLED.get()?.values().find(|source| source.path == path)?;
-    source.text.as_ref().map(|text| PyBytes::new(py, text))
+fn too_large(what: &Path) -> PyErr {
+    pyo3::exceptions::PyValueError::new_err(format!(
+        "at most {} MiB of a program's own code and files is shipped, and {} takes it past that: leave the \
+         largest out with runtime_env's \"excludes\", and install what tasks need of them on the nodes",
+        hopstep_protocol::limits::MAX_CODE_BYTES >> 20,
+        what.display()
+    ))
 }

@@ -16,7 +16,9 @@ use pyo3::types::PyDict;
 
 use super::replies::Replies;
 use super::{ClientPort, embedded, keywords};
+use crate::bundle::RuntimeEnv;
 use crate::link::{Link, Port};
+use crate::worker::Worker;
 use crate::{bundle, imported};
 
 const CLUSTER_VARIABLE: &str = "HOPSTEP_CLUSTER";
@@ -71,11 +73,11 @@ pub fn init(
     ignore_reinit_error: bool,
     others: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<Connection> {
-    let mut drops_printing = false;
+    let (mut drops_printing, mut runtime_env) = (false, None);
     for (key, value) in others.into_iter().flatten() {
         match key.extract()? {
             "log_to_driver" => drops_printing = !value.is_none() && !value.is_truthy()?,
-            "runtime_env" if value.is_none() || only_ships_code(&value) => {}
+            "runtime_env" => runtime_env = Some(value).filter(|it| !it.is_none()),
             other => keywords::check(other, &value)?,
         }
     }
@@ -94,6 +96,8 @@ pub fn init(
     }
     let num_cpus = num_cpus.map(|count| count as u32);
     let wanted = Wanted { address, node, num_cpus, has_low_priority: priority == "low", drops_printing };
+    let runtime_env = runtime_env.filter(|_| Worker::get().is_none());
+    let runtime_env = runtime_env.as_ref().map(RuntimeEnv::parse).transpose()?;
     let (link, is_new) = connect_once(py, &wanted)?;
     // A module that calls `init` as it is imported must still be importable in a task.
     let Port::Client(port) = &link.port else { return Ok(Connection { address: None }) };
@@ -104,15 +108,9 @@ pub fn init(
             "hopstep is already initialised: call shutdown() first, or pass ignore_reinit_error=True",
         ));
     }
+    runtime_env.into_iter().for_each(bundle::configure);
+    bundle::read_ahead(py);
     Ok(Connection { address: Some(port.cluster_file.clone().into()) })
-}
-
-/// Whether a Ray `runtime_env` asks for no more than happens anyway.
-fn only_ships_code(runtime_env: &Bound<'_, PyAny>) -> bool {
-    let keys = runtime_env.cast::<PyDict>().ok().and_then(|env| env.keys().extract::<Vec<String>>().ok());
-    keys.is_some_and(|keys| {
-        keys.iter().all(|key| ["working_dir", "py_modules", "excludes"].contains(&&**key))
-    })
 }
 
 pub fn connect_by_default(py: Python<'_>) -> PyResult<Arc<Link>> {
@@ -151,7 +149,6 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
             "address=\"auto\" needs $HOPSTEP_CLUSTER to name a cluster.json",
         ));
     }
-    bundle::notice_imports(py)?;
     let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
     let replies = Arc::new(Replies::default());
     replies.drops_printing.store(wanted.drops_printing, SeqCst);
@@ -216,6 +213,7 @@ pub fn shutdown(py: Python<'_>) -> PyResult<()> {
     }
     Link::uninstall();
     port.code.lock().take();
+    bundle::configure(RuntimeEnv::default());
     py.detach(|| {
         port.client.send(FromWorker::Leave);
         port.client.close();

@@ -1,6 +1,6 @@
 //! Running one attempt.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::worker::{Ending, FromWorker, Offer};
@@ -14,21 +14,19 @@ use super::attempts::Working;
 use super::context::Context;
 use super::habit::Habit;
 use super::{Attempt, Worker, die, output};
-use crate::function::RemoteFunction;
 use crate::pickling::{self, Pickled, Received};
 use crate::{group, imported};
 
 /// A group of functions, unpickled by the first task that needs it.
 pub struct Functions {
-    blob: Blob,
-    members: OnceLock<Vec<Py<RemoteFunction>>>,
+    group: group::Received,
     habits: Vec<Arc<Habit>>,
 }
 
 impl Functions {
     pub fn new(blob: Blob) -> Arc<Self> {
         let habits = blob.functions.iter().map(|_| Arc::default()).collect();
-        Arc::new(Self { blob, members: OnceLock::new(), habits })
+        Arc::new(Self { group: group::Received::new(blob), habits })
     }
 
     pub fn habit(&self, offer: &Offer) -> Option<&Arc<Habit>> {
@@ -36,11 +34,7 @@ impl Functions {
     }
 
     fn get<'py>(&self, py: Python<'py>, worker: &Worker, index: u32) -> PyResult<Bound<'py, PyAny>> {
-        if self.members.get().is_none() {
-            let _ = self.members.set(group::load(py, worker.link(), &self.blob)?);
-        }
-        let member = self.members.get().and_then(|members| members.get(index as usize));
-        member.ok_or_else(unknown_function)?.get().function(py).cloned()
+        self.group.enter(py, worker.link(), index)?.ok_or_else(unknown_function)
     }
 }
 
@@ -123,7 +117,7 @@ impl<'py> Task<'py> {
         let index = self.started.offer.spec.call.function.index as usize;
         let given = self.options().name.as_deref();
         given
-            .or_else(|| Some(self.started.functions.as_ref()?.blob.functions.get(index)?))
+            .or_else(|| Some(self.started.functions.as_ref()?.group.blob.functions.get(index)?))
             .unwrap_or("a task")
     }
 

@@ -1,0 +1,61 @@
+//! Tells the collector as each import or reload ends. Both hooks are native, so they add no frame to a traceback
+//! or a warning.
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::{PyCFunction, PyDict};
+
+use super::collect::{keep_text, modules, notice_import, notice_imports};
+use crate::worker::Worker;
+
+/// Stands in for `ModuleSpec._initializing`, which importlib clears as an import ends. Unlike a loader's wrapper,
+/// it sees every kind of loader, and the imports that are already under way.
+#[pyclass(frozen, module = "hopstep._core")]
+struct Initializing;
+
+#[pymethods]
+impl Initializing {
+    /// With no `__get__`, the flag is still read straight from the spec's dict.
+    fn __set__(&self, spec: &Bound<'_, PyAny>, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        let py = spec.py();
+        spec.getattr(intern!(py, "__dict__"))?
+            .cast::<PyDict>()?
+            .set_item(intern!(py, "_initializing"), value)?;
+        if value.is_truthy()? { Ok(()) } else { ended(spec) }
+    }
+
+    /// What a spec without the flag gives.
+    fn __bool__(&self) -> bool {
+        false
+    }
+}
+
+fn ended(spec: &Bound<'_, PyAny>) -> PyResult<()> {
+    if Worker::get().is_some() {
+        return Ok(());
+    }
+    let name = spec.getattr(intern!(spec.py(), "name"))?;
+    match (modules(spec.py())?.get_item(&name)?, name.extract()) {
+        (Some(module), Ok(name)) => notice_import(name, &module),
+        _ => Ok(()),
+    }
+}
+
+/// Called as `hopstep` is imported.
+#[pyfunction]
+pub fn watch_imports(py: Python<'_>) -> PyResult<()> {
+    let bootstrap = py.import("importlib._bootstrap")?;
+    let exec = bootstrap.getattr("_exec")?.unbind();
+    let reload = PyCFunction::new_closure(py, Some(c"_exec"), None, move |args, kwargs| {
+        let spec = args.get_item(0)?;
+        let reloaded = exec.call(args.py(), args, kwargs);
+        match reloaded {
+            Ok(_) => ended(&spec)?,
+            Err(_) => keep_text(spec.getattr("name")?.extract()?, &spec),
+        }
+        reloaded
+    })?;
+    notice_imports(py)?;
+    bootstrap.setattr("_exec", reload)?;
+    bootstrap.getattr("ModuleSpec")?.setattr("_initializing", Initializing)
+}

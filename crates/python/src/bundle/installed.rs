@@ -1,0 +1,126 @@
+//! A worker's bundle, as `hopstep._importer` sees it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use hopstep_protocol::Blob;
+use hopstep_ring::FILES_VARIABLE;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use rustc_hash::FxHashMap;
+
+use super::{Bundle, MAIN, is_word, mirror, python_version};
+
+static INSTALLED: OnceLock<Py<Installed>> = OnceLock::new();
+
+#[pyclass(frozen, name = "Bundle", module = "hopstep._core")]
+pub struct Installed {
+    bundle: Bundle,
+    /// By the client's path.
+    contents: FxHashMap<PathBuf, Bytes>,
+    /// Where its files go, if any code needs them on disk.
+    folder: PathBuf,
+    written: OnceLock<File>,
+}
+
+/// Makes `code` this worker's bundle, or says why its tasks cannot run here.
+pub fn install(py: Python<'_>, code: &Blob, node: &str) -> Result<(), String> {
+    let bundle = Bundle::decode(&code.bytes).map_err(|_| "the client's code bundle is malformed")?;
+    let (theirs, ours) = (bundle.python, python_version(py));
+    if theirs != ours {
+        return Err(format!(
+            "the client runs Python {}.{} and node {node} runs Python {}.{}: they must match",
+            theirs.0, theirs.1, ours.0, ours.1
+        ));
+    }
+    let all = std::env::var_os(FILES_VARIABLE).ok_or("the node has named no folder for shipped files")?;
+    let contents = bundle.files().filter_map(|(path, data)| Some((path.to_owned(), data?.clone()))).collect();
+    let folder = Path::new(&all).join(code.id.to_string());
+    let enter = || {
+        let installed = Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new() })?;
+        py.import("hopstep._importer")?
+            .call_method1("enter", (INSTALLED.get_or_init(|| installed),))
+            .map(drop)
+    };
+    enter().map_err(|error| format!("node {node} could not set up the client's code: {error}"))
+}
+
+/// `None` outside a worker.
+#[pyfunction]
+pub fn installed_bundle() -> Option<&'static Py<Installed>> {
+    INSTALLED.get()
+}
+
+#[pymethods]
+impl Installed {
+    #[getter]
+    fn env_vars(&self) -> &BTreeMap<String, String> {
+        &self.bundle.extras.env_vars
+    }
+
+    #[getter]
+    fn working_dir(&self) -> Option<&OsString> {
+        self.bundle.extras.working_dir.as_ref().map(|(path, _)| path)
+    }
+
+    /// The client's folders that hold top-level modules.
+    fn roots(&self) -> Vec<&std::ffi::OsStr> {
+        let tops = self.bundle.modules.iter().filter(|(name, _)| !name.contains('.') && *name != MAIN);
+        let roots = tops.filter_map(|(_, it)| Some(it.package().unwrap_or(it.path()).parent()?.as_os_str()));
+        BTreeSet::from_iter(roots).into_iter().collect()
+    }
+
+    /// A module's path on the client, and whether that is a file.
+    fn module(&self, name: &str) -> Option<(&OsString, bool)> {
+        self.bundle.modules.get(name).map(|source| (&source.path, source.text.is_some()))
+    }
+
+    /// The modules in one of the client's folders: each one's last name, and its path.
+    fn modules_in(&self, folder: PathBuf) -> BTreeMap<&str, &OsString> {
+        let modules = self.bundle.modules.iter().filter(|(name, it)| *name != MAIN && it.text.is_some());
+        let inside = modules.filter(|(_, it)| it.package().unwrap_or(it.path()).parent() == Some(&folder));
+        inside.filter_map(|(name, source)| Some((name.rsplit('.').next()?, &source.path))).collect()
+    }
+
+    fn module_in(&self, folder: PathBuf, name: &str) -> Option<&std::ffi::OsStr> {
+        let files = [folder.join(name).join("__init__.py"), folder.join(name).with_added_extension("py")];
+        files.iter().find_map(|file| Some(self.contents.get_key_value(file)?.0.as_os_str()))
+    }
+
+    fn has(&self, path: PathBuf) -> bool {
+        self.contents.contains_key(&path)
+    }
+
+    /// Whether a module's text has this word, in any case.
+    fn mentions(&self, word: &str) -> bool {
+        let modules = self.bundle.modules.iter().filter(|(name, _)| *name != MAIN);
+        modules.filter_map(|(_, source)| source.text.as_ref()).any(|text| {
+            String::from_utf8_lossy(text).split(|it| !is_word(it)).any(|it| it.eq_ignore_ascii_case(word))
+        })
+    }
+
+    /// The contents of the file at this path on the client.
+    fn read<'py>(&self, py: Python<'py>, path: PathBuf) -> Option<Bound<'py, PyBytes>> {
+        self.contents.get(&path).map(|data| PyBytes::new(py, data))
+    }
+
+    fn is_asked_for(&self, path: PathBuf) -> bool {
+        self.bundle.extras.asked_for.iter().any(|place| path.starts_with(place))
+    }
+
+    /// Where `write` puts what is at this path on the client.
+    fn locate(&self, path: PathBuf) -> OsString {
+        mirror::locate(&self.folder, &path).into()
+    }
+
+    fn write(&self, py: Python<'_>) -> PyResult<()> {
+        if self.written.get().is_none() {
+            let _ = self.written.set(py.detach(|| mirror::write(&self.folder, &self.bundle))?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! `init(runtime_env=)`: the files that a client asks for or keeps at home, and its environment variables.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use hopstep_protocol::limits::MAX_CODE_BYTES;
+use ignore::WalkBuilder;
+use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyModule};
+
+use super::{Extras, Modules, Source, is_word, too_large};
+
+#[derive(Default)]
+pub struct RuntimeEnv {
+    excludes: Option<Gitignore>,
+    /// Where each name in `modules` is imported from.
+    pub(super) roots: Vec<PathBuf>,
+    pub(super) modules: Modules,
+    pub(super) extras: Extras,
+    bytes: usize,
+}
+
+impl RuntimeEnv {
+    /// Checks it, and reads the files that it asks for.
+    pub fn parse(given: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let given = given.cast::<PyDict>().map_err(|_| PyTypeError::new_err("runtime_env must be a dict"))?;
+        let (mut env, mut working_dir, mut py_modules) = (Self::default(), None, Vec::new());
+        for (key, value) in given {
+            let bad = |kind| PyTypeError::new_err(format!("runtime_env's {key:?} must be {kind}"));
+            match key.to_string().as_str() {
+                _ if !value.is_truthy()? => {}
+                "env_vars" => {
+                    env.extras.env_vars = checked(value.extract().map_err(|_| bad("a dict of strings"))?)?;
+                }
+                "excludes" => env.excludes = Some(patterns(value.extract().map_err(|_| bad("a list"))?)?),
+                "working_dir" => working_dir = Some(existing(value.extract().map_err(|_| bad("a path"))?)?),
+                "py_modules" => {
+                    let list: Vec<Bound<PyAny>> = value.extract().map_err(|_| bad("a list"))?;
+                    py_modules = list.iter().map(module_path).collect::<PyResult<_>>()?;
+                }
+                _ => {
+                    return Err(PyTypeError::new_err(format!(
+                        "runtime_env's {key:?} is not supported, only env_vars, working_dir, py_modules and \
+                         excludes: install packages on the nodes"
+                    )));
+                }
+            }
+        }
+        if let Some(folder) = working_dir {
+            if !folder.is_dir() {
+                return Err(PyValueError::new_err(format!("working_dir {folder:?} is not a folder")));
+            }
+            let random = getrandom::u64().map_err(|error| PyOSError::new_err(error.to_string()))?;
+            env.extras.working_dir = Some((folder.clone().into(), random));
+            env.take(&folder, &folder)?;
+        }
+        for place in py_modules {
+            env.take(&place, place.parent().unwrap_or(&place))?;
+        }
+        Ok(env)
+    }
+
+    /// Whether `path` stays at home. Patterns are relative to each folder that was asked for, and each of `roots`.
+    pub(super) fn excludes(&self, path: &Path, roots: &[PathBuf]) -> bool {
+        let Some(excludes) = &self.excludes else { return false };
+        let asked_for = self.extras.asked_for.iter().map(Path::new);
+        let bases = asked_for.chain(self.roots.iter().chain(roots).map(PathBuf::as_path));
+        let mut relative = bases.filter_map(|base| path.strip_prefix(base).ok());
+        relative.any(|it| excludes.matched_path_or_any_parents(it, path.is_dir()).is_ignore())
+    }
+
+    /// Reads all that is at or below `place`, except what is hidden, excluded or ignored by Git.
+    fn take(&mut self, place: &Path, root: &Path) -> PyResult<()> {
+        self.extras.asked_for.insert(place.into());
+        self.roots.push(root.to_owned());
+        let rules = Self {
+            excludes: self.excludes.clone(),
+            roots: vec![place.to_owned(), root.to_owned()],
+            ..Self::default()
+        };
+        let mut walk = WalkBuilder::new(place);
+        walk.parents(false).git_global(false).require_git(false).follow_links(true);
+        walk.filter_entry(move |entry| {
+            let is_made = entry.file_name() == "__pycache__" || entry.path().join("pyvenv.cfg").exists();
+            !is_made && !rules.excludes(entry.path(), &[])
+        });
+        for path in walk.build().flatten().map(ignore::DirEntry::into_path).filter(|path| path.is_file()) {
+            let unreadable = |error| PyOSError::new_err(format!("cannot ship {}: {error}", path.display()));
+            self.bytes += path.metadata().map_err(unreadable)?.len() as usize;
+            if self.bytes > MAX_CODE_BYTES {
+                return Err(too_large(&path));
+            }
+            let data = Some(fs::read(&path).map_err(unreadable)?.into());
+            let Some(name) = module_name(path.strip_prefix(root).unwrap_or(&path)) else {
+                self.extras.files.insert(path.into(), data);
+                continue;
+            };
+            for package in name.match_indices('.').map(|(end, _)| &name[..end]) {
+                let folder = || Source::folder(root.join(package.replace('.', "/")));
+                self.modules.entry(package.to_owned()).or_insert_with(folder);
+            }
+            self.modules.insert(name, Source { path: path.into(), text: data });
+        }
+        Ok(())
+    }
+}
+
+fn module_name(relative: &Path) -> Option<String> {
+    let path = relative.to_str()?.strip_suffix(".py")?;
+    let path = path.strip_suffix("/__init__").unwrap_or(path);
+    let is_importable = !path.starts_with("__") && path.chars().all(|it| is_word(it) || it == '/');
+    is_importable.then(|| path.replace('/', "."))
+}
+
+fn checked(variables: BTreeMap<String, String>) -> PyResult<BTreeMap<String, String>> {
+    let is_bad =
+        |name: &str, value: &str| name.is_empty() || name.contains(['=', '\0']) || value.contains('\0');
+    match variables.iter().find(|(name, value)| is_bad(name, value)) {
+        Some((name, _)) => Err(PyValueError::new_err(format!("env_vars cannot set {name:?} to that"))),
+        None => Ok(variables),
+    }
+}
+
+fn patterns(lines: Vec<String>) -> PyResult<Gitignore> {
+    let bad = |error: ignore::Error| PyValueError::new_err(format!("runtime_env's excludes: {error}"));
+    let mut builder = GitignoreBuilder::new("");
+    for line in &lines {
+        let line = line.strip_prefix("./").map_or_else(|| line.clone(), |rest| format!("/{rest}"));
+        builder.add_line(None, &line).map_err(bad)?;
+    }
+    builder.build().map_err(bad)
+}
+
+fn existing(path: PathBuf) -> PyResult<PathBuf> {
+    path.canonicalize().map_err(|error| {
+        PyValueError::new_err(format!("runtime_env takes local paths, and cannot use {path:?}: {error}"))
+    })
+}
+
+/// An entry of `py_modules`: a package's folder, a `.py` file, or the module itself.
+fn module_path(entry: &Bound<'_, PyAny>) -> PyResult<PathBuf> {
+    let path = match entry.getattr_opt("__path__")? {
+        Some(folders) => folders.get_item(0)?,
+        None if entry.is_instance_of::<PyModule>() => entry.getattr("__file__")?,
+        None => entry.clone(),
+    };
+    let path = existing(path.extract()?)?;
+    if !path.is_dir() && path.extension().is_none_or(|it| it != "py") {
+        return Err(PyValueError::new_err(format!("py_modules takes folders and .py files, not {path:?}")));
+    }
+    Ok(path)
+}

@@ -1,0 +1,315 @@
+//! A shallow copy of what an object holds. Comparing it by identity shows any change.
+
+use std::ptr::null_mut;
+
+use pyo3::ffi;
+use pyo3::prelude::*;
+use pyo3::types::{
+    PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyInt, PyList, PyModule, PySet, PyString, PyTuple, PyType,
+};
+
+use super::code::{home, is_function};
+use super::digest::digest;
+use crate::bundle::{self, MAIN};
+use crate::function::RemoteFunction;
+use crate::imported;
+
+/// A container with more items is watched and shipped as a whole.
+const MAX_COPIED_ITEMS: usize = 10_000;
+/// Modules whose classes only hold their users' data.
+const HOLDERS: [&str; 3] = ["types", "argparse", "collections"];
+/// Modules whose objects never change, if they have a hash.
+const VALUES: [&str; 5] = ["datetime", "decimal", "fractions", "pathlib", "uuid"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// A dict's entries.
+    Items,
+    /// The entries of a `__dict__`.
+    Vars,
+    /// Some entries of a `__dict__`. No other may appear or go.
+    Globals,
+    /// Attributes that are not in a `__dict__`.
+    Fields,
+    /// What a list or a deque holds.
+    Sequence,
+    Set,
+    /// What a tuple holds.
+    Fixed,
+    /// Everything below the object.
+    Whole(u64),
+}
+
+pub struct Part {
+    pub kind: Kind,
+    /// The object, or its `__dict__`.
+    store: Py<PyAny>,
+    length: usize,
+    /// One for each value, if the kind has keys.
+    pub keys: Vec<Py<PyAny>>,
+    pub values: Vec<Py<PyAny>>,
+}
+
+/// Whether it holds nothing, and never changes.
+pub fn is_constant(object: &Bound<'_, PyAny>) -> bool {
+    object.is_exact_instance_of::<PyString>()
+        || object.is_exact_instance_of::<PyInt>()
+        || object.is_exact_instance_of::<PyFloat>()
+        || object.is_none()
+        || object.is_exact_instance_of::<PyBool>()
+        || object.is_exact_instance_of::<PyBytes>()
+        || object.is_exact_instance_of::<PyComplex>()
+}
+
+/// Whether a copy is as good as the object itself.
+pub fn is_value(object: &Bound<'_, PyAny>) -> bool {
+    if let Ok(tuple) = object.cast_exact::<PyTuple>() {
+        return tuple.iter().all(|item| is_constant(&item));
+    }
+    let is_enum = || object.get_type().is_subclass(imported!(object.py(), "enum", "Enum")?);
+    is_constant(object) || is_library_value(object) || is_enum().unwrap_or(false)
+}
+
+fn is_library_value(object: &Bound<'_, PyAny>) -> bool {
+    home(&object.get_type()).is_some_and(|home| VALUES.contains(&bundle::top_level(&home)))
+        && object.hash().is_ok()
+}
+
+/// Whether a function or a class is defined by the client's own code.
+pub fn is_own(object: &Bound<'_, PyAny>) -> bool {
+    home(object).is_some_and(|home| home == MAIN || bundle::is_shipped(&home))
+}
+
+/// What a field that is not set is copied as.
+pub fn unset(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    imported!(py, "hopstep._state", "Unset")
+}
+
+/// Copies all that can change in `object`. A module has no parts, as only some of its globals matter.
+pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
+    let (py, class) = (object.py(), object.get_type());
+    let is_a = |other: &Bound<'_, PyAny>| class.is_subclass(other).unwrap_or(false);
+    let fields = |names: &[&str]| Part::fields(object, names.iter().map(|name| PyString::intern(py, name)));
+    let mut parts = Vec::new();
+    if let Some(kind) = container_kind(object)? {
+        parts.push(Part::container(object, kind)?);
+        if class.hasattr("__dict__")? && is_own(&class) {
+            parts.extend(Part::vars(object));
+        }
+    } else if object.is_instance_of::<PyModule>() || is_library_value(object) {
+    } else if object.is_instance_of::<PyType>() {
+        if is_own(object) {
+            parts.extend(Part::vars(object));
+            parts
+                .push(Part::links(object, object.cast::<PyType>()?.bases().iter().chain([class.into_any()])));
+        }
+    } else if is_function(object) {
+        // A library's function may be a decorator's wrapper.
+        parts.push(fields(&["__closure__", "__defaults__", "__kwdefaults__"])?);
+        parts.extend(Part::vars(object).filter(|_| is_own(object)));
+    } else if is_a(imported!(py, "types", "CellType")?) {
+        parts.push(fields(&["cell_contents"])?);
+    } else if is_a(imported!(py, "types", "MethodType")?) {
+        parts.push(fields(&["__self__", "__func__"])?);
+    } else if is_a(imported!(py, "functools", "partial")?) {
+        parts.push(fields(&["func", "args", "keywords"])?);
+    } else if is_a(imported!(py, "builtins", "property")?) {
+        parts.push(fields(&["fget", "fset"])?);
+    } else if object.is_instance_of::<RemoteFunction>()
+        || is_a(imported!(py, "builtins", "staticmethod")?)
+        || is_a(imported!(py, "builtins", "classmethod")?)
+        || is_a(imported!(py, "functools", "_lru_cache_wrapper")?)
+    {
+        parts.push(fields(&["__wrapped__"])?);
+    } else if is_own(&class) || home(&class).is_some_and(|home| HOLDERS.contains(&&*home)) {
+        parts.extend(Part::vars(object));
+        parts.push(Part::fields(object, slots(&class)?.into_iter())?);
+        parts.push(Part::links(object, [class.into_any()].into_iter()));
+    } else {
+        parts.push(Part::whole(object)?);
+    }
+    Ok(parts)
+}
+
+fn container_kind(object: &Bound<'_, PyAny>) -> PyResult<Option<Kind>> {
+    Ok(if object.is_instance_of::<PyDict>() {
+        Some(Kind::Items)
+    } else if object.is_instance_of::<PyTuple>() {
+        Some(Kind::Fixed)
+    } else if object.is_instance_of::<PySet>() {
+        Some(Kind::Set)
+    } else {
+        let is_deque = object.get_type().is(imported!(object.py(), "collections", "deque")?);
+        (is_deque || object.is_instance_of::<PyList>()).then_some(Kind::Sequence)
+    })
+}
+
+fn slots<'py>(class: &Bound<'py, PyType>) -> PyResult<Vec<Bound<'py, PyString>>> {
+    let member = imported!(class.py(), "types", "MemberDescriptorType")?;
+    let dicts = class.mro().iter().filter(is_own).filter_map(|base| dict_of(&base));
+    let found = dicts.flatten().filter(|(_, value)| value.get_type().is(member));
+    Ok(found.filter_map(|(name, _)| name.cast_into().ok()).collect())
+}
+
+/// The real `__dict__`, of a class too, whatever the object's own attribute look-up does.
+fn dict_of<'py>(object: &Bound<'py, PyAny>) -> Option<Bound<'py, PyDict>> {
+    // SAFETY: it gives a new reference, or null with an error set.
+    let dict = unsafe {
+        Bound::from_owned_ptr_or_err(object.py(), ffi::PyObject_GenericGetDict(object.as_ptr(), null_mut()))
+    };
+    dict.ok()?.cast_into().ok()
+}
+
+fn field<'py>(object: &Bound<'py, PyAny>, name: &Py<PyAny>) -> Option<Bound<'py, PyAny>> {
+    // SAFETY: it gives a new reference, or null with an error set.
+    unsafe {
+        Bound::from_owned_ptr_or_err(
+            object.py(),
+            ffi::PyObject_GenericGetAttr(object.as_ptr(), name.as_ptr()),
+        )
+    }
+    .ok()
+}
+
+impl Part {
+    fn new<'py>(
+        kind: Kind,
+        store: &Bound<'py, PyAny>,
+        entries: impl Iterator<Item = (Bound<'py, PyAny>, Bound<'py, PyAny>)>,
+    ) -> Self {
+        let (keys, values): (Vec<_>, _) = entries.map(|(key, value)| (key.unbind(), value.unbind())).unzip();
+        Self { kind, store: store.clone().unbind(), length: keys.len(), keys, values }
+    }
+
+    fn keyless<'py>(
+        kind: Kind,
+        store: &Bound<'py, PyAny>,
+        values: impl Iterator<Item = Bound<'py, PyAny>>,
+    ) -> Self {
+        let values: Vec<_> = values.map(Bound::unbind).collect();
+        Self { kind, store: store.clone().unbind(), length: values.len(), keys: Vec::new(), values }
+    }
+
+    /// Code that the object leads to, by no path.
+    fn links<'py>(object: &Bound<'py, PyAny>, code: impl Iterator<Item = Bound<'py, PyAny>>) -> Self {
+        Self { length: 0, ..Self::keyless(Kind::Fixed, object, code) }
+    }
+
+    pub fn vars(object: &Bound<'_, PyAny>) -> Option<Self> {
+        dict_of(object).map(|dict| Self::new(Kind::Vars, &dict, dict.iter()))
+    }
+
+    /// The entries of `dict` that are `wanted`.
+    pub fn globals(dict: &Bound<'_, PyDict>, wanted: impl Fn(&str) -> bool) -> Self {
+        let entries = dict.iter().filter(|(name, _)| name.extract().is_ok_and(&wanted));
+        Self { length: dict.len(), ..Self::new(Kind::Globals, dict, entries) }
+    }
+
+    fn fields<'py>(
+        object: &Bound<'py, PyAny>,
+        names: impl Iterator<Item = Bound<'py, PyString>>,
+    ) -> PyResult<Self> {
+        let unset = unset(object.py())?;
+        let entries = names.map(Bound::into_any).map(|name| {
+            let value = field(object, name.as_unbound()).unwrap_or_else(|| unset.clone());
+            (name, value)
+        });
+        Ok(Self::new(Kind::Fields, object, entries))
+    }
+
+    pub fn container(object: &Bound<'_, PyAny>, kind: Kind) -> PyResult<Self> {
+        if let Ok(dict) = object.cast::<PyDict>() {
+            let is_large = dict.len() > MAX_COPIED_ITEMS;
+            return if is_large { Self::whole(object) } else { Ok(Self::new(kind, object, dict.iter())) };
+        }
+        let values = members(object, MAX_COPIED_ITEMS + 1);
+        if values.len() > MAX_COPIED_ITEMS {
+            return Self::whole(object);
+        }
+        Ok(Self::keyless(kind, object, values.into_iter()))
+    }
+
+    /// Its values are the code that it holds.
+    pub fn whole(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let (digest, code) = digest(object)?;
+        Ok(Self { kind: Kind::Whole(digest), ..Self::links(object, code.into_iter()) })
+    }
+
+    /// The key or index that leads to its value at `index`, in a worker too.
+    pub fn step<'py>(&self, py: Python<'py>, index: usize) -> Option<Bound<'py, PyAny>> {
+        match self.kind {
+            Kind::Set | Kind::Whole(_) => None,
+            Kind::Sequence | Kind::Fixed => (index < self.length).then(|| PyInt::new(py, index).into_any()),
+            _ => Some(self.keys[index].bind(py).clone()),
+        }
+    }
+
+    /// About how long `is_current` takes, in the time of one dict entry. Zero if it cannot change.
+    pub fn cost(&self) -> usize {
+        match self.kind {
+            Kind::Fixed => 0,
+            Kind::Items | Kind::Vars | Kind::Sequence => 2 + self.values.len(),
+            Kind::Globals => 1 + 2 * self.values.len(),
+            Kind::Fields => 4 * self.values.len(),
+            Kind::Set => 10 + 2 * self.values.len(),
+            Kind::Whole(_) => usize::MAX,
+        }
+    }
+
+    /// Whether the object still holds the same. Globals may have been added unless `is_exact`.
+    pub fn is_current(&self, py: Python<'_>, is_exact: bool) -> bool {
+        let store = self.store.bind(py);
+        let mut entries = self.keys.iter().zip(&self.values);
+        // SAFETY: each call is made on a store of its type, and its borrowed results are only compared.
+        unsafe {
+            match self.kind {
+                Kind::Fixed => true,
+                Kind::Items | Kind::Vars => {
+                    let (mut position, mut key, mut value) = (0, null_mut(), null_mut());
+                    ffi::PyDict_Size(store.as_ptr()) as usize == self.length
+                        && entries.all(|(old_key, old_value)| {
+                            ffi::PyDict_Next(store.as_ptr(), &mut position, &mut key, &mut value);
+                            (key, value) == (old_key.as_ptr(), old_value.as_ptr())
+                        })
+                }
+                Kind::Globals => {
+                    (!is_exact || ffi::PyDict_Size(store.as_ptr()) as usize == self.length)
+                        && entries.all(|(key, old)| {
+                            ffi::PyDict_GetItem(store.as_ptr(), key.as_ptr()) == old.as_ptr()
+                        })
+                }
+                Kind::Fields => entries.all(|(name, old)| match field(store, name) {
+                    Some(value) => value.is(old),
+                    None => unset(py).is_ok_and(|unset| unset.is(old)),
+                }),
+                Kind::Sequence if store.is_instance_of::<PyList>() => {
+                    let item = |index| ffi::PyList_GetItem(store.as_ptr(), index);
+                    ffi::PyList_Size(store.as_ptr()) as usize == self.length
+                        && self.values.iter().zip(0..).all(|(old, index)| item(index) == old.as_ptr())
+                }
+                Kind::Sequence | Kind::Set => {
+                    let now = members(store, self.length + 1);
+                    now.iter().map(Bound::as_ptr).eq(self.values.iter().map(Py::as_ptr))
+                }
+                Kind::Whole(old) => digest(store).is_ok_and(|(new, _)| new == old),
+            }
+        }
+    }
+
+    /// Whether this copy and a later one of the same object hold the same.
+    pub fn equals(&self, later: &Self) -> bool {
+        let same =
+            |old: &[Py<PyAny>], new: &[Py<PyAny>]| old.iter().map(Py::as_ptr).eq(new.iter().map(Py::as_ptr));
+        self.kind == later.kind && same(&self.keys, &later.keys) && same(&self.values, &later.values)
+    }
+}
+
+fn members<'py>(container: &Bound<'py, PyAny>, most: usize) -> Vec<Bound<'py, PyAny>> {
+    if let Ok(list) = container.cast::<PyList>() {
+        list.iter().take(most).collect()
+    } else if let Ok(tuple) = container.cast::<PyTuple>() {
+        tuple.iter().take(most).collect()
+    } else {
+        container.try_iter().into_iter().flatten().map_while(Result::ok).take(most).collect()
+    }
+}

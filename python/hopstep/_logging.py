@@ -1,0 +1,79 @@
+"""A client's logging levels, for its tasks. What they log comes back as they print it."""
+
+import contextlib
+import logging
+import sys
+from typing import Any
+
+# A handler's level, whether it writes to stdout, and its format, date format and style.
+Handler = tuple[int, bool, str | None, str | None, Any]
+# What `logging.disable` was given, and each logger's level, `propagate` and handlers.
+Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
+
+_STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
+
+
+def watched() -> tuple[dict[str, bool], list[logging.Handler]]:
+    """A dict that any `setLevel` or `disable` empties, and the root's handlers."""
+    cache: dict[str, bool] = vars(logging.root)["_cache"]
+    cache["hopstep"] = True
+    return cache, logging.root.handlers
+
+
+def describe() -> Settings | None:
+    named = logging.root.manager.loggerDict.copy()
+    loggers = {"": logging.root} | {k: v for k, v in named.items() if isinstance(v, logging.Logger)}
+    described = {
+        name: (logger.level, logger.propagate, _handlers(logger))
+        for name, logger in sorted(loggers.items())
+        if logger.level != (logging.NOTSET if name else logging.WARNING)
+        or (not name and _handlers(logger))
+    }
+    disabled = logging.root.manager.disable
+    return (disabled, described) if disabled or described else None
+
+
+def _handlers(logger: logging.Logger) -> list[Handler]:
+    """The one that writes to the terminal, or else the first: a task has only its streams."""
+    handlers = [it for it in logger.handlers if not isinstance(it, logging.NullHandler)]
+    if logger is logging.root and logger.level == logging.WARNING:
+        handlers = [it for it in handlers if type(it) is logging.StreamHandler]
+    handlers.sort(key=lambda it: type(it) is not logging.StreamHandler)
+    return [_handler(it) for it in handlers[:1]]
+
+
+def _handler(handler: logging.Handler) -> Handler:
+    to_stdout = getattr(handler, "stream", None) is sys.stdout
+    formatter = handler.formatter
+    if formatter is None or type(formatter) is not logging.Formatter:
+        return handler.level, to_stdout, None, None, "%"
+    style = _STYLES.get(type(formatter._style), "%")
+    return handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
+
+
+class _StandIn(logging.StreamHandler[Any]):
+    """It is silent once the logger has another handler, which a shipped module's import may add."""
+
+    def __init__(self, logger: logging.Logger, described: Handler) -> None:
+        level, to_stdout, *formatting = described
+        super().__init__(sys.stdout if to_stdout else sys.stderr)
+        self.setLevel(level)
+        self.setFormatter(logging.Formatter(*formatting, validate=False))  # type: ignore[arg-type, misc]
+        self.addFilter(
+            lambda _: not any(type(it) is logging.StreamHandler for it in logger.handlers)
+        )
+
+
+def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
+    disabled, loggers = settings
+    undo.callback(logging.disable, logging.root.manager.disable)
+    logging.disable(disabled)
+    for name, (level, propagate, handlers) in loggers.items():
+        logger = logging.getLogger(name)
+        undo.callback(logger.setLevel, logger.level)
+        undo.callback(setattr, logger, "propagate", logger.propagate)
+        logger.setLevel(level)
+        logger.propagate = propagate
+        for handler in (_StandIn(logger, it) for it in handlers):
+            undo.callback(logger.removeHandler, handler)
+            logger.addHandler(handler)

@@ -1,0 +1,252 @@
+"""Packs the state of a client's own modules, and puts it in place in a worker.
+
+An object that a module's import made is named by its path from the module, so it keeps its
+identity, and a lock or a connection never has to travel. A worker edits a module only once
+something there has imported it.
+"""
+
+import contextlib
+import copy
+import importlib
+import io
+import os
+import pickle
+import sys
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from hopstep import _core, _logging, _pickler, _unshipped
+
+
+class Unset:
+    """The value of an entry that is not there."""
+
+
+class Edit(NamedTuple):
+    # "var", "field" or "item" sets one entry. "contents" sets all of a container's, and "whole"
+    # makes the target like a copy.
+    how: str
+    target: Any
+    key: Any
+    value: Any
+    was_empty: bool = False
+
+
+class _Pickler(_pickler.Pickler):
+    def __init__(self, file: io.BytesIO, refs: list[object]) -> None:
+        super().__init__(file, 5)
+        self._refs = refs
+
+    def persistent_id(self, value: object) -> object:
+        if type(value) is not _core.ObjectRef:
+            return _core.origin_of(value)
+        _core.check_ref(value)
+        self._refs.append(value)
+        return len(self._refs) - 1
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, origin: Any) -> object:
+        if isinstance(origin, int):
+            return _applied.refs[origin]
+        name, *steps = origin
+        found = sys.modules.get(name) or importlib.import_module(name)
+        for how, key in steps:
+            if (found := _read(how, found, key)) is Unset:
+                return _Missing(f"{name}: {[key for _, key in steps]}")
+        return found
+
+
+class _Missing(NamedTuple):
+    """What the client's import made and this worker's did not."""
+
+    path: str
+
+
+def _dumps(value: object, refs: list[object]) -> bytes:
+    file = io.BytesIO()
+    _Pickler(file, refs).dump(value)
+    return file.getvalue()
+
+
+def _pickled(edits: list[Edit], refs: list[object]) -> bytes:
+    def dumps(edits: list[Edit]) -> bytes:
+        return _dumps([tuple(_with_copy(edit)) for edit in edits], refs)
+
+    with contextlib.suppress(Exception):
+        return dumps(edits)
+    errors = {}
+    for index, edit in enumerate(edits):
+        try:
+            dumps([edit])
+        except Exception as error:
+            errors[index] = error
+    return dumps(_unshipped.without(edits, errors))
+
+
+def _with_copy(edit: Edit) -> Edit:
+    return edit._replace(value=_pickler.dumps(edit.target)) if edit.how == "whole" else edit
+
+
+class _Packed(tuple[Any, ...]):
+    def __reduce__(self) -> tuple[Callable[..., None], tuple[Any, ...]]:
+        return _enter, tuple(self)
+
+
+def pack(modules: dict[str, tuple[list[Edit], list[Edit]]], imported: list[str]) -> _Packed | None:
+    """For each module: the values that its import gave here, and the changes since."""
+    refs: list[object] = []
+    packed = {
+        name: (_pickled(initial, refs), _pickled(changes, refs))
+        for name, (initial, changes) in modules.items()
+    }
+    loggers = _logging.describe()
+    return _Packed((packed, imported, refs, loggers)) if packed or loggers else None
+
+
+class _Applied:
+    def __init__(self) -> None:
+        self.pending: dict[str, tuple[bytes, bytes]] = {}
+        self.imported: set[str] = set()
+        self.refs: list[object] = []
+        self.lists: list[list[object]] = []
+        self.undo = contextlib.ExitStack()
+
+
+_applied = _Applied()
+# The entries that have been given the client's initial values. That happens once in a process.
+_initialised: dict[tuple[int, object], object] = {}
+_thread = threading.local()
+takes_initial_values = True
+
+
+def _enter(
+    modules: dict[str, tuple[bytes, bytes]],
+    imported: list[str],
+    refs: list[object],
+    loggers: _logging.Settings | None,
+) -> None:
+    _applied.pending, _applied.imported, _applied.refs = modules, set(imported), refs
+    try:
+        if loggers:
+            _logging.apply(loggers, _applied.undo)
+        with importing(None):
+            pass
+    except BaseException:
+        undo()
+        raise
+
+
+def undo() -> None:
+    global _applied
+    left, _applied = _applied, _Applied()
+    left.undo.close()
+
+
+@contextlib.contextmanager
+def importing(name: str | None) -> Iterator[None]:
+    """The client's state comes after all that its imports did, so it is applied as they end."""
+    if getattr(_thread, "is_importing", False) or not (name is None or name in _applied.imported):
+        yield
+        return
+    _thread.is_importing = True
+    try:
+        # The client's lists already hold what this import adds to them.
+        kept = [(target, target[:]) for target in _applied.lists]
+        yield
+        for target, items in kept:
+            target[:] = items
+        while ready := next((it for it in list(_applied.pending) if it in sys.modules), None):
+            if pickles := _applied.pending.pop(ready, None):
+                _apply(*(_Unpickler(io.BytesIO(it)).load() for it in pickles))
+    finally:
+        _thread.is_importing = False
+
+
+def _apply(initial: list[Any], changes: list[Any]) -> None:
+    for edit in (Edit(*it) for it in initial if takes_initial_values):
+        if (id(edit.target), edit.key) not in _initialised:
+            _initialised[id(edit.target), edit.key] = edit.target
+            # The import may have made something else here, which has no such entry.
+            with contextlib.suppress(Exception):
+                _initialise(edit)
+    for how, target, key, value, _ in changes:
+        if missing := next((it for it in (target, value) if type(it) is _Missing), None):
+            raise RuntimeError(
+                f"the client has changed or moved an object that its import made ({missing.path}), "
+                "but the import on this node made none: pass the value as an argument"
+            )
+        if how == "whole":
+            value = pickle.loads(value)
+        _applied.undo.callback(_write, how, target, key, _read(how, target, key))
+        _write(how, target, key, value)
+        if how == "contents" and isinstance(target, list):
+            _applied.lists.append(target)
+
+
+def _initialise(edit: Edit) -> None:
+    ours = _read(edit.how, edit.target, edit.key)
+    if not (type(ours) is type(edit.value) and ours == edit.value) and not _is_local(
+        ours, edit.value
+    ):
+        _write(edit.how, edit.target, edit.key, edit.value)
+
+
+def _is_local(ours: Any, theirs: Any) -> bool:
+    """Whether ours names this process, this machine, or a path that is here while theirs is not."""
+    if type(ours) in (int, str) and ours in (os.getpid(), str(os.getpid()), os.uname().nodename):
+        return True
+    if not all(isinstance(it, str | os.PathLike) and os.path.isabs(it) for it in (ours, theirs)):
+        return False
+    bundle = _core.installed_bundle()
+    if bundle and os.fspath(ours).startswith(bundle.locate("")):
+        return True
+    return os.path.exists(ours) and not os.path.exists(theirs)
+
+
+def _read(how: str, target: Any, key: Any) -> Any:
+    if how == "whole":
+        return copy.copy(target)
+    if how == "contents":
+        return dict(target) if isinstance(target, dict) else list(target)
+    if how == "var":
+        return getattr(target, "__dict__", {}).get(key, Unset)
+    if how == "item" and isinstance(target, dict):
+        return dict.get(target, key, Unset)
+    try:
+        return getattr(target, key) if how == "field" else target[key]
+    except (AttributeError, LookupError, TypeError, ValueError):
+        return Unset
+
+
+def _write(how: str, target: Any, key: Any, value: Any) -> None:
+    if how in ("contents", "whole"):
+        _fill(target, value)
+    elif value is Unset and _read(how, target, key) is Unset:
+        pass
+    elif how == "field" or (how == "var" and isinstance(target, type)):
+        # Past any `__setattr__`, which has had its effect on the client.
+        base: Any = type if isinstance(target, type) else object
+        base.__delattr__(target, key) if value is Unset else base.__setattr__(target, key, value)
+    elif value is Unset:
+        del (vars(target) if how == "var" else target)[key]
+    else:
+        (vars(target) if how == "var" else target)[key] = value
+
+
+def _fill(target: Any, value: Any) -> None:
+    if isinstance(target, dict | set):
+        target.clear()
+        target.update(value)
+    elif isinstance(target, list | deque | bytearray):
+        target.clear()
+        target.extend(value)
+    elif hasattr(target, "__setitem__") and hasattr(type(target), "__array_interface__"):
+        target[...] = value
+    elif hasattr(target, "__dict__") and target is not value:
+        vars(target).clear()
+        vars(target).update(vars(value))
+    elif hasattr(target, "__setitem__"):
+        target[:] = value

@@ -1,0 +1,188 @@
+"""Which of a client's files travel, and what tasks can do with them where its folder is missing."""
+
+import textwrap
+
+import pytest
+
+from support import run_script
+
+# The nodes share this host, so the script moves its folder away once `init` has read it.
+START = """
+import importlib, os, sys, hopstep
+sys.dont_write_bytecode = True
+{imports}
+hopstep.init(runtime_env={runtime_env})
+home = os.path.dirname(__file__)
+os.rename(home, home + " moved")
+
+def show(function, *args):
+    try:
+        print(hopstep.get(hopstep.remote(max_retries=0)(function).remote(*args)))
+    except Exception as error:
+        print(f"{{type(error.cause).__name__}}: {{error.cause}}")
+"""
+
+
+@pytest.fixture
+def run(shared_cluster, write_script):
+    def run(source, files, imports="", runtime_env=None, cluster=shared_cluster):
+        for name, text in files.items():
+            write_script(text, f"home/{name}")
+        start = START.format(imports=imports, runtime_env=runtime_env)
+        script = write_script(start + textwrap.dedent(source), "home/script.py")
+        return run_script(script, cluster=cluster, cwd=script.parent).stdout.splitlines()
+
+    return run
+
+
+def test_a_package_lists_its_modules_and_reads_its_resources(run):
+    rules = """
+        import glob, importlib, importlib.resources, os, pkgutil
+        def walk():
+            return [found.name for found in pkgutil.walk_packages(__path__, "rules.")]
+        def beside():
+            return sorted(glob.glob("*.py", root_dir=os.path.dirname(__file__)))
+        def read(name="data/rates.csv"):
+            return (importlib.resources.files("rules") / name).read_text()
+        def listed():
+            folder = importlib.resources.files("rules") / "data"
+            return sorted(file.name for file in folder.iterdir() if file.is_file())
+        def get():
+            return pkgutil.get_data("rules", "data/rates.csv")
+    """
+    files = {
+        "rules/__init__.py": rules,
+        "rules/fuel.py": "",
+        "rules/tolls/__init__.py": "",
+        "rules/tolls/bridge.py": "",
+        "rules/data/rates.csv": "5,7",
+        "rules/data/private.txt": "secret",
+    }
+    source = """
+        for function in (rules.walk, rules.beside, rules.read, rules.get, rules.listed):
+            show(function)
+        show(rules.read, "data/private.txt")
+    """
+    *found, refusal = run(source, files, "import rules")
+    assert found == [
+        "['rules.fuel', 'rules.tolls', 'rules.tolls.bridge']",
+        "['__init__.py', 'fuel.py']",
+        "5,7",
+        "b'5,7'",
+        "['private.txt', 'rates.csv']",
+    ]
+    assert "stayed with the client" in refusal and "py_modules" in refusal
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver", "joblib"])
+def test_a_pool_in_a_task_runs_shipped_functions(run, method):
+    source = f"""
+        def cube(x):
+            return x * crunch.square(x)
+
+        def pool(method={method!r}):
+            calls = [(crunch.square, 3), (cube, 2)]
+            if method == "joblib":
+                import joblib
+                return joblib.Parallel(2)(joblib.delayed(function)(x) for function, x in calls)
+            import concurrent.futures, multiprocessing
+            context = multiprocessing.get_context(method)
+            with concurrent.futures.ProcessPoolExecutor(1, mp_context=context) as pool:
+                return [pool.submit(*call).result() for call in calls]
+
+        show(pool)
+    """
+    assert run(source, {"crunch.py": "def square(x): return x * x"}, "import crunch") == ["[9, 8]"]
+
+
+def test_a_module_that_nothing_names_stays_at_home(run):
+    (error,) = run("show(importlib.import_module, 'prod_keys')", {"prod_keys.py": ""})
+    assert error.startswith("ModuleNotFoundError: No module named 'prod_keys'. A client ships")
+    assert "py_modules" in error
+
+
+def test_what_stays_at_home_never_reaches_the_store(run, make_cluster):
+    cluster = make_cluster(1, 1, connect=False)
+    files = {
+        "prod_keys.py": "KEY = 'canary 1'",
+        "pack/__init__.py": "TEXT = 'shipped text'",
+        "pack/keys.json": "canary 2",
+        "pack/local.py": "KEY = 'canary 3'",
+        "client_only.py": "KEY = 'canary 4'",
+    }
+    excludes = {"excludes": ["pack/local.py", "client_*.py"]}
+    source = "print(hopstep.submit(lambda: pack.TEXT).result())"
+    assert run(source, files, "import pack, client_only", excludes, cluster) == ["shipped text"]
+    cluster.down()
+    stored = b"".join(file.read_bytes() for file in cluster.dir.rglob("*") if file.is_file())
+    assert b"TEXT = 'shipped text'" in stored and b"canary" not in stored
+
+
+def test_working_dir_and_py_modules_travel_whole(run, write_script, tmp_path):
+    write_script("", "lib/extra/__init__.py")
+    write_script("far", "lib/extra/table.txt")
+    files = {
+        "data/in.txt": "near",
+        "by_name.py": "RATE = 3",
+        "big.bin": "",
+        "made.log": "",
+        ".gitignore": "*.log",
+        ".env": "",
+    }
+    env = {"working_dir": ".", "py_modules": [str(tmp_path / "lib/extra")], "excludes": ["*.bin"]}
+    source = """
+        show(lambda: (sorted(os.listdir()), open("data/in.txt").read()))
+        show(lambda name: importlib.import_module(name).RATE, "by_name")
+        show(lambda name: open(__import__(name).__path__[0] + "/table.txt").read(), "extra")
+    """
+    assert run(source, files, runtime_env=env) == [
+        "(['by_name.py', 'data', 'script.py'], 'near')",
+        "3",
+        "far",
+    ]
+
+
+def test_env_vars_reach_imports_children_and_saved_jobs(run):
+    source = """
+        @hopstep.remote
+        def mode():
+            return settings.MODE, os.environ["TARIFF_MODE"]
+
+        show(lambda: hopstep.get(mode.options(node="n1").remote()))
+        print(hopstep.submit(mode).result())
+    """
+    files = {"settings.py": "import os\nMODE = os.environ.get('TARIFF_MODE')"}
+    found = run(source, files, "import settings", {"env_vars": {"TARIFF_MODE": "dry"}})
+    assert found == ["('dry', 'dry')"] * 2
+
+
+@pytest.mark.parametrize(
+    ("runtime_env", "words"),
+    [
+        ({"pip": ["requests"]}, "'pip' is not supported"),
+        ({"working_dir": "s3://bucket/code.zip"}, "takes local paths"),
+        ({"py_modules": ["missing"]}, "takes local paths"),
+        ({"env_vars": {"A": 1}}, "a dict of strings"),
+        ({"env_vars": {"A=B": ""}}, "cannot set"),
+        ({"excludes": "keys.py"}, "must be a list"),
+    ],
+)
+def test_a_runtime_env_that_cannot_work_is_refused(write_script, runtime_env, words):
+    script = write_script(f"import hopstep\nhopstep.init(runtime_env={runtime_env})")
+    assert words in run_script(script, check=False).stderr
+
+
+def test_a_notebooks_cell_has_its_text_and_its_imports(shared_cluster, write_script, tmp_path):
+    write_script("RATE = 2", "lazy.py")
+    cell = "@hopstep.remote\ndef broken():\n    import lazy\n    raise KeyError(lazy.RATE)  # here"
+    launch = "try: hopstep.get(broken.remote())\nexcept KeyError as error: print(error)"
+    script = write_script(
+        f"""
+        import sys
+        from IPython.core.interactiveshell import InteractiveShell
+        for cell in {["import hopstep", cell, launch]!r}:
+            InteractiveShell.instance().run_cell(cell).raise_error()
+        """
+    )
+    out = run_script(script, cluster=shared_cluster, env={"IPYTHONDIR": str(tmp_path)}).stdout
+    assert "raise KeyError(lazy.RATE)  # here" in out and "KeyError: 2" in out

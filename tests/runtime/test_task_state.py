@@ -1,0 +1,240 @@
+"""A task sees the state that its client's modules have, and so gives what the plain call gives."""
+
+import json
+
+import pytest
+
+from support import run_script
+
+TASKS = """
+import hopstep
+
+def plain():
+    return {reads}
+
+@hopstep.remote
+def task():
+    return plain()
+
+@hopstep.remote
+def parent():
+    return hopstep.get(task.options(node="n1").remote())
+"""
+CLIENT = """
+import importlib, json, os, pathlib, sys, threading
+sys.dont_write_bytecode = True
+home = pathlib.Path(__file__).parent / "home"
+sys.path.insert(0, str(home))
+{before}
+import app, hopstep
+
+def compare():
+    there = hopstep.get([app.task.remote(), app.parent.remote()])
+    print(json.dumps([repr(value) for value in (app.plain(), *there)]))
+
+{steps}
+"""
+LAZY_CONNECTION = """
+import sqlite3
+RATE, _db, _ready = 1, None, False
+def db():
+    global _db, _ready
+    if not _ready:
+        _db, _ready = sqlite3.connect(":memory:"), True
+    return _db
+"""
+LOCKED = """
+import threading
+class Settings:
+    def __init__(self):
+        self.lock, self.rate = threading.Lock(), 1
+settings = Settings()
+"""
+
+
+def case(name, module, reads, *steps, before="", **files):
+    return pytest.param(module, reads, before, steps, files, id=name)
+
+
+CASES = [
+    case("global", "R = 1", "R", "", "app.R = 2", "app.R = 2.0", "app.R = 1"),
+    case("new global", "", "globals().get('R')", "", "app.R = 2", "del app.R"),
+    case("dict", "R = {'a': [1]}", "R", "app.R['a'].append(2)", "app.R['b'] = app.R.pop('a')"),
+    case("order", "R = {'a': 1, 'b': 2}", "R", "", "app.R['a'] = app.R.pop('a')"),
+    case("set", "R = {1}", "sorted(R)", "app.R.add(2)", "app.R.clear()"),
+    case("deque", "import collections\nR = collections.deque([1], 2)", "R", "app.R.extend('ab')"),
+    case("class", "class S:\n    r = 1", "S().r", "app.S.r = 2", "app.S.r = 3"),
+    case("method", "class S:\n    def r(s): return 1", "S().r()", "app.S.r = lambda s: 2"),
+    case("slots", "class S:\n    __slots__ = ['r']\ns = S()\ns.r = 1", "s.r", "app.s.r = 2"),
+    case(
+        "closure", "def m():\n    c = [1]\n    return lambda: c\nf = m()", "f()", "app.f()[0] = 2"
+    ),
+    case("default", "def f(x=1): return x", "f()", "", "app.f.__defaults__ = (2,)"),
+    case("locked object", LOCKED, "settings.rate, settings.lock.locked()", "app.settings.rate = 2"),
+    case(
+        "lazy connection",
+        LAZY_CONNECTION,
+        "db().execute('select ?', [RATE]).fetchall()",
+        "app.db(); app.RATE = 2",
+    ),
+    case(
+        "array",
+        "import numpy\nR = numpy.zeros(3)",
+        "R.tolist()",
+        "",
+        "app.R[0] = 2",
+        "app.R[0] = 0",
+    ),
+    case(
+        "data frame",
+        "import pandas\nR = pandas.DataFrame({'a': [1]})",
+        "R.to_dict()",
+        "",
+        "app.R.loc[0, 'a'] = 2",
+        "app.R['b'] = 3",
+    ),
+    case("large dict", "R = dict.fromkeys(range(50_000), 1)", "R[7]", "", "app.R[7] = 2"),
+    case("ref", "R = None", "hopstep.get(R)", "app.R = hopstep.put(1)", "app.R = hopstep.put(2)"),
+    case("getattr", "import cfg", "getattr(cfg, 'r'.upper())", "app.cfg.R = 2", cfg="R = 1"),
+    case("read at import", "import uuid\nR = uuid.uuid4()", "R", ""),
+    case(
+        "set before hopstep is imported",
+        "import cfg\nR = cfg.R * 2",
+        "R, cfg.R, [rule() for rule in cfg.RULES]",
+        "",
+        before="import cfg; cfg.R = 5; cfg.RULES.append(lambda: 6)",
+        cfg="R = 1\nRULES = []",
+    ),
+    case(
+        "registry",
+        "import names, one\ndef late():\n    import two\n    return names.ALL",
+        "late()",
+        "import two",
+        "app.names.ALL.append('script')",
+        names="ALL = ['base']",
+        one="import names\nnames.ALL.append('one')",
+        two="import names\nnames.ALL.append('two')",
+    ),
+    case(
+        "reload",
+        "import rates\nfrom rates import R, rate",
+        "rates.rate(), rates.R, rate(), R",
+        "",
+        "(home / 'rates.py').write_text('R = 22\\ndef rate(): return 33')",
+        "importlib.reload(app.rates)",
+        rates="R = 2\ndef rate(): return 3",
+    ),
+]
+
+
+@pytest.fixture
+def run(shared_cluster, write_script):
+    return lambda source: run_script(write_script(source), cluster=shared_cluster)
+
+
+@pytest.mark.parametrize(("module", "reads", "before", "steps", "files"), CASES)
+def test_a_task_sees_its_clients_modules(run, write_script, module, reads, before, steps, files):
+    for name, source in {"app": module + TASKS.format(reads=reads), **files}.items():
+        write_script(source, f"home/{name}.py")
+    script = CLIENT.format(before=before, steps="".join(f"{step}\ncompare()\n" for step in steps))
+    answers = [json.loads(line) for line in run(script).stdout.splitlines()]
+    assert len(answers) == len(steps)
+    assert answers == [[here] * 3 for here, *_ in answers]
+
+
+def test_each_launch_of_a_burst_has_the_state_of_its_own_time(run, write_script):
+    write_script("RATE, TABLE = 0, list(range(5000))\ndef fee(): return RATE + TABLE[9]", "fees.py")
+    out = run("""
+        import hopstep, fees
+
+        @hopstep.remote
+        def fee():
+            return fees.fee() + extra[0] + more
+
+        extra, refs = [0], []
+        for more in range(200):
+            fees.RATE = fees.TABLE[9] = extra[0] = more
+            refs.append(fee.remote())
+        print(hopstep.get(refs) == [4 * step for step in range(200)])
+        refs = [fee.remote() for _ in range(20_000)]
+        fees.TABLE[9] = 0
+        print(hopstep.get(fee.remote()), set(hopstep.get(refs)))
+    """).stdout
+    assert out == "True\n597 {796}\n"
+
+
+def test_code_that_comes_as_an_argument_sees_the_state_too(run, write_script):
+    write_script("VAT = 1\nclass Order:\n    def total(self): return VAT", "orders.py")
+    out = run("""
+        import hopstep, orders
+        total = hopstep.remote(lambda order: order.total())
+        orders.VAT = 2
+        print(hopstep.get(total.remote(hopstep.put(orders.Order()))))
+    """).stdout
+    assert out == "2\n"
+
+
+def test_a_change_that_cannot_travel_is_an_error_where_it_is_used(run, write_script):
+    write_script("import sqlite3\nDB = sqlite3.connect(':memory:')", "store.py")
+    out = run("""
+        import sqlite3, hopstep, store
+        store.DB = sqlite3.connect(":memory:")
+        query = hopstep.remote(lambda uses: uses and store.DB.execute("select 1"))
+        print(hopstep.get(query.remote(False)))
+        try:
+            hopstep.get(query.remote(True))
+        except RuntimeError as error:
+            print(error.cause)
+    """).stdout
+    assert out.startswith("False\nthe client has changed store.DB to something that cannot be sent")
+
+
+def test_state_that_no_task_reads_stays_at_home(run, write_script):
+    write_script("RATE, PASSWORD = 1, None\ndef fee(): return RATE", "fees.py")
+    out = run("""
+        import hopstep, fees
+        fees.RATE, fees.PASSWORD = 2, "made up"
+        look = hopstep.remote(lambda name: (fees.fee(), fees.__getattribute__(name)))
+        print(hopstep.get(look.remote("PASSWORD")))
+    """).stdout
+    assert out == "(2, None)\n"
+
+
+def test_a_workers_own_cache_outlives_changes_of_other_state(make_cluster, write_script):
+    write_script(
+        "RATE, CALLS = 0, []\ndef fee():\n    CALLS.append(RATE)\n    return CALLS", "fees.py"
+    )
+    script = write_script("""
+        import hopstep, fees
+        fee = hopstep.remote(lambda: fees.fee())
+        for fees.RATE in range(3):
+            calls = hopstep.get(fee.remote())
+        print(calls)
+    """)
+    assert run_script(script, cluster=make_cluster(1, 1, connect=False)).stdout == "[0, 1, 2]\n"
+
+
+def test_tasks_log_at_the_clients_levels(run):
+    done = run("""
+        import logging, hopstep
+
+        @hopstep.remote
+        def chat(word, depth=1):
+            logging.getLogger("app").info(word)
+            logging.getLogger("app.db").debug(word)
+            return depth and hopstep.get(chat.remote(f"{word} below", 0))
+
+        hopstep.get(chat.remote("quiet"))
+        logging.basicConfig(level=logging.INFO, format="%(levelname)s/%(message)s")
+        hopstep.get(chat.remote("one"))
+        logging.getLogger("app.db").setLevel(logging.DEBUG)
+        hopstep.get(chat.remote("two", 0))
+        logging.disable(logging.INFO)
+        hopstep.get(chat.remote("quiet"))
+    """)
+    assert sorted(done.stderr.splitlines()) == [
+        "DEBUG/two",
+        "INFO/one",
+        "INFO/one below",
+        "INFO/two",
+    ]
