@@ -62,14 +62,14 @@ def test_a_parent_and_its_adopted_child_agree_on_a_ref(
         cluster.kill("n1")
     else:
         os.kill(int(eventually(lambda: notes(pids))[0]), signal.SIGKILL)
-    event(s, "adopted")
+    event(s, "relaunched" if is_random and has_read else "adopted")
     assert notes(log) == ["began"]
     gate.touch()
     stop.resume()
 
     mine, theirs = result(ref)
     assert mine == theirs
-    if not is_random or how == "returned" or (how, lost) == ("after", "machine"):
+    if not is_random or not has_read:
         assert notes(log) == ["began"]
 
 
@@ -96,7 +96,7 @@ def compares_later(gate, has_read, may_end):
     return hopstep.get([drawn, running])
 
 
-def test_a_parent_agrees_with_a_grandchild_that_outlives_the_adopted_child(
+def test_a_parent_agrees_with_a_grandchild_that_outlives_the_paused_child(
     s, cluster, gate, tmp_path
 ):
     gate.touch()
@@ -105,7 +105,7 @@ def test_a_parent_agrees_with_a_grandchild_that_outlives_the_adopted_child(
     stop = s.wait(PATIENCE)
     point.remove()
     cluster.kill("n1")
-    event(s, "adopted")
+    event(s, "relaunched")
     stop.resume()
 
     mine, theirs = result(ref)
@@ -149,7 +149,7 @@ def test_a_parent_and_its_adopted_child_agree_on_an_exception(
     stop = s.wait(PATIENCE)
     point.remove()
     cluster.kill("n1")
-    event(s, "adopted")
+    event(s, "adopted" if runs == 1 else "relaunched")
     stop.resume()
 
     assert result(ref) == (repr(second), repr(second))

@@ -117,24 +117,33 @@ def test_a_task_that_resumes_before_its_parents_retry_still_runs_once(s, cluster
     assert (result(ref), notes(log)) == (8, ["began", "ended"])
 
 
-def test_a_task_whose_retried_parent_launches_something_else_is_an_orphan(s, cluster, log):
-    ref, stop = stop_in(s, at("noted"), changes_its_mind.options(node="n1"), log)
+@hopstep.remote
+def needs_no_child_again(log):
+    if hopstep.current().attempt > 1:
+        return 4
+    return hopstep.get(noted.options(node="n2").remote(log, 1))
+
+
+def test_a_task_that_its_retried_parent_does_not_launch_is_an_orphan(s, cluster, log):
+    ref, stop = stop_in(s, at("noted"), needs_no_child_again.options(node="n1"), log)
     cluster.kill("n1")
     assert event(s, "orphaned").task_id == stop.task_id
     assert result(ref) == 4
     assert stop.next().eval("doubled") == "2"
 
 
-def test_a_second_task_is_reported_as_it_is_launched(s, cluster, log):
+def test_a_second_task_is_reported_and_starts_after_the_first_has_resumed(s, cluster, log):
     s.break_at(at("noted"))
     ref = launch(s, changes_its_mind.options(node="n1"), log)
     first = s.wait(PATIENCE)
     cluster.kill("n1")
-    second = s.wait(PATIENCE)
     told = event(s, "relaunched")
-    assert told.task_id == first.task_id
+    assert_no_stop(s, 1)
+    assert (told.task_id, notes(log)) == (first.task_id, ["began"])
+    first.resume()
+    second = s.wait(PATIENCE)
     assert second.task_id in told.detail and "other arguments" in told.detail
-    s.resume_all()
+    second.resume()
     assert result(ref) == 4
 
 

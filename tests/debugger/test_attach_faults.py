@@ -130,13 +130,14 @@ def test_a_task_that_got_a_ref_before_the_attach_is_adopted(cluster, s, gate, lo
     stop = s.wait(PATIENCE)
     point.remove()
     cluster.kill("n1" if how == "returned" else "n2")
-    assert event(s, "adopted").task_id == stop.task_id
+    fate = "relaunched" if is_random else "adopted"
+    assert event(s, fate).task_id == stop.task_id
     assert notes(log).count("b") == 1
     stop.resume()
     mine, theirs = result(ref)
     assert mine == theirs
     assert notes(log).count("b") == (2 if is_random else 1)
-    assert not {"orphaned", "relaunched"} & set(kinds(s))
+    assert {"adopted", "orphaned", "relaunched"} & set(kinds(s)) == {fate}
 
 
 @hopstep.remote(node="n2")

@@ -49,7 +49,7 @@ impl Choices<'_> {
                 let (origin, serial) = (PEERS[[0, 0, 1, 3][self.below(4)]].0, self.below(3) as u64);
                 wire::encode(&TaskId { origin, serial }, &mut bytes);
             }
-            "BlobId" | "Place" => bytes = vec![self.below(2) as u8; 16],
+            "BlobId" => bytes = vec![self.below(2) as u8; 16],
             "Ticket" => bytes.push([1, 2, 3, 240, 241, 242, 243][self.below(7)]),
             _ => return None,
         }

@@ -3,6 +3,7 @@
 //! It knows protocols 2 to 5. Any other input, or one past a limit, is treated as plain bytes.
 
 mod digest;
+mod leaves;
 pub mod op;
 mod raised;
 mod read;
@@ -11,6 +12,7 @@ mod value;
 
 use std::collections::HashSet;
 
+pub use leaves::Leaf;
 pub use raised::{Raised, raised};
 use value::{Kind, Value};
 
@@ -29,17 +31,22 @@ pub fn digest(pickle: &[u8], rename: &dyn Fn(&[u8; 16]) -> Option<[u8; 16]>) -> 
     of_value.unwrap_or_else(|| blake3::derive_key("hopstep: a pickle that was not read", pickle))
 }
 
-/// A hash of the first `count` arguments, if those are strings, of the call that rebuilds an object. Else of the whole.
-pub fn digest_of_first_arguments(pickle: &[u8], count: usize) -> [u8; 32] {
-    let of_arguments = read::read(pickle).and_then(|graph| {
+/// As `digest`, but of only these arguments of the call that rebuilds an object, if it is one and has them.
+pub fn digest_of_arguments(pickle: &[u8], indices: &[usize]) -> [u8; 32] {
+    let of_arguments = read::read(pickle).and_then(|mut graph| {
         let Value::Object(call) = &graph[graph.root] else { return None };
-        let mut hasher = blake3::Hasher::new();
-        for argument in graph.items(call.args, Kind::Tuple)?.get(..count)? {
-            hasher.update(blake3::hash(graph.str(*argument)?).as_bytes());
-        }
-        Some(hasher.finalize().into())
+        let all = graph.items(call.args, Kind::Tuple)?;
+        let chosen = indices.iter().map(|index| all.get(*index).copied()).collect::<Option<_>>()?;
+        graph.root = graph.values.len() as value::Id;
+        graph.values.push(Value::Items(Kind::Tuple, chosen));
+        digest::digest(&graph, &|_| None)
     });
     of_arguments.unwrap_or_else(|| digest(pickle, &|_| None))
+}
+
+/// Some hundreds of the value's numbers and strings. Equal ones in two values match if `context` is equal too.
+pub fn leaves(pickle: &[u8], context: u32) -> Vec<Leaf> {
+    read::read(pickle).map(|graph| leaves::leaves(&graph, context)).unwrap_or_default()
 }
 
 /// The modules that unpickling would import, in order: those of its names, and those that cloudpickle has captured.

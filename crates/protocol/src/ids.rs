@@ -134,6 +134,8 @@ pub struct Ticket(pub u64);
 impl Ticket {
     /// A client's own code. Each of its launches begins a job.
     pub const CLIENT: Self = Self(1);
+    /// Stands for an attempt that has not begun, or has ended.
+    pub const NONE: Self = Self(0);
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -161,8 +161,6 @@ pub enum Standing {
     Lost,
     /// A value that has outlived the real owner.
     Copy,
-    /// The value of a retry's ref, which stands in for this one in an adopted task and its descendants.
-    Alias,
     Title,
 }
 

@@ -102,7 +102,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The peer that was asked cannot help, so the owner of another waiting attempt is.
-    pub(crate) fn ask_elsewhere(&mut self, id: BlobId) {
+    fn ask_elsewhere(&mut self, id: BlobId) {
         let Some(mut awaited) = self.blobs.awaited.remove(&id) else { return };
         awaited.by.retain(|ticket| self.attempts.contains_key(ticket));
         // An orphan that waits to be adopted has nobody to ask.

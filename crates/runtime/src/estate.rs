@@ -37,10 +37,7 @@ impl<H: Host> Runtime<H> {
             let ours = self.objects.get(&id).filter(|object| {
                 // A pending ref with no maker is a saved job's, and a task's caller could abandon it.
                 let is_anyones = object.maker.is_none() && object.outcome.is_some();
-                maker.is_some()
-                    && object.owner == self.me
-                    && (is_anyones || object.maker == maker || object.is_shared)
-                    && !(object.standing == Standing::Alias && self.is_anothers_alias(id, maker))
+                maker.is_some() && object.owner == self.me && (is_anyones || object.maker == maker)
             });
             let pending = ours.and_then(|object| self.owned.get(&object.task?));
             if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
@@ -189,15 +186,13 @@ impl<H: Host> Runtime<H> {
     fn take_title(&mut self, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
         let me = self.me;
         let object = self.object_or_new(id, from);
-        let stranded = object.stranded || object.standing == Standing::Alias && from != me;
+        let stranded = object.stranded;
         let known = object.owner == me && !stranded;
         // Never take it from an attempt that is still running here: it would then not pass it on.
         let (old_maker, task) = (object.maker, object.task);
         let kept = known && old_maker.is_some_and(|old| self.is_working(old));
         let object = if stranded { self.revive(id, me) } else { self.object_or_new(id, from) };
-        if kept {
-            object.is_shared |= old_maker != maker;
-        } else {
+        if !kept {
             object.maker = maker;
         }
         let spare = if known {

@@ -42,6 +42,7 @@ pub struct Attempt {
     pub need: Need,
     /// It may list children that have ended.
     pub children: Vec<TaskId>,
+    /// Its launches and puts so far.
     #[cfg(feature = "debugger")]
     pub launches: u32,
     pub debug: AttemptDebug,
@@ -142,10 +143,6 @@ impl<H: Host> Runtime<H> {
             self.borrow(owner, loan);
             self.hold(loan.object);
             borrowed.push(loan.object);
-        }
-        #[cfg(feature = "debugger")]
-        if run.marker.is_some() && self.adopt(owner, &run) {
-            return self.release_all(borrowed);
         }
         let ticket = Ticket(self.next_serial());
         let call = &run.spec.call;
@@ -286,8 +283,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn abort_attempt(&mut self, owner: PeerId, task: TaskId, why: Abort) {
         let Some(&ticket) = self.tickets.get(&(owner, task)) else { return };
-        let is_wanted = why == Abort::Abandoned && self.drops_owner(ticket, owner, task);
-        if !is_wanted && !self.defers_abort(ticket, why) {
+        if !self.defers_abort(ticket, why) {
             let verdict =
                 (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
             self.give_up(ticket, verdict);
@@ -311,8 +307,7 @@ impl<H: Host> Runtime<H> {
         verdict.iter().for_each(|verdict| self.record_ending(ticket, verdict, None));
         self.conclude(ticket, verdict);
         let children = self.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
-        let children = children
-            .filter(|_| !if on_purpose { manner.spares_children } else { self.spares_children(ticket) });
+        let children = children.filter(|_| !(on_purpose && manner.spares_children));
         // First, or the failure of a child would answer one of its waits.
         if self.unschedule(ticket) {
             self.remove_attempt(ticket);

@@ -57,6 +57,7 @@ impl<H: Host> Runtime<H> {
             return;
         }
         self.balance.note_input();
+        let message = if self.agent.is_dormant() { message } else { self.with_refs_renamed(worker, message) };
         match message {
             FromWorker::Define(blob) => self.define_blob(worker, blob),
             FromWorker::Forget(blob) => self.forget_blob(worker, blob),

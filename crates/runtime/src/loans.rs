@@ -46,10 +46,7 @@ impl<H: Host> Runtime<H> {
         match self.objects.get(&id) {
             Some(object) if self.is_spoilt(object) || self.is_being_mended(object) => Standing::Lost,
             Some(object) if !object.stranded => object.standing,
-            Some(object) if !self.leads_to_lost_ref([id].into_iter()) => match object.standing {
-                Standing::Alias => Standing::Alias,
-                _ => Standing::Copy,
-            },
+            Some(_) if !self.leads_to_lost_ref([id].into_iter()) => Standing::Copy,
             _ => Standing::Lost,
         }
     }
@@ -57,7 +54,7 @@ impl<H: Host> Runtime<H> {
     /// The object lasts to the end of the turn, and after that for as long as something here holds it.
     pub(crate) fn borrow(&mut self, from: PeerId, Loan { object: id, owner, standing }: Loan) {
         let owner_is_gone = self.peers.is_gone(owner) || owner == self.me;
-        // The heir of an alias or a copy may keep its loan from here, and two loans in a ring would never be repaid.
+        // The heir of a copy may keep its loan from here, and two loans in a ring would never be repaid.
         let is_from_heir = || self.peers.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
         let is_outranked =
             |own| standing > own && !(own != Standing::Lost && standing == Standing::Title && is_from_heir());
@@ -69,19 +66,11 @@ impl<H: Host> Runtime<H> {
         }
         let own = self.objects.contains_key(&id).then(|| self.standing(id));
         if own.is_some_and(|own| owner_is_gone || !is_outranked(own)) {
-            #[cfg(feature = "debugger")]
-            if own == Some(Standing::Alias) && standing != Standing::Alias && !is_from_heir() {
-                self.doubt_readers_of(id);
-            }
             if let Some(object) = self.objects.get_mut(&id).filter(|it| it.owner != owner && !owner_is_gone) {
                 object.other_owner = (standing == Standing::Title).then_some(owner).or(object.other_owner);
             }
             self.drop_spoilt_copy(id);
             return self.send(from, Message::Repay(id));
-        }
-        #[cfg(feature = "debugger")]
-        if own.is_some() && standing == Standing::Alias {
-            self.end_unaudited_readers(id, from);
         }
         let object = self.revive(id, owner);
         object.standing = standing;
@@ -113,7 +102,7 @@ impl<H: Host> Runtime<H> {
         object.has_heirs && object.outcome.is_none() && object.task.is_none() && object.owner == self.me
     }
 
-    /// The refs inside a value are lent only when it is fetched. If one is lost here, or an alias, every retry would meet that.
+    /// The refs inside a value are lent only when it is fetched. If one is lost here, every retry would meet that.
     fn drop_spoilt_copy(&mut self, id: ObjectId) {
         let object = &self.objects[&id];
         let (owner, standing) = (object.owner, object.standing);
@@ -121,9 +110,7 @@ impl<H: Host> Runtime<H> {
         if owner == self.me || self.me.is_guest() || inner.is_empty() {
             return;
         }
-        if self
-            .leads_to(inner.iter().copied(), |_, it| it.standing == Standing::Alias || self.is_lost_here(it))
-        {
+        if self.leads_to(inner.iter().copied(), |_, it| self.is_lost_here(it)) {
             let object = self.revive(id, owner);
             object.standing = standing;
             if !object.waiters.is_empty() {
@@ -198,7 +185,7 @@ impl<H: Host> Runtime<H> {
         (object.owner, object.stranded) = (self.me, true);
         let is_pending = object.outcome.is_none();
         self.repay_lender(id);
-        if is_pending && !self.takes_spare(id) && !self.awaits_adoption(id) {
+        if is_pending {
             self.resolve(id, lost(id));
         }
     }

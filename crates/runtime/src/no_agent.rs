@@ -1,7 +1,7 @@
 //! The agent's seam in the build without the debugger: every state is empty, and every hook does nothing.
 
 use hopstep_protocol::peer::{Abort, Message, Resolved, Verdict};
-use hopstep_protocol::worker::Waiting;
+use hopstep_protocol::worker::{FromWorker, Waiting};
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 
 use crate::objects::{Object, Waiter};
@@ -73,7 +73,6 @@ impl RequestDebug {
 
 impl<H: Host> Runtime<H> {
     absent! {
-        awaits_adoption(ObjectId) -> bool;
         debug_request(&Waiting) -> RequestDebug;
         debugger_changed_launcher(TaskId, Option<Ticket>);
         debugger_timed_out(u64);
@@ -90,30 +89,22 @@ impl<H: Host> Runtime<H> {
         debugger_job_status(JobId, &hopstep_protocol::saved::JobStatus);
         debugger_new_job_watcher(JobId, PeerId);
         debugger_new_waiter(ObjectId, Waiter);
-        debugger_put(Ticket, ObjectId, &hopstep_protocol::Payload);
+        debugger_put(Ticket, ObjectId);
         debugger_reading(Ticket, &[ObjectId]);
         debugger_resolved(ObjectId, &[Waiter]);
         debugger_revived(ObjectId);
         debugger_sent_value(ObjectId, PeerId);
         debugger_started(Ticket);
         debugger_stored(ObjectId, &Resolved);
-        debugger_unblocked(TaskId) -> bool;
         debugger_watching_job(JobId, Option<PeerId>);
         debugger_waiting(u64);
         defers_abort(Ticket, Abort) -> bool;
-        drops_owner(Ticket, PeerId, TaskId) -> bool;
         finish_in_order(u64) -> bool;
         is_claiming_for_store(&rustc_hash::FxHashSet<ObjectId>) -> bool;
         must_claim_arguments(Ticket) -> bool;
         puts_off_lost_read(u64) -> bool;
         sessions_and_pauses() -> (u64, u64);
-        spares_children(Ticket) -> bool;
         spread_holds();
-        takes_spare(ObjectId) -> bool;
-    }
-
-    pub(crate) fn is_anothers_alias(&self, _: ObjectId, _: Option<Ticket>) -> bool {
-        false
     }
 
     pub fn on_lapse(&mut self, _: hopstep_protocol::Lapse) {}
@@ -122,8 +113,8 @@ impl<H: Host> Runtime<H> {
         true
     }
 
-    pub(crate) fn unless_audited(&self, _: TaskId, verdict: Verdict) -> Option<Verdict> {
-        Some(verdict)
+    pub(crate) fn with_refs_renamed(&self, _: WorkerId, message: FromWorker) -> FromWorker {
+        message
     }
 
     pub(crate) fn debugger_concluding(&self, _: Ticket, verdict: Option<Verdict>) -> Option<Verdict> {

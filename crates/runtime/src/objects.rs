@@ -40,8 +40,6 @@ pub struct Object {
     pub was_lent_on: bool,
     /// The attempt here that made it, and that passes it on by returning it.
     pub maker: Option<Ticket>,
-    /// An adopted task has returned it to several attempts here, and any of them may pass it on.
-    pub is_shared: bool,
     /// The owned task that produces it.
     pub task: Option<TaskId>,
     pub waiters: SmallVec<[Waiter; 1]>,
@@ -60,9 +58,9 @@ pub enum Waiter {
     Seal(u64),
     /// The saved job whose top-level task produces it.
     Job(JobId),
-    /// An adopted task's ref, for which this one stands in.
+    /// The key of an orphan, or of a launch that may adopt one.
     #[cfg(feature = "debugger")]
-    Alias(ObjectId),
+    Key,
 }
 
 impl Waiter {
@@ -89,7 +87,6 @@ impl Object {
             receipts: None,
             was_lent_on: false,
             maker: None,
-            is_shared: false,
             task: None,
             waiters: SmallVec::new(),
             debug: ObjectDebug::default(),
@@ -98,10 +95,11 @@ impl Object {
 }
 
 pub fn lost(object: ObjectId) -> Outcome {
-    Outcome::Failed(
-        Failure::Lost,
-        format!("ref {object} is lost: the client or machine that owned it has gone"),
-    )
+    Outcome::Failed(Failure::Lost, lost_text(object))
+}
+
+pub fn lost_text(object: ObjectId) -> String {
+    format!("ref {object} is lost: the client or machine that owned it has gone")
 }
 
 /// Whether the outcome comes from `lost`, here or on another machine, and for this ref or for an argument.
@@ -198,7 +196,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn put(&mut self, worker: WorkerId, by: Ticket, id: ObjectId, value: Payload) {
         self.object_or_new(id, self.me).maker = Some(by);
         self.grant(worker, id);
-        self.debugger_put(by, id, &value);
+        self.debugger_put(by, id);
         self.resolve(id, Outcome::Value(value));
     }
 
@@ -270,7 +268,7 @@ impl<H: Host> Runtime<H> {
                 Waiter::Seal(seal) => self.advance_seal(seal),
                 Waiter::Job(job) => self.seal_result(job),
                 #[cfg(feature = "debugger")]
-                Waiter::Alias(old) => self.resolve_alias(old, id),
+                Waiter::Key => self.debugger_key_changed(),
             }
         }
     }
@@ -316,14 +314,12 @@ impl<H: Host> Runtime<H> {
         let awaited =
             self.objects.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
         let Some(object) = awaited else { return self.decline(from, estate) };
-        let (maker, is_shared, borrowed) = (object.maker, object.is_shared, object.owner != self.me);
+        let (maker, borrowed) = (object.maker, object.owner != self.me);
         let task = object.task;
-        if is_lost(&value.outcome) && (self.takes_over_lost(task, from) || borrowed && self.takes_spare(id)) {
+        if is_lost(&value.outcome) && self.takes_over_lost(task, from) {
             return;
         }
-        let shared: Vec<_> = estate.heirlooms.iter().take_while(|_| is_shared).map(|it| it.object).collect();
         self.inherit(from, task, maker, estate);
-        shared.into_iter().for_each(|id| _ = self.objects.entry(id).and_modify(|it| it.is_shared = true));
         let Some(value) = self.unless_early(from, id, value) else { return };
         if borrowed
             && value.outcome.size() > INLINE_BYTES

@@ -14,7 +14,7 @@ use crate::{Host, Runtime};
 pub struct Owned {
     pub spec: Arc<Spec>,
     pub launcher: Option<Ticket>,
-    /// As `Marker::turn`. Unmarked work keeps it for an attach, as nothing else tells `f([a])` from `f([b])` then.
+    /// As `Fingerprint::turn`. Unmarked work keeps it for an attach.
     #[cfg(feature = "debugger")]
     pub turn: u32,
     pub state: OwnedState,
@@ -30,9 +30,6 @@ pub struct Owned {
     pub cancelled: bool,
     /// A live task other than its parent waits for it.
     pub is_needed: bool,
-    /// An attempt has failed its audit by reading an alias of one of this call's own refs.
-    #[cfg(feature = "debugger")]
-    pub has_met_alias: bool,
     pub debug: OwnedDebug,
 }
 
@@ -54,9 +51,6 @@ pub enum Mishap {
     Crashed,
     Bystander,
     MachineLost,
-    /// It was adopted, and had read other values than its new call has. That was never this task's attempt.
-    #[cfg(feature = "debugger")]
-    Outdated,
 }
 
 impl Owned {
@@ -74,8 +68,6 @@ impl Owned {
             solo: false,
             cancelled: false,
             is_needed: false,
-            #[cfg(feature = "debugger")]
-            has_met_alias: false,
             debug: OwnedDebug::default(),
         }
     }
@@ -224,14 +216,10 @@ impl<H: Host> Runtime<H> {
         };
         let launcher = owned.launcher;
         self.inherit(from, Some(task), launcher, estate);
-        if self.agent.is_dormant() {
-            self.act_on_verdict(from, task, verdict);
-        } else if let Some(verdict) = self.unless_audited(task, verdict) {
-            self.act_on_verdict(from, task, verdict);
-        }
+        self.act_on_verdict(from, task, verdict);
     }
 
-    pub(crate) fn act_on_verdict(&mut self, from: PeerId, task: TaskId, verdict: Verdict) {
+    fn act_on_verdict(&mut self, from: PeerId, task: TaskId, verdict: Verdict) {
         let failed = |failure, why: &str| Outcome::Failed(failure, why.into());
         match verdict {
             Verdict::Returned(outcomes) => self.complete(task, outcomes),
@@ -334,8 +322,6 @@ impl<H: Host> Runtime<H> {
         let max_retries = owned.spec.call.options.max_retries;
         // Only once, or a child that always crashes would have its parent retried for ever.
         let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
-        #[cfg(feature = "debugger")]
-        let free = free || mishap == Mishap::Outdated;
         let has_retries = owned.retries_used < max_retries;
         #[cfg(feature = "debugger")]
         let free = self.defers_retry(task, mishap, (!free).then_some(&error)) || free;

@@ -62,9 +62,6 @@ impl<H: Host> Runtime<H> {
     }
 
     fn place_unblocked(&mut self, task: TaskId) {
-        if !self.agent.is_dormant() && self.debugger_unblocked(task) {
-            return;
-        }
         let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
             return;
         };
@@ -75,13 +72,11 @@ impl<H: Host> Runtime<H> {
         let depth = owned.spec.depth;
         let choice = self.required_node(&owned.spec);
         #[cfg(feature = "debugger")]
-        let choice = match self.clear_for_dispatch(task) {
-            crate::agent::Clearance::Go if matches!(choice, Choice::NoRoom) && !self.agent.is_dormant() => {
-                self.choose_haunt(task).map_or(choice, Choice::Node)
-            }
-            crate::agent::Clearance::Go => choice,
-            crate::agent::Clearance::Adopt(node) => Choice::Node(node),
-            crate::agent::Clearance::Wait => return,
+        let choice = match choice {
+            _ if self.agent.is_dormant() => choice,
+            _ if !self.is_cleared_for_dispatch(task) => return,
+            Choice::NoRoom => self.choose_haunt(task).map_or(choice, Choice::Node),
+            _ => choice,
         };
         match choice {
             Choice::Node(node) => self.dispatch(task, node),

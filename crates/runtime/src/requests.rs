@@ -106,6 +106,9 @@ impl<H: Host> Runtime<H> {
 
     /// Says whether the request waits for no more objects.
     pub(crate) fn try_finish(&mut self, key: u64) -> bool {
+        if !self.agent.is_dormant() && self.puts_off_lost_read(key) {
+            return false;
+        }
         let Some(request) = self.requests.get_mut(&key).filter(|request| !request.debug.is_claiming()) else {
             return true;
         };
@@ -152,9 +155,6 @@ impl<H: Host> Runtime<H> {
         let by = self.requests[&key].by;
         let ownerless = |id: &ObjectId| self.outcome(*id).is_none_or(is_lost);
         if by != Ticket::CLIENT && self.is_working(by) && objects.iter().any(ownerless) {
-            if self.puts_off_lost_read(key) {
-                return false;
-            }
             // Whoever retries the task gives it refs that work. It must not see this error as an answer.
             self.give_up(by, Some(Verdict::LostRef));
             return true;

@@ -41,13 +41,13 @@ pub(crate) const DETACH_WITHIN: Duration = Duration::from_secs(3);
 pub(crate) const LATELY_PAUSED: Duration = Duration::from_secs(60);
 /// The most tasks that are remembered as lately paused.
 pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;
-/// The most tasks that can be adopted although an attach had to make up their places.
-pub(crate) const MAX_UNPLACED: usize = 1_000_000;
 /// The most lost stops that are told apart from spent ones.
 pub(crate) const MAX_LOST_STOPS: usize = 10_000;
 /// The most step errors that wait to be collected. Front ends that follow the updates collect none.
 pub(crate) const MAX_UNCOLLECTED_ERRORS: usize = 100;
 /// The longest that a stop in a job that was not yet attached waits for the attach to come down to it.
 pub(crate) const ATTACH_BEFORE_SHOWING: Duration = Duration::from_secs(3);
-/// The longest that a stop in work that awaits adoption is kept back, for the subscribers to hear of it.
-pub(crate) const VET_WITHIN: Duration = Duration::from_secs(1);
+/// How long a launch waits for a resumed orphan that may be its twin to end, or for the values that would tell.
+pub(crate) const TWIN_PATIENCE: Duration = Duration::from_secs(5);
+/// A launch that has waited this long for a paused orphan is reported.
+pub(crate) const REPORT_TWIN_AFTER: Duration = Duration::from_millis(300);

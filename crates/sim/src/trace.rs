@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Config, Debug, Notice};
+use hopstep_protocol::debug::{Command, Config, Debug, LaunchNotice, Notice};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::{FromWorker, ToWorker};
 
@@ -20,21 +20,38 @@ pub fn message(message: &Message) -> String {
     match message {
         Message::Run(run) => {
             let (call, attempt) = (&run.spec.call, run.attempt);
-            let marker = run.marker.as_ref().map(|it| (&it.place.0[..2], it.passive, it.step, it.adopt));
+            let marker = run.marker.as_ref().map(|it| (it.passive, it.step, it.asks));
             format!("Run s{} {} attempt {attempt} {marker:x?} {:?}", script(call), call.task, run.loans)
         }
         Message::Debug(debug) => match &**debug {
             Debug::Notice(Notice::Paused(stop)) => format!("{:?}", stop.paused),
+            Debug::Notice(Notice::Launch(notice)) => launch_notice(notice),
             Debug::Notice(notice) => format!("{notice:?}"),
-            Debug::Command(Command::Configure(Config { version, offers, survivors, .. })) => {
-                let offers = offers.iter().map(|(place, at)| (&place.0[..2], at.peer, at.ticket.0));
-                let paused = survivors.iter().filter(|survivor| survivor.paused).count();
-                format!("Configure {version}, {paused} paused, offers {:x?}", offers.collect::<Vec<_>>())
+            Debug::Command(Command::Configure(Config { version, replaying, .. })) => {
+                format!("Configure {version}, replaying {replaying:?}")
             }
             Debug::Command(command) => format!("{command:?}"),
             Debug::Agent(message) => format!("{message:?}"),
             Debug::Admin(admin) => format!("{admin:?}"),
         },
+        other => format!("{other:?}"),
+    }
+}
+
+fn launch_notice(notice: &LaunchNotice) -> String {
+    let key = |key: &hopstep_protocol::debug::CallKey| {
+        let known = key.values.iter().map(|(id, it)| (id, *it != hopstep_protocol::debug::RefValue::Unknown));
+        format!("{:x?} {:?} {:?}", &key.digest[..2], key.refs, known.collect::<Vec<_>>())
+    };
+    match notice {
+        LaunchNotice::Asks(question) => {
+            let chain = question.chain.iter().map(|who| (who.task, who.attempt, &who.fingerprint));
+            format!("Asks {:?}", chain.rev().collect::<Vec<_>>())
+        }
+        LaunchNotice::LaunchKey(task, it) => format!("LaunchKey {task} {}", key(it)),
+        LaunchNotice::OrphanKey { ticket, version, key: it, is_running } => {
+            format!("OrphanKey {ticket:?} {version} {} running: {is_running}", key(it))
+        }
         other => format!("{other:?}"),
     }
 }

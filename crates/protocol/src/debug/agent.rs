@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Marker, Readings, Reason, SessionRoute, StepId};
-use crate::peer::Loan;
+use super::{Adoption, Marker, Reason, SessionRoute, StepId};
 use crate::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 /// How fast the timers that depend on a task run.
@@ -231,21 +230,11 @@ pub enum AgentMessage {
         task: TaskId,
         by: Duration,
     },
-    /// Executor to owner, just before `Done`. Also to a task's heirs, which take it as their launcher's.
-    Read {
-        task: TaskId,
-        attempt: u32,
-        readings: Readings,
-    },
+    Adopt(Box<Adoption>),
     /// The session's next step may land on the receiver: subscribe, and have a debug worker ready.
     Prepare {
         route: SessionRoute,
         spare: Spare,
-    },
-    /// After an adoption: borrow these refs from me, as their old owner is gone.
-    Relend {
-        task: TaskId,
-        loans: Vec<Loan>,
     },
     /// Towards a ref's owner.
     Describe {

@@ -2,16 +2,16 @@
 
 mod agent;
 mod inspect;
+mod launches;
 mod marker;
-mod readings;
 mod session;
 mod step;
 mod tracer;
 
 pub use agent::*;
 pub use inspect::*;
+pub use launches::*;
 pub use marker::*;
-pub use readings::*;
 use serde::{Deserialize, Serialize};
 pub use session::*;
 pub use step::*;

@@ -1,13 +1,14 @@
 //! Messages between a session and agents.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, AttemptAt, Breakpoints, Cancellation, Catch, Hop, Motion, Paused, Place, Progress, Query, Remark,
-    StepId, StopId, Who,
+    Answer, Breakpoints, Catch, Hop, LaunchCommand, LaunchNotice, Motion, Paused, Progress, Query, Remark,
+    StepId, StopId, Submitters, Who,
 };
 use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
 
@@ -16,43 +17,8 @@ use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
 pub struct Config {
     pub version: u64,
     pub breakpoints: Breakpoints,
-    /// A launch at one of these places adopts the first attempt there that is not over.
-    pub offers: Vec<(Place, AttemptAt)>,
-    pub survivors: Vec<Survivor>,
-    /// The places of caught tasks that may run again. A passive marker at one of them is passive no more.
-    pub caught: Vec<Place>,
-    pub likenesses: Vec<Likeness>,
-}
-
-/// A task that is or was lately paused, and that an ancestor's retry has yet to reach. It decides no adoption.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survivor {
-    /// From the retried task down to the paused one.
-    pub path: Vec<(Place, AttemptAt)>,
-    /// While true, timers stop for new attempts at the places above it.
-    pub paused: bool,
-}
-
-/// How to tell that a retry has launched a task again whose place an attach made up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Likeness {
-    /// The place that the attach made up for it.
-    pub place: Place,
-    /// A hash of its call, its depth and the place of `ancestor`, which is the nearest that is known.
-    pub call: Place,
-    pub ancestor: AttemptAt,
-    /// The true place of the one launch that counts as this task.
-    pub given_to: Option<Place>,
-}
-
-/// A launch that has adopted nothing, by an attempt that has yet to reach a paused survivor.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Relaunch {
-    pub task: TaskId,
-    pub parent: Place,
-    pub place: Place,
-    pub turn: u32,
-    pub function: String,
+    /// Retried tasks that are on their way to a paused orphan. Their timers stand still.
+    pub replaying: BTreeSet<TaskId>,
 }
 
 /// An attach has been passed on to this peer, which will report on this task.
@@ -90,8 +56,6 @@ pub enum Command {
     Rest,
     /// End this paused attempt: a retry has replaced it.
     Discard(Ticket),
-    /// End the attempts below this task that have lost their parents, or come to.
-    Cancel(Cancellation),
     /// Sent to every peer that reported on the step, once it has landed, failed or been cancelled.
     Disarm(StepId),
     Ask {
@@ -133,8 +97,9 @@ pub enum Command {
         request: u64,
         asked_at: Duration,
     },
-    /// Answers `Retrying`, once the subscribers have the offers. It names the last attempt so far.
+    /// Answers `Retrying`. It names the last attempt so far.
     Retry(TaskId, u32),
+    Launch(Box<LaunchCommand>),
     /// Answers `Unsure`, unless the session has learned that the sender's attempts were retried.
     Sure(u64),
     /// Replaces the session's catches on this node. They lapse by themselves after `lasts`.
@@ -187,7 +152,6 @@ pub enum Notice {
     /// From a task's owner, which waits for `Retry`. `failed` is the attempt that is over, `on` where it ran.
     Retrying {
         task: TaskId,
-        place: Place,
         failed: u32,
         on: Option<PeerId>,
         fate: Fate,
@@ -198,15 +162,7 @@ pub enum Notice {
         task: TaskId,
         why: String,
     },
-    /// A retried parent has taken over this attempt of the sender's, and knows it as this task and attempt.
-    Adopted(Ticket, TaskId, u32),
-    /// This attempt of the sender's is on offer, but has ended and left no result that a launch would take.
-    Over(Ticket),
-    /// A retried task has ended without launching the survivor at this place again.
-    NotAdopted(Place),
-    Relaunched(Relaunch),
-    /// From the task's owner.
-    Cancelled(Cancellation),
+    Launch(Box<LaunchNotice>),
     /// The attempt was cancelled, which waits until it resumes.
     CancelWaits(Who),
     /// The sender has no lease, and moves no thread until it gets one or `Sure`.
@@ -239,13 +195,6 @@ pub enum Notice {
     /// The job's owner, and any next one, keeps it for the session. Answered by `Confirm`.
     Reserved(JobId),
     AttachRefused(JobId, Refusal),
-    Unplaced(Likeness),
-    /// From the owner of a launch at the place `own`, which wants that of a `Likeness`. Answered by `Retry`.
-    Resembles {
-        task: TaskId,
-        own: Place,
-        wanted: Place,
-    },
     /// For each job that had any such task there: those on which an `Attached` is to come.
     Swept(u64, Vec<(JobId, Result<Vec<Due>, Refusal>)>),
     Matched {
@@ -265,17 +214,25 @@ pub enum Notice {
     Object(u64, Option<ObjectRow>),
 }
 
-/// What an owner knows of an attempt that it is about to replace. Of two owners' reports, the greater holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What an owner knows of an attempt that it is about to replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// Only its last owner is lost. If it still runs, it is to be adopted.
+    /// Only its last owner is lost.
     Ownerless,
-    /// The channel to its node has ended, and the node has not been evicted. The session decides what that means.
+    /// The channel to its node has ended, and the node has not been evicted.
     CutOff,
-    /// Its node has said that it is over.
-    Ended,
     /// Its node has been evicted, and it must never move again.
     Lost,
+    /// It has lost its worker, or a ref.
+    Ended,
+    TimedOut,
+    Raised,
+}
+
+impl Fate {
+    pub fn may_run(self) -> bool {
+        matches!(self, Self::Ownerless | Self::CutOff)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -286,6 +243,7 @@ pub struct Stopped {
     pub job: JobId,
     /// Outermost first.
     pub lineage: Vec<Arc<Hop>>,
+    pub submitters: Submitters,
     /// The job was not marked before this stop. The session must attach to it.
     pub unattached: bool,
 }

@@ -8,12 +8,8 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
-use super::places::top_place;
 use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
-
-/// No runtime gives out this ticket.
-const NO_ATTEMPT: Ticket = Ticket(0);
 
 /// Orders unmarked, passive and debugged work.
 pub(super) fn reach(marker: Option<&Marker>) -> Option<bool> {
@@ -32,11 +28,11 @@ impl<H: Host> Runtime<H> {
         // Its next owner would run the top-level task again, so the tasks that this returned need it as an ancestor.
         if self.saved.running_mut(job).is_some() && !self.owned.contains_key(&job.0) {
             let who = Who {
-                at: AttemptAt { peer: self.me, ticket: NO_ATTEMPT },
+                at: AttemptAt { peer: self.me, ticket: Ticket::NONE },
                 task: job.0,
                 attempt: 1,
-                place: top_place(job),
-                turn: 0,
+                depth: 0,
+                fingerprint: Default::default(),
                 node: self.name.clone(),
                 function: "<saved job>".into(),
             };
@@ -59,8 +55,6 @@ impl<H: Host> Runtime<H> {
         marker.passive &= old.as_ref().is_none_or(|old| old.passive);
         marker.step = old.as_ref().and_then(|old| old.step);
         let parents = marker.clone();
-        let known = std::mem::take(&mut marker.values);
-        let is_news = old.as_ref().is_none_or(|old| old.unattached);
         match old.filter(|old| !old.unattached) {
             Some(old) => {
                 self.change_task(task, |state| state.marker = Some(Marker { passive: marker.passive, ..old }))
@@ -70,14 +64,7 @@ impl<H: Host> Runtime<H> {
         let (peer, marker) = match state {
             OwnedState::Needs(_) | OwnedState::Ready => return None,
             OwnedState::Inherited(maker) => (maker, parents),
-            OwnedState::Sent(executor) => {
-                self.find_place(task);
-                self.report_likeness(task);
-                let owned = &self.owned[&task];
-                let refs = if is_news { self.refs_inside(&owned.spec.call) } else { Vec::new() };
-                let values = self.values_behind(refs, &known).into();
-                (executor, Marker { values, ..owned.debug.marker()?.clone() })
-            }
+            OwnedState::Sent(executor) => (executor, self.owned[&task].debug.marker()?.clone()),
         };
         self.tell_agent(peer, AgentMessage::Mark { job, task, marker });
         Some((peer, task))
@@ -118,7 +105,7 @@ impl<H: Host> Runtime<H> {
         self.notify(session, Notice::Attached { job, task: Some(task), next });
     }
 
-    fn mark_running_attempt(&mut self, ticket: Ticket, mut marker: Marker) -> Vec<Due> {
+    fn mark_running_attempt(&mut self, ticket: Ticket, marker: Marker) -> Vec<Due> {
         let debug = &self.attempts[&ticket].debug;
         if debug.session().is_some_and(|other| other != marker.route.session) {
             self.change_attempt(ticket, |state| state.next_marker = Some(marker));
@@ -128,7 +115,6 @@ impl<H: Host> Runtime<H> {
         let passive = marker.passive && !was_active;
         let known = debug.marker().filter(|old| !old.unattached).cloned();
         let is_news = known.is_none();
-        let values = std::mem::take(&mut marker.values);
         let marker = Marker { passive, step: None, ..known.unwrap_or(marker) };
         let lineage = marker.lineage.clone();
         self.change_attempt(ticket, |state| state.marker = Some(marker));
@@ -141,12 +127,7 @@ impl<H: Host> Runtime<H> {
         if let Some(who) = self.who(ticket).filter(|_| is_paused && is_news) {
             self.relay(ticket, Notice::Traced { who, lineage });
         }
-        let Some(mut marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
-        if is_news && self.attempts[&ticket].worker().is_some() {
-            self.change_attempt(ticket, |state| state.places.is_partial = true);
-            marker.values = self.values_behind(self.attempts[&ticket].given_refs().collect(), &values).into();
-            self.assume_readings(ticket, &marker.values);
-        }
+        let Some(marker) = self.child_marker(ticket, Vec::new()) else { return Vec::new() };
         let children = self.attempts[&ticket].children.clone();
         children.into_iter().filter_map(|child| self.mark_running_task(child, marker.clone())).collect()
     }

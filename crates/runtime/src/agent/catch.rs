@@ -149,16 +149,6 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// For an attempt that has yet to be queued.
-    pub(super) fn debug_if_caught_before(&mut self, ticket: Ticket) {
-        let Some(marker) = self.attempts.get_mut(&ticket).and_then(|it| it.debug.0.as_mut()?.marker.as_mut())
-        else {
-            return;
-        };
-        let config = self.agent.sessions.get(&marker.route.session).and_then(|it| it.config.as_ref());
-        marker.passive &= config.is_none_or(|config| !config.caught.contains(&marker.place));
-    }
-
     pub(super) fn take_caught(&mut self, session: PeerId, ticket: Ticket, take: bool) {
         if self.attempt_state(ticket).is_none_or(|state| state.caught_by != Some(session)) {
             return;

@@ -4,7 +4,7 @@
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
 //! have fired with no debugger too.
 
-use hopstep_protocol::debug::{AgentMessage, AttemptAt, Hold, LagReport, Pace};
+use hopstep_protocol::debug::{AgentMessage, Hold, LagReport, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use super::pace::ZERO;
@@ -52,8 +52,9 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let Some(state) = &mut attempt.debug.0 else { return };
-        let paused = pace_if(!state.pauses.is_empty() || state.replaying, Pace::Paused);
-        let is_kept_back = state.setting_up || state.caught_by.is_some() || state.cancelled;
+        let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
+        let is_kept_back =
+            state.setting_up || state.replaying || state.caught_by.is_some() || state.cancelled;
         let own = paused.max(pace_if(is_kept_back, Pace::Stopped)).max(state.tracing);
         // A sleep goes on through a pause, so the result falls behind only once that is over.
         let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1 && !state.replaying;
@@ -95,39 +96,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// From the approval of a retry until its executor speaks, the session knows best whether a task below is paused.
-    fn hold_between_attempts(&self, task: TaskId) -> Option<Hold> {
-        let owned = self.owned.get(&task).filter(|owned| owned.peer().is_none())?;
-        let state = owned.debug.state.as_ref().filter(|state| !state.asking)?;
-        let marker = state.marker.as_ref().filter(|_| owned.attempt > 1);
-        let survivors = marker.map_or(&[][..], |marker| self.survivors(marker.route.session));
-        let mut hops = survivors.iter().filter(|it| it.paused).flat_map(|survivor| &survivor.path);
-        let is_above_a_pause = match marker {
-            // An heir may not know the place yet.
-            Some(marker) if marker.unplaced.is_some() && hops.clone().next().is_some() => return None,
-            Some(marker) => hops.any(|(place, _)| *place == marker.place),
-            None => false,
-        };
-        let pace = pace_if(is_above_a_pause, Pace::Paused);
-        Some(Hold { below: pace, result: pace }).filter(|hold| *hold != state.reported)
-    }
-
-    /// The same for a first attempt that goes to an `offer`, or has come back from the last.
-    pub(super) fn hold_of_first_attempt(
-        &self,
-        session: PeerId,
-        task: TaskId,
-        offer: Option<AttemptAt>,
-    ) -> Option<Hold> {
-        let mut hops = self.survivors(session).iter().filter(|it| it.paused).flat_map(|it| &it.path);
-        let pace = pace_if(hops.any(|(_, at)| Some(*at) == offer), Pace::Paused);
-        (self.owned[&task].attempt == 1).then_some(Hold { below: pace, result: pace })
-    }
-
     fn settle_task(&mut self, task: TaskId) {
-        if let Some(hold) = self.hold_between_attempts(task) {
-            self.change_task(task, |state| state.reported = hold);
-        }
         let Some(owned) = self.owned.get_mut(&task) else { return };
         let Some(state) = &mut owned.debug.state else { return };
         // A step is on its way to the task, and its machine's silence must end that step before any timer does.
@@ -262,7 +231,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn shift_waiter(&mut self, id: ObjectId, waiter: Waiter, from: Pace, to: Pace) {
+    pub(super) fn shift_waiter(&mut self, id: ObjectId, waiter: Waiter, from: Pace, to: Pace) {
         if from == to {
             return;
         }
@@ -275,14 +244,13 @@ impl<H: Host> Runtime<H> {
             }
             Waiter::Task(task) => self.shift_argument(task, from, to),
             Waiter::Borrower(peer) | Waiter::Heir(peer) => self.tell_pace(peer, id, to),
-            Waiter::Alias(old) => self.set_object_pace(old, to),
             Waiter::Job(job) => self.tell_job_watchers(job, to),
             Waiter::Seal(seal) => {
                 if let Some(job) = self.seals.get(&seal).and_then(crate::seal::Seal::finishes) {
                     self.tell_job_watchers(job, to);
                 }
             }
-            Waiter::Attempt(_) => {}
+            Waiter::Attempt(_) | Waiter::Key => {}
         }
     }
 

@@ -39,7 +39,8 @@ impl<H: Host> Runtime<H> {
         if let Some(peer) = owned.peer() {
             self.tell_agent(peer, AgentMessage::Unmark { session, task });
         }
-        self.open_gates(task, |state| (state.marker, state.asking) = (None, false));
+        self.withdraw_question_of(task);
+        self.open_gates(task, |state| (state.marker, state.asking, state.inquiry) = Default::default());
     }
 
     pub(super) fn take_unmark(&mut self, from: PeerId, session: PeerId, task: TaskId) {

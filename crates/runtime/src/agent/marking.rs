@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{
-    AttemptAt, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Place, Reason, SessionRoute, ToTracer, Who,
+    AttemptAt, Fingerprint, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Reason, SessionRoute,
+    ToTracer, Who,
 };
-use hopstep_protocol::{ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::worker::Launch;
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
 use super::holds::Timed;
-use super::places::top_place;
+use super::siblings::digest_of;
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
 /// Only this many of a task's nearest ancestors keep their variables, or a deep recursion's markers would be huge.
 const HOPS_WITH_VARIABLES: usize = 16;
+/// How many jobs above it a saved job remembers, as each can submit the next for ever.
+const MAX_SUBMITTERS: usize = 4;
 
 impl<H: Host> Runtime<H> {
     pub(super) fn who(&self, ticket: Ticket) -> Option<Who> {
@@ -22,17 +26,16 @@ impl<H: Host> Runtime<H> {
             at: AttemptAt { peer: self.me, ticket },
             task: attempt.spec.call.task,
             attempt: attempt.number,
-            place: attempt.debug.marker()?.place,
-            turn: attempt.debug.marker()?.turn,
+            depth: attempt.spec.depth,
+            fingerprint: attempt.debug.marker()?.fingerprint.clone(),
             node: self.name.clone(),
             function: self.function_name(&attempt.spec.call).into(),
         })
     }
 
-    /// The marker that an attempt gives a child. It still holds the parent's place.
+    /// The marker that an attempt gives a child. It still holds the parent's fingerprint.
     pub(super) fn child_marker(&self, parent: Ticket, frames: Vec<LaunchFrame>) -> Option<Marker> {
-        let mut marker =
-            Marker { step: None, adopt: None, ..self.attempts.get(&parent)?.debug.marker()?.clone() };
+        let mut marker = Marker { step: None, ..self.attempts.get(&parent)?.debug.marker()?.clone() };
         marker.lineage.push(Arc::new(Hop { who: self.who(parent)?, frames }));
         if let Some(distant) = marker.lineage.iter_mut().nth_back(HOPS_WITH_VARIABLES) {
             Arc::make_mut(distant).frames.iter_mut().for_each(|frame| frame.variables.clear());
@@ -50,30 +53,44 @@ impl<H: Host> Runtime<H> {
             launch.map(|launch| (launch.marking, launch.frames, launch.held)).unwrap_or_default();
         let marker = marking.map(Marker::new).or_else(|| self.child_marker(by, frames));
         let Some(marker) = marker.filter(|marker| self.subscribe(marker.route)) else { return };
-        self.mark_task(task, marker);
+        let (spec, turn) = (self.owned[&task].spec.clone(), self.owned[&task].turn);
+        let fingerprint = self.fingerprint(by, &spec.call, turn);
+        self.set_marker(task, Marker { fingerprint, ..marker });
         if held {
             self.change_task(task, |state| state.held = true);
             self.change_attempt(by, |state| state.held_launches.push(task));
         }
     }
 
-    /// Marks an owned task. `marker` still holds its parent's place.
-    pub(super) fn mark_task(&mut self, task: TaskId, mut marker: Marker) {
+    /// Marks a task that was launched unmarked, with its parent's marker.
+    pub(super) fn mark_task(&mut self, task: TaskId, marker: Marker) {
         let Some(owned) = self.owned.get(&task) else { return };
-        if owned.spec.depth == 0 {
-            marker.place = top_place(owned.spec.job);
-        } else if self.has_lost_its_parent(owned) {
-            // Each of a returned ref's owners marks the task, and all must come to the same place.
-            (marker.place, marker.is_made_up, marker.turn) = (Place(task.to_bytes()), true, owned.turn);
-        } else {
-            self.begin_place(owned.launcher, &owned.spec.call.clone(), &mut marker);
+        let fingerprint =
+            Fingerprint { turn: owned.turn, digest: digest_of(&owned.spec.call), earlier: None };
+        self.set_marker(task, Marker { fingerprint, ..marker });
+    }
+
+    /// For the top-level task of a job that is being submitted. Under a retry it asks, as it may be a paused job's twin.
+    pub(super) fn submitted_marker(
+        &mut self,
+        Launch { by, call, .. }: &Launch,
+        route: SessionRoute,
+    ) -> Marker {
+        let Some(parent) = self.child_marker(*by, Vec::new()).filter(|_| *by != Ticket::CLIENT) else {
+            return Marker::new(route);
+        };
+        let chain: Vec<_> = parent.lineage.iter().map(|hop| hop.who.clone()).collect();
+        let earlier = &parent.submitters[parent.submitters.len().saturating_sub(MAX_SUBMITTERS - 1)..];
+        Marker {
+            asks: chain.iter().any(|who| who.attempt > 1),
+            submitters: earlier.iter().cloned().chain([chain]).collect(),
+            fingerprint: self.fingerprint(*by, call, 0),
+            ..Marker::new(route)
         }
-        self.set_marker(task, marker);
-        self.find_place(task);
     }
 
     /// From now on, reads of the task's results are claimed here.
-    fn set_marker(&mut self, task: TaskId, marker: Marker) {
+    pub(super) fn set_marker(&mut self, task: TaskId, marker: Marker) {
         for id in self.owned[&task].spec.call.results() {
             self.objects.entry(id).and_modify(|object| object.debug.watch_mut().arbiter = Some(self.me));
         }
@@ -86,10 +103,14 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(crate) fn debugger_put(&mut self, by: Ticket, id: ObjectId, value: &Payload) {
-        if let (Some(_), Some(object)) = (self.route_of(by), self.objects.get_mut(&id)) {
+    /// A put takes a turn, so that an attach can tell that the attempt may have passed its refs on.
+    pub(crate) fn debugger_put(&mut self, by: Ticket, id: ObjectId) {
+        let Some(attempt) = self.attempts.get_mut(&by) else { return };
+        let turn = attempt.count_launch();
+        let state = attempt.debug.0.as_mut().filter(|state| state.marker.is_some());
+        if let (Some(state), Some(object)) = (state, self.objects.get_mut(&id)) {
+            state.siblings.note_turn(turn);
             object.debug.watch_mut().arbiter = Some(self.me);
-            self.name_put(by, id, value);
         }
     }
 
@@ -107,8 +128,9 @@ impl<H: Host> Runtime<H> {
 
     #[cold]
     pub(crate) fn mark_arrival(&mut self, ticket: Ticket, mut marker: Marker) {
-        let retried = self.attempts[&ticket].number > 1;
-        self.change_attempt(ticket, |state| state.unreported = retried);
+        // Its owner may take it to be held.
+        let is_retry = self.attempts[&ticket].number > 1 || marker.version > 0;
+        self.change_attempt(ticket, |state| state.unreported = is_retry);
         if self.subscribe(marker.route) {
             let step = marker.step.take();
             self.change_attempt(ticket, |state| {
@@ -116,7 +138,6 @@ impl<H: Host> Runtime<H> {
                 state.entry = step.map(|step| (Some(step), Reason::Into));
             });
             self.review_replay(ticket);
-            self.debug_if_caught_before(ticket);
             self.apply_marker(ticket);
         } else {
             self.begin_keeping_order(ticket);
@@ -141,12 +162,13 @@ impl<H: Host> Runtime<H> {
 
     /// Moves a newly marked attempt to its session's workers or, if it has started, traces it where it is.
     pub(super) fn apply_marker(&mut self, ticket: Ticket) {
+        self.track_refs(ticket);
         self.begin_keeping_order(ticket);
         let marker = self.attempts.get(&ticket).and_then(|attempt| attempt.debug.marker());
         let Some(&Marker { route: SessionRoute { session, .. }, passive, version, .. }) = marker else {
             return;
         };
-        // Passive work needs no breakpoints, but below a retry it needs the offers.
+        // Passive work needs no breakpoints, but it has to know if it is replaying.
         if passive && (version == 0 || !self.lacks_config(ticket)) {
             return;
         }

@@ -4,10 +4,7 @@
 //! touched, each is one test of an empty `Option`.
 
 mod adoption;
-mod aliases;
 mod attach;
-mod audit;
-mod cancels;
 mod catch;
 mod claims;
 mod credit;
@@ -17,22 +14,24 @@ mod halt;
 mod haunts;
 mod holds;
 mod job_steps;
+mod keys;
+mod launches;
 mod leases;
 mod leave;
-mod ledger;
-mod likeness;
 mod listing;
 mod marking;
 mod needs;
+mod orphans;
 mod pace;
 mod permits;
-mod places;
 mod race;
 mod recall;
+mod renaming;
 mod reports;
 mod reservations;
 mod retries;
 mod showing;
+mod siblings;
 mod spares;
 mod state;
 mod stops;
@@ -51,7 +50,6 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
-pub use retries::Clearance;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
 
@@ -80,7 +78,7 @@ pub struct Agent {
     importing: FxHashMap<WorkerId, Vec<String>>,
     claims: FxHashMap<u64, claims::Claim>,
     recalls: BTreeMap<u64, recall::Recall>,
-    kept: FxHashMap<Ticket, adoption::Kept>,
+    adoptions: adoption::Adoptions,
     catches: Vec<catch::Catching>,
     reservations: reservations::Reservations,
     /// Each record on an attempt or a task holds a clone.
@@ -108,7 +106,8 @@ pub enum Alarm {
     Cancel(Ticket),
     Orphan(Ticket),
     Kept(Ticket),
-    Stranded(ObjectId),
+    Keys,
+    LostReads(Ticket),
     Catches(PeerId),
     Untaken(Ticket),
     Sought(JobId),
@@ -143,7 +142,7 @@ impl<H: Host> Runtime<H> {
             Command::Move { stop, motion, step, by } => self.take_move(session, stop, motion, step, by),
             Command::Renew { step, by } => self.take_renewal(session, step, by),
             Command::Discard(ticket) => self.pass_fence(session, fence::Release::Discard(ticket)),
-            Command::Cancel(cancellation) => self.cancel_below(session, cancellation),
+            Command::Launch(command) => self.on_launch_command(session, *command),
             Command::Disarm(step) => self.disarm(session, step),
             Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
             Command::Pause { task, step } => self.pause_task(session, task, step),
@@ -201,11 +200,8 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Mark { job, task, marker } => self.take_mark(from, job, task, marker),
             AgentMessage::Unmark { session, task } => self.take_unmark(from, session, task),
             AgentMessage::HeadStart { task, by } => self.take_head_start(task, by),
-            AgentMessage::Read { task, attempt, readings } => {
-                self.take_readings(from, task, attempt, readings)
-            }
+            AgentMessage::Adopt(adoption) => self.adopt(from, *adoption),
             AgentMessage::Prepare { route, spare } => self.expect_step(from, route, spare),
-            AgentMessage::Relend { task, loans } => self.take_relent(from, task, loans),
             AgentMessage::Describe { id, object, route } => self.describe(route, id, object),
         }
     }
@@ -250,8 +246,9 @@ impl<H: Host> Runtime<H> {
             Alarm::Order(request) => _ = self.try_finish(request),
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
-            Alarm::Kept(ticket) => _ = self.take_kept(ticket),
-            Alarm::Stranded(object) => self.give_up_on_adoption(object),
+            Alarm::Kept(ticket) => self.drop_kept(ticket),
+            Alarm::Keys => self.renew_keys(),
+            Alarm::LostReads(ticket) => self.resume_lost_reads(ticket),
             Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
             Alarm::Untaken(ticket) => self.give_up_on_taker(ticket),
             Alarm::Spare(session) => self.top_up_spare(session),
@@ -266,7 +263,6 @@ impl<H: Host> Runtime<H> {
         self.claims_lost_peer(peer);
         self.recalls_lost_peer(peer);
         self.strays_lost_peer(peer);
-        self.agent.kept.values_mut().for_each(|kept| kept.undelivered |= kept.owner == peer);
         if self.agent.sessions.contains_key(&peer) {
             // It has said goodbye, as no silence ends this channel.
             self.take_end(peer);
@@ -283,8 +279,12 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn agent_is_idle(&self) -> bool {
-        let Agent { followed, arming, claims, kept, catches, .. } = &self.agent;
-        followed.is_empty() && arming.is_empty() && claims.is_empty() && kept.is_empty() && catches.is_empty()
+        let Agent { followed, arming, claims, adoptions, catches, .. } = &self.agent;
+        followed.is_empty()
+            && arming.is_empty()
+            && claims.is_empty()
+            && adoptions.is_empty()
+            && catches.is_empty()
     }
 
     fn route_to(&self, session: PeerId) -> SessionRoute {

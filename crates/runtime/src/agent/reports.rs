@@ -136,7 +136,7 @@ impl<H: Host> Runtime<H> {
             (state.hold_to_report(), LagReport { lost: state.time.lag(self.now), taken_at: Duration::ZERO });
         let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
         state.report.note(hold, owner, self.now);
-        for (owner, (task, attempt)) in state.earlier_owners.clone().into_iter().chain(owner) {
+        if let Some((owner, (task, attempt))) = owner {
             self.tell_agent(owner, AgentMessage::Hold { task, attempt, hold, lag });
         }
     }

@@ -11,8 +11,9 @@ use crate::{Host, Runtime};
 /// What is saved with a job: its session, and whether the marker is passive.
 pub type SavedMarker = (SessionRoute, bool);
 
-fn encode(marker: &SavedMarker) -> Bytes {
-    wire::encode_one(marker).into()
+/// It holds the marker that the job's top-level task is to get.
+fn encode(&(route, passive): &SavedMarker) -> Bytes {
+    wire::encode_one(&Marker { passive, ..Marker::new(route) }).into()
 }
 
 #[derive(Clone, Copy)]
@@ -142,16 +143,15 @@ impl<H: Host> Runtime<H> {
         let route = launch.debug.as_ref().and_then(|debug| debug.marking).or(self.route_of(launch.by));
         let route = route.filter(|route| self.subscribe(*route))?;
         self.agent.sessions.get_mut(&route.session)?.submitted.insert(JobId(launch.call.task));
-        Some(encode(&(route, false)))
+        Some(wire::encode_one(&self.submitted_marker(launch, route)).into())
     }
 
     pub(crate) fn mark_saved_job(&mut self, task: TaskId, saved: Option<Bytes>) {
-        let saved = saved.and_then(|bytes| wire::decode_one::<SavedMarker>(&bytes).ok());
-        let Some((route, passive)) = saved.filter(|(route, _)| self.subscribe(*route)) else { return };
+        let saved = saved.and_then(|bytes| wire::decode_one::<Marker>(&bytes).ok());
+        let Some(marker) = saved.filter(|marker| self.subscribe(marker.route)) else { return };
         let earlier = self.owned[&task].attempt - 1;
-        let taken_over = earlier > 0;
-        self.mark_task(task, Marker { passive, after_loss: taken_over, ..Marker::new(route) });
-        if taken_over {
+        self.set_marker(task, marker);
+        if earlier > 0 {
             let why = "the machine that owned the saved job was lost".into();
             self.ask_to_retry(task, earlier, None, Fate::Ownerless, why);
         }

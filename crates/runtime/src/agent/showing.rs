@@ -125,9 +125,12 @@ impl<H: Host> Runtime<H> {
         }
         let (Some(attempt), Some(who)) = (self.attempts.get(&ticket), self.who(ticket)) else { return };
         let (job, marker) = (attempt.spec.job, attempt.debug.marker());
-        let (lineage, unattached) =
-            marker.map(|marker| (marker.lineage.clone(), marker.unattached)).unwrap_or_default();
+        let (lineage, submitters, unattached) =
+            marker.map(|it| (it.lineage.clone(), it.submitters.clone(), it.unattached)).unwrap_or_default();
         self.route_of(ticket).into_iter().for_each(|route| self.tell_time(route.session));
-        self.relay(ticket, Notice::Paused(Box::new(Stopped { paused, who, job, lineage, unattached })));
+        self.relay(
+            ticket,
+            Notice::Paused(Box::new(Stopped { paused, who, job, lineage, submitters, unattached })),
+        );
     }
 }

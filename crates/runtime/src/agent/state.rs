@@ -3,19 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
+use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
 use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
-use super::audit::Audit;
 use super::credit::ResultTime;
 use super::holds::Timed;
-use super::ledger::Ledger;
+use super::launches::Inquiry;
 use super::pace::{PacedTimer, Tally};
-use super::places::Places;
 use super::race::{AttemptTime, Order};
+use super::renaming::GivenRefs;
 use super::reports::Report;
+use super::siblings::Siblings;
 use super::strays::Told;
 use crate::room::HeldShare;
 use crate::{Host, Runtime};
@@ -96,10 +96,9 @@ pub struct TaskRecord {
     pub marker: Option<Marker>,
     /// An `into` has yet to choose among its siblings.
     pub held: bool,
-    /// The session has yet to allow its retry.
+    /// It waits for the session: to allow its retry, or to answer its question.
     pub asking: bool,
-    /// The offers that its present attempt has been sent to. It comes back from each that is over.
-    pub tried: Vec<AttemptAt>,
+    pub inquiry: Inquiry,
     /// It has yet to pay for a retry that may adopt its last attempt, and fails with this if it cannot.
     pub owed: Option<Outcome>,
     /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
@@ -117,9 +116,6 @@ pub struct TaskRecord {
     pub hold: Hold,
     pub share: Option<HeldShare>,
     pub told: Told,
-    /// Its parent was given up, and it goes on only because it or a sibling is paused.
-    pub spared: bool,
-    pub audit: Option<Box<Audit>>,
 }
 
 impl OwnedDebug {
@@ -171,8 +167,8 @@ pub struct AttemptRecord {
     /// Every step that has come to it or begun in it, and has yet to land or go on. Each fails if it ends first.
     pub landings: Vec<StepId>,
     pub held_launches: Vec<TaskId>,
-    pub places: Places,
-    pub ledger: Ledger,
+    pub siblings: Siblings,
+    pub refs: GivenRefs,
 
     pub tracing: Pace,
     pub setting_up: bool,
@@ -196,10 +192,8 @@ pub struct AttemptRecord {
     pub cancelled: bool,
     /// Its owner has gone, and it waits to be adopted.
     pub orphan: bool,
-    /// A task above it has been cancelled, so no adoption is to be expected.
+    /// The session expects no adoption.
     pub unwanted: bool,
-    /// Those who owned it before an adoption, and what they know it as. They may still want its result.
-    pub earlier_owners: Vec<(PeerId, (TaskId, u32))>,
     /// The session whose catch it matched, until that has answered.
     pub caught_by: Option<PeerId>,
     /// The catches that have had their turn at it. One that lets it go leaves it to the others.

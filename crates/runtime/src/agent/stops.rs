@@ -34,6 +34,7 @@ impl<H: Host> Runtime<H> {
         // Its session may have ended since, and another may have marked it as passive.
         if self.is_working(ticket) && self.attempts[&ticket].debug.lane().is_some() {
             self.show_when_held(paused);
+            self.keep_values_of(ticket);
             self.prepare_after_stop(ticket);
         } else {
             self.tell_tracer(worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
@@ -210,7 +211,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn debugger_disowned(&mut self, owned: &crate::owner::Owned) {
         let Some(state) = &owned.debug.state else { return };
-        self.drop_audit(state.audit.as_deref());
+        self.withdraw_question(owned);
         self.shift_child(owned.launcher, state.hold.below, Pace::Normal);
         self.release_ancestors(owned.spec.call.task, &state.told);
         if let Some(token) = owned.debug.token() {

@@ -97,19 +97,19 @@ impl<H: Host> Runtime<H> {
     pub(super) fn configure(&mut self, session: PeerId, config: Config) {
         self.forget_vacant_tracers(session);
         self.rest_if_unused(session);
-        self.check_new_offers(session, &config);
         let Some(subscription) = self.agent.sessions.get_mut(&session).filter(|it| !it.rest_unheard) else {
             return self.notify(session, Notice::Configured(config.version));
         };
-        let survivors_changed =
-            subscription.config.as_ref().map_or(&[][..], |old| &old.survivors) != config.survivors;
+        let replaying_changed =
+            subscription.config.as_ref().map_or(&Default::default(), |old| &old.replaying)
+                != &config.replaying;
         (subscription.config, subscription.unacknowledged) = (Some(config), true);
         for worker in subscription.tracers.keys().copied().collect::<Vec<_>>() {
             self.send_config(session, worker);
         }
         self.trace_script(session);
         self.acknowledge(session);
-        if survivors_changed {
+        if replaying_changed {
             for ticket in self.attempts_where(|state| state.is_marked_by(session)) {
                 self.review_replay(ticket);
             }
@@ -157,7 +157,6 @@ impl<H: Host> Runtime<H> {
 
     fn stop_awaiting_config(&mut self, ticket: Ticket) {
         self.change_attempt(ticket, |state| state.setting_up = false);
-        self.debug_if_caught_before(ticket);
         self.prerequisite_ready(ticket);
     }
 
@@ -263,7 +262,6 @@ impl<H: Host> Runtime<H> {
         self.change_attempt(ticket, |state| {
             (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);
             (state.traced, state.setting_up, state.replaying) = (false, false, false);
-            state.places.forget_children();
             state.landings.clear();
         });
         match self.attempt_state(ticket).map(|state| (state.cancelled, state.orphan)) {
@@ -284,7 +282,7 @@ impl<H: Host> Runtime<H> {
             executors.extend(self.owned[&task].peer());
             self.save_marker(task, None);
             self.change_task(task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
-            self.open_gates(task, |state| (state.held, state.asking) = (false, false));
+            self.open_gates(task, |state| (state.held, state.asking, state.inquiry) = Default::default());
         }
         // A client's word is not believed.
         executors.retain(|_| !self.me.is_guest());

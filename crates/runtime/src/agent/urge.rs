@@ -136,9 +136,10 @@ impl<H: Host> Runtime<H> {
     fn holders(&self, id: ObjectId) -> (Vec<Ticket>, Vec<TaskId>) {
         let maker = self.objects.get(&id).and_then(|object| object.maker);
         let has_it = |ticket: Ticket, attempt: &Attempt| {
-            let was_seen = attempt.debug.0.as_ref().is_some_and(|state| state.places.knows(id));
+            let was_given = attempt.debug.0.as_ref().is_some_and(|state| state.refs.is_new_name(id));
             let may_keep = || attempt.worker().is_some_and(|worker| self.can_reach(worker, id));
-            (maker == Some(ticket) || was_seen) && may_keep()
+            was_given
+                || (maker == Some(ticket) || attempt.debug.marker().is_some()) && may_keep()
                 || attempt.spec.call.refs().any(|other| other == id)
         };
         // No step lands in a client that is not under `hopstep debug`.

@@ -127,7 +127,7 @@ impl<H: Host> Runtime<H> {
         let object =
             self.objects.get_mut(&id).filter(|it| it.outcome.is_some() && it.awaits_receipt_from(heir));
         let Some(receipts) = object.and_then(|object| object.receipts.as_mut()) else { return };
-        // An adopted task's ref has two heirs, and one that gives up does not speak for the other.
+        // A ref can have two heirs after a lost channel, and one that gives up does not speak for the other.
         receipts.awaited.retain(|other| *other != heir && !self.peers.is_gone(*other));
         receipts.is_delivered |= !is_lost;
         if !receipts.is_delivered && receipts.awaited.is_empty() {
@@ -152,8 +152,6 @@ impl<H: Host> Runtime<H> {
         self.release_all(unread.iter().flat_map(|outcome| outcome.refs()).copied());
         self.give_receipt(id);
         self.repay_lender(id);
-        if !self.takes_spare(id) {
-            self.wake_readers(id);
-        }
+        self.wake_readers(id);
     }
 }

@@ -6,7 +6,7 @@ use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, Motion, Reason, StepId, StopId, Stopped};
 
 use super::Engine;
-use super::retries::Worth;
+use super::orphans::Standing;
 use super::steps::Landing;
 use super::stops::Held;
 use crate::limits::{ATTACH_BEFORE_SHOWING, MAX_PAUSED};
@@ -28,21 +28,23 @@ impl Engine {
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
-        let worth = self.judge(&stop);
-        if worth == Worth::Stale {
-            return self.drop_stale(&stop);
+        let standing = self.judge(stop.chain());
+        if standing != Standing::Counts {
+            return self.drop_stale(&stop, standing);
         }
         self.note_caught(&stop);
-        if self.is_wanted(&stop) { self.hold(stop, worth) } else { self.let_go(from, id) }
+        if self.is_wanted(&stop) { self.hold(stop) } else { self.let_go(from, id) }
     }
 
-    fn drop_stale(&mut self, stop: &Stop) {
+    fn drop_stale(&mut self, stop: &Stop, standing: Standing) {
         let AttemptAt { peer, ticket } = stop.at();
         self.miss_caught(peer, Some(stop.task), "a task that launched it was lost, and runs again");
-        if self.retries.is_lost(&stop.raw.who) {
+        self.close_chain(&stop.chain().cloned().collect::<Vec<_>>());
+        if standing == Standing::Replaced {
             self.command(peer, Command::Discard(ticket));
         } else {
-            // Ending it would cost it a retry, and something that is adopted may yet want its result.
+            let why = format!("a task that launched {stop} has raised and is run again, so it runs on");
+            self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why);
             self.let_go(peer, stop.raw.paused.stop);
         }
         let why = format!("a task that launched {stop} was lost, and runs again from its start");
@@ -83,7 +85,7 @@ impl Engine {
         }
     }
 
-    fn hold(&mut self, mut stop: Stop, worth: Worth) {
+    fn hold(&mut self, mut stop: Stop) {
         let (key, job) = (stop.key, stop.job);
         let unattached = stop.raw.unattached;
         // The step ends now, so that no other pause can be taken for its landing.
@@ -91,20 +93,11 @@ impl Engine {
         self.stops.last_key = key.0;
         let stop = Arc::new(stop);
         self.stops.held.insert(key, Held { stop: stop.clone(), moving: None, shown: false });
-        self.retries.note_held(&stop);
+        self.retries.note_change();
+        self.enter_orphans(std::slice::from_ref(&stop), None);
         // Word of it was long on the way, and its machine has been reported silent since.
         if self.peers.is_lost(stop.at().peer) {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
-        }
-        if worth == Worth::InDoubt {
-            return self.vet(stop, move |engine, counts| {
-                if counts {
-                    engine.show(key, landing);
-                } else if let Some(held) = engine.stops.held.remove(&key) {
-                    engine.retries.note_change();
-                    engine.drop_stale(&held.stop);
-                }
-            });
         }
         if !unattached {
             return self.show(key, landing);

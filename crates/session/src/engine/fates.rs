@@ -1,35 +1,30 @@
-//! What has become of each attempt, by its owners' word.
+//! Which attempts have been replaced, by their owners' word.
 //!
-//! An owner knows an attempt by a task and a number, and an adopter by another such name. Only names are matched, as
-//! a place and a node can each have had many attempts.
+//! An owner names an attempt by its task and its number. An adopted attempt goes by its adopter's name, and has its
+//! adopter's ancestors.
 
 use std::collections::BTreeMap;
 
 use hopstep_protocol::debug::{AttemptAt, Fate, Who};
-use hopstep_protocol::{PeerId, TaskId};
+use hopstep_protocol::limits::MAX_DEPTH;
+use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 type Name = (TaskId, u32);
 
 #[derive(Default)]
 pub(super) struct Fates {
-    /// Each attempt that an owner has replaced, and how many reports came before.
-    failures: BTreeMap<Name, (Fate, u64)>,
-    /// Where those ran, if the owner knew.
-    nodes: BTreeMap<Name, PeerId>,
-    reports: u64,
+    failures: BTreeMap<Name, Failure>,
     /// The most takeovers that an owner of each saved job has counted.
     takeovers: BTreeMap<TaskId, u32>,
-    adoptions: BTreeMap<AttemptAt, Adoption>,
-    /// How many reports came before the latest attach, for each top-level task that has failed.
-    attaches: BTreeMap<TaskId, u64>,
+    /// The chain of the launch that each attempt now answers to.
+    adopters: BTreeMap<AttemptAt, Vec<Who>>,
 }
 
-#[derive(Default)]
-struct Adoption {
-    /// The present owner's is the last.
-    names: Vec<Name>,
-    /// The attempt has outlived this many reports, as it was there to be adopted after them.
-    outlived: u64,
+struct Failure {
+    fate: Fate,
+    on: Option<PeerId>,
+    /// An attach to its job has begun since.
+    is_before_attach: bool,
 }
 
 impl Fates {
@@ -43,36 +38,27 @@ impl Fates {
     }
 
     pub fn note_failure(&mut self, name: Name, fate: Fate, on: Option<PeerId>) {
-        self.nodes.extend(on.map(|on| (name, on)));
-        // The attempt that was lost had been sent to take over those before it.
-        let before = self.failures.range_mut((name.0, 0)..name).rev().map(|(_, (earlier, _))| earlier);
-        before.take_while(|it| fate == Fate::Lost && **it == Fate::Ownerless).for_each(|it| *it = Fate::Lost);
-        self.failures.insert(name, (fate, self.reports));
-        self.reports += 1;
+        self.failures.insert(name, Failure { fate, on, is_before_attach: false });
     }
 
     pub fn note_attach(&mut self, top: TaskId) {
-        if self.last_failed(top).is_some() {
-            self.attaches.insert(top, self.reports);
-        }
+        self.failures.range_mut((top, 0)..=(top, u32::MAX)).for_each(|(_, it)| it.is_before_attach = true);
     }
 
     /// An attach has found this to be its job's top-level attempt.
     ///
     /// A saved job's next owner counts only its takeovers. So it does not know of earlier retries, and if it runs the
-    /// job unmarked, it can use a number again.
+    /// job unmarked, it can use a number again. No owner leads an attach to an attempt that it has replaced.
     pub fn note_top(&mut self, top: &Who) {
-        let name = (top.task, top.attempt);
-        let attached = self.attaches.get(&top.task);
-        // No owner leads an attach to an attempt that it has already replaced.
-        let is_another = self.report_on(name).zip(attached).is_some_and(|((_, before), at)| before < *at)
-            || self.nodes.get(&name).is_some_and(|on| *on != top.at.peer);
-        match self.last_failed(top.task) {
-            None if top.attempt > 1 => self.note_failure((top.task, top.attempt - 1), Fate::Ended, None),
-            Some(last) if self.of(top).is_some() && is_another => {
-                self.note_adoption(top.at, (top.task, last.saturating_add(1)));
-            }
-            _ => {}
+        let report = self.failures.range((top.task, top.attempt)..=(top.task, u32::MAX)).next();
+        let is_of_another = |((_, attempt), it): (&Name, &Failure)| {
+            it.is_before_attach || *attempt == top.attempt && it.on.is_some_and(|on| on != top.at.peer)
+        };
+        if report.is_some_and(is_of_another) {
+            self.failures.retain(|(task, attempt), _| *task != top.task || *attempt < top.attempt);
+        }
+        if top.attempt > 1 && self.last_failed(top.task).is_none() {
+            self.note_failure((top.task, top.attempt - 1), Fate::Ended, None);
         }
     }
 
@@ -83,41 +69,32 @@ impl Fates {
         *most == count
     }
 
-    pub fn note_adoption(&mut self, at: AttemptAt, name: Name) {
-        let adoption = self.adoptions.entry(at).or_default();
-        adoption.names.push(name);
-        adoption.outlived = self.reports;
+    pub fn note_adoption(&mut self, at: AttemptAt, mut chain: Vec<Who>) {
+        chain.last_mut().into_iter().for_each(|own| own.at = at);
+        self.adopters.insert(at, chain);
     }
 
-    pub fn is_adopted(&self, at: AttemptAt) -> bool {
-        self.adoptions.contains_key(&at)
-    }
-
-    pub fn is_known_as(&self, who: &Who, task: TaskId) -> bool {
-        let mut adopters = self.adoptions.get(&who.at).into_iter().flat_map(|adoption| &adoption.names);
-        who.task == task || adopters.any(|name| name.0 == task)
-    }
-
-    /// A report also stands for the earlier attempts that had none.
-    fn report_on(&self, (task, attempt): Name) -> Option<(Fate, u64)> {
-        self.failures.range((task, attempt)..=(task, u32::MAX)).next().map(|(_, report)| *report)
-    }
-
-    /// `None` unless another attempt has taken its place.
+    /// `None` unless the attempt has been replaced. A report also stands for the earlier attempts that had none.
     pub fn of(&self, who: &Who) -> Option<Fate> {
-        let own = (who.task, who.attempt);
-        let Some(Adoption { names, outlived }) = self.adoptions.get(&who.at) else {
-            return self.report_on(own).map(|(fate, _)| fate);
-        };
-        // The present owner's report can overtake the news that it is the owner.
-        let present = names.last().and_then(|name| self.report_on(*name));
-        let reports = names.iter().chain([&own]).filter_map(|name| self.report_on(*name));
-        let fates = reports.filter(|(_, before)| before >= outlived).chain(present).map(|(fate, _)| fate);
-        fates.max()
+        self.failures.range((who.task, who.attempt)..=(who.task, u32::MAX)).next().map(|(_, it)| it.fate)
     }
 
-    /// Whether a retry has replaced the attempt or taken it over.
-    pub fn is_disturbed(&self, who: &Who) -> bool {
-        self.is_adopted(who.at) || self.of(who).is_some()
+    /// A chain of attempts, outermost first, as it stands after all adoptions. A debugged script is left out.
+    pub fn chain<'a>(&'a self, launched: impl IntoIterator<Item = &'a Who>) -> Vec<&'a Who> {
+        let (mut above, mut chain): (Vec<_>, _) = (launched.into_iter().collect(), Vec::new());
+        while let Some(mut who) = above.pop().filter(|_| chain.len() <= MAX_DEPTH as usize) {
+            if let Some((adopter, ancestors)) = self.adopters.get(&who.at).and_then(|it| it.split_last()) {
+                (who, above) = (adopter, ancestors.iter().collect());
+            }
+            chain.extend((who.at.ticket != Ticket::CLIENT).then_some(who));
+        }
+        chain.reverse();
+        chain
+    }
+
+    /// Whether `new` is at or below a later attempt of a task that has failed in `old`.
+    pub fn is_retry_of(&self, old: &[&Who], new: &[&Who]) -> bool {
+        let is_retried = |old: &Who| new.iter().any(|new| new.task == old.task && new.attempt > old.attempt);
+        old.iter().any(|who| self.of(who).is_some() && is_retried(who))
     }
 }

@@ -32,7 +32,7 @@ impl Engine {
             self.mark_lost(&stop, why);
             self.stops.held.remove(&stop.key);
         }
-        self.retries.note_over(at);
+        self.retries.note_change();
         self.fail_steps_from(at, why);
     }
 
@@ -46,7 +46,7 @@ impl Engine {
         self.stops.held.retain(|_, held| held.stop.at().peer != peer);
         self.stops.leaving.retain(|(on, _)| *on != peer);
         self.permits.forget(peer, self.now, |key| self.stops.held.contains_key(&key));
-        self.retries.note_change();
+        self.forget_orphans(peer);
     }
 
     pub(super) fn revive_stops(&mut self, peer: PeerId) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Command, Place};
+use hopstep_protocol::debug::{AttemptAt, Command};
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
@@ -19,10 +19,8 @@ pub(super) struct Matches {
     /// Oldest first.
     waiting: BTreeMap<u64, Match>,
     next_round: Duration,
-    /// The latest tasks to be caught, each after its ancestors.
-    caught: VecDeque<Vec<(TaskId, Place)>>,
-    /// The places of those that may run again.
-    retried: VecDeque<Place>,
+    /// The first stops of the latest tasks to be caught.
+    caught: VecDeque<Stop>,
 }
 
 struct Match {
@@ -56,8 +54,16 @@ impl Matches {
             .map(|it| it.job)
     }
 
-    pub fn retried(&self) -> Vec<Place> {
-        self.retried.iter().copied().collect()
+    pub fn caught(&self) -> impl Iterator<Item = &Stop> {
+        self.caught.iter()
+    }
+
+    pub fn has_caught_in(&self, job: JobId) -> bool {
+        self.caught.iter().any(|stop| stop.job == job)
+    }
+
+    pub fn was_caught(&self, at: AttemptAt) -> bool {
+        self.caught.iter().any(|stop| stop.at() == at)
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
@@ -185,28 +191,10 @@ impl Engine {
         let keys = self.matches.matching(|it| it.at == stop.at());
         let Some(it) = keys.first().and_then(|key| self.matches.waiting.remove(key)) else { return };
         self.matches.caught.truncate(MAX_PAUSED - 1);
-        self.matches.caught.push_front(stop.chain().map(|who| (who.task, who.place)).collect());
+        self.matches.caught.push_front(stop.clone());
         self.note_attached(it.job);
         self.spend_catch(it.catch, stop);
         self.review_matches();
-    }
-
-    /// Only the attempt was taken. Its owner's marker is passive, so a retry has to be named to be debugged.
-    pub(super) fn keep_caught(&mut self, task: TaskId, place: Place) {
-        let mut places = BTreeSet::new();
-        for line in &self.matches.caught {
-            if let Some(index) = line.iter().position(|hop| hop.0 == task || hop.1 == place) {
-                places.extend(line.last().map(|hop| hop.1));
-                // An heir has its own place for it.
-                places.extend((index + 1 == line.len()).then_some(place));
-            }
-        }
-        places.retain(|place| !self.matches.retried.contains(place));
-        if !places.is_empty() {
-            places.into_iter().for_each(|place| self.matches.retried.push_front(place));
-            self.matches.retried.truncate(MAX_PAUSED);
-            self.push_config(|_| {});
-        }
     }
 
     /// These stops must not just fail to come. `None` is all on the node.

@@ -7,26 +7,24 @@ mod admin;
 mod admission;
 mod ancestors;
 mod attach;
-mod cancels;
 mod catches;
 mod errands;
 mod failures;
 mod fates;
 mod inspect;
-mod likeness;
-mod lines;
+mod launches;
 mod listing;
 mod losses;
 mod matches;
-mod offers;
+mod orphans;
 mod peers;
 mod permits;
 mod points;
 mod retries;
 mod steps;
 mod stops;
-mod survivors;
 mod sweeps;
+mod twins;
 mod vouching;
 mod waiters;
 
@@ -57,7 +55,6 @@ pub struct Engine {
     points: points::Points,
     catches: catches::Catches,
     matches: matches::Matches,
-    likenesses: likeness::Likenesses,
     stops: stops::Stops,
     steps: BTreeMap<StepId, steps::Step>,
     permits: permits::Permits,
@@ -85,7 +82,6 @@ impl Engine {
             points: points::Points::default(),
             catches: catches::Catches::default(),
             matches: matches::Matches::default(),
-            likenesses: likeness::Likenesses::default(),
             stops: stops::Stops::default(),
             steps: BTreeMap::new(),
             permits: permits::Permits::default(),
@@ -133,7 +129,7 @@ impl Engine {
         self.expire_waiters();
         self.urge_steps();
         self.finish_errands();
-        self.refresh_offers();
+        self.review_launches();
         self.refresh_watches();
     }
 
@@ -144,8 +140,12 @@ impl Engine {
     pub fn next_wake(&self) -> Option<Duration> {
         let errands = self.errands.iter().map(|errand| errand.deadline);
         let urges = self.steps.values().map(|step| step.urge_at);
-        let others =
-            [self.waiters.next_deadline(), self.catches.next_deadline(), self.matches.next_deadline()];
+        let others = [
+            self.waiters.next_deadline(),
+            self.catches.next_deadline(),
+            self.matches.next_deadline(),
+            self.retries.launches.next_review,
+        ];
         errands.chain(urges).chain(others.into_iter().flatten()).min()
     }
 
@@ -201,7 +201,7 @@ impl Engine {
             Notice::Paused(stopped) => self.on_paused(from, *stopped),
             Notice::Traced { who, lineage } => {
                 self.stops.retrace(from, &who, &lineage);
-                self.retries.note_change();
+                self.enter_all_orphans(None);
             }
             Notice::Resumed(stop) => self.on_resumed(from, stop),
             Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
@@ -211,19 +211,12 @@ impl Engine {
             Notice::Released(peer) => self.on_released(from, peer),
             Notice::Progress(step, progress) => self.on_progress(from, step, progress),
             Notice::Remark(who, remark) => self.on_remark(&who, remark),
-            Notice::Retrying { task, place, failed, on, fate, why } => {
+            Notice::Retrying { task, failed, on, fate, why } => {
                 on.into_iter().for_each(|node| self.miss_caught(node, Some(task), &why));
-                self.keep_caught(task, place);
-                self.on_retrying(from, &retries::Failure { task, place, attempt: failed, on, fate, why });
+                self.on_retrying(from, &retries::Failure { task, attempt: failed, on, fate, why });
             }
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
-            Notice::Adopted(ticket, task, attempt) => {
-                self.on_adopted(AttemptAt { peer: from, ticket }, task, attempt)
-            }
-            Notice::Over(ticket) => self.retries.note_over(AttemptAt { peer: from, ticket }),
-            Notice::NotAdopted(place) => self.on_not_adopted(place),
-            Notice::Relaunched(launch) => self.on_relaunched(&launch),
-            Notice::Cancelled(cancellation) => self.on_cancelled(cancellation),
+            Notice::Launch(notice) => self.on_launch_notice(from, *notice),
             Notice::CancelWaits(who) => {
                 let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);
                 self.event(EventKind::CancelWaits, Some(who.task), Some(who.node), detail);
@@ -243,8 +236,6 @@ impl Engine {
                 self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
             }
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
-            Notice::Unplaced(likeness) => self.likenesses.note(likeness),
-            Notice::Resembles { task, own, wanted } => self.on_resembles(from, task, own, wanted),
             Notice::CatchSeen(catch) => self.catches.note_seen(catch),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {

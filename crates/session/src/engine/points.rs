@@ -157,12 +157,15 @@ impl Engine {
         then: impl FnOnce(&mut Self) + Send + 'static,
     ) {
         self.points.version += 1;
-        self.likenesses.publish(&self.retries.published.1);
         let (config, subscribers) = (self.config(), &self.peers.subscribers - &self.peers.resting);
         for &peer in &subscribers {
             self.command(peer, Command::Configure(config.clone()));
         }
         self.gather(subscribers, Expect::Configured(config.version), within, |engine, _| then(engine));
+    }
+
+    pub(super) fn config_version(&self) -> u64 {
+        self.points.version
     }
 
     fn config(&self) -> Config {
@@ -172,14 +175,10 @@ impl Engine {
             condition: point.spec.condition.clone(),
             log: point.spec.log.clone(),
         });
-        let (offers, survivors) = self.retries.published.clone();
         Config {
             version: self.points.version,
             breakpoints: Breakpoints { points: points.collect(), on_raise: self.points.on_raise },
-            caught: self.matches.retried(),
-            offers,
-            survivors,
-            likenesses: self.likenesses.published(),
+            replaying: self.retries.launches.replaying.clone(),
         }
     }
 

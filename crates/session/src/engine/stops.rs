@@ -29,7 +29,7 @@ pub(super) struct Held {
     pub stop: Arc<Stop>,
     /// The step whose `Move` is on its way.
     pub moving: Option<StepId>,
-    /// False while it is vetted, or while its job is being attached, which fills in its backtrace.
+    /// False while its job is being attached, which fills in its backtrace.
     pub shown: bool,
 }
 

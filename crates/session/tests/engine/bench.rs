@@ -24,14 +24,14 @@ pub struct Bench {
     replies: BTreeMap<CallId, Result<Reply>>,
 }
 
-/// The first attempt of task `number`, whose ticket and place come from that number too.
+/// The first attempt of task `number`, whose ticket and depth come from that number too.
 pub fn who(number: u8, peer: PeerId) -> Who {
     Who {
         at: AttemptAt { peer, ticket: Ticket(100 + u64::from(number)) },
         task: TaskId { origin: 9, serial: number.into() },
         attempt: 1,
-        turn: 1,
-        place: Place([number; 16]),
+        depth: u32::from(number) - 1,
+        fingerprint: Fingerprint { turn: 1, digest: 0, earlier: None },
         node: format!("n{}", peer.0),
         function: format!("task{number}"),
     }
@@ -47,6 +47,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         who: who.clone(),
         job: JOB,
         lineage: ancestors.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect(),
+        submitters: Default::default(),
         unattached: false,
     }))
 }

@@ -2,6 +2,7 @@
 
 mod bench;
 mod catches;
+mod launches;
 mod leases;
 mod parsing;
 mod retries;

@@ -215,9 +215,9 @@ fn a_resume_that_arrives_after_its_machine_was_reported_lost_is_reported_too() {
 #[test]
 fn an_attempt_that_pauses_after_it_was_given_up_for_lost_is_ended_and_not_resumed() {
     let mut bench = Bench::new();
-    let Who { task, place, .. } = who(1, N2);
+    let Who { task, .. } = who(1, N2);
     let why = String::new();
-    bench.tell(N1, Notice::Retrying { task, place, failed: 1, on: Some(N2), fate: Fate::Lost, why });
+    bench.tell(N1, Notice::Retrying { task, failed: 1, on: Some(N2), fate: Fate::CutOff, why });
     bench.sent();
     bench.tell(N2, paused(&[who(1, N2)], 1, Reason::Hardcoded, None));
     assert!(matches!(bench.sent()[..], [(N2, Command::Discard(_))]));
@@ -236,16 +236,15 @@ fn a_question_that_outlasts_the_debuggers_own_freeze_is_not_blamed_on_the_worker
 }
 
 #[test]
-fn a_task_in_a_long_step_is_offered_for_adoption() {
+fn a_task_in_a_long_step_is_watched_as_an_orphan() {
     let mut bench = Bench::new();
     let stop = bench.stop_at(&[who(1, N1), who(2, N2)]);
     bench.step(&stop, Motion::Next);
     bench.tell(N2, Notice::Resumed(StopId { ticket: who(2, N2).at.ticket, serial: 1 }));
     bench.pass(600 * SECOND);
-    let (Who { task, place, .. }, why) = (who(1, N1), String::new());
-    bench.tell(N3, Notice::Retrying { task, place, failed: 1, on: Some(N1), fate: Fate::Lost, why });
-    let names_it = |command: &Command| matches!(command, Command::Configure(it) if it.survivors.len() == 1);
-    assert!(bench.sent().iter().any(|(_, command)| names_it(command)));
+    let (Who { task, .. }, why) = (who(1, N1), String::new());
+    bench.tell(N3, Notice::Retrying { task, failed: 1, on: Some(N1), fate: Fate::Lost, why });
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (N2, Command::Launch(_)))));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The owner of a saved job that sessions attach to.
 
-use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Config, Debug, Hold, Notice, Pace, Refusal};
-use hopstep_protocol::peer::{Message, Run};
+use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Debug, Hold, Notice, Pace, Refusal};
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob};
 use hopstep_protocol::{JobId, Lapse, Member, PeerId, TaskId, Ticket};
 use hopstep_runtime::{Runtime, Settings};
@@ -111,56 +111,41 @@ fn a_session_that_detaches_leaves_the_job_at_once() {
     assert!(!scene.has_saved_marker_at(0));
 }
 
-/// The job's node is lost, and the session offers these attempts to its retry.
-fn retry_with_offers(offers: &[AttemptAt]) -> Scene {
+/// The job's node is lost, and the session has its retry adopt this attempt.
+fn retry_adopting(at: AttemptAt) -> Scene {
     let mut scene = Scene::new();
     scene.command(SESSION, Command::Attach { job: JOB, passive: false });
     scene.store_answers();
     scene.command(SESSION, Command::Confirm { job: JOB, is_wanted: true });
     scene.0.on_member(&Member { peer: PeerId::node(2), up: false, ..the_node() });
-    let place = scene.0.host.sent.iter().find_map(|(_, message)| match message {
-        Message::Debug(debug) => match &**debug {
-            Debug::Notice(Notice::Retrying { place, .. }) => Some(*place),
-            _ => None,
-        },
-        _ => None,
-    });
-    let offers = offers.iter().map(|at| (place.expect("the owner has asked"), *at)).collect();
-    scene.command(SESSION, Command::Configure(Config { version: 1, offers, ..Config::default() }));
     scene.command(SESSION, Command::Retry(JOB.0, 1));
+    scene.command(SESSION, super::clear(JOB.0, Some(at), true));
     scene
 }
 
 fn has_gone_to(scene: &Scene, at: AttemptAt) -> bool {
-    let adopts = |run: &Run| run.marker.as_ref().is_some_and(|marker| marker.adopt == Some(at.ticket));
-    scene
-        .0
-        .host
-        .sent
-        .iter()
-        .any(|sent| matches!(sent, (to, Message::Run(run)) if *to == at.peer && adopts(run)))
+    scene.0.host.sent.iter().any(|(to, message)| (*to, super::adopts(message)) == (at.peer, Some(at.ticket)))
 }
 
 #[test]
-fn a_retry_goes_to_an_offer_on_a_node_that_its_owner_has_yet_to_hear_of() {
+fn a_retry_goes_to_an_orphan_on_a_node_that_its_owner_has_yet_to_hear_of() {
     let at = AttemptAt { peer: PeerId::node(3), ticket: Ticket(7) };
-    assert!(has_gone_to(&retry_with_offers(&[at]), at));
+    assert!(has_gone_to(&retry_adopting(at), at));
 }
 
 /// Whether the job has failed after its owner has lost its channel to the paused task this often.
-fn fails_after_lost_channels(count: u32, is_offered: bool) -> bool {
+fn fails_after_lost_channels(count: u32, is_adopted: bool) -> bool {
     let at = AttemptAt { peer: PeerId::node(3), ticket: Ticket(7) };
-    let mut scene = retry_with_offers(&[at]);
-    if !is_offered {
-        scene.command(SESSION, Command::Configure(Config { version: 2, ..Config::default() }));
-    }
+    let mut scene = retry_adopting(at);
     scene.0.on_member(&Member { name: "third".into(), peer: at.peer, ..the_node() });
     for attempt in 2..2 + count {
         let hold = Hold { below: Pace::Paused, result: Pace::Paused };
         let paused = AgentMessage::Hold { task: JOB.0, attempt, hold, lag: Default::default() };
         scene.0.on_message(at.peer, Message::Debug(Box::new(Debug::Agent(paused))));
         scene.0.on_peer_lost(at.peer);
+        scene.0.on_peer_lost(NODE);
         scene.command(SESSION, Command::Retry(JOB.0, attempt));
+        scene.command(SESSION, super::clear(JOB.0, is_adopted.then_some(at), false));
     }
     scene.0.host.asked.iter().any(|asked| matches!(asked, JobRequest::Finish(..)))
 }
@@ -174,10 +159,4 @@ fn taking_a_paused_task_back_uses_up_no_retry() {
 fn running_it_again_does() {
     assert!(!fails_after_lost_channels(1, false));
     assert!(fails_after_lost_channels(20, false));
-}
-
-#[test]
-fn a_retry_goes_on_to_the_next_offer_if_the_first_has_just_ended() {
-    let [ended, paused] = [NODE, PeerId::node(3)].map(|peer| AttemptAt { peer, ticket: Ticket(77) });
-    assert!(has_gone_to(&retry_with_offers(&[ended, paused]), paused));
 }

@@ -1,8 +1,8 @@
 //! A node whose tasks have children that run elsewhere.
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Command, Config, Debug, Halt, Hold, Hop, Likeness, Marker, Notice, Pace, Place,
-    ProbeId, Reason, SessionRoute, StepId, Token, Who,
+    AgentMessage, Command, Config, Debug, Halt, Hold, Marker, Notice, Pace, ProbeId, Reason, SessionRoute,
+    StepId, Token,
 };
 use hopstep_protocol::peer::{
     Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
@@ -150,65 +150,6 @@ fn a_lost_heirs_ref_is_let_go_though_it_has_been_borrowed_again() {
     scene.node.set_time(61 * SECOND);
     scene.node.settle();
     assert_eq!(scene.node.stats().objects, 0);
-}
-
-/// The ref had no value as the attach passed its owner. A child read it, and ended, before the attach came here.
-#[test]
-fn what_a_child_may_have_read_just_ahead_of_an_attach_is_audited() {
-    let mut scene = Scene::new();
-    let (task, object) = (scene.mint.task(1), Mint::new(OTHER, WorkerId(1)).object());
-    let call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(task) };
-    let spec = Spec { call, job: JobId(task), depth: 2 }.into();
-    let loans = vec![Loan { object, owner: OTHER, standing: Standing::Title }];
-    scene.hear(Message::Run(Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans, marker: None }));
-    let parent = scene.start();
-    scene.launch(parent, Vec::new());
-    let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
-    scene.hear(Message::Debug(Box::new(Debug::Agent(AgentMessage::Mark { job: JobId(task), task, marker }))));
-    scene.returns(parent, Vec::new());
-    let names_it = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Read { readings, .. }) if readings.read[0].0 == object);
-    assert!(
-        scene.node.host.sent.iter().any(|sent| matches!(sent, (OTHER, Message::Debug(it)) if names_it(it)))
-    );
-}
-
-#[test]
-fn a_launch_that_has_been_given_a_place_asks_for_no_second() {
-    let mut scene = Scene::new();
-    let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
-    let (at, task) = (AttemptAt { peer: OTHER, ticket: Ticket(9) }, scene.mint.task(1));
-    let who = Who {
-        at,
-        task,
-        attempt: 1,
-        place: marker.place,
-        turn: 1,
-        node: String::new(),
-        function: String::new(),
-    };
-    let below = |who| Marker { lineage: vec![Hop { who, frames: Vec::new() }.into()], ..marker.clone() };
-    scene.send(Vec::new(), None);
-    let parent = scene.start();
-    let stray = scene.launch(parent, Vec::new());
-    scene.returns(parent, Vec::new());
-    let mark = AgentMessage::Mark { job: JobId(stray), task: stray, marker: below(who.clone()) };
-    scene.hear(Message::Debug(Box::new(Debug::Agent(mark))));
-    let unplaced = |notice| if let Notice::Unplaced(likeness) = notice { Some(likeness) } else { None };
-    let free = scene.notices().into_iter().find_map(unplaced).expect("the stray has a likeness");
-    let free = Likeness { place: Place([1; 16]), ..free };
-
-    scene.configure(Config { version: 2, likenesses: vec![free.clone()], ..Config::default() });
-    scene.send(Vec::new(), Some(below(Who { at: AttemptAt { ticket: Ticket(10), ..at }, ..who })));
-    let retry = scene.start();
-    let task = scene.launch(retry, Vec::new());
-    let asker = |notice| if let Notice::Resembles { own, .. } = notice { Some(own) } else { None };
-    let own = scene.notices().into_iter().find_map(asker).expect("the launch asks for a place");
-    let unlike =
-        Likeness { place: Place([2; 16]), call: Place([3; 16]), given_to: Some(own), ..free.clone() };
-    scene.configure(Config { version: 3, likenesses: vec![free, unlike], ..Config::default() });
-    scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Retry(task, 0)))));
-    scene.node.settle();
-    assert!(scene.node.host.sent.iter().any(|sent| matches!(sent, (OTHER, Message::Run(_)))));
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Config, Debug, FromTracer, Marker, Motion, Notice, Pace, Paused, Progress, Reason,
-    SessionRoute, StepId, StopId, ToTracer, Token,
+    Adoption, AgentMessage, Command, Config, Debug, FromTracer, LaunchCommand, LaunchNotice, Marker, Motion,
+    Notice, Pace, Paused, Progress, Reason, SessionRoute, StepId, StopId, ToTracer, Token,
 };
 use hopstep_protocol::peer::{Abort, Loan, Message, Run, Standing, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -31,8 +31,29 @@ impl Scene {
         Self { node, owner: CLIENT, tasks: Mint::new(CLIENT, WorkerId::CLIENT) }
     }
 
-    fn send_a_marked_task(&mut self, adopt: Option<Ticket>) {
-        self.send_with(Marker { adopt, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) });
+    fn send_a_marked_task(&mut self) {
+        self.send_with(Marker::new(SessionRoute { session: SESSION, via: NODE }));
+    }
+
+    /// Gives the version of the attempt's key, unless it is over.
+    fn watch(&mut self, ticket: Ticket) -> Option<u64> {
+        self.command(Command::Launch(Box::new(LaunchCommand::Watch { ticket, was_lost: true })));
+        let Some(Notice::Launch(notice)) = self.notices().last() else { panic!("the watch is answered") };
+        if let LaunchNotice::OrphanKey { version, .. } = **notice { Some(version) } else { None }
+    }
+
+    fn adopt(&mut self, ticket: Ticket, version: u64) {
+        let (task, (renames, loans, step)) = (self.tasks.task(1), Default::default());
+        let adopt = AgentMessage::Adopt(Box::new(Adoption {
+            ticket,
+            version,
+            task,
+            attempt: 1,
+            renames,
+            loans,
+            step,
+        }));
+        self.node.on_message(self.owner, Message::Debug(Box::new(Debug::Agent(adopt))));
     }
 
     pub fn send_with(&mut self, marker: Marker) {
@@ -45,7 +66,7 @@ impl Scene {
 
     /// Starts a marked task, which pauses at once.
     pub fn pause_a_task(&mut self) -> (WorkerId, StopId) {
-        self.send_a_marked_task(None);
+        self.send_a_marked_task();
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
         let (worker, ticket) = self.offered();
         self.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
@@ -257,7 +278,7 @@ fn a_step_fails_if_its_task_ends_and_its_worker_exits_before_the_tracer_has_it()
 fn only_a_node_is_believed_that_a_session_has_ended() {
     for (sender, is_believed) in [(CLIENT, false), (PeerId::node(2), true)] {
         let mut scene = Scene::new();
-        scene.send_a_marked_task(None);
+        scene.send_a_marked_task();
         scene.node.on_message(sender, Message::Debug(Box::new(Debug::Agent(AgentMessage::Ended(SESSION)))));
         assert_eq!(scene.offers_a_task_by(1), is_believed);
         scene.command(Command::Rest);
@@ -269,7 +290,7 @@ fn only_a_node_is_believed_that_a_session_has_ended() {
 fn demand_after(seconds: u32, has_lease: bool) -> Demand {
     let mut scene = Scene::new();
     scene.node.host.has_lease = has_lease;
-    scene.send_a_marked_task(None);
+    scene.send_a_marked_task();
     scene.node.on_peer_quiet(SESSION, true);
     (0..=seconds).for_each(|second| scene.pass(second * SECOND));
     assert!(!scene.orders().iter().any(|order| matches!(order, ToWorker::Run(_))));
@@ -403,7 +424,8 @@ fn an_adopter_gets_the_result_of_a_task_that_its_old_owner_had_cancelled() {
     let task = Mint::new(CLIENT, WorkerId::CLIENT).task(1);
     scene.node.on_message(CLIENT, Message::Abort { task, why: Abort::Cancelled });
     scene.owner = PeerId::node(2);
-    scene.send_a_marked_task(Some(stop.ticket));
+    let version = scene.watch(stop.ticket).expect("it is paused");
+    scene.adopt(stop.ticket, version);
     scene.tracer_says(worker, FromTracer::Resumed(stop));
     scene.returns(worker, stop.ticket);
     let verdicts = scene.node.host.sent.iter().filter_map(|(to, message)| match message {
@@ -414,15 +436,14 @@ fn an_adopter_gets_the_result_of_a_task_that_its_old_owner_had_cancelled() {
 }
 
 #[test]
-fn an_attempt_is_not_adopted_on_an_offer_that_has_been_withdrawn() {
-    for (owners_version, is_refused) in [(2, true), (4, false)] {
-        let mut scene = Scene::new();
-        let (_, stop) = scene.pause_a_task();
-        scene.command(Command::Configure(Config { version: 3, ..Config::default() }));
-        let marker = Marker::new(SessionRoute { session: SESSION, via: NODE });
-        scene.send_with(Marker { adopt: Some(stop.ticket), version: owners_version, ..marker });
+fn only_an_orphans_latest_key_can_be_adopted_and_only_once() {
+    let mut scene = Scene::new();
+    let (_, stop) = scene.pause_a_task();
+    let [old, new] = [(); 2].map(|()| scene.watch(stop.ticket).expect("it is paused"));
+    for (version, bounces) in [(old, 1), (new, 1), (new, 2)] {
+        scene.adopt(stop.ticket, version);
         let is_bounce = |it: &Message| matches!(it, Message::Done { verdict: Verdict::Bounced(None), .. });
-        assert_eq!(scene.node.host.sent.iter().any(|(_, message)| is_bounce(message)), is_refused);
+        assert_eq!(scene.node.host.sent.iter().filter(|(_, message)| is_bounce(message)).count(), bounces);
     }
 }
 
@@ -463,13 +484,8 @@ fn an_attach_that_comes_before_the_last_sessions_end_goes_on_after_it() {
 }
 
 #[test]
-fn a_node_says_which_offers_are_over_before_it_acknowledges_them() {
+fn a_node_says_that_an_unknown_orphan_is_over() {
     let mut scene = Scene::new();
-    let (_, stop) = scene.pause_a_task();
-    let offer = |ticket| (Default::default(), hopstep_protocol::debug::AttemptAt { peer: NODE, ticket });
-    let offers = vec![offer(stop.ticket), offer(Ticket(999))];
-    scene.command(Command::Configure(Config { version: 2, offers, ..Config::default() }));
-    let over =
-        scene.notices().filter_map(|it| if let Notice::Over(ticket) = it { Some(*ticket) } else { None });
-    assert_eq!(over.collect::<Vec<_>>(), [Ticket(999)]);
+    scene.pause_a_task();
+    assert_eq!(scene.watch(Ticket(999)), None);
 }

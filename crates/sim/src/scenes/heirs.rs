@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Command, Config, Debug, Marker, Notice, Pace, Place, SessionRoute,
-};
+use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Debug, Marker, Notice, Pace, SessionRoute};
 use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, ToWorker, Waiting};
 use hopstep_protocol::{JobId, Member, Mint, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
@@ -64,23 +62,22 @@ impl Scene {
         })
     }
 
-    /// The session offers the paused attempt at this place, if it is asked.
-    fn lose_maker(&mut self, place: Option<Place>) {
+    /// The session has the retry adopt the paused attempt, or else run.
+    fn lose_maker(&mut self, is_adopted: bool) {
         self.client.on_member(&Member { up: false, ..the_node() });
         self.client.settle();
         assert!(self.debug_messages().any(|it| matches!(it, Debug::Notice(Notice::Retrying { .. }))));
-        let offers = place.map(|place| (place, PAUSED)).into_iter().collect();
-        self.command(Command::Configure(Config { version: 1, offers, ..Config::default() }));
         self.command(Command::Retry(self.leaf, 1));
+        self.command(super::clear(self.leaf, is_adopted.then_some(PAUSED), false));
     }
 
     /// For each time that the task has been sent, the attempt that it was to adopt.
     fn runs(&self) -> Vec<Option<Ticket>> {
         let runs = self.client.host.sent.iter().filter_map(|(_, message)| match message {
-            Message::Run(run) if run.spec.call.task == self.leaf => Some(run),
-            _ => None,
+            Message::Run(run) if run.spec.call.task == self.leaf => Some(None),
+            _ => super::adopts(message).map(Some),
         });
-        runs.map(|run| run.marker.as_ref()?.adopt).collect()
+        runs.collect()
     }
 
     fn has_ended(&mut self) -> bool {
@@ -90,17 +87,12 @@ impl Scene {
         self.client.settle();
         self.client.host.told.iter().any(|(_, told)| matches!(told, ToWorker::Reply { .. }))
     }
-
-    /// What a sweep calls the task on its maker's node.
-    fn strays_place(&self) -> Option<Place> {
-        Some(Place(self.leaf.to_bytes()))
-    }
 }
 
-fn marked_from_the_start(is_offered: bool) -> Scene {
-    let (mut scene, place) = (Scene::new(), Place([5; 16]));
-    scene.inherit(Some(Marker { place, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) }));
-    scene.lose_maker(is_offered.then_some(place));
+fn marked_from_the_start(is_adopted: bool) -> Scene {
+    let mut scene = Scene::new();
+    scene.inherit(Some(Marker::new(SessionRoute { session: SESSION, via: NODE })));
+    scene.lose_maker(is_adopted);
     scene
 }
 
@@ -117,11 +109,11 @@ fn it_fails_if_there_is_nothing_to_adopt() {
 }
 
 #[test]
-fn an_attach_gives_it_the_same_place_as_its_maker_does() {
+fn an_attach_makes_its_heir_ask_the_session() {
     let mut scene = Scene::new();
     scene.inherit(None);
     scene.attach();
-    scene.lose_maker(scene.strays_place());
+    scene.lose_maker(true);
     assert_eq!(scene.runs(), [Some(PAUSED.ticket)]);
 }
 
@@ -133,6 +125,6 @@ fn so_does_one_that_has_passed_its_ref_on_the_way() {
     let is_its_mark =
         |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Mark { task, .. }) if *task == scene.leaf);
     assert!(scene.debug_messages().any(is_its_mark));
-    scene.lose_maker(scene.strays_place());
+    scene.lose_maker(true);
     assert_eq!(scene.runs(), [Some(PAUSED.ticket)]);
 }

@@ -1,6 +1,5 @@
 //! A node that has borrowed a ref whose owner is lost, or has moved.
 
-mod aliases;
 mod receipts;
 
 use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing};

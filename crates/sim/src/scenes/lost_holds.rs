@@ -1,7 +1,7 @@
 //! A client that waits for a held result, whose source is lost or replaced.
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Command, Config, Debug, Hold, LaunchDebug, Notice, Pace, SessionRoute, Survivor,
+    AgentMessage, AttemptAt, Command, Debug, Hold, LaunchDebug, Pace, SessionRoute,
 };
 use hopstep_protocol::peer::{Estate, Loan, Message, Standing, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -60,19 +60,8 @@ fn get_times_out(last_word: Pace, has_paused_descendant: bool) -> bool {
 
     client.on_peer_lost(NODE);
     client.settle();
-    let place = client.host.sent.iter().find_map(|(_, message)| match message {
-        Message::Debug(debug) => match **debug {
-            Debug::Notice(Notice::Retrying { place, .. }) => Some(place),
-            _ => None,
-        },
-        _ => None,
-    });
-    let at = |node| AttemptAt { peer: PeerId::node(node), ticket: Ticket(2) };
-    let path = vec![(place.expect("the session is asked"), at(1)), (Default::default(), at(2))];
-    let survivors = has_paused_descendant.then_some(Survivor { path, paused: true }).into_iter().collect();
-    let config = Config { version: 1, survivors, ..Config::default() };
-    hear(&mut client, SESSION, Debug::Command(Command::Configure(config)));
     hear(&mut client, SESSION, Debug::Command(Command::Retry(task, 1)));
+    hear(&mut client, SESSION, Debug::Command(super::clear(task, None, has_paused_descendant)));
     times_out(client)
 }
 
@@ -92,22 +81,15 @@ fn it_does_so_for_an_owner_that_had_not_heard_of_the_pause() {
     assert!(!get_times_out(Pace::Normal, true));
 }
 
-/// A client in a `get` of a first attempt that it has sent to adopt another, and has heard nothing of.
-fn adopter(paused: bool) -> (Runtime<SimHost>, TaskId) {
-    let last_marker = |client: &Runtime<SimHost>| {
-        let mut sent = client.host.sent.iter().rev();
-        sent.find_map(|(_, it)| if let Message::Run(run) = it { run.marker.clone() } else { None }).unwrap()
-    };
-    let (mut rehearsal, mut client, mut mint) = (a_client(), a_client(), Mint::new(CLIENT, WorkerId::CLIENT));
-    let (subscriber, task) = (mint.task(1), mint.task(1));
-    launch_marked(&mut rehearsal, task);
-    let offer = (last_marker(&rehearsal).place, AttemptAt { peer: NODE, ticket: Ticket(2) });
-    let survivors = vec![Survivor { path: vec![offer], paused }];
-    let config = Config { version: 1, survivors, offers: vec![offer], ..Config::default() };
-    launch_marked(&mut client, subscriber);
-    hear(&mut client, SESSION, Debug::Command(Command::Configure(config)));
+/// A client in a `get` of a retry that it has sent to adopt an orphan, and has heard nothing of.
+fn adopter(is_paused: bool) -> (Runtime<SimHost>, TaskId) {
+    let (mut client, task) = (a_client(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
     launch_marked(&mut client, task);
-    assert_eq!(last_marker(&client).adopt, Some(Ticket(2)));
+    client.on_peer_lost(NODE);
+    hear(&mut client, SESSION, Debug::Command(Command::Retry(task, 1)));
+    let orphan = AttemptAt { peer: NODE, ticket: Ticket(2) };
+    hear(&mut client, SESSION, Debug::Command(super::clear(task, Some(orphan), is_paused)));
+    assert!(client.host.sent.iter().any(|(_, message)| super::adopts(message) == Some(orphan.ticket)));
     get(&mut client, task.result(0));
     (client, task)
 }
@@ -119,11 +101,12 @@ fn an_adopters_timers_stop_before_the_paused_task_has_answered() {
 }
 
 #[test]
-fn they_run_again_if_the_offer_is_over() {
+fn they_run_again_if_the_orphan_is_over() {
     let (mut client, task) = adopter(true);
     let (verdict, estate) = (Verdict::Bounced(None), Estate::default());
-    client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
+    client.on_message(NODE, Message::Done { task, attempt: 2, verdict, estate });
     client.settle();
+    hear(&mut client, SESSION, Debug::Command(super::clear(task, None, false)));
     assert!(times_out(client));
 }
 

@@ -16,7 +16,9 @@ mod rivals;
 
 use std::time::Duration;
 
-use hopstep_protocol::{Member, PeerId};
+use hopstep_protocol::debug::{AgentMessage, AttemptAt, Clearance, Command, Debug, LaunchCommand};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{Member, PeerId, TaskId, Ticket};
 
 use crate::plan::{CODE, call};
 
@@ -28,4 +30,23 @@ const SECOND: Duration = Duration::from_secs(1);
 fn the_node() -> Member {
     let (name, address, data_dir) = Default::default();
     Member { name, peer: NODE, incarnation: 1, address, slots: 1, pid: 0, data_dir, up: true }
+}
+
+/// What a session says to a launch that is to adopt this attempt, or else to run.
+fn clear(task: TaskId, adopt: Option<AttemptAt>, is_held: bool) -> Command {
+    let run = Clearance::Run { asks: false, is_caught: false, version: is_held.into() };
+    let clearance = adopt.map_or(run, |at| Clearance::Adopt {
+        at,
+        version: 1,
+        renames: Default::default(),
+        is_caught: false,
+        is_paused: is_held,
+    });
+    Command::Launch(Box::new(LaunchCommand::Clear(task, clearance)))
+}
+
+/// The attempt that this message is to adopt.
+fn adopts(message: &Message) -> Option<Ticket> {
+    let Message::Debug(debug) = message else { return None };
+    if let Debug::Agent(AgentMessage::Adopt(adoption)) = &**debug { Some(adoption.ticket) } else { None }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Debug, Pace, Reading, Readings, SessionRoute, StepId, Token};
+use hopstep_protocol::debug::{AgentMessage, Debug, Pace, SessionRoute, StepId, Token};
 use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Standing, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Failure, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
@@ -191,29 +191,6 @@ fn a_follow_ends_at_an_arbiter_that_no_longer_has_the_value() {
     client.on_message(NODE, Message::Debug(Box::new(Debug::Agent(arm))));
     let is_refusal = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Armed { refusal: Some(_), .. }));
     assert!(matches!(&client.host.sent[..], [(NODE, Message::Debug(debug))] if is_refusal(debug)));
-}
-
-#[test]
-fn a_task_that_read_an_adopters_value_under_its_owners_ref_runs_again() {
-    let Scene { mut client, .. } = Scene::new();
-    let mut mint = Mint::new(CLIENT, WorkerId(1));
-    let (by, object, adopters, task) = (Ticket::CLIENT, mint.object(), mint.object(), mint.task(1));
-    let value = Value::plain(1).pickle(Vec::new(), false);
-    client.on_worker(WorkerId::CLIENT, FromWorker::Put { by, object, value: value.clone() });
-    let mut call = call(task);
-    call.args = Value::plain(0).pickle(vec![object], false);
-    client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call, debug: None }));
-    client.settle();
-
-    let read = vec![(object, Reading::Value { digest: [0; 32], refs: Vec::new() })];
-    let readings =
-        Readings { given: vec![object], read, aliases: vec![(object, adopters)], ..Readings::default() };
-    let read = AgentMessage::Read { task, attempt: 1, readings };
-    client.on_message(NODE, Message::Debug(Box::new(Debug::Agent(read))));
-    let verdict = Verdict::Returned([Outcome::Value(value)].into());
-    client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate: Estate::default() });
-    client.settle();
-    assert!(client.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(run) if run.attempt == 2)));
 }
 
 #[test]

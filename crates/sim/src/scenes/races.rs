@@ -115,8 +115,10 @@ impl Scene {
         self.client.on_member(&Member { up: false, ..the_node() });
         self.client.settle();
         for task in self.tasks {
-            let retry = Debug::Command(Command::Retry(task, 1));
-            self.client.on_message(SESSION, Message::Debug(Box::new(retry)));
+            for command in [Command::Retry(task, 1), super::clear(task, None, false)] {
+                self.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
+                self.client.settle();
+            }
         }
         self.client.settle();
     }

@@ -1,0 +1,216 @@
+//! What a retry's launches, the session and the nodes of orphans say to each other.
+//!
+//! An *orphan* is an attempt that is or was paused, or is above one that is, and whose caller has been replaced.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{AttemptAt, StepId, Who};
+use crate::peer::Loan;
+use crate::{JobId, ObjectId, TaskId, Ticket};
+
+/// How a launch differs from its siblings. It decides who waits, and never who gets a result.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// Which of its parent's launches it is, from 1, or 0 if that is not known.
+    pub turn: u32,
+    /// Of its arguments, whichever refs they hold.
+    pub digest: u32,
+    /// The digests of the parent's earlier launches of the function, unless they are many or came before an attach.
+    pub earlier: Option<Arc<[u32]>>,
+}
+
+/// All that a call's result can depend on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CallKey {
+    /// Of the code, the function's pickle, the options and the arguments. A ref counts by its index in `refs`.
+    pub digest: [u8; 32],
+    /// The refs that the task gets as refs.
+    pub refs: Vec<ObjectId>,
+    /// Each ref that those lead to, unless it has no value yet and nothing depends on what that will be.
+    pub values: BTreeMap<ObjectId, RefValue>,
+    /// Hashes of the numbers and strings in all of these, and whether each looks like a time or a random number.
+    pub leaves: BTreeMap<u32, bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RefValue {
+    Known {
+        digest: [u8; 32],
+        refs: Vec<ObjectId>,
+    },
+    /// It is equal only to the same ref.
+    Unknown,
+}
+
+/// Each of an orphan's refs, and the one that a launch has in its place.
+pub type Renames = BTreeMap<ObjectId, ObjectId>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Equal(Renames),
+    /// It turns on refs of the launch that have no values yet.
+    Pending,
+    Different,
+}
+
+impl CallKey {
+    /// Whether the orphan with this key has done nothing but what the `launch` would do.
+    pub fn compare(&self, launch: &Self) -> Comparison {
+        let (mut renames, mut is_pending) = (Renames::new(), false);
+        if self.digest != launch.digest || self.refs.len() != launch.refs.len() {
+            return Comparison::Different;
+        }
+        let mut unvisited: Vec<_> = self.refs.iter().zip(&launch.refs).collect();
+        while let Some((old, new)) = unvisited.pop() {
+            match (renames.insert(*old, *new), self.values.get(old), launch.values.get(new)) {
+                (Some(earlier), ..) if earlier != *new => return Comparison::Different,
+                (Some(_), ..) | (_, None, _) => {}
+                _ if old == new => {}
+                (_, Some(RefValue::Known { .. }), None) => is_pending = true,
+                (
+                    _,
+                    Some(RefValue::Known { digest, refs }),
+                    Some(RefValue::Known { digest: same, refs: new }),
+                ) if digest == same && refs.len() == new.len() => unvisited.extend(refs.iter().zip(new)),
+                _ => return Comparison::Different,
+            }
+        }
+        if is_pending { Comparison::Pending } else { Comparison::Equal(renames) }
+    }
+
+    pub fn has_all_values(&self) -> bool {
+        let inner = self.values.values().flat_map(|value| match value {
+            RefValue::Known { refs, .. } => &refs[..],
+            RefValue::Unknown => &[],
+        });
+        inner.chain(&self.refs).all(|id| self.values.contains_key(id))
+    }
+}
+
+/// For a saved job that a task submitted: the attempts from the top of that task's job down to the task, and
+/// before those the same for that job.
+pub type Submitters = Arc<[Vec<Who>]>;
+
+/// A task that waits at its owner for a `Clearance`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub job: JobId,
+    /// Outermost first, and then the attempt that is to be made.
+    pub chain: Vec<Who>,
+    pub submitters: Submitters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Clearance {
+    Run {
+        /// Its launches have to ask too.
+        asks: bool,
+        /// It stands for a caught task, and so is debugged.
+        is_caught: bool,
+        /// The version of the `Config` that names it as replaying, or 0.
+        version: u64,
+    },
+    Adopt {
+        at: AttemptAt,
+        /// The orphan's `OrphanKey` that was compared.
+        version: u64,
+        renames: Renames,
+        is_caught: bool,
+        /// The orphan is paused, or above a pause.
+        is_paused: bool,
+    },
+    /// A task above it has been replaced.
+    Abandon,
+}
+
+/// From a launch's owner to an orphan's node, in place of `Run`. Answered by `Done`, as a bounce if it is too late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Adoption {
+    pub ticket: Ticket,
+    pub version: u64,
+    pub task: TaskId,
+    pub attempt: u32,
+    pub renames: Renames,
+    /// Of the new refs.
+    pub loans: Vec<Loan>,
+    /// As `Marker::step`.
+    pub step: Option<StepId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LaunchCommand {
+    /// Answers `Asks`.
+    Clear(TaskId, Clearance),
+    /// Answered by `LaunchKey`, and again when more of the task's refs have values.
+    SendKey(TaskId),
+    /// Answered by `OrphanKey`, now and whenever that changes, and at last by `Adopted` or `Over`.
+    Watch {
+        ticket: Ticket,
+        /// The caller was lost. One that raised or timed out may have done so for the result that it got.
+        was_lost: bool,
+    },
+    /// End this attempt if its owner has gone, or goes. A paused one ends when it resumes, unless it is adopted first.
+    Abandon(Ticket),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LaunchNotice {
+    Asks(Question),
+    LaunchKey(TaskId, CallKey),
+    /// The task has ended before its attempt began.
+    Withdrawn(TaskId),
+    /// Only the latest version can be adopted.
+    OrphanKey {
+        ticket: Ticket,
+        version: u64,
+        key: CallKey,
+        is_running: bool,
+    },
+    /// The attempt now answers to the launch that was cleared for it.
+    Adopted(Ticket),
+    /// The attempt has ended, and left no result to adopt.
+    Over(Ticket),
+    /// A replaying task has ended, and has left no launch that is yet to ask.
+    ReplayEnded(TaskId),
+    /// From the owner of a marked task that has ended as cancelled.
+    Cancelled(TaskId),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(serial: u64) -> ObjectId {
+        TaskId { origin: 1, serial }.result(0)
+    }
+
+    fn known(value: u8, refs: &[u64]) -> RefValue {
+        RefValue::Known { digest: [value; 32], refs: refs.iter().copied().map(id).collect() }
+    }
+
+    fn key<const N: usize>(refs: &[u64], values: [(u64, RefValue); N]) -> CallKey {
+        let values = values.into_iter().map(|(serial, value)| (id(serial), value)).collect();
+        CallKey { refs: refs.iter().copied().map(id).collect(), values, ..CallKey::default() }
+    }
+
+    #[test]
+    fn a_ref_is_replaced_only_by_an_equal_one_or_before_it_matters() {
+        let equal =
+            |pairs: &[(u64, u64)]| Comparison::Equal(pairs.iter().map(|it| (id(it.0), id(it.1))).collect());
+        let boxed = key(&[1], [(1, known(7, &[2]))]);
+        assert_eq!(
+            boxed.compare(&key(&[3], [(3, known(7, &[4])), (4, known(9, &[]))])),
+            equal(&[(1, 3), (2, 4)])
+        );
+        assert_eq!(boxed.compare(&key(&[3], [(3, known(8, &[4]))])), Comparison::Different);
+        assert_eq!(boxed.compare(&key(&[3], [])), Comparison::Pending);
+
+        let passed_on = key(&[1], [(1, RefValue::Unknown)]);
+        assert_eq!(passed_on.compare(&key(&[1], [])), equal(&[(1, 1)]));
+        assert_eq!(passed_on.compare(&key(&[3], [(3, RefValue::Unknown)])), Comparison::Different);
+        assert_eq!(key(&[1, 1], []).compare(&key(&[3, 4], [])), Comparison::Different);
+    }
+}

@@ -1,0 +1,138 @@
+//! The strict key of a call. It is worked out only after a failure, for a call that may adopt or be adopted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hopstep_protocol::debug::{CallKey, RefValue};
+use hopstep_protocol::{ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
+
+use super::renaming::{GivenRefs, Use};
+use crate::objects::{Waiter, is_lost};
+use crate::{Host, Runtime};
+
+/// Only this many of a call's values have their leaves listed.
+const MAX_LISTED_VALUES: usize = 16;
+/// Of the arguments that rebuild an exception: its type, its message and its pickles. The rest names machines.
+const ERROR_PARTS: [usize; 3] = [0, 1, 4];
+
+/// All that a key is made from. It shares its bytes with the originals, so it is cheap to take.
+pub struct Inputs {
+    spec: Arc<Spec>,
+    function: Bytes,
+    deps: Vec<Payload>,
+    refs: Vec<ObjectId>,
+    /// As `CallKey::values`.
+    values: BTreeMap<ObjectId, Option<Outcome>>,
+    /// The refs whose values may still come.
+    pending: Vec<ObjectId>,
+}
+
+/// A ref counts by its index among `refs`.
+pub(super) fn digest(pickle: &[u8], refs: &[ObjectId]) -> [u8; 32] {
+    let indices: BTreeMap<_, u128> = refs.iter().map(|id| id.0.to_bytes()).zip(0..).collect();
+    hopstep_pickled::digest(pickle, &|id| indices.get(id).map(|index| index.to_le_bytes()))
+}
+
+fn value_of(outcome: &Outcome) -> RefValue {
+    let digest = match outcome {
+        Outcome::Value(value) => digest(&value.bytes, &value.refs),
+        Outcome::Raised(error) => hopstep_pickled::digest_of_arguments(&error.bytes, &ERROR_PARTS),
+        Outcome::Failed(failure, _) => [*failure as u8; 32],
+    };
+    RefValue::Known { digest, refs: outcome.refs().to_vec() }
+}
+
+/// A client's refs are the same in every attempt, so their values need no comparing.
+fn is_a_clients(id: ObjectId) -> bool {
+    PeerId(id.0.origin).is_guest()
+}
+
+impl Inputs {
+    pub fn size(&self) -> usize {
+        let deps = self.deps.iter().map(|dep| dep.bytes.len());
+        deps.chain(self.values.values().flatten().map(Outcome::size)).sum::<usize>()
+            + self.spec.call.args.bytes.len()
+    }
+
+    /// Whether two takes of one call give the same key.
+    pub fn is_same(&self, other: &Self) -> bool {
+        let known = |(id, value): (&ObjectId, &Option<Outcome>)| (*id, value.is_some());
+        self.refs == other.refs && self.values.iter().map(known).eq(other.values.iter().map(known))
+    }
+
+    pub fn key(&self) -> CallKey {
+        let call = &self.spec.call;
+        let function = digest(&self.function, &call.args.refs);
+        let arguments = || [&call.args].into_iter().chain(&self.deps);
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&wire::encode_one(&(call.code, function, call.function.index, &call.options)));
+        arguments().for_each(|value| _ = hasher.update(&digest(&value.bytes, &value.refs)));
+
+        let given = self.refs.iter().map(|id| self.values.get(id)?.as_ref()?.payload());
+        let listed = arguments().map(Some).chain(given).zip(0..).take(MAX_LISTED_VALUES);
+        let leaves = listed
+            .flat_map(|(value, index)| hopstep_pickled::leaves(value.map_or(&[], |it| &it.bytes), index));
+        let closure = u32::from_le_bytes(std::array::from_fn(|index| function[index]));
+        let values =
+            self.values.iter().map(|(id, it)| (*id, it.as_ref().map_or(RefValue::Unknown, value_of)));
+        CallKey {
+            digest: hasher.finalize().into(),
+            refs: self.refs.clone(),
+            values: values.collect(),
+            leaves: leaves.map(|leaf| (leaf.hash, leaf.is_volatile)).chain([(closure, true)]).collect(),
+        }
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    /// `None` until its arguments have values.
+    pub(super) fn inputs_of_task(&self, task: TaskId) -> Option<Inputs> {
+        let spec = &self.owned.get(&task)?.spec;
+        let deps = spec.call.deps.iter().map(|id| self.outcome(*id)?.payload().cloned());
+        self.inputs(spec, deps.collect::<Option<_>>()?, &GivenRefs::default())
+    }
+
+    pub(super) fn inputs_of_attempt(&self, ticket: Ticket) -> Option<Inputs> {
+        let attempt = self.attempts.get(&ticket)?;
+        let deps = attempt.deps.iter().map(|dep| dep.as_ref()?.outcome.payload().cloned());
+        self.inputs(&attempt.spec, deps.collect::<Option<_>>()?, &self.attempt_state(ticket)?.refs)
+    }
+
+    fn inputs(&self, spec: &Arc<Spec>, deps: Vec<Payload>, given: &GivenRefs) -> Option<Inputs> {
+        let function = self.blobs.get(spec.call.function.group)?.bytes.clone();
+        let original = spec.call.args.refs.iter().chain(deps.iter().flat_map(|dep| &dep.refs));
+        let refs: Vec<_> = original.map(|id| given.present_name(*id)).collect();
+        let mut unvisited: Vec<_> = refs.iter().map(|id| (*id, None)).collect();
+        let (mut seen, mut values, mut pending) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        while let Some((id, inherited)) = unvisited.pop() {
+            let used = given.use_of(id).max(inherited);
+            if seen.get(&id).is_some_and(|earlier| *earlier >= used) {
+                continue;
+            }
+            seen.insert(id, used);
+            match self.outcome(id).filter(|it| !is_lost(it) && !self.is_pending(id)) {
+                _ if is_a_clients(id) => _ = values.insert(id, None),
+                Some(outcome) => {
+                    let inherited = used.filter(|it| *it == Use::PassedOn);
+                    unvisited.extend(outcome.refs().iter().map(|inner| (*inner, inherited)));
+                    values.insert(id, Some(outcome.clone()));
+                }
+                None => {
+                    values.extend(used.map(|_| (id, None)));
+                    pending.extend(self.is_pending(id).then_some(id));
+                }
+            }
+        }
+        Some(Inputs { spec: spec.clone(), function, deps, refs, values, pending })
+    }
+
+    /// Has `Alarm::Keys` ring when one of the missing values comes.
+    pub(super) fn fetch_inputs(&mut self, inputs: &Inputs) {
+        for &id in &inputs.pending {
+            if self.objects.get(&id).is_some_and(|object| !object.waiters.contains(&Waiter::Key)) {
+                self.wait_for(id, Waiter::Key);
+            }
+        }
+    }
+}

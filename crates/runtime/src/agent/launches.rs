@@ -1,0 +1,191 @@
+//! The owner's side of adoption. A marked retry asks its session whether to run, and so do the launches below it
+//! while the session has orphans. A task that has asked stays here until it has a `Clearance`.
+
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{
+    Adoption, AgentMessage, AttemptAt, Clearance, Hold, LaunchCommand, LaunchNotice, Marker, Notice, Pace,
+    Question, Who,
+};
+use hopstep_protocol::peer::Abort;
+use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
+
+use super::keys::Inputs;
+use crate::owner::{Owned, OwnedState};
+use crate::{Host, Runtime};
+
+/// How far a task's next attempt has got with its session.
+#[derive(Default)]
+pub enum Inquiry {
+    #[default]
+    Unasked,
+    /// With the inputs of the last key that was sent, if the session wants that.
+    Asked(Option<Box<Inputs>>),
+    /// It has gone to an orphan's node, and asks again if it comes back.
+    Adopting,
+    Cleared,
+}
+
+impl<H: Host> Runtime<H> {
+    pub(super) fn tell_launch(&mut self, session: PeerId, notice: LaunchNotice) {
+        self.notify(session, Notice::Launch(Box::new(notice)));
+    }
+
+    pub(super) fn on_launch_command(&mut self, session: PeerId, command: LaunchCommand) {
+        match command {
+            LaunchCommand::Clear(task, clearance) if self.has_asked(session, task) => {
+                self.clear(task, clearance)
+            }
+            LaunchCommand::SendKey(task) if self.has_asked(session, task) => {
+                self.send_launch_key(session, task)
+            }
+            LaunchCommand::Clear(task, _) | LaunchCommand::SendKey(task) => {
+                self.tell_launch(session, LaunchNotice::Withdrawn(task))
+            }
+            LaunchCommand::Watch { ticket, was_lost } => self.watch_orphan(session, ticket, was_lost),
+            LaunchCommand::Abandon(ticket) => self.abandon_orphan(session, ticket),
+        }
+    }
+
+    fn has_asked(&self, session: PeerId, task: TaskId) -> bool {
+        let owned =
+            self.owned.get(&task).filter(|it| it.debug.session() == Some(session) && it.peer().is_none());
+        owned.and_then(|it| it.debug.state.as_ref()).is_some_and(|it| matches!(it.inquiry, Inquiry::Asked(_)))
+    }
+
+    /// For a task that is ready to be sent. If this returns true, it waits for the session's answer.
+    pub(super) fn asks_first(&mut self, task: TaskId) -> bool {
+        let owned = &self.owned[&task];
+        let Some(state) = owned.debug.state.as_ref().filter(|it| !matches!(it.inquiry, Inquiry::Cleared))
+        else {
+            return false;
+        };
+        let Some(marker) = state.marker.as_ref().filter(|marker| marker.asks) else { return false };
+        let own = Who {
+            at: AttemptAt { peer: self.me, ticket: Ticket::NONE },
+            task,
+            attempt: owned.attempt,
+            depth: owned.spec.depth,
+            fingerprint: marker.fingerprint.clone(),
+            node: self.name.clone(),
+            function: self.function_name(&owned.spec.call).into(),
+        };
+        let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
+        let question = Question { job: owned.spec.job, chain, submitters: Arc::clone(&marker.submitters) };
+        self.tell_launch(marker.route.session, LaunchNotice::Asks(question));
+        self.change_task(task, |state| (state.asking, state.inquiry) = (true, Inquiry::Asked(None)));
+        true
+    }
+
+    fn send_launch_key(&mut self, session: PeerId, task: TaskId) {
+        let inputs = self.inputs_of_task(task);
+        inputs.iter().for_each(|inputs| self.fetch_inputs(inputs));
+        let inquiry = self.owned[&task].debug.state.as_ref().map(|state| &state.inquiry);
+        if let (Some(Inquiry::Asked(Some(sent))), Some(inputs)) = (inquiry, &inputs)
+            && sent.is_same(inputs)
+        {
+            return;
+        }
+        // The default key equals no orphan's.
+        let key = inputs.as_ref().map(Inputs::key).unwrap_or_default();
+        self.tell_launch(session, LaunchNotice::LaunchKey(task, key));
+        self.change_task(task, |state| state.inquiry = Inquiry::Asked(inputs.map(Box::new)));
+    }
+
+    pub(super) fn renew_launch_keys(&mut self) {
+        let has_sent_key = |it: &Owned| {
+            it.debug.state.as_ref().is_some_and(|state| matches!(state.inquiry, Inquiry::Asked(Some(_))))
+        };
+        for task in self.tasks_where(has_sent_key) {
+            self.owned[&task]
+                .debug
+                .session()
+                .into_iter()
+                .for_each(|session| self.send_launch_key(session, task));
+        }
+    }
+
+    fn clear(&mut self, task: TaskId, clearance: Clearance) {
+        let hold_if =
+            |is_held, pace| if is_held { Hold { below: pace, result: pace } } else { Hold::default() };
+        match clearance {
+            Clearance::Run { asks, is_caught, version } => {
+                let launcher = self.owned[&task].launcher.and_then(|by| self.attempts.get_mut(&by));
+                let parents = launcher.and_then(|attempt| attempt.debug.0.as_mut()?.marker.as_mut());
+                parents.into_iter().for_each(|marker| marker.asks &= asks);
+                self.open_gates(task, |state| {
+                    (state.asking, state.inquiry) = (false, Inquiry::Cleared);
+                    state.reported = hold_if(version > 0, Pace::Stopped);
+                    if let Some(marker) = &mut state.marker {
+                        (marker.asks, marker.version) = (asks, version.max(marker.version));
+                        marker.passive &= !is_caught;
+                    }
+                });
+            }
+            Clearance::Adopt { at, .. } if self.peers.is_gone(at.peer) => {
+                self.open_gates(task, |state| (state.asking, state.inquiry) = (false, Inquiry::Unasked))
+            }
+            Clearance::Adopt { at, version, renames, is_caught, is_paused } => {
+                self.change_task(task, |state| {
+                    (state.asking, state.inquiry) = (false, Inquiry::Adopting);
+                    state.reported = hold_if(is_paused, Pace::Paused);
+                    state.marker.iter_mut().for_each(|marker| marker.passive &= !is_caught);
+                });
+                let Some(owned) = self.owned.get_mut(&task) else { return };
+                owned.state = OwnedState::Sent(at.peer);
+                let (attempt, step) = (owned.attempt, owned.debug.marker().and_then(|marker| marker.step));
+                let loans = renames.values().map(|id| self.lend(at.peer, *id)).collect();
+                let adoption = Adoption { ticket: at.ticket, version, task, attempt, renames, loans, step };
+                self.tell_agent(at.peer, AgentMessage::Adopt(Box::new(adoption)));
+                self.marked_task_sent(task, at.peer);
+                self.debugger_dispatched(task, at.peer);
+            }
+            Clearance::Abandon => self.abort_task(task, Abort::Abandoned),
+        }
+    }
+
+    /// For a task that has ended. The session may be keeping an orphan for it.
+    pub(super) fn withdraw_question(&mut self, owned: &Owned) {
+        let is_open = owned.debug.state.as_ref().is_some_and(|it| matches!(it.inquiry, Inquiry::Asked(_)));
+        if let Some(session) = owned.debug.session().filter(|_| is_open) {
+            self.tell_launch(session, LaunchNotice::Withdrawn(owned.spec.call.task));
+        }
+    }
+
+    pub(super) fn withdraw_question_of(&mut self, task: TaskId) {
+        if let Some(session) = self.owned[&task].debug.session().filter(|it| self.has_asked(*it, task)) {
+            self.tell_launch(session, LaunchNotice::Withdrawn(task));
+        }
+    }
+
+    /// A cancellation goes from parent to child, so it reaches orphans only through the session.
+    ///
+    /// That waits until the task fails, as one that finishes first may have returned its children's refs.
+    #[cold]
+    pub(crate) fn debugger_failing(&mut self, task: TaskId, error: &Outcome) {
+        let marker =
+            self.owned.get(&task).filter(|owned| owned.cancelled).and_then(|owned| owned.debug.marker());
+        if let (Outcome::Failed(Failure::Cancelled, _), Some(Marker { route, .. })) = (error, marker) {
+            self.tell_launch(route.session, LaunchNotice::Cancelled(task));
+        }
+    }
+
+    /// An attempt that does again what was done before a pause has its timers stopped.
+    pub(super) fn review_replay(&mut self, ticket: Ticket) {
+        let Some(attempt) = self.attempts.get(&ticket) else { return };
+        let subscription = attempt.debug.session().and_then(|session| self.agent.sessions.get(&session));
+        let config = subscription.and_then(|it| it.config.as_ref());
+        let replaying = config.is_some_and(|config| config.replaying.contains(&attempt.spec.call.task));
+        self.change_attempt(ticket, |state| state.replaying = replaying);
+    }
+
+    /// For an attempt that has come to its result.
+    pub(super) fn end_replay(&mut self, ticket: Ticket) {
+        let attempt = &self.attempts[&ticket];
+        let is_due = self.attempt_state(ticket).is_some_and(|state| state.replaying && !state.orphan)
+            && !attempt.children.iter().any(|child| self.owned.contains_key(child));
+        if let Some(session) = attempt.debug.session().filter(|_| is_due) {
+            self.tell_launch(session, LaunchNotice::ReplayEnded(attempt.spec.call.task));
+        }
+    }
+}

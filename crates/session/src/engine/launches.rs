@@ -1,0 +1,397 @@
+//! The launches that wait for the session's word, and the one place where each gets it.
+//!
+//! | an orphan of the launch's function has | the launch |
+//! |---|---|
+//! | the same key | adopts it |
+//! | another key, and the launch may be its twin | waits while the orphan is paused, and a little longer |
+//! | neither | runs |
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{
+    AttemptAt, CallKey, Clearance, Comparison, LaunchCommand, LaunchNotice, Question, Renames, Who,
+};
+use hopstep_protocol::{PeerId, TaskId};
+
+use super::Engine;
+use super::orphans::{Orphan, Promise, Standing};
+use super::twins::{self, Likeness};
+use crate::limits::{REPORT_TWIN_AFTER, TWIN_PATIENCE};
+use crate::{EventKind, Stop};
+
+#[derive(Default)]
+pub(super) struct Launches {
+    /// Oldest first.
+    waiting: Vec<Launch>,
+    /// As the subscribers were last told: the tasks whose timers stand still, on their way to a paused orphan.
+    pub replaying: BTreeSet<TaskId>,
+    /// When a wait ends by the clock.
+    pub next_review: Option<Duration>,
+}
+
+struct Launch {
+    owner: PeerId,
+    task: TaskId,
+    question: Question,
+    asked_at: Duration,
+    is_key_due: bool,
+    key: Option<CallKey>,
+    /// The user has heard that it waits for a saved job.
+    is_reported: bool,
+}
+
+/// An orphan that a launch may stand for.
+struct Candidate<'a> {
+    at: AttemptAt,
+    orphan: &'a Orphan,
+    chain: Vec<&'a Who>,
+}
+
+/// The attempts that are paused or in a step, and those that are so or are above one.
+struct InHand {
+    own: BTreeSet<AttemptAt>,
+    above: BTreeSet<AttemptAt>,
+}
+
+enum Decision {
+    Run,
+    Adopt(AttemptAt, u64, Renames),
+    Abandon,
+    SendKey,
+    /// For a key, an adoption or the values of its refs, and at most until then.
+    Wait(Option<Duration>),
+    /// For an orphan to resume, or else to end until then.
+    Twin(AttemptAt, Option<Duration>),
+    TwinOfJob(Arc<Stop>),
+}
+
+impl Engine {
+    pub(super) fn on_launch_notice(&mut self, from: PeerId, notice: LaunchNotice) {
+        let at = |ticket| AttemptAt { peer: from, ticket };
+        self.retries.note_change();
+        match notice {
+            _ if self.peers.is_evicted(from) => {}
+            LaunchNotice::Asks(question) => {
+                let Some(task) = question.chain.last().map(|who| who.task) else { return };
+                let (asked_at, (is_key_due, key, is_reported)) = (self.now, Default::default());
+                let launch = Launch { owner: from, task, question, asked_at, is_key_due, key, is_reported };
+                self.retries.launches.waiting.push(launch);
+            }
+            LaunchNotice::LaunchKey(task, key) => {
+                let mut waiting = self.retries.launches.waiting.iter_mut();
+                waiting
+                    .rfind(|it| (it.owner, it.task) == (from, task))
+                    .into_iter()
+                    .for_each(|it| it.key = Some(key.clone()));
+            }
+            LaunchNotice::Withdrawn(task) => self.forget_launches(|owner, its| (owner, its) == (from, task)),
+            LaunchNotice::OrphanKey { ticket, version, key, is_running } => {
+                self.on_orphan_key(at(ticket), version, key, is_running)
+            }
+            LaunchNotice::Adopted(ticket) => self.on_adopted(at(ticket)),
+            LaunchNotice::Over(ticket) => self.close_orphan(at(ticket), false),
+            LaunchNotice::ReplayEnded(task) => self.on_replay_ended(task),
+            LaunchNotice::Cancelled(task) => self.on_cancelled(task),
+        }
+    }
+
+    /// An orphan that was promised to one of them gets a new key, after which that launch cannot adopt it.
+    pub(super) fn forget_launches(&mut self, is_gone: impl Fn(PeerId, TaskId) -> bool) {
+        self.retries.launches.waiting.retain(|it| !is_gone(it.owner, it.task));
+        self.revoke_promises(|_, it| it.chain.last().is_some_and(|who| is_gone(it.owner, who.task)));
+    }
+
+    fn revoke_promises(&mut self, is_void: impl Fn(&Self, &Promise) -> bool) {
+        let promised = self.retries.orphans.all.iter().filter(|(_, it)| it.key.is_some());
+        let void =
+            promised.filter(|(_, it)| it.promised.as_ref().is_some_and(|promise| is_void(self, promise)));
+        for at in void.map(|(at, _)| *at).collect::<Vec<_>>() {
+            self.retries.orphans.all.entry(at).and_modify(|orphan| orphan.key = None);
+            self.tell_launch(at.peer, LaunchCommand::Watch { ticket: at.ticket, was_lost: true });
+        }
+    }
+
+    pub(super) fn review_launches(&mut self) {
+        let is_due = self.retries.launches.next_review.take_if(|at| *at <= self.now).is_some();
+        if !(self.retries.take_change() || is_due) || self.ending.is_some() {
+            return;
+        }
+        let Launches { waiting, replaying, .. } = &self.retries.launches;
+        if waiting.is_empty() && replaying.is_empty() && self.retries.orphans.all.is_empty() {
+            return;
+        }
+        self.revoke_promises(|engine, promise| engine.judge(&promise.chain) == Standing::Replaced);
+        let in_hand = self.note_in_hand();
+        self.note_closest();
+        let mut cleared = Vec::new();
+        let mut waiting = std::mem::take(&mut self.retries.launches.waiting);
+        // Of equal calls, the one that stands where the orphan stood has the first turn.
+        for is_in_place in [true, false] {
+            let is_anothers_turn = is_in_place || waiting.iter().any(|it| it.is_key_due && it.key.is_none());
+            waiting.retain_mut(|launch| match self.decide(launch, &in_hand, is_anothers_turn) {
+                Decision::Adopt(at, version, renames) => {
+                    cleared.push((
+                        launch.owner,
+                        launch.task,
+                        self.promise(launch, at, version, renames, &in_hand),
+                    ));
+                    false
+                }
+                _ if is_in_place => true,
+                decision => {
+                    let clearance = self.act_on(launch, decision);
+                    cleared.extend(clearance.clone().map(|it| (launch.owner, launch.task, it)));
+                    clearance.is_none()
+                }
+            });
+        }
+        self.retries.launches.waiting = waiting;
+        self.publish_replaying(&in_hand);
+        for (owner, task, mut clearance) in cleared {
+            if let Clearance::Run { version, .. } = &mut clearance
+                && self.retries.launches.replaying.contains(&task)
+            {
+                *version = self.config_version();
+            }
+            self.tell_launch(owner, LaunchCommand::Clear(task, clearance));
+        }
+    }
+
+    fn note_in_hand(&mut self) -> InHand {
+        let own: BTreeSet<_> = self.stops_in_hand().map(|stop| stop.at()).collect();
+        let above = self.stops_in_hand().flat_map(|stop| self.retries.fates.chain(stop.chain()));
+        let above = above.map(|who| who.at).collect();
+        for (at, orphan) in &mut self.retries.orphans.all {
+            // `Duration::MAX` stands for now, until the review that finds it let go.
+            orphan.in_hand_at = if own.contains(at) {
+                Some(Duration::MAX)
+            } else {
+                orphan.in_hand_at.map(|it| it.min(self.now))
+            };
+        }
+        InHand { own, above }
+    }
+
+    fn candidates<'a>(&'a self, launch: &'a Launch, chain: &[&Who]) -> Vec<Candidate<'a>> {
+        let (fates, Some(new)) = (&self.retries.fates, chain.last()) else { return Vec::new() };
+        let is_same_function = |at: AttemptAt, orphan: &Orphan| {
+            let is_it = |old: &Who| old.at == at && (old.depth, &old.function) == (new.depth, &new.function);
+            orphan.stop.job == launch.question.job && orphan.stop.chain().any(is_it)
+        };
+        let all = self.retries.orphans.all.iter().filter(|(at, orphan)| is_same_function(**at, orphan));
+        all.map(|(at, orphan)| Candidate { at: *at, orphan, chain: orphan.chain(*at, fates) })
+            .filter(|it| {
+                fates.is_retry_of(&it.chain, chain) && twins::likeness(&it.chain, chain) > Likeness::Sibling
+            })
+            .collect()
+    }
+
+    fn note_closest(&mut self) {
+        for index in 0..self.retries.launches.waiting.len() {
+            let launch = &self.retries.launches.waiting[index];
+            let Some(key) = &launch.key else { continue };
+            let candidates = self.candidates(launch, &self.retries.fates.chain(&launch.question.chain));
+            let lacks = |it: &Candidate| Some((it.at, twins::missing(&it.orphan.key.as_ref()?.1, key)));
+            for (at, lacks) in candidates.iter().filter_map(lacks).collect::<Vec<_>>() {
+                let orphan = self.retries.orphans.all.get_mut(&at);
+                if let Some(it) =
+                    orphan.filter(|it| it.closest.as_ref().is_none_or(|it| lacks.len() < it.len()))
+                {
+                    it.closest = Some(lacks);
+                }
+            }
+        }
+    }
+
+    fn decide(&self, launch: &Launch, in_hand: &InHand, only_in_place: bool) -> Decision {
+        let job = launch.question.job;
+        match self.judge(&launch.question.chain) {
+            Standing::Counts => {}
+            Standing::LeftRunning if self.stops_in_hand().all(|stop| stop.job != job) => {
+                return Decision::Run;
+            }
+            Standing::LeftRunning | Standing::Replaced => return Decision::Abandon,
+        }
+        let chain = self.retries.fates.chain(&launch.question.chain);
+        let mut candidates = self.candidates(launch, &chain);
+        if candidates.is_empty() {
+            return self.paused_twin_job(launch).map_or(Decision::Run, Decision::TwinOfJob);
+        }
+        let Some(key) = &launch.key else { return Decision::SendKey };
+        candidates.sort_by_key(|it| !twins::is_in_place(&it.chain, &chain));
+        let (mut wait, mut twin) = (None, None);
+        for Candidate { at, orphan, chain: old } in &candidates {
+            let Some((version, old_key)) = &orphan.key else { return Decision::Wait(None) };
+            // An ancestor that is paused itself is adopted whole, or keeps its twin from coming this far.
+            let is_inside = old.iter().any(|who| who.at != *at && self.is_kept_whole(who.at, in_hand));
+            let is_promised = |other: AttemptAt| {
+                self.retries.orphans.all.get(&other).is_some_and(|it| it.promised.is_some())
+            };
+            let is_taken = old.iter().any(|who| is_promised(who.at)) || self.has_promise_below(*at);
+            let values_due = launch.asked_at + TWIN_PATIENCE;
+            let may_be_twin = match old_key.compare(key) {
+                Comparison::Equal(_) if is_taken || only_in_place && !twins::is_in_place(old, &chain) => {
+                    wait = Some(None);
+                    continue;
+                }
+                Comparison::Equal(renames) if !is_inside => return Decision::Adopt(*at, *version, renames),
+                Comparison::Pending if self.now < values_due => {
+                    wait = wait.or(Some(Some(values_due)));
+                    continue;
+                }
+                Comparison::Equal(_) | Comparison::Pending => true,
+                Comparison::Different => {
+                    twins::may_be_twin((old, old_key), (&chain, key), orphan.closest.as_ref())
+                }
+            };
+            // Once resumed it may finish, in case the launch was a sibling and its own call is yet to come.
+            let until = orphan.in_hand_at.map(|at| at.saturating_add(TWIN_PATIENCE));
+            let is_between = in_hand.above.contains(at) && !in_hand.own.contains(at);
+            if may_be_twin && orphan.is_running && !is_between && until.is_some_and(|until| self.now < until)
+            {
+                twin = twin.or(Some(Decision::Twin(*at, until.filter(|until| *until < Duration::MAX))));
+            }
+        }
+        wait.map(Decision::Wait).or(twin).unwrap_or(Decision::Run)
+    }
+
+    fn is_kept_whole(&self, at: AttemptAt, in_hand: &InHand) -> bool {
+        in_hand.own.contains(&at) && self.retries.orphans.all.contains_key(&at)
+    }
+
+    fn has_promise_below(&self, at: AttemptAt) -> bool {
+        let mut promised = self.retries.orphans.all.iter().filter(|(_, it)| it.promised.is_some());
+        promised.any(|(own, it)| it.chain(*own, &self.retries.fates).iter().any(|who| who.at == at))
+    }
+
+    /// A stop in a saved job that an earlier attempt submitted, if the launch may be that job over again.
+    fn paused_twin_job(&self, Launch { question, .. }: &Launch) -> Option<Arc<Stop>> {
+        let fates = &self.retries.fates;
+        let (submitter, [top]) = (fates.chain(question.submitters.last()?), &question.chain[..]) else {
+            return None;
+        };
+        let is_twin = |old: &Vec<Who>, old_top: &Who| {
+            let old = fates.chain(old);
+            (old_top.task != top.task
+                && old_top.function == top.function
+                && fates.is_retry_of(&old, &submitter))
+                && twins::likeness(&old, &submitter).min(twins::likeness_of_calls(old_top, top))
+                    > Likeness::Sibling
+        };
+        let has_twin = |stop: &&Arc<Stop>| {
+            let submitters = &stop.raw.submitters;
+            let tops = submitters.iter().skip(1).filter_map(|chain| chain.first()).chain(stop.chain().next());
+            submitters.iter().zip(tops).any(|(old, old_top)| is_twin(old, old_top))
+        };
+        self.stops_in_hand().find(has_twin).cloned()
+    }
+
+    fn promise(
+        &mut self,
+        launch: &Launch,
+        at: AttemptAt,
+        version: u64,
+        renames: Renames,
+        in_hand: &InHand,
+    ) -> Clearance {
+        let promise = Promise { owner: launch.owner, chain: launch.question.chain.clone() };
+        let earlier =
+            self.retries.orphans.all.get_mut(&at).and_then(|orphan| orphan.promised.replace(promise));
+        debug_assert!(earlier.is_none(), "an orphan is promised to one launch at a time");
+        let is_caught = self.stands_for_caught(&launch.question.chain) || self.matches.was_caught(at);
+        Clearance::Adopt { at, version, renames, is_caught, is_paused: in_hand.above.contains(&at) }
+    }
+
+    fn act_on(&mut self, launch: &mut Launch, decision: Decision) -> Option<Clearance> {
+        let (task, report_at) = (launch.task, launch.asked_at + REPORT_TWIN_AFTER);
+        let what = format!("keeps task {task} waiting, which a retried caller has launched");
+        match decision {
+            Decision::Run => return Some(self.let_run(launch)),
+            Decision::Abandon => {
+                self.close_chain(&launch.question.chain);
+                return Some(Clearance::Abandon);
+            }
+            Decision::SendKey if !std::mem::replace(&mut launch.is_key_due, true) => {
+                self.tell_launch(launch.owner, LaunchCommand::SendKey(task))
+            }
+            Decision::SendKey | Decision::Adopt(..) => {}
+            Decision::Wait(until) => self.review_at(until),
+            // A sibling is often let go a moment later, when the orphan's own call comes.
+            Decision::Twin(..) if self.now < report_at => self.review_at(Some(report_at)),
+            Decision::Twin(at, until) => {
+                self.review_at(until);
+                let orphan = self.retries.orphans.all.get_mut(&at)?;
+                orphan.awaited_by.insert(task);
+                if !std::mem::replace(&mut orphan.is_relaunched, true) {
+                    let stop = orphan.stop.clone();
+                    self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} with other arguments"));
+                }
+            }
+            Decision::TwinOfJob(stop) => {
+                if !std::mem::replace(&mut launch.is_reported, true) {
+                    self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} as another saved job"));
+                }
+            }
+        }
+        None
+    }
+
+    fn review_at(&mut self, time: Option<Duration>) {
+        let next = &mut self.retries.launches.next_review;
+        *next = next.iter().copied().chain(time).min();
+    }
+
+    fn let_run(&mut self, launch: &Launch) -> Clearance {
+        let (fates, job) = (&self.retries.fates, launch.question.job);
+        let chain = fates.chain(&launch.question.chain);
+        let depth = chain.last().map_or(0, |who| who.depth);
+        let (mut has_orphans, mut outwaited, mut was_held) = (false, Vec::new(), false);
+        for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| it.stop.job == job) {
+            has_orphans = true;
+            let old = orphan.chain(*at, fates);
+            let is_in_place = fates.is_retry_of(&old, &chain) && twins::is_in_place(&old, &chain);
+            let own_depth = old.last().map_or(0, |who| who.depth);
+            let has_waited = orphan.awaited_by.contains(&launch.task) && own_depth == depth;
+            was_held |= has_waited;
+            let is_let_go = orphan.has_paused(*at) && orphan.in_hand_at != Some(Duration::MAX);
+            let is_late = orphan.in_hand_at.is_some_and(|at| at.saturating_add(TWIN_PATIENCE) <= self.now);
+            outwaited
+                .extend((has_waited && is_let_go && is_late && orphan.promised.is_none()).then_some(*at));
+            if is_in_place && own_depth > depth {
+                orphan.awaited_by.insert(launch.task);
+            } else if own_depth == depth {
+                orphan.awaited_by.remove(&launch.task);
+                orphan.is_superseded |= is_in_place && orphan.in_hand_at != Some(Duration::MAX);
+            }
+        }
+        outwaited.into_iter().for_each(|at| self.close_orphan(at, true));
+        let is_caught = self.stands_for_caught(&launch.question.chain) || was_held;
+        Clearance::Run { asks: has_orphans || self.matches.has_caught_in(job), is_caught, version: 0 }
+    }
+
+    /// Only the attempt was taken by a catch. Its owner's marker is passive, so whatever replaces it has to be named.
+    fn stands_for_caught(&self, chain: &[Who]) -> bool {
+        let (fates, Some(own)) = (&self.retries.fates, chain.last()) else { return false };
+        let new = fates.chain(chain);
+        self.matches.caught().map(|stop| fates.chain(stop.chain())).any(|old| {
+            let is_alike = |it: &Who| {
+                let is_same_call =
+                    twins::is_in_place(&old, &new) || it.fingerprint.digest == own.fingerprint.digest;
+                (it.depth, &it.function) == (own.depth, &own.function) && is_same_call
+            };
+            old.last().is_some_and(|it| is_alike(it)) && fates.is_retry_of(&old, &new)
+        })
+    }
+
+    fn publish_replaying(&mut self, in_hand: &InHand) {
+        let paused =
+            self.retries.orphans.all.iter().filter(|(at, it)| in_hand.own.contains(at) && !it.is_relaunched);
+        let replaying: BTreeSet<_> = paused.flat_map(|(_, orphan)| &orphan.awaited_by).copied().collect();
+        if replaying != self.retries.launches.replaying {
+            self.retries.launches.replaying = replaying;
+            self.push_config(|_| {});
+        }
+    }
+}

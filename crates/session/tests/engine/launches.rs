@@ -1,0 +1,172 @@
+//! The table of orphans, with a paused grandchild whose top-level task is retried.
+
+use hopstep_protocol::debug::*;
+use hopstep_protocol::{TaskId, Ticket};
+use hopstep_session::EventKind;
+
+use crate::bench::*;
+use crate::retries::{failed, family};
+
+fn tell(bench: &mut Bench, who: &Who, notice: LaunchNotice) {
+    bench.tell(who.at.peer, Notice::Launch(Box::new(notice)));
+}
+
+/// Each leaf is a hash, and whether it is volatile.
+fn key(leaves: &[(u32, bool)]) -> CallKey {
+    let digest = [leaves.iter().map(|it| it.0).sum::<u32>() as u8; 32];
+    CallKey { digest, leaves: leaves.iter().copied().collect(), ..CallKey::default() }
+}
+
+fn send_key(bench: &mut Bench, orphan: &Who, key: CallKey) {
+    tell(
+        bench,
+        orphan,
+        LaunchNotice::OrphanKey { ticket: orphan.at.ticket, version: 1, key, is_running: true },
+    );
+}
+
+/// The parent's key is empty.
+fn orphaned(leaves: &[(u32, bool)], fingerprint: Fingerprint) -> (Bench, [Who; 3]) {
+    let (mut bench, mut chain) = (Bench::new(), family());
+    chain[2].fingerprint = fingerprint;
+    bench.stop_at(&chain);
+    bench.tell(N2, failed(&chain[0], Fate::Ended));
+    send_key(&mut bench, &chain[1], key(&[]));
+    send_key(&mut bench, &chain[2], key(leaves));
+    bench.sent();
+    (bench, chain)
+}
+
+fn at_turn(turn: u32) -> Fingerprint {
+    Fingerprint { turn, digest: turn, earlier: None }
+}
+
+/// The retry's launch of the last of `old`, owned by N1.
+fn ask(bench: &mut Bench, old: &[Who], fingerprint: Fingerprint, key: CallKey) -> TaskId {
+    let mut chain = old.to_vec();
+    for who in &mut chain {
+        who.at = AttemptAt { peer: N1, ticket: Ticket(who.at.ticket.0 + 100) };
+        if who.depth == 0 { who.attempt += 1 } else { who.task.origin += u64::from(fingerprint.turn) }
+    }
+    chain.last_mut().unwrap().fingerprint = fingerprint;
+    let own = chain.last().unwrap().clone();
+    tell(bench, &own, LaunchNotice::Asks(Question { job: JOB, chain, submitters: Default::default() }));
+    tell(bench, &own, LaunchNotice::LaunchKey(own.task, key));
+    own.task
+}
+
+/// The launches that have been answered since the last call, and the attempt that each is to adopt.
+fn cleared(bench: &mut Bench) -> Vec<(TaskId, Option<AttemptAt>)> {
+    let answers = bench.sent().into_iter().filter_map(|(_, command)| match command {
+        Command::Launch(command) => match *command {
+            LaunchCommand::Clear(task, Clearance::Run { .. }) => Some((task, None)),
+            LaunchCommand::Clear(task, Clearance::Adopt { at, .. }) => Some((task, Some(at))),
+            _ => None,
+        },
+        _ => None,
+    });
+    answers.collect()
+}
+
+#[test]
+fn of_two_equal_calls_one_adopts_and_the_other_runs_once_that_is_certain() {
+    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
+    let [first, second] = [1, 2].map(|turn| ask(&mut bench, &chain, at_turn(turn), key(&[(1, false)])));
+    assert_eq!(cleared(&mut bench), [(first, Some(chain[2].at))]);
+    tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+    assert_eq!(cleared(&mut bench), [(second, None)]);
+    assert!(bench.events().contains(&EventKind::Adopted));
+}
+
+#[test]
+fn a_parent_is_not_adopted_after_its_child_has_been() {
+    let (mut bench, chain) = orphaned(&[], at_turn(1));
+    ask(&mut bench, &chain, at_turn(1), key(&[]));
+    let parent = ask(&mut bench, &chain[..2], at_turn(2), key(&[]));
+    assert_eq!(cleared(&mut bench).len(), 1);
+    tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+    assert_eq!(cleared(&mut bench), [(parent, None)]);
+}
+
+#[test]
+fn an_orphan_goes_to_another_launch_if_the_first_is_withdrawn() {
+    let (mut bench, chain) = orphaned(&[], at_turn(1));
+    let [first, second] = [1, 2].map(|turn| ask(&mut bench, &chain, at_turn(turn), key(&[])));
+    cleared(&mut bench);
+    tell(&mut bench, &chain[0], LaunchNotice::Withdrawn(first));
+    assert_eq!(cleared(&mut bench), []);
+    send_key(&mut bench, &chain[2], key(&[]));
+    assert_eq!(cleared(&mut bench), [(second, Some(chain[2].at))]);
+}
+
+#[test]
+fn a_twin_waits_for_the_pause_and_then_for_five_seconds_at_most() {
+    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
+    let twin = ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    bench.pass(3600 * SECOND);
+    assert_eq!(bench.events().last(), Some(&EventKind::Relaunched));
+    bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+    bench.pass(4 * SECOND);
+    assert_eq!(cleared(&mut bench), []);
+    bench.pass(SECOND);
+    assert_eq!(cleared(&mut bench), [(twin, None)]);
+}
+
+#[test]
+fn a_sibling_is_let_go_when_a_closer_launch_comes() {
+    let (mut bench, chain) = orphaned(&[(1, false), (10, true)], at_turn(1));
+    let sibling = ask(&mut bench, &chain, at_turn(1), key(&[(2, false), (20, true)]));
+    assert_eq!(cleared(&mut bench), []);
+    ask(&mut bench, &chain, at_turn(2), key(&[(1, false), (30, true)]));
+    assert_eq!(cleared(&mut bench), [(sibling, None)]);
+}
+
+#[test]
+fn an_earlier_launch_runs_only_if_it_is_known_or_differs_in_more_than_times() {
+    let known = |earlier: &[u32]| Fingerprint { earlier: Some(earlier.into()), ..at_turn(5) };
+    for (fingerprint, leaves, runs) in [
+        (known(&[1]), [(1, false), (20, true)], true),
+        (known(&[3]), [(2, false), (10, true)], false),
+        (at_turn(5), [(2, false), (10, true)], true),
+        (at_turn(5), [(1, false), (20, true)], false),
+    ] {
+        let (mut bench, chain) = orphaned(&[(1, false), (10, true)], fingerprint);
+        ask(&mut bench, &chain, at_turn(1), key(&leaves));
+        assert_eq!(cleared(&mut bench).len(), usize::from(runs), "{leaves:?}");
+    }
+}
+
+#[test]
+fn a_task_that_has_resumed_is_an_orphan_for_a_minute() {
+    for (seconds, is_watched) in [(59, true), (61, false)] {
+        let (mut bench, chain) = (Bench::new(), family());
+        bench.stop_at(&chain);
+        bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+        bench.pass(seconds * SECOND);
+        bench.tell(N1, failed(&chain[1], Fate::Ended));
+        assert_eq!(bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Launch(_)))), is_watched);
+    }
+}
+
+#[test]
+fn a_new_stop_in_replaced_work_is_shown_only_below_an_orphan() {
+    for is_over in [false, true] {
+        let (mut bench, chain) = orphaned(&[], at_turn(1));
+        if is_over {
+            tell(&mut bench, &chain[1], LaunchNotice::Over(chain[1].at.ticket));
+        }
+        let sibling = Who { depth: 2, ..who(4, N1) };
+        bench.tell(N1, paused(&[chain[0].clone(), chain[1].clone(), sibling], 1, Reason::Hardcoded, None));
+        let is_ended = bench.sent().iter().any(|sent| matches!(sent, (N1, Command::Discard(_))));
+        assert_eq!((is_ended, bench.collect().is_some()), (is_over, !is_over));
+    }
+}
+
+#[test]
+fn a_stop_that_a_raising_parent_has_left_running_is_passed_aloud() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.tell(N1, failed(&chain[1], Fate::Raised));
+    bench.tell(N3, paused(&chain, 1, Reason::Hardcoded, None));
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Move { .. }))));
+    assert_eq!(bench.events().last(), Some(&EventKind::BreakpointsDropped));
+}

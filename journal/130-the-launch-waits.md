@@ -1,0 +1,51 @@
+# The launch waits
+
+## The problem
+
+In 0.3.0 one comparison, the *place*, answered two questions about a retry's launch: may it run now, and may it have
+the old result? The first needs a generous match and the second a strict one. On real processes, with one kill or none:
+
+| program | what happened |
+|---|---|
+| The child is a closure over a random value | A wrong answer. |
+| The parent passes a dict in another order | 8 of 8 cities got another city's price. |
+| The parent passes a time, a uuid or a seed | A second copy ran beside the paused task. |
+| A caught task's parent returned its ref | A second copy, with equal arguments. |
+| A paused task and its grandparent die together | The retry ran through its breakpoint. |
+
+Every owner also decided alone, from a published list of offers. So a new stop could be *in doubt*, an attempt could
+have several owners, and a result had to be audited after the fact.
+
+## First, the key
+
+The wrong answers were mended in the old design (6b1ee04): the key got the code, the function's pickle, the number of
+results and the order of dicts. Reading the digest for that showed two more holes. It was blind to sharing, so
+`f(a, a)` equalled `f(a, copy(a))`, and to the order of a set of numbers, which is the same in every process.
+Only sets of strings are still unordered. The key now has every option too, as `node=` can be all that tells two calls apart.
+
+## The design
+
+A marked retry asks the session before it runs. While the job has orphans, so does every launch below it. The session
+has one table, and one function decides (`session/src/engine/launches.rs`). Keys are sent only for an orphan and for
+a launch of its function, so no marked launch hashes more than 4 KiB unless something has failed.
+
+| option | verdict |
+|---|---|
+| Each launch visits the orphans' nodes in turn, which compare the calls | Not built. It needs no key on the wire, but N paused siblings cost N² visits, in two passes. |
+| Adopt only the paused attempt, and rerun all above it | Not built. A parent in between that draws a random argument would make the paused task run again. |
+| The launch waits beside the orphan, which keeps its owner, and the keys are compared when it ends | Not built. Holds, aborts, `follow` and output would each need a second addressee, and the verdict two heirs. |
+| **The orphan changes hands in one step** | Chosen. |
+
+So the invariant is not "one owner for life" but **one owner at a time**. The old owner is told that the result is
+lost, which ends the replaced work above it. That removed the list of earlier owners, and refs with two heirs.
+
+The session compares keys, but the orphan may read another value meanwhile. So each key has a version, and the node
+hands the orphan over only if the version is its latest and its inputs have not changed. Otherwise the launch bounces
+and asks again. Nothing is left to check at the end, so there is no audit.
+
+## Stops in replaced work
+
+0.3.0 let them run on unseen, which passed breakpoints in silence. They are now ended, as the loss would have ended
+them. Below a parent that only *raised*, children run on with no debugger too, so those are let go with `breakpoints_dropped`.
+
+A hold need not outlive a detach, as was first planned: an adoption is complete when it is reported, and a detach ends every pause.
