@@ -5,12 +5,15 @@
 use std::ffi::{c_int, c_void};
 use std::hash::Hasher;
 use std::mem::MaybeUninit;
+use std::sync::{Arc, LazyLock, Weak};
 
+use parking_lot::Mutex;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyModule, PyType};
-use rustc_hash::{FxHashSet, FxHasher};
+use pyo3::types::{PyDict, PyList, PyModule, PyType};
+use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
 
+use super::budget::Budget;
 use super::code::is_function;
 use super::part::is_constant;
 use crate::imported;
@@ -18,8 +21,71 @@ use crate::imported;
 /// A larger buffer is taken for a mapped file, which reading would load.
 const MAX_BUFFER_BYTES: usize = 256 << 20;
 
-/// Also gives the functions and classes at which it stopped.
-pub fn digest<'py>(root: &Bound<'py, PyAny>) -> PyResult<(u64, Vec<Bound<'py, PyAny>>)> {
+/// The live ones, by their object's address.
+static DIGESTS: LazyLock<Mutex<FxHashMap<usize, Weak<Digest>>>> = LazyLock::new(Mutex::default);
+
+/// An object's latest digest. All that watch the object share it, and so share its budget.
+pub struct Digest {
+    object: Py<PyAny>,
+    latest: Mutex<Arc<Reading>>,
+    budget: Budget,
+}
+
+pub struct Reading {
+    pub value: u64,
+    /// The functions and classes at which it stopped.
+    pub code: Vec<Py<PyAny>>,
+    length: usize,
+}
+
+impl Digest {
+    pub fn of(object: &Bound<'_, PyAny>) -> PyResult<(Arc<Self>, Arc<Reading>)> {
+        let address = object.as_ptr() as usize;
+        let known = DIGESTS.lock().get(&address).and_then(Weak::upgrade);
+        if let Some(known) = known {
+            let reading = known.read(object.py());
+            return Ok((known, reading));
+        }
+        let reading = Arc::new(Reading::of(object)?);
+        let (object, latest) = (object.clone().unbind(), Mutex::new(reading.clone()));
+        let digest = Arc::new(Self { object, latest, budget: Budget::default() });
+        DIGESTS.lock().insert(address, Arc::downgrade(&digest));
+        Ok((digest, reading))
+    }
+
+    pub fn read(&self, py: Python<'_>) -> Arc<Reading> {
+        let (object, earlier) = (self.object.bind(py), self.latest.lock().clone());
+        let renew = || {
+            let Ok(reading) = Reading::of(object) else { return false };
+            let has_changed = reading.value != earlier.value;
+            let replaced = std::mem::replace(&mut *self.latest.lock(), Arc::new(reading));
+            drop(replaced);
+            has_changed
+        };
+        _ = if length(object) == earlier.length { self.budget.spend(py, renew) } else { renew() };
+        self.latest.lock().clone()
+    }
+}
+
+impl Drop for Digest {
+    fn drop(&mut self) {
+        DIGESTS.lock().remove(&(self.object.as_ptr() as usize));
+    }
+}
+
+impl Reading {
+    fn of(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let (value, code) = digest(object)?;
+        Ok(Self { value, code: code.into_iter().map(Bound::unbind).collect(), length: length(object) })
+    }
+}
+
+fn length(object: &Bound<'_, PyAny>) -> usize {
+    let of_list = || object.cast::<PyList>().map_or(0, |list| list.len());
+    object.cast::<PyDict>().map_or_else(|_| of_list(), |dict| dict.len())
+}
+
+fn digest<'py>(root: &Bound<'py, PyAny>) -> PyResult<(u64, Vec<Bound<'py, PyAny>>)> {
     let logger = imported!(root.py(), "logging", "Logger")?.cast::<PyType>()?;
     let (mut hasher, mut seen, mut code) = (FxHasher::default(), FxHashSet::default(), Vec::new());
     let mut stack = vec![root.clone()];

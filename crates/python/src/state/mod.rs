@@ -5,6 +5,7 @@
 
 mod applied;
 mod baseline;
+mod budget;
 mod code;
 mod digest;
 mod edits;

@@ -1,6 +1,7 @@
 //! A shallow copy of what an object holds. Comparing it by identity shows any change.
 
 use std::ptr::null_mut;
+use std::sync::Arc;
 
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -9,7 +10,7 @@ use pyo3::types::{
 };
 
 use super::code::{home, is_function};
-use super::digest::digest;
+use super::digest::Digest;
 use crate::bundle::{self, MAIN};
 use crate::function::RemoteFunction;
 use crate::imported;
@@ -48,6 +49,7 @@ pub struct Part {
     /// One for each value, if the kind has keys.
     pub keys: Vec<Py<PyAny>>,
     pub values: Vec<Py<PyAny>>,
+    digest: Option<Arc<Digest>>,
 }
 
 /// Whether it holds nothing, and never changes.
@@ -178,7 +180,7 @@ impl Part {
         entries: impl Iterator<Item = (Bound<'py, PyAny>, Bound<'py, PyAny>)>,
     ) -> Self {
         let (keys, values): (Vec<_>, _) = entries.map(|(key, value)| (key.unbind(), value.unbind())).unzip();
-        Self { kind, store: store.clone().unbind(), length: keys.len(), keys, values }
+        Self { kind, store: store.clone().unbind(), length: keys.len(), keys, values, digest: None }
     }
 
     fn keyless<'py>(
@@ -187,7 +189,14 @@ impl Part {
         values: impl Iterator<Item = Bound<'py, PyAny>>,
     ) -> Self {
         let values: Vec<_> = values.map(Bound::unbind).collect();
-        Self { kind, store: store.clone().unbind(), length: values.len(), keys: Vec::new(), values }
+        Self {
+            kind,
+            store: store.clone().unbind(),
+            length: values.len(),
+            keys: Vec::new(),
+            values,
+            digest: None,
+        }
     }
 
     /// Code that the object leads to, by no path.
@@ -231,8 +240,9 @@ impl Part {
 
     /// Its values are the code that it holds.
     pub fn whole(object: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let (digest, code) = digest(object)?;
-        Ok(Self { kind: Kind::Whole(digest), ..Self::links(object, code.into_iter()) })
+        let (digest, reading) = Digest::of(object)?;
+        let code = reading.code.iter().map(|code| code.bind(object.py()).clone());
+        Ok(Self { kind: Kind::Whole(reading.value), digest: Some(digest), ..Self::links(object, code) })
     }
 
     /// The key or index that leads to its value at `index`, in a worker too.
@@ -252,7 +262,8 @@ impl Part {
             Kind::Globals => 1 + 2 * self.values.len(),
             Kind::Fields => 4 * self.values.len(),
             Kind::Set => 10 + 2 * self.values.len(),
-            Kind::Whole(_) => usize::MAX,
+            // It has a budget of its own.
+            Kind::Whole(_) => 30,
         }
     }
 
@@ -291,7 +302,7 @@ impl Part {
                     let now = members(store, self.length + 1);
                     now.iter().map(Bound::as_ptr).eq(self.values.iter().map(Py::as_ptr))
                 }
-                Kind::Whole(old) => digest(store).is_ok_and(|(new, _)| new == old),
+                Kind::Whole(old) => self.digest.as_ref().is_some_and(|it| it.read(py).value == old),
             }
         }
     }
