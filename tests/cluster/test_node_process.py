@@ -1,5 +1,6 @@
 """`hopstep node`, as on a real machine, and the processes under it."""
 
+import contextlib
 import json
 import os
 import re
@@ -16,7 +17,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import WorkerCrashedError
-from support import HOPSTEP, environment, eventually, examples, is_running, run_hopstep
+from support import HOPSTEP, environment, eventually, examples, is_running, run_hopstep, run_script
 
 
 @hopstep.remote
@@ -115,6 +116,7 @@ def test_metrics_count_finished_tasks(machines):
         page = response.read().decode()
     metrics = dict(line.split() for line in page.splitlines() if not line.startswith("#"))
     assert metrics["hopstep_tasks_finished_total"] == "7"
+    assert metrics["hopstep_tasks_failed_total"] == "0"
     assert metrics["hopstep_tasks_paused"] == "0"
     assert metrics["hopstep_control_leader"] == "1"
     assert int(metrics["hopstep_received_bytes_total"]) > 0
@@ -232,3 +234,24 @@ def test_a_key_that_is_used_again_after_its_retention_gives_the_new_result(machi
         polled.result(timeout=0)
     assert hopstep.job(polled.id).result(timeout=30) == "first"
     eventually(lambda: hopstep.submit(slowly, "second", key="reused").result(30) == "second")
+
+
+def test_a_kept_poll_is_not_the_result_of_a_key_that_another_has_used_again(machines, write_script):
+    wait_to_hear(machines.start("alpha", "--found", "--retention", "4s"), "is serving")
+    hopstep.init(machines.file)
+    same = hopstep.remote(lambda value: value)
+
+    def poll():
+        with contextlib.suppress(hopstep.exceptions.GetTimeoutError):
+            return hopstep.submit(same, "second", key="reused").result(timeout=0)
+
+    polled = hopstep.submit(same, "first", key="reused")
+    with pytest.raises(hopstep.exceptions.GetTimeoutError):
+        polled.result(timeout=0)
+    other = write_script("""
+        import time, hopstep
+        while hopstep.submit(lambda: "second", key="reused").result() == "first":
+            time.sleep(0.1)
+    """)
+    run_script(other, cluster=machines.file)
+    assert eventually(poll) == "second"

@@ -58,3 +58,39 @@ def test_the_oncall_role_attaches_to_anyones_job(s, issue, gate):
             s.attach(job_id)
     gate.touch()
     assert result(ref) == 7
+
+
+@hopstep.remote
+def keeps_secret(secret, gate):
+    return hopstep.get(gated.remote(gate, secret))
+
+
+@pytest.mark.parametrize("saved", [False, True])
+def test_only_its_user_and_the_oncall_role_see_a_jobs_arguments(issue, gate, saved):
+    name = "saved" if saved else "plain"
+    files = [issue(f"{name}{n}", role) for n, role in enumerate(["engineer", "oncall", "engineer"])]
+    with hopstep.init(files[0]), Session() as own:
+        call = ("hush", gate)
+        job = hopstep.submit(keeps_secret, *call) if saved else keeps_secret.remote(*call)
+        job_id = running_task(own, "gated").job_id
+        for file, may_see in zip(files, [True, True, False], strict=True):
+            for words in (["jobs"], ["jobs", "--json"], ["tasks", job_id], ["sessions", "--json"]):
+                text = run_hopstep(*words, cluster=file).stdout
+                if words[0] != "sessions":
+                    assert "keeps_secret" in text and ("hush" in text) == may_see
+                assert may_see or "hush" not in text
+        gate.touch()
+        assert (job.result() if saved else result(job)) == "hush"
+
+
+def test_an_engineer_sees_the_values_of_their_own_refs(issue):
+    def look():
+        ref = double.remote(21)
+        hopstep.wait([ref])
+        breakpoint()
+        return ref
+
+    with hopstep.init(issue("fay", "engineer")), Session() as s:
+        with s.marking():
+            hopstep.remote(look).remote()
+        assert s.wait(timeout=30).describe("ref").value == "42"

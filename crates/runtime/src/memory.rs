@@ -1,6 +1,7 @@
 //! What a node does as its memory runs short: it drops idle workers, then defers tasks, and at last ends one.
 
 use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::usage::Memory;
 use hopstep_protocol::{Failure, WorkerId};
 
 use crate::worker::Life;
@@ -23,6 +24,7 @@ pub struct MemoryUse {
 impl<H: Host> Runtime<H> {
     pub fn on_memory(&mut self, memory: MemoryUse) {
         self.admission.note_memory(&memory);
+        self.tally.memory = Some(Memory { used: memory.used, total: memory.used + memory.left });
         if memory.used <= memory.left {
             return;
         }

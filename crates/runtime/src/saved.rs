@@ -40,6 +40,8 @@ struct Submitting {
     job: Box<SavedJob>,
     requests: Vec<(WorkerId, RequestId)>,
     asked: Option<PeerId>,
+    /// The job has ended, and the answer waits until its result has come.
+    awaits_result: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -125,8 +127,12 @@ impl<H: Host> Runtime<H> {
             return self.answer(worker, request, Reply::Saved(Err(too_large("the job's arguments", bytes))));
         }
         let id = JobId(job.call.task);
-        let submitting =
-            self.saved.submitting.entry(id).or_insert(Submitting { job, requests: Vec::new(), asked: None });
+        let submitting = self.saved.submitting.entry(id).or_insert(Submitting {
+            job,
+            requests: Vec::new(),
+            asked: None,
+            awaits_result: false,
+        });
         submitting.requests.push((worker, request));
         self.ask_to_save(id);
     }
@@ -171,14 +177,23 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn take_save_answer(&mut self, job: JobId, saved: Result<bool, String>) {
-        // What a poll has kept is then of an earlier job with this key, whose retention is over.
-        if saved == Ok(true) && self.outcome(job.result()).is_some() {
+        // What a poll has kept may be of an earlier job with this key, whose retention is over.
+        if saved.is_ok() && self.outcome(job.result()).is_some() {
             self.revive(job.result(), self.me);
             self.watch_through(job, None);
+            // Or a loop of `submit` and `result(timeout=0)` would never see a result.
+            if let Some(submitting) = self.saved.submitting.get_mut(&job).filter(|_| saved == Ok(false)) {
+                submitting.awaits_result = true;
+                return;
+            }
         }
+        self.answer_submitters(job, saved.map(drop));
+    }
+
+    fn answer_submitters(&mut self, job: JobId, saved: Result<(), String>) {
         for (worker, request) in self.saved.submitting.remove(&job).map(|it| it.requests).unwrap_or_default()
         {
-            self.answer(worker, request, Reply::Saved(saved.clone().map(drop)));
+            self.answer(worker, request, Reply::Saved(saved.clone()));
         }
     }
 
@@ -187,6 +202,9 @@ impl<H: Host> Runtime<H> {
             return;
         }
         self.saved.opened.remove(&job);
+        if self.saved.submitting.get(&job).is_some_and(|submitting| submitting.awaits_result) {
+            self.answer_submitters(job, Ok(()));
+        }
         if matches!(status, JobStatus::Done(_)) {
             self.keep_for_polls(job.result());
         }

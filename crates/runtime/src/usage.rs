@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use hopstep_protocol::usage::{Activity, ClientUsage, FunctionUsage, Latency, Usage, WINDOW};
+use hopstep_protocol::usage::{Activity, ClientUsage, FunctionUsage, Latency, Memory, Usage, WINDOW};
 use hopstep_protocol::{Tenant, Ticket};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smol_str::SmolStr;
@@ -26,6 +26,7 @@ pub struct Tally {
     periods: VecDeque<Period>,
     /// Of the periods that have been dropped.
     earlier: Totals,
+    pub memory: Option<Memory>,
 }
 
 /// Since the node's start.
@@ -178,7 +179,7 @@ impl<H: Host> Runtime<H> {
             workers: stats.workers as u32,
             paused: stats.tasks_paused,
             unsent: self.backlog.len() as u64,
-            memory: None,
+            memory: self.tally.memory,
             clients: busiest(clients, |row| &row.activity),
             functions: busiest(functions, |row| &row.activity),
         }

@@ -149,9 +149,12 @@ impl<H: Host> Runtime<H> {
             worker.drain();
         });
         let Some(id) = interrupted.filter(|id| self.workers[id].life < Life::Exited) else { return };
+        self.drop_requests(|request| request.by == ticket);
+        if self.attempts[&ticket].manner.is_forced && self.workers[&id].alive == 1 {
+            return self.kill(id);
+        }
         self.host.tell(id, ToWorker::Interrupt(ticket));
         self.host.tell(id, ToWorker::Nudge);
-        self.drop_requests(|request| request.by == ticket);
         self.take_offers_back(id, SEATS);
         self.timers.cancel(Alarm::Stuck(id));
         self.timers.set(Alarm::Stuck(id), self.now + CLEAN_UP_TIME);

@@ -1,0 +1,128 @@
+"""`job.cancel()` and `hopstep cancel` end any job, for good."""
+
+import contextlib
+import os
+import time
+
+import pytest
+from runtime_tasks import announce, echo, gated
+
+import hopstep
+from hopstep.exceptions import TaskCancelledError
+from support import eventually, is_running, run_hopstep
+
+
+@hopstep.remote
+def hang(path):
+    announce(path, f"{os.getpid()} {hopstep.current().job_id}")
+    time.sleep(3600)
+
+
+@hopstep.remote
+def leave_behind(path):
+    hang.options(node="n2").remote(path)
+
+
+@hopstep.remote
+def stubborn(folder):
+    hopstep.get(leave_behind.options(node="n1").remote(folder / "stray"))
+    with contextlib.suppress(BaseException):
+        hopstep.get(hang.options(node="n1").remote(folder / "child"))
+    return "carried on"
+
+
+@hopstep.remote
+def relay(path):
+    """Each ends as soon as it has launched the next."""
+    announce(path, hopstep.current().task_id)
+    time.sleep(0.01)
+    relay.options(scheduling_strategy="SPREAD").remote(path)
+
+
+def started(path):
+    eventually(path.exists)
+    pid, job_id = path.read_text().split()
+    return int(pid), job_id
+
+
+@pytest.mark.parametrize("saved", [False, True])
+@pytest.mark.parametrize("by", ["python", "command", "task"])
+def test_a_job_ends_with_all_its_tasks(cluster, tmp_path, saved, by):
+    bystander = gated.remote(tmp_path / "go", 7)
+    if saved:
+        result = hopstep.submit(stubborn, tmp_path).result
+    else:
+        result = stubborn.remote(tmp_path).future().result
+    (child, job_id), (stray, _) = started(tmp_path / "child"), started(tmp_path / "stray")
+    job = hopstep.job(job_id)
+    if by == "command":
+        assert job_id in run_hopstep("cancel", job_id, cluster=cluster).stdout
+    else:
+        assert job.cancel() if by == "python" else hopstep.get(hopstep.remote(job.cancel).remote())
+    with pytest.raises(TaskCancelledError):
+        result(timeout=30)
+    eventually(lambda: not is_running(child) and not is_running(stray))
+    (tmp_path / "go").touch()
+    assert hopstep.get(bystander) == 7
+
+
+def test_a_job_that_keeps_moving_ends_after_its_root(cluster, tmp_path):
+    job = hopstep.submit(relay, tmp_path / "latest")
+    assert job.result(timeout=30) is None
+    job.cancel()
+    eventually(lambda: not job.cancel())
+    latest = (tmp_path / "latest").read_text()
+    time.sleep(1)
+    assert (tmp_path / "latest").read_text() == latest and job.result() is None
+
+
+def test_a_job_that_has_ended_keeps_its_result(cluster):
+    job = hopstep.submit(echo, 5)
+    assert (job.result(), job.cancel(), job.result()) == (5, False, 5)
+    for job_id in (job.id, "4000000000000001-1", "8000000000000001-1"):
+        done = run_hopstep("cancel", job_id, cluster=cluster, check=False)
+        assert done.returncode == 1 and "is not running" in done.stderr
+
+
+def test_a_cancelled_saved_job_stays_so_after_a_power_cut(make_cluster, tmp_path):
+    cluster = make_cluster(3, 1)
+    job = hopstep.submit(hang, tmp_path / "run", key="hung")
+    started(tmp_path / "run")
+    assert job.cancel()
+    cluster.kill(*cluster.names)
+    (tmp_path / "run").unlink()
+    hopstep.shutdown()
+    cluster.up()
+    hopstep.init(cluster.file)
+    with pytest.raises(TaskCancelledError, match="cancelled by"):
+        hopstep.submit(hang, tmp_path / "run", key="hung").result(timeout=30)
+    assert not (tmp_path / "run").exists()
+
+
+def test_a_saved_job_is_cancelled_though_its_owner_has_just_fallen_silent(make_cluster, tmp_path):
+    cluster = make_cluster(3, 1, node="n1")
+    job = hopstep.submit(hang.options(node="n2"), tmp_path / "run")
+    pid, _ = started(tmp_path / "run")
+    hopstep.shutdown()
+    hopstep.init(cluster.file, node="n0")
+    cluster.freeze("n1")
+    assert job.cancel()
+    with pytest.raises(TaskCancelledError):
+        job.result(timeout=30)
+    eventually(lambda: not is_running(pid))
+
+
+def test_only_the_oncall_role_cancels_another_users_job(cluster, tmp_path):
+    for user, role in (("dan", "engineer"), ("eve", "oncall")):
+        run_hopstep("credentials", "issue", user, "--role", role, cluster=cluster, cwd=tmp_path)
+    saved, plain = hopstep.submit(hang, tmp_path / "saved"), hang.remote(tmp_path / "plain")
+    hopstep.get(leave_behind.remote(tmp_path / "stray"))
+    for name in ("saved", "plain", "stray"):
+        pid, job_id = started(tmp_path / name)
+        done = run_hopstep("cancel", job_id, cluster=tmp_path / "dan/cluster.json", check=False)
+        assert done.returncode == 1 and "oncall" in done.stderr and is_running(pid)
+        run_hopstep("cancel", job_id, cluster=tmp_path / "eve/cluster.json")
+        eventually(lambda pid=pid: not is_running(pid))
+    for read in (saved.result, plain.future().result):
+        with pytest.raises(TaskCancelledError, match="by eve"):
+            read(timeout=30)
