@@ -52,7 +52,7 @@ fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult
         hopstep_tracer::before_wait(refs[0].py(), &objects)?;
     }
     #[cfg(feature = "debugger")]
-    let marking = crate::debug::marking(refs[0].py())?.is_some();
+    let marking = !crate::session::is_driving_thread() || crate::debug::marking(refs[0].py())?.is_some();
     let waiting = Waiting {
         by: caller.live_ticket(refs[0].py())?,
         request: caller.new_request(),

@@ -98,7 +98,7 @@ impl Replies {
                         drop(print(py, printed));
                     }
                     #[cfg(feature = "debugger")]
-                    ToWorker::Debug(message) => hopstep_tracer::handle(py, *message),
+                    ToWorker::Debug(message) => crate::debug::deliver(py, *message),
                     other => this.answer(other),
                 }
             }

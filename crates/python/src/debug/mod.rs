@@ -1,5 +1,6 @@
 //! Where the task API and the worker meet the tracer.
 
+mod clock;
 pub mod script;
 
 use std::sync::Arc;
@@ -130,7 +131,15 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
     {
         return threads.rare.get_or_insert_default().early.push(message);
     }
-    tracer::handle(py, message);
+    deliver(py, message);
+}
+
+/// For a worker or a client.
+pub fn deliver(py: Python<'_>, message: ToTracer) {
+    match message {
+        ToTracer::Clock { ticket, pace, lag_nanos } => clock::set(py, ticket, pace, lag_nanos),
+        other => tracer::handle(py, other),
+    }
 }
 
 #[inline]

@@ -1,8 +1,9 @@
 //! Waiting for a session from Python, and its errors as exceptions.
 
+use std::cell::RefCell;
 use std::fmt::Display;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hopstep_session::{Candidate, Error, Pending, Session, Stop, StopKey};
@@ -16,15 +17,41 @@ use super::stop::StopHandle;
 /// How often a wait looks for Ctrl-C.
 const SIGNAL_CHECK: Duration = Duration::from_millis(50);
 
+thread_local! {
+    static DRIVEN: RefCell<Vec<Weak<()>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Whether this thread has used a session that is still attached. It may be the only one that can end a pause.
+pub fn is_driving_thread() -> bool {
+    DRIVEN.with_borrow(|sessions| sessions.iter().any(|session| session.strong_count() > 0))
+}
+
 pub(super) struct OpenSession {
     pub session: Session,
+    /// `None` once it has detached.
+    attached: Mutex<Option<Arc<()>>>,
     /// After an ambiguous `into`, the user's stop stands for the pause that the parent got to.
     successors: Mutex<FxHashMap<StopKey, Arc<Stop>>>,
 }
 
 impl OpenSession {
     pub fn new(session: Session) -> Self {
-        Self { session, successors: Mutex::default() }
+        let open = Self { session, attached: Mutex::new(Some(Arc::default())), successors: Mutex::default() };
+        open.note_driver();
+        open
+    }
+
+    fn note_driver(&self) {
+        let Some(this) = self.attached.lock().as_ref().map(Arc::downgrade) else { return };
+        DRIVEN.with_borrow_mut(|sessions| {
+            sessions.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&this));
+            sessions.push(this);
+        });
+    }
+
+    pub fn detach(&self) {
+        self.session.detach();
+        self.attached.lock().take();
     }
 
     pub fn call<T: Send>(
@@ -32,6 +59,7 @@ impl OpenSession {
         py: Python<'_>,
         start: impl FnOnce(&Session) -> Pending<T> + Send,
     ) -> PyResult<T> {
+        self.note_driver();
         let mut pending = py.detach(|| start(&self.session));
         loop {
             match py.detach(|| pending.poll(SIGNAL_CHECK)) {

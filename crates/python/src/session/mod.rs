@@ -11,6 +11,7 @@ use hopstep_session::{CatchSpec, Hits, Options, PointSpec, Session, SessionRoute
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
+pub(crate) use self::calls::is_driving_thread;
 use self::calls::{OpenSession, parse, seconds};
 use self::records::{CatchRecord, EventRecord, PointRecord, SessionRecord, TaskRecord};
 use self::stop::StopHandle;
@@ -89,7 +90,7 @@ impl SessionHandle {
 
     fn detach(&self, py: Python<'_>) {
         self.1.lock().take();
-        py.detach(|| self.0.session.detach());
+        py.detach(|| self.0.detach());
     }
 
     fn mark(&self, py: Python<'_>) -> PyResult<OuterMarking> {

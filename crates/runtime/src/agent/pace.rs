@@ -7,9 +7,6 @@ use hopstep_protocol::debug::Pace;
 
 use crate::timers::{Alarm, Timers};
 
-/// More than the worst slowdown that tracing has been measured to cause.
-const SLOWDOWN: u32 = 8;
-
 /// Nanoseconds. It is signed, as an undebugged time can be earlier than this runtime's start.
 pub type Time = Saturating<i64>;
 
@@ -61,7 +58,7 @@ impl Clock {
         self.set_to
             + match self.pace {
                 Pace::Normal | Pace::Sleeping => time(real),
-                Pace::Slow => time(real / SLOWDOWN),
+                Pace::Slow => time(real / Pace::SLOWDOWN),
                 Pace::Stopped | Pace::Paused => ZERO,
             }
     }
@@ -109,14 +106,14 @@ impl PacedTimer {
     }
 
     fn take_left(&mut self, alarm: Alarm, timers: &mut Timers, now: Duration) -> Option<Duration> {
-        let slowdown = if self.pace == Pace::Slow { SLOWDOWN } else { 1 };
+        let slowdown = if self.pace == Pace::Slow { Pace::SLOWDOWN } else { 1 };
         timers.cancel(alarm).map(|due| due.saturating_sub(now) / slowdown).or(self.left_while_stopped.take())
     }
 
     pub fn set_left(&mut self, left: Duration, alarm: Alarm, timers: &mut Timers, now: Duration) {
         match self.pace {
             Pace::Normal => _ = timers.set(alarm, now.saturating_add(left)),
-            Pace::Slow => _ = timers.set(alarm, now.saturating_add(left.saturating_mul(SLOWDOWN))),
+            Pace::Slow => _ = timers.set(alarm, now.saturating_add(left.saturating_mul(Pace::SLOWDOWN))),
             Pace::Sleeping | Pace::Stopped | Pace::Paused => self.left_while_stopped = Some(left),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::Pace;
+use hopstep_protocol::debug::{Pace, ToTracer};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
@@ -155,7 +155,7 @@ impl<H: Host> Runtime<H> {
         {
             let Clock { pace, .. } = state.time.clock;
             let lag = state.time.clock.lag(self.now) - state.time.inherited;
-            let _ = (worker, pace, lag); //PUSH
+            self.tell_tracer(worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0 });
         }
         self.release_futures(ticket);
     }

@@ -1,0 +1,77 @@
+//! A debugged attempt's clock, which leaves out pauses. `asyncio` and `concurrent.futures` time their waits by it.
+//!
+//! The runtime keeps the clock, and tells of each change. A process that is told of none is left alone.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hopstep_protocol::Ticket;
+use hopstep_protocol::debug::Pace;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::IntoPyDict;
+
+use crate::imported;
+use crate::worker::{Worker, attempts};
+
+/// Times are seconds of `time.monotonic`.
+struct Clock {
+    ticket: Ticket,
+    rate: f64,
+    told_at: f64,
+    lag: f64,
+    /// Its lag when it was put to use. Until then its readers went by the real time.
+    unused_lag: f64,
+    /// The runtime's clock can go back, and this one then stands still.
+    last_read: f64,
+}
+
+impl Clock {
+    fn lag_at(&self, now: f64) -> f64 {
+        self.lag + (now - self.told_at) * (1.0 - self.rate)
+    }
+}
+
+static CLOCKS: Mutex<Vec<Clock>> = Mutex::new(Vec::new());
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+
+fn real_time(py: Python<'_>) -> PyResult<f64> {
+    imported!(py, "time", "monotonic")?.call0()?.extract()
+}
+
+/// `time.monotonic`, less the time that the debugger has cost the calling task.
+#[pyfunction]
+fn monotonic(py: Python<'_>) -> PyResult<f64> {
+    let (now, ticket) = (real_time(py)?, attempts::of_this_thread().map_or(Ticket::CLIENT, |it| it.ticket));
+    Ok(CLOCKS.lock().iter_mut().find(|clock| clock.ticket == ticket).map_or(now, |clock| {
+        clock.last_read = clock.last_read.max(now - clock.lag_at(now) + clock.unused_lag);
+        clock.last_read
+    }))
+}
+
+/// It imports neither, as a paused thread may be in the middle of an import.
+fn put_to_use(py: Python<'_>) -> PyResult<()> {
+    let modules = imported!(py, "sys", "modules")?;
+    let (asyncio, futures) = (modules.get_item("asyncio")?, modules.get_item("concurrent.futures._base")?);
+    let monotonic = wrap_pyfunction!(monotonic, py)?;
+    asyncio.getattr("BaseEventLoop")?.setattr("time", &monotonic)?;
+    let names = [("monotonic", monotonic)].into_py_dict(py)?;
+    futures.setattr("time", imported!(py, "types", "SimpleNamespace")?.call((), Some(&names))?)
+}
+
+pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64) {
+    let Ok(now) = real_time(py) else { return };
+    let was_in_use = IS_IN_USE.load(Relaxed);
+    // That fails until `asyncio` has been imported, which every future does.
+    IS_IN_USE.store(was_in_use || put_to_use(py).is_ok(), Relaxed);
+    let mut clocks = CLOCKS.lock();
+    if !was_in_use {
+        clocks.iter_mut().for_each(|clock| (clock.unused_lag, clock.last_read) = (clock.lag_at(now), now));
+    }
+    let old = clocks.iter().find(|clock| clock.ticket == ticket);
+    let (unused_lag, last_read) = old.map_or((0.0, now), |old| (old.unused_lag, old.last_read));
+    let is_live = |other| Worker::get().is_some_and(|worker| worker.attempt(other).is_some());
+    clocks.retain(|clock| clock.ticket != ticket && is_live(clock.ticket));
+    let (rate, lag) = (pace.rate(), lag_nanos as f64 / 1e9);
+    clocks.push(Clock { ticket, rate, told_at: now, lag, unused_lag, last_read });
+}

@@ -1,0 +1,280 @@
+"""Futures, awaits and deadlines go by the time that a job would have taken with no pause."""
+
+import asyncio
+import concurrent.futures
+import threading
+import time
+
+import pytest
+
+import hopstep
+from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
+from support import PATIENCE, launch
+
+TIMEOUT, SLOW, PAUSE = 2.0, 3.5, 5.0
+
+
+@hopstep.remote(num_cpus=0)
+def quick():
+    return "quick"
+
+
+@hopstep.remote(num_cpus=0)
+def sleep(name, seconds):
+    time.sleep(seconds)
+    return name
+
+
+def slow():
+    return sleep.remote("slow", SLOW)
+
+
+@hopstep.remote(num_cpus=0)
+def both():
+    return hopstep.get([quick.remote(), slow()])
+
+
+@hopstep.remote(num_cpus=0)
+def take(*values):
+    return values
+
+
+def or_late(wait, *args, **kwargs):
+    try:
+        return wait(*args, **kwargs)
+    except (GetTimeoutError, TaskTimeoutError, TimeoutError):
+        return "late"
+
+
+def future_in_time():
+    return quick.remote().future().result(TIMEOUT)
+
+
+def each_future():
+    futures = [quick.remote().future(), slow().future()]
+    return [or_late(future.result, TIMEOUT) for future in futures]
+
+
+def futures_as_completed():
+    futures = [slow().future(), sleep.remote("middle", TIMEOUT).future(), quick.remote().future()]
+    return [future.result() for future in concurrent.futures.as_completed(futures, SLOW + TIMEOUT)]
+
+
+def first_future():
+    futures = [slow().future(), quick.remote().future()]
+    done, _ = concurrent.futures.wait(futures, TIMEOUT, concurrent.futures.FIRST_COMPLETED)
+    return [future.result() for future in done]
+
+
+async def await_in_time():
+    async with asyncio.timeout(TIMEOUT):
+        return await quick.remote()
+
+
+async def awaits_as_completed():
+    return [await first for first in asyncio.as_completed([slow(), quick.remote()])]
+
+
+async def awaits_within():
+    tasks = map(asyncio.ensure_future, [slow(), quick.remote()])
+    done, _ = await asyncio.wait(list(tasks), timeout=TIMEOUT)
+    return [task.result() for task in done]
+
+
+async def await_against_a_sleep():
+    return await next(asyncio.as_completed([asyncio.sleep(TIMEOUT, "sleep"), quick.remote()]))
+
+
+def deadline_of_a_child():
+    return or_late(hopstep.get, both.remote(), timeout=TIMEOUT)
+
+
+def deadline_of_arguments():
+    return or_late(hopstep.get, take.remote(quick.remote(), slow()), timeout=TIMEOUT)
+
+
+def deadline_of_a_saved_job():
+    return or_late(hopstep.submit(both).result, timeout=TIMEOUT)
+
+
+def timeout_of_a_child():
+    return or_late(hopstep.get, both.options(timeout=TIMEOUT, max_retries=0).remote())
+
+
+def beside_a_heartbeat():
+    done = threading.Event()
+
+    def beat():
+        while not done.is_set():
+            hopstep.get(sleep.remote("beat", 0.05))
+
+    heart = threading.Thread(target=beat)
+    heart.start()
+    answer = hopstep.get(quick.remote())
+    done.set()
+    heart.join()
+    return answer
+
+
+def heartbeat_in_time():
+    return hopstep.get(call.remote(beside_a_heartbeat), timeout=TIMEOUT)
+
+
+ANSWERS = {
+    future_in_time: "quick",
+    each_future: ["quick", "late"],
+    futures_as_completed: ["quick", "middle", "slow"],
+    first_future: ["quick"],
+    await_in_time: "quick",
+    awaits_as_completed: ["quick", "slow"],
+    awaits_within: ["quick"],
+    await_against_a_sleep: "quick",
+    deadline_of_a_child: "late",
+    deadline_of_arguments: "late",
+    deadline_of_a_saved_job: "late",
+    timeout_of_a_child: "late",
+    heartbeat_in_time: "quick",
+}
+
+
+@hopstep.remote(num_cpus=0)
+def call(way):
+    answer = way()
+    return asyncio.run(answer) if asyncio.iscoroutine(answer) else answer
+
+
+def outcomes(refs):
+    return {way.__name__: or_late(hopstep.get, ref) for way, ref in refs.items()}
+
+
+EXPECTED = {way.__name__: answer for way, answer in ANSWERS.items()}
+
+
+@pytest.mark.parametrize("ending", ["resume", "detach"])
+def test_a_pause_of_the_quick_task_changes_no_answer(s, ending):
+    s.break_at("quick")
+    refs = {}
+    for way in ANSWERS:
+        refs[way] = launch(s, call, way)
+        s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    s.resume_all() if ending == "resume" else s.close()
+    assert outcomes(refs) == EXPECTED
+
+
+def test_a_caught_task_changes_no_answer(s):
+    refs = {}
+    for way in future_in_time, futures_as_completed, await_in_time, deadline_of_a_child:
+        s.catch("quick")
+        refs[way] = call.remote(way)
+        s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    s.close()
+    assert outcomes(refs) == {way.__name__: ANSWERS[way] for way in refs}
+
+
+@hopstep.remote(num_cpus=0)
+async def pauses_itself():
+    first = [slow().future(), sleep.remote("sooner", 0.5).future()]
+    async with asyncio.timeout(TIMEOUT):
+        breakpoint()
+        await quick.remote()
+    return [future.result() for future in concurrent.futures.as_completed(first)]
+
+
+def test_a_tasks_own_pause_stops_its_loops_timers_and_its_futures(s):
+    ref = launch(s, pauses_itself)
+    stop = s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    stop.resume()
+    assert hopstep.get(ref) == ["sooner", "slow"]
+
+
+@hopstep.remote(num_cpus=0)
+async def times_out_beside_a_pause():
+    ref = quick.remote()
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(asyncio.sleep(60), 0.5)
+    return [ref]
+
+
+def test_a_loop_that_awaits_no_paused_task_keeps_real_time(s):
+    s.break_at("quick")
+    ref = launch(s, times_out_beside_a_pause)
+    s.wait(PATIENCE)
+    assert len(hopstep.get(ref)) == 1
+
+
+@hopstep.remote(num_cpus=0)
+def dawdles():
+    time.sleep(SLOW)
+    return "in time"
+
+
+@hopstep.remote(num_cpus=0)
+def asks_when_it_should_be_done():
+    ref = dawdles.remote()
+    time.sleep(SLOW + 1)
+    return hopstep.get(ref, timeout=1)
+
+
+def test_a_pause_that_is_over_makes_no_later_get_time_out(s):
+    s.break_at("dawdles")
+    ref = launch(s, asks_when_it_should_be_done)
+    stop = s.wait(PATIENCE)
+    time.sleep(SLOW)
+    stop.resume()
+    assert hopstep.get(ref) == "in time"
+
+
+def drain():
+    pending, order = [slow(), sleep.remote("middle", TIMEOUT), quick.remote()], []
+    while pending:
+        ready, pending = hopstep.wait(pending)
+        order += hopstep.get(ready)
+    return order
+
+
+def deadline_of_a_list():
+    return or_late(hopstep.get, [quick.remote(), slow()], timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize(
+    "way, answer",
+    [(drain, ["quick", "middle", "slow"]), (future_in_time, "quick"), (deadline_of_a_list, "late")],
+)
+def test_a_client_does_not_see_that_its_task_was_caught(s, way, answer):
+    s.catch("quick")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        debugged = pool.submit(way)
+        s.wait(PATIENCE)
+        time.sleep(PAUSE)
+        s.close()
+        assert debugged.result() == answer
+
+
+def test_the_thread_that_drives_a_session_does_not_wait_out_its_own_pause(s):
+    s.break_at("quick")
+    paused = launch(s, quick)
+    s.wait(PATIENCE)
+    other = sleep.remote("other", 0.5)
+    assert hopstep.wait([paused, other]) == ([other], [paused])
+
+
+@hopstep.remote(num_cpus=0)
+async def awaits_the_slower_first():
+    paused = asyncio.ensure_future(quick.remote())
+    other = sleep.remote("other", 1.0)
+    answer = await other
+    return answer, await paused
+
+
+def test_a_step_goes_before_an_await_that_a_pause_holds_back(s):
+    s.break_at("quick")
+    s.break_at("sleep")
+    ref = launch(s, awaits_the_slower_first)
+    stops = {stop.function: stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
+    time.sleep(0.5)
+    assert stops["sleep"].follow(timeout=PATIENCE).function == "awaits_the_slower_first"
+    s.close()
+    assert hopstep.get(ref) == ("other", "quick")
