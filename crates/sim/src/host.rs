@@ -23,6 +23,8 @@ pub struct SimHost {
     pub told: Vec<(WorkerId, ToWorker)>,
     pub asked: Vec<JobRequest>,
     pub held_open: BTreeSet<PeerId>,
+    /// Held open since the last tick, so that a silence is reported afresh.
+    pub newly_held: BTreeSet<PeerId>,
     pub silences: Vec<Silence>,
 }
 
@@ -37,7 +39,8 @@ pub fn clock_offset(peer: PeerId) -> Duration {
 
 impl SimHost {
     pub fn new(me: PeerId, gateway: PeerId) -> Self {
-        let (now, unanswered, workers, sent, told, asked, held_open, silences) = Default::default();
+        let (now, unanswered, workers, sent, told, asked, held_open, newly_held, silences) =
+            Default::default();
         Self {
             me,
             gateway,
@@ -77,6 +80,7 @@ impl Host for SimHost {
     fn route_hint(&mut self, _guest: PeerId, _via: PeerId) {}
 
     fn hold_open(&mut self, session: PeerId, on: bool) {
+        self.newly_held.extend(on.then_some(session));
         _ = if on { self.held_open.insert(session) } else { self.held_open.remove(&session) };
     }
 

@@ -157,7 +157,9 @@ impl World {
                 false if other.is_guest() => Duration::MAX,
                 false => QUIET_AFTER,
             };
+            let is_newly_held = self.peer(me).runtime().is_some_and(|it| it.host.newly_held.remove(&other));
             let end = self.end(me, other);
+            end.is_doubted &= !is_newly_held;
             end.silence = if answers { Duration::ZERO } else { end.silence + TICK };
             end.unanswered = end.unanswered.filter(|_| !answers).map(|time| time + TICK);
             let doubt = end.silence >= patience && (!is_session || end.is_watched || end.is_doubted)
