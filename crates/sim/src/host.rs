@@ -52,6 +52,7 @@ impl SimHost {
             told,
             asked,
             held_open,
+            newly_held,
             silences,
         }
     }

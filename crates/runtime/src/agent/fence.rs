@@ -118,7 +118,8 @@ impl<H: Host> Runtime<H> {
         if left.is_zero() {
             state.was_evicted = false;
         } else {
-            self.change_task(task, |state| state.asking = true);
+            // No pause is left, so the callers' timers run meanwhile.
+            self.change_task(task, |state| state.reported = Default::default());
             self.set_alarm(Alarm::LastWord(task), left);
         }
         !left.is_zero()

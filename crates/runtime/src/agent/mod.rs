@@ -239,7 +239,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),
-            Alarm::LastWord(task) => self.open_gates(task, |state| state.asking = false),
+            Alarm::LastWord(task) => self.unblocked.push_back(task),
             Alarm::Clock(session) => self.tell_time_if_paused(session),
             Alarm::Show(id) => self.show(id),
             Alarm::Linger(ticket) => self.end_lingering(ticket),
