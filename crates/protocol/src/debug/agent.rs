@@ -22,6 +22,20 @@ pub enum Pace {
     Paused,
 }
 
+impl Pace {
+    /// More than the worst slowdown that tracing has been measured to cause.
+    pub const SLOWDOWN: u32 = 8;
+
+    /// How fast a clock runs at this pace.
+    pub fn rate(self) -> f64 {
+        match self {
+            Self::Normal | Self::Sleeping => 1.0,
+            Self::Slow => 1.0 / f64::from(Self::SLOWDOWN),
+            Self::Stopped | Self::Paused => 0.0,
+        }
+    }
+}
+
 /// What the debugger does to an attempt, as its owner needs to know it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
@@ -31,20 +45,11 @@ pub struct Hold {
     pub result: Pace,
 }
 
-/// The time that the debugger has cost an attempt or a result so far.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LagReport {
-    pub lost: Duration,
-    /// The attempt's age. From a lender it is a clock, of which only differences mean anything.
-    pub taken_at: Duration,
-}
-
 /// What a race needs to know of a result that is passed on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct History {
-    pub lag: LagReport,
-    /// For how long the sender has had the value.
-    pub ready_for: Option<Duration>,
+    /// How long ago it would have ended with no debugger, or have got as far as it has.
+    pub lag: Duration,
 }
 
 /// A step, anywhere in the cluster.
@@ -103,7 +108,8 @@ pub enum AgentMessage {
         task: TaskId,
         attempt: u32,
         hold: Hold,
-        lag: LagReport,
+        /// How long ago the attempt would have got this far with no debugger.
+        lag: Duration,
     },
     /// From the owner of a task whose parent has ended, to a node that runs ancestors of it: its `Hold::below`.
     Below {
@@ -141,11 +147,11 @@ pub enum AgentMessage {
         object: ObjectId,
         pace: Pace,
         /// If the sender keeps count.
-        lag: Option<LagReport>,
+        lag: Option<Duration>,
     },
     /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
     AskPace(JobId),
-    /// Owner to executor, after a `Run` that is late by as much as `behind`, or is unmarked and may become so.
+    /// Owner to executor, after a `Run` that is late by as much as `behind`.
     /// What it launches unmarked is timed too, for as long as this `lasts`.
     KeepTime {
         task: TaskId,

@@ -155,17 +155,3 @@ pub enum FromTracer {
         catch: u32,
     },
 }
-
-impl super::Pace {
-    /// More than the worst slowdown that tracing has been measured to cause.
-    pub const SLOWDOWN: u32 = 8;
-
-    /// How fast a clock runs at this pace.
-    pub fn rate(self) -> f64 {
-        match self {
-            Self::Normal | Self::Sleeping => 1.0,
-            Self::Slow => 1.0 / f64::from(Self::SLOWDOWN),
-            Self::Stopped | Self::Paused => 0.0,
-        }
-    }
-}

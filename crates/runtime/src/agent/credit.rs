@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, History, LagReport, Pace};
+use hopstep_protocol::debug::{AgentMessage, History, Pace};
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::holds::Timed;
@@ -23,7 +23,7 @@ pub struct ResultTime {
     is_known: bool,
     /// Its launcher's lag at the launch.
     pub inherited: Time,
-    /// The part of its lag that its executor does not know of. `None` until an adopted attempt has spoken.
+    /// The part of its lag that its source does not know of. `None` until a new source has spoken.
     untold: Option<Time>,
     dispatched: Option<Time>,
     /// The lag of the client's thread that last waited for it. A client has no clock to keep that on.
@@ -161,17 +161,21 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// Each of a saved job's owners counts from its own start, so its first figure takes no lag away.
+    pub(super) fn hear_jobs_lag(&mut self, owner: PeerId, id: ObjectId, lag: Option<Duration>) {
+        let watch = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut());
+        if let Some(watch) = watch.filter(|watch| watch.paced_by != Some(owner)) {
+            watch.time.untold = None;
+        }
+        let (now, Some(lag)) = (self.now, lag.map(time)) else { return };
+        self.set_result(id, |result| {
+            let by_clock = (result.clock.lag(now) - lag).max(result.inherited);
+            time(now) - *result.untold.get_or_insert(by_clock) - lag
+        });
+    }
+
     pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, lag: Duration) {
         let (now, Some(object)) = (self.now, self.objects.get(&id)) else { return };
-        if JobId::with_result(id).is_some() {
-            // Each of a saved job's owners counts from its own start.
-            let is_new = object.debug.watch.as_ref().is_none_or(|watch| watch.paced_by != Some(from));
-            return self.set_result(id, |result| {
-                let by_clock = (result.clock.lag(now) - time(lag)).max(result.inherited);
-                let untold = result.untold.filter(|_| !is_new).unwrap_or(by_clock);
-                time(now) - *result.untold.insert(untold) - time(lag)
-            });
-        }
         let task = object.task.and_then(|task| self.owned.get(&task));
         if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {
             self.set_result(id, |_| time(now) - time(lag));
@@ -224,13 +228,13 @@ impl<H: Host> Runtime<H> {
     }
 
     /// How long ago the result would have got this far, or ended.
-    pub(super) fn lag_of(&self, id: ObjectId) -> Option<LagReport> {
+    pub(super) fn lag_of(&self, id: ObjectId) -> Option<Duration> {
         let arrival = Some(self.arrival(id)).filter(|it| it.is_known && it.at != LONG_AGO)?;
-        Some(LagReport { lost: duration(time(self.now) - arrival.at), taken_at: Duration::ZERO })
+        Some(duration(time(self.now) - arrival.at))
     }
 
     pub(crate) fn history_of(&self, id: ObjectId) -> Option<History> {
-        self.lag_of(id).map(|lag| History { lag, ready_for: None })
+        self.lag_of(id).map(|lag| History { lag })
     }
 
     /// A borrower may ask long after a pause, or after the result has come.
@@ -242,7 +246,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn take_history(&mut self, from: PeerId, id: ObjectId, history: History) {
         if self.objects.get(&id).is_some_and(|it| it.asked == Some(from)) {
-            self.hear_lenders_lag(from, id, history.lag.lost);
+            self.hear_lenders_lag(from, id, history.lag);
         }
     }
 

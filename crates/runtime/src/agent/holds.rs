@@ -4,7 +4,9 @@
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
 //! have fired with no debugger too.
 
-use hopstep_protocol::debug::{AgentMessage, Hold, LagReport, Pace};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use super::pace::ZERO;
@@ -85,13 +87,13 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold, lag: LagReport) {
+    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold, lag: Duration) {
         if self
             .owned
             .get(&task)
             .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
         {
-            self.hear_executors_lag(task, lag.lost);
+            self.hear_executors_lag(task, lag);
             self.change_task(task, |state| state.reported = hold);
         }
     }
@@ -159,13 +161,16 @@ impl<H: Host> Runtime<H> {
         self.agent.unsettled.push_back(Timed::Task(task));
     }
 
-    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<LagReport>) {
+    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<Duration>) {
         // Only the peer that is to send a value speaks for it. An adoption may have given the ref another source.
         let has_other_source = |object: &Object| object.task.is_none() && object.asked != Some(from);
         if JobId::with_result(id).is_none() && self.objects.get(&id).is_some_and(has_other_source) {
             return;
         }
-        lag.into_iter().for_each(|lag| self.hear_lenders_lag(from, id, lag.lost));
+        match JobId::with_result(id) {
+            Some(_) => self.hear_jobs_lag(from, id, lag),
+            None => lag.into_iter().for_each(|lag| self.hear_lenders_lag(from, id, lag)),
+        }
         self.take_pace(from, id, pace);
         if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
             watch.paced_by = Some(from);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Hold, LagReport, Pace};
+use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 
 use super::Alarm;
@@ -133,7 +133,7 @@ impl<H: Host> Runtime<H> {
         };
         let Some(state) = &mut attempt.debug.0 else { return };
         let (hold, lag) =
-            (state.hold_to_report(), LagReport { lost: state.time.lag(self.now), taken_at: Duration::ZERO });
+            (state.hold_to_report(), state.time.lag(self.now));
         let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
         state.report.note(hold, owner, self.now);
         if let Some((owner, (task, attempt))) = owner {

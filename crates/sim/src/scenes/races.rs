@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Hold, LagReport, LaunchDebug, Notice, Pace, Round,
+    AgentMessage, Command, Debug, FromTracer, Hold, LaunchDebug, Notice, Pace, Round,
     SessionRoute, StepId, Token,
 };
 use hopstep_protocol::peer::{Message, Verdict};
@@ -63,12 +63,7 @@ impl Scene {
         self.hear(Message::Debug(Box::new(Debug::Agent(message))));
     }
 
-    fn goes(&mut self, racer: usize, pace: Pace, lost: Duration) {
-        self.went(racer, pace, lost, self.now);
-    }
-
-    fn went(&mut self, racer: usize, pace: Pace, lost: Duration, taken_at: Duration) {
-        let lag = LagReport { lost, taken_at };
+    fn goes(&mut self, racer: usize, pace: Pace, lag: Duration) {
         let (task, hold) = (self.tasks[racer], Hold { below: pace, result: pace });
         self.hear_agent(AgentMessage::Hold { task, attempt: self.attempt, hold, lag });
     }
@@ -136,8 +131,7 @@ fn late_word_of_the_end_of_set_up_is_no_head_start() {
     let mut scene = Scene::new();
     scene.goes(SLOW, Pace::Stopped, Duration::ZERO);
     scene.at(1).goes(QUICK, Pace::Paused, Duration::ZERO);
-    scene.at(2).went(SLOW, Pace::Normal, SECOND / 50, SECOND / 50);
-    scene.goes(SLOW, Pace::Normal, SECOND / 50);
+    scene.at(2).goes(SLOW, Pace::Normal, SECOND / 50);
     scene.returns(SLOW);
     assert_eq!(scene.winner(), None);
     scene.at(9).goes(QUICK, Pace::Normal, SECOND * 8);
@@ -161,7 +155,7 @@ fn a_death_during_set_up_is_no_head_start() {
 #[test]
 fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
     let mut scene = Scene::new();
-    scene.at(2).went(QUICK, Pace::Paused, Duration::ZERO, Duration::ZERO);
+    scene.at(2).goes(QUICK, Pace::Paused, Duration::ZERO);
     scene.at(3).returns(SLOW);
     scene.at(9).goes(QUICK, Pace::Normal, SECOND * 9);
     scene.at(11).returns(QUICK);
