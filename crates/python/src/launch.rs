@@ -264,7 +264,7 @@ pub fn submit<'py>(
     let caller = Caller::here(py)?;
     let request = caller.new_request();
     let invocation = Invocation { function: function.bind(py), options: &options, args, kwargs };
-    let submit = |launch| caller.ask(py, request, FromWorker::Submit { request, launch }, Slot::Kept);
+    let submit = |launch| caller.ask(py, request, FromWorker::Submit { request, launch }, Slot::Freed);
     match invocation.with_launch(&caller, id.0, submit)? {
         Reply::Saved(Ok(())) => Ok(Job::new(id)),
         Reply::Saved(Err(why)) => Err(errors::RefusedError::new_err(why)),

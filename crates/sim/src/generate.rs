@@ -45,6 +45,8 @@ enum Feature {
     Deadlines,
     Keyless,
     TasksSubmit,
+    SharedProcesses,
+    MaxCalls,
 }
 
 struct Generator<'a> {
@@ -245,13 +247,17 @@ impl Generator<'_> {
             }
         }
         let node = self.maybe(Feature::Pinned, 0.4).then(|| self.rng.random_range(0..self.nodes));
-        let options = Options {
+        let mut options = Options {
             max_retries: RETRIES,
             spread: self.rng.random_bool(0.7),
             node: node.map(|node| format!("n{node}").into()),
             timeout: self.generous_timeout(),
             ..Options::default()
         };
+        options.change_process(|process| {
+            process.shared = self.maybe(Feature::SharedProcesses, 0.6);
+            process.max_calls = self.maybe(Feature::MaxCalls, 0.2).into();
+        });
         let function = self.rng.random_range(0..FUNCTIONS.len());
         let completions = completions.filter(|_| certain && !flaky);
         let noise = self.noise();

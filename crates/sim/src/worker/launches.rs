@@ -93,6 +93,7 @@ impl Turn<'_> {
     pub(super) fn submits(&mut self) -> bool {
         let Some(launch) = self.thread.launches.unsent.take() else { return false };
         let request = self.block();
+        self.thread.has_slot = false;
         self.thread.launches.submitted = Some(JobId(launch.call.task));
         self.process.output.push(FromWorker::Submit { request, launch });
         true

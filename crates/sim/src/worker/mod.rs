@@ -189,7 +189,7 @@ impl Worker {
     fn take(&mut self, message: ToWorker, cx: &mut Context) {
         match message {
             ToWorker::Run(offer) => self.offers.push_back(offer),
-            ToWorker::Reply { request, reply, .. } => self.take_reply(request, reply, cx),
+            ToWorker::Reply { request, reply, aside } => self.take_reply(request, reply, aside, cx),
             ToWorker::Interrupt(ticket) => {
                 self.process.output.push(FromWorker::Interrupted(ticket));
                 self.with_thread(ticket, cx, |turn| turn.interrupt());
@@ -205,7 +205,7 @@ impl Worker {
         }
     }
 
-    fn take_reply(&mut self, request: u64, mut reply: Reply, cx: &mut Context) {
+    fn take_reply(&mut self, request: u64, mut reply: Reply, aside: bool, cx: &mut Context) {
         if let Some(thread) = self.threads.iter_mut().find(|it| it.futures.contains(&request)) {
             let futures = std::mem::take(&mut thread.futures);
             let (winner, losers): (Vec<_>, Vec<_>) = (0..).zip(futures).partition(|it| it.1 == request);
@@ -222,6 +222,7 @@ impl Worker {
             cx.oracle.note_reader(step, thread.run);
         }
         thread.state = State::Answered(reply);
+        thread.has_slot |= aside && thread.wants_slot();
     }
 
     fn start(&mut self, offer: Offer, cx: &mut Context) {

@@ -199,11 +199,7 @@ impl Turn<'_> {
         let things: Vec<_> = vars.iter().map(|var| self.script().vars[*var]).collect();
         let maker = self.cx.plan.things[things[0]].maker;
         let marking = by == Ticket::CLIENT
-            && match self.cx.plan.scripts[maker].audience {
-                Audience::Marked(_) => true,
-                Audience::Open => !self.cx.plan.is_untidy,
-                Audience::Nobody => false,
-            };
+            && (self.cx.plan.is_untidy || self.cx.plan.scripts[maker].audience != Audience::Nobody);
         self.cx.oracle.note_wait(self.thread.run, timeout.filter(|timeout| *timeout <= BRIEF), things);
         let waiting = Waiting { by, request: self.block(), objects, timeout, aside, marking };
         self.thread.has_slot = aside;
@@ -223,6 +219,7 @@ impl Turn<'_> {
             self.process.output.push(FromWorker::Wait { waiting, count: 1 });
             self.thread.futures.push(request);
         }
+        self.thread.has_slot = false;
     }
 
     fn take_answer(&mut self, reply: Reply) {
