@@ -121,6 +121,8 @@ pub struct Variables {
 pub struct Evaluate {
     pub expression: String,
     pub frame_id: Option<u32>,
+    /// `repl` for the debug console.
+    pub context: Option<String>,
 }
 
 #[derive(Deserialize)]

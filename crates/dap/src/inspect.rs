@@ -87,6 +87,8 @@ impl Inspector {
     fn stack_trace(&self, request: &Request) -> Result<Value> {
         let StackTrace { thread_id, start_frame, levels } = request.arguments()?;
         let stop = self.threads.lock().stop(thread_id)?;
+        // A stop whose machine is lost still has the frames that came with it.
+        let _ = self.session.find_ancestors(stop.key).wait();
         let (frames, mut rows) = (stop.backtrace(), Vec::new());
         for (index, frame) in frames.iter().enumerate() {
             if index > 0 && frame.hops != frames[index - 1].hops {
@@ -148,7 +150,10 @@ impl Inspector {
                 *children,
             ),
             None => {
-                let all = self.session.locals(key, frame).wait()?.variables;
+                let returned = (frame == 0 && handle.stop.step.is_some()).then(|| self.session.returned(key));
+                let locals = self.session.locals(key, frame).wait()?.variables;
+                let returned = returned.and_then(|scope| scope.wait().ok()).map(|scope| scope.variables);
+                let all = [returned.unwrap_or_default(), locals].concat();
                 let total = all.len() as u32;
                 (all.into_iter().skip(start as usize).take(range.len()).collect(), total)
             }
@@ -196,18 +201,21 @@ impl Inspector {
     }
 
     fn evaluate(&self, request: &Request) -> Result<Value> {
-        let Evaluate { expression, frame_id } = request.arguments()?;
+        let Evaluate { expression, frame_id, context } = request.arguments()?;
         let handle = self.frame_or_newest(frame_id)?;
-        let scope = self.session.eval(handle.stop.key, handle.frame, &expression).wait()?;
-        let variable = scope.variables.first().context("the expression gave no value")?;
+        let run = if context.as_deref() == Some("repl") { Session::exec } else { Session::eval };
+        let scope = run(&self.session, handle.stop.key, handle.frame, &expression).wait()?;
+        let is_shown = |variable: &&Variable| variable.display != "None" || scope.printed.is_empty();
+        let Some(variable) = scope.variables.first().filter(is_shown) else {
+            return Ok(json!({"result": printable(scope.printed.trim_end()), "variablesReference": 0}));
+        };
         let mut result = self.value(
             &handle,
             variable,
             ValueAt { expression, path: Vec::new(), children: variable.children },
         );
-        result["result"] =
-            printable(&values(&self.session, handle.stop.key, handle.frame, &scope.variables).concat())
-                .into();
+        let shown = values(&self.session, handle.stop.key, handle.frame, &scope.variables).concat();
+        result["result"] = printable(&(scope.printed + &shown)).into();
         Ok(result)
     }
 

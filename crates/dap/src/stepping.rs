@@ -13,7 +13,7 @@ use crate::inspect::Inspector;
 use crate::wire::Request;
 
 const CONSOLE_COMMANDS: &str =
-    ":into [TARGET], :follow [EXPR], :catch [COUNT] FUNCTION [if COND] and :cancel";
+    ":into [TARGET], :follow [EXPR], :until [LINE], :catch [COUNT] FUNCTION [raises] [if COND] and :cancel";
 
 impl Inspector {
     /// The ways to step in at this stop, each with its label. Step Into takes the first.
@@ -112,13 +112,17 @@ impl Adapter {
 
     /// What DAP has no request for is typed in the debug console, after a colon.
     pub fn console_command(&mut self, request: &Request) -> Result<Value> {
-        let Evaluate { expression, frame_id } = request.arguments()?;
+        let Evaluate { expression, frame_id, .. } = request.arguments()?;
         let (name, rest) = expression.trim().split_once(' ').unwrap_or((expression.trim(), ""));
         let (inspector, rest) = (self.inspector()?, rest.trim());
         let step = |motion| self.begin_step(&inspector.frame_or_newest(frame_id)?.stop, motion);
         match name {
             ":into" => step(Motion::Into(into_target(rest)))?,
             ":follow" => step(Motion::Follow((!rest.is_empty()).then(|| rest.to_owned())))?,
+            ":until" => {
+                let line = (!rest.is_empty()).then(|| rest.parse()).transpose();
+                step(Motion::Until(line.with_context(|| format!("{rest:?} is not a line number"))?))?;
+            }
             ":catch" => drop(inspector.session.catch(catch_spec(rest)?).wait()?),
             ":cancel" => inspector.session.cancel_step(None).wait()?,
             _ => bail!("the commands are {CONSOLE_COMMANDS}"),

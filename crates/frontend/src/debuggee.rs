@@ -100,7 +100,10 @@ impl Debuggee {
     /// Returns at once. The landing or the failure is a [`Happening`].
     pub fn step(&self, from: &Stop, motion: Motion) {
         let may_run_out = in_script(&from.node)
-            && matches!(motion, Motion::Next | Motion::Step | Motion::StepOrInto | Motion::Finish);
+            && matches!(
+                motion,
+                Motion::Next | Motion::Until(_) | Motion::Step | Motion::StepOrInto | Motion::Finish
+            );
         self.report_end(Some(from.key), may_run_out, self.session.step(from.key, motion, None));
     }
 

@@ -47,8 +47,44 @@ pub fn normalized(source: &str) -> String {
     source.trim_start_matches('\u{feff}').replace("\r\n", "\n")
 }
 
+/// Without a comment at its end.
 pub fn without_comment(line: &str) -> &str {
-    tokens(line).find(|(token, _)| *token == Token::Comment).map_or(line, |(_, span)| &line[..span.start])
+    tokens(line)
+        .last()
+        .filter(|(token, _)| *token == Token::Comment)
+        .map_or(line, |(_, span)| &line[..span.start])
+}
+
+/// What some lines of Python still lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unfinished {
+    /// The end of a string in triple quotes.
+    Text,
+    /// A closing bracket, or what follows a backslash.
+    Line,
+    /// The end of a block, which only a blank or unindented line shows.
+    Block,
+}
+
+pub fn unfinished(source: &str) -> Option<Unfinished> {
+    let quotes = |(_, span): &(Token, Range<usize>)| {
+        let rest = source[span.start..].trim_start_matches(|letter: char| "rRbBfFtTuU".contains(letter));
+        ["\"\"\"", "'''"].into_iter().find(|quotes| rest.starts_with(quotes))
+    };
+    let is_open_text = |token: &(Token, Range<usize>)| {
+        let text = &source[token.1.clone()];
+        token.0 != Token::Name && quotes(token).is_some_and(|quotes| text.matches(quotes).count() < 2)
+    };
+    let all = statements(source);
+    let has_block =
+        all.iter().any(|it| it.tokens.last().is_some_and(|last| last.1 == ":") || it.tokens[0].1 == "@");
+    if tokens(source).any(|token| is_open_text(&token)) {
+        Some(Unfinished::Text)
+    } else if tokens(source).fold(0, |depth, (token, _)| nest(depth, token)) > 0 || source.ends_with('\\') {
+        Some(Unfinished::Line)
+    } else {
+        has_block.then_some(Unfinished::Block)
+    }
 }
 
 /// A logical line.
@@ -170,6 +206,10 @@ pub fn function_names(source: &str) -> Vec<String> {
 /// Lays out a repr with one item a line, inside each pair of brackets that does not fit in `width`.
 pub fn reflow(repr: &str, width: usize) -> String {
     const MAX_INDENT: usize = 16;
+    // A table has a layout of its own.
+    if repr.contains('\n') {
+        return repr.to_owned();
+    }
     let all: Vec<_> = tokens(repr).collect();
     let (mut ends, mut open) = (vec![repr.len(); all.len()], Vec::new());
     for (index, (token, span)) in all.iter().enumerate() {
@@ -237,6 +277,23 @@ def price(other): return other
         let source = "x = total.remote(\n  legs.price.options(node=pick()).remote(a))\nlocal('f.remote(1)')  # g.remote()";
         assert_eq!(launches(source, 1), ["price", "total"]);
         assert_eq!(launches(source, 3), [""; 0]);
+    }
+
+    #[test]
+    fn input_is_unfinished_inside_a_string_a_bracket_or_a_block() {
+        for (source, lack) in [
+            ("x[1:] + {'a': '('}  # :", None),
+            ("''\"\"", None),
+            ("f('''a\nb''')", None),
+            ("f('''a\nb", Some(Unfinished::Text)),
+            ("r\"\"\"", Some(Unfinished::Text)),
+            ("(df\n  .sum()", Some(Unfinished::Line)),
+            ("1 + \\", Some(Unfinished::Line)),
+            ("for x in xs:\n  print(x)", Some(Unfinished::Block)),
+            ("@cache", Some(Unfinished::Block)),
+        ] {
+            assert_eq!(unfinished(source), lack, "{source}");
+        }
     }
 
     #[test]

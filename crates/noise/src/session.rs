@@ -140,9 +140,11 @@ impl AtStop {
             Self::Step(motion, timeout) => Request::Step { from: stop, motion, timeout },
             Self::Resume => Request::Resume(stop),
             Self::Check => Request::Check(stop),
-            Self::Look(text) => {
-                Request::Inspect { stop, frame, what: text.map_or(Inspection::Locals, Inspection::Eval) }
-            }
+            Self::Look(text) => Request::Inspect {
+                stop,
+                frame,
+                what: text.map_or(Inspection::Locals, |text| Inspection::Eval(text.into())),
+            },
             Self::Source(file) => Request::Source { stop, file },
             Self::Describe(object) => Request::Describe { stop, frame, object },
         }

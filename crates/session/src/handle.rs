@@ -5,10 +5,11 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Motion, SessionRoute, StepId};
+use hopstep_protocol::debug::{Input, Motion, Outcome, SessionRoute, StepId};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 use parking_lot::Mutex;
 
+use crate::scratch::Scratch;
 use crate::shared::Shared;
 use crate::sources::mismatch;
 use crate::{
@@ -49,6 +50,7 @@ pub struct Session(Arc<Running>);
 struct Running {
     shared: Arc<Shared>,
     sources: Vec<PathBuf>,
+    scratch: Arc<Mutex<Scratch>>,
     thread: Mutex<Option<JoinHandle<()>>>,
     /// A forked copy of the process has no driver thread, and must leave the session alone.
     pid: u32,
@@ -91,6 +93,7 @@ impl Session {
         Ok(Self(Arc::new(Running {
             shared,
             sources,
+            scratch: Arc::default(),
             thread: Mutex::new(Some(thread)),
             pid: std::process::id(),
         })))
@@ -197,7 +200,22 @@ impl Session {
 
     /// The scope holds exactly one variable.
     pub fn eval(&self, stop: StopKey, frame: usize, expression: &str) -> Pending<Scope> {
-        self.inspect(stop, frame, Inspection::Eval(expression.into()))
+        self.inspect(stop, frame, Inspection::Eval(self.input(expression)))
+    }
+
+    /// Runs what is typed at a prompt. The scope holds the value of its last statement, if that is an expression.
+    /// The names that it sets last for the session, and any expression can use them.
+    pub fn exec(&self, stop: StopKey, frame: usize, code: &str) -> Pending<Scope> {
+        self.inspect(stop, frame, Inspection::Exec(self.input(code)))
+    }
+
+    /// The outcome holds the pickle of the expression's value.
+    pub fn pickle(&self, stop: StopKey, frame: usize, expression: &str) -> Pending<Outcome> {
+        let what = Inspection::Pickle(self.input(expression));
+        self.call(Request::Inspect { stop, frame, what }, |reply| match reply {
+            Reply::Ran(outcome) => *outcome,
+            _ => Outcome::default(),
+        })
     }
 
     /// The items or attributes of what `expression` gives, after `path` indices into such lists.
@@ -212,7 +230,7 @@ impl Session {
         self.inspect(
             stop,
             frame,
-            Inspection::Children { expression: expression.into(), path: path.into(), range },
+            Inspection::Children { expression: self.input(expression), path: path.into(), range },
         )
     }
 
@@ -283,14 +301,25 @@ impl Session {
     }
 
     fn inspect(&self, stop: StopKey, frame: usize, what: Inspection) -> Pending<Scope> {
-        self.call(Request::Inspect { stop, frame, what }, expect!(Scope))
+        let scratch = self.0.scratch.clone();
+        self.call(Request::Inspect { stop, frame, what }, move |reply| match reply {
+            Reply::Ran(mut outcome) => {
+                scratch.lock().update(&mut outcome);
+                Scope { variables: outcome.value.into_iter().collect(), live: true, printed: outcome.printed }
+            }
+            other => expect!(Scope)(other),
+        })
+    }
+
+    fn input(&self, text: &str) -> Input {
+        self.0.scratch.lock().input(text)
     }
 
     fn act(&self, request: Request) -> Pending<()> {
         self.call(request, drop)
     }
 
-    fn call<T>(&self, request: Request, unpack: fn(Reply) -> T) -> Pending<T> {
+    fn call<T>(&self, request: Request, unpack: impl Fn(Reply) -> T + Send + Sync + 'static) -> Pending<T> {
         if self.0.pid != std::process::id() {
             let why = "the session belongs to the process that this one was forked from";
             return Pending::failed(self.0.shared.clone(), Error::Closed(why.into()));

@@ -12,6 +12,7 @@ pub mod limits;
 mod pending;
 mod point;
 mod request;
+mod scratch;
 mod shared;
 mod sources;
 mod stop;
@@ -21,7 +22,7 @@ pub use engine::Engine;
 pub use error::{Error, Result};
 pub use handle::{ConditionChecks, Options, Session, check_conditions_with};
 pub use hopstep_protocol::debug::{
-    Candidate, Location, Motion, Reason, SessionRoute, StepId, Target, TaskState, Variable,
+    Candidate, Location, Motion, Outcome, Reason, SessionRoute, StepId, Target, TaskState, Variable,
 };
 pub use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 pub use pending::Pending;

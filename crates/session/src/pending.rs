@@ -13,17 +13,21 @@ pub struct Pending<T> {
     shared: Arc<Shared>,
     call: CallId,
     answer: Receiver<Result<Reply>>,
-    unpack: fn(Reply) -> T,
+    unpack: Box<dyn Fn(Reply) -> T + Send + Sync>,
     /// The answer is a stop, which must not be lost with its caller, and has not been taken.
     owes_stop: bool,
 }
 
 impl<T> Pending<T> {
-    pub(crate) fn start(shared: Arc<Shared>, request: Request, unpack: fn(Reply) -> T) -> Self {
+    pub(crate) fn start(
+        shared: Arc<Shared>,
+        request: Request,
+        unpack: impl Fn(Reply) -> T + Send + Sync + 'static,
+    ) -> Self {
         let owes_stop =
             matches!(request, Request::Wait { .. } | Request::Step { .. } | Request::Pause { .. });
         let (call, answer) = shared.act(|state| state.request(request));
-        Self { shared, call, answer, unpack, owes_stop }
+        Self { shared, call, answer, unpack: Box::new(unpack), owes_stop }
     }
 
     /// A request that was refused before it was made.
@@ -34,7 +38,7 @@ impl<T> Pending<T> {
             shared,
             call: CallId(0),
             answer,
-            unpack: |_| unreachable!("it has no reply"),
+            unpack: Box::new(|_| unreachable!("it has no reply")),
             owes_stop: false,
         }
     }
@@ -54,7 +58,7 @@ impl<T> Pending<T> {
 
     fn finish(&mut self, reply: Option<Result<Reply>>) -> Result<T> {
         self.owes_stop = false;
-        reply.unwrap_or_else(|| Err(self.shared.state.lock().closed_error())).map(self.unpack)
+        reply.unwrap_or_else(|| Err(self.shared.state.lock().closed_error())).map(&self.unpack)
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Motion, StepId};
+use hopstep_protocol::debug::{Input, Motion, Outcome, StepId};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 
@@ -72,9 +72,11 @@ pub enum Inspection {
     Ancestors,
     Returned,
     Locals,
-    Eval(String),
+    Eval(Input),
+    Exec(Input),
+    Pickle(Input),
     Children {
-        expression: String,
+        expression: Input,
         path: Vec<u32>,
         range: Range<u32>,
     },
@@ -88,6 +90,7 @@ pub enum Reply {
     Catch(CatchPoint),
     Stop(Arc<Stop>),
     Scope(Scope),
+    Ran(Box<Outcome>),
     Source(String),
     Ref(RefInfo),
     Tasks(Vec<TaskInfo>),

@@ -111,6 +111,8 @@ pub struct Scope {
     pub variables: Vec<Variable>,
     /// False if they are as they were when the frame launched its child.
     pub live: bool,
+    /// What the expression or the statements printed.
+    pub printed: String,
 }
 
 /// A task that has not ended.

@@ -1,7 +1,7 @@
 //! One line of input, as a command.
 
 use anyhow::{Context, Result, anyhow, bail};
-use hopstep_frontend::python::without_comment;
+use hopstep_frontend::python::{self, Unfinished, without_comment};
 pub use hopstep_session::Motion;
 use hopstep_session::{CatchSpec, Location, PointSpec};
 
@@ -32,11 +32,14 @@ pub enum Command {
     Frame(Option<u32>),
     List(Listing),
     LongList,
-    /// A line that is no command.
+    /// Input that is no command: an expression, or statements.
     Expression(String),
     Print(String),
     Pretty(String),
     WhatIs(String),
+    /// A file, and the expression to pickle into it.
+    Save(String, String),
+    Returned,
     Locals,
     Args,
     Display(Option<String>),
@@ -67,8 +70,10 @@ pub type Parsed = Result<Command>;
 pub const INFO_TOPICS: &[&str] = &["breakpoints", "locals", "args", "threads", "display"];
 
 /// After one of these, the word before it is a variable: `n + 1` is a sum.
-const OPERATORS: &[&str] =
-    &["=", "==", "!=", "<", "<=", ">", ">=", "+", "-", "*", "**", "/", "//", "%", "&", "|"];
+const OPERATORS: &[&str] = &[
+    "=", "+=", "-=", "*=", "/=", "==", "!=", "<", "<=", ">", ">=", "+", "-", "*", "**", "/", "//", "%", "&",
+    "|",
+];
 
 impl Command {
     pub fn parse(line: &str) -> Parsed {
@@ -76,7 +81,7 @@ impl Command {
         if let Some(expression) = line.strip_prefix('!') {
             return Ok(Self::Expression(required(expression.trim())?));
         }
-        if let Some(bracketed) = ["print", "pp", "p"].iter().find_map(|name| line.strip_prefix(name))
+        if let Some(bracketed) = ["pp", "p"].iter().find_map(|name| line.strip_prefix(name))
             && bracketed.starts_with('(')
         {
             return Self::parse(&line.replacen('(', " (", 1));
@@ -90,6 +95,22 @@ impl Command {
             bail!("`{name}` takes no arguments. For an expression, write: p {line}");
         }
         (entry.parse)(rest).map_err(|error| anyhow!("{error}\nUsage: {}", entry.usage()))
+    }
+
+    /// Whether the line begins with a command's name, as opposed to Python.
+    pub fn is_named_by(line: &str) -> bool {
+        !matches!(Self::parse(line), Ok(Self::Expression(_)))
+    }
+
+    /// What this input lacks, if it is Python or a command that shows an expression.
+    pub fn unfinished(input: &str) -> Option<Unfinished> {
+        match Self::parse(input).ok()? {
+            Self::Expression(code) => python::unfinished(&code),
+            Self::Print(code) | Self::Pretty(code) | Self::Save(_, code) => {
+                python::unfinished(&code).filter(|lack| *lack != Unfinished::Block)
+            }
+            _ => None,
+        }
     }
 
     /// What an empty line does after this command.
@@ -208,6 +229,18 @@ pub fn into(text: &str) -> Parsed {
     Ok(Command::Move(Motion::Into(hopstep_frontend::into_target(text))))
 }
 
+pub fn until(text: &str) -> Parsed {
+    Ok(Command::Move(Motion::Until(optional_number(text)?)))
+}
+
+pub fn save(text: &str) -> Parsed {
+    let (file, expression) = match text.chars().next().filter(|first| matches!(first, '"' | '\'')) {
+        Some(quote) => text[1..].split_once(quote).context("a quote is not closed")?,
+        None => first_word(text),
+    };
+    Ok(Command::Save(required(file)?, required(expression.trim())?))
+}
+
 pub fn list(text: &str) -> Parsed {
     Ok(Command::List(match (text, text.split_once(',')) {
         ("", _) => Listing::More,
@@ -249,11 +282,13 @@ mod tests {
 
     #[test]
     fn a_variable_may_have_the_name_of_a_command() {
-        for line in ["n + 1", "c.total", "l[0]", "b == 2", "r", "next(legs)", "price(3)"] {
+        for line in
+            ["n + 1", "c.total", "l[0]", "b == 2", "r", "next(legs)", "print(n)", "n += 1", "price(3)"]
+        {
             assert_eq!(parse(line), Command::Expression(line.into()));
         }
         assert_eq!(parse("!n"), Command::Expression("n".into()));
-        assert_eq!(parse("print(n)"), Command::Print("(n)".into()));
+        assert_eq!(parse("p(n)"), Command::Print("(n)".into()));
         assert_eq!(parse("p -1"), Command::Print("-1".into()));
     }
 

@@ -4,10 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_frontend::python::Unfinished;
 use hopstep_frontend::{printable, python};
 use hopstep_session::{Pending, Session, Stop};
 use rustyline::completion::{Completer, FilenameCompleter};
+use rustyline::validate::{ValidationContext, ValidationResult, Validator};
 
+use crate::command::Command;
 use crate::table::{self, Completes};
 
 /// The longest that a key press waits for the cluster.
@@ -20,8 +23,20 @@ pub struct Surroundings {
     pub frame: Option<(Arc<Stop>, usize)>,
 }
 
-#[derive(rustyline::Helper, rustyline::Highlighter, rustyline::Hinter, rustyline::Validator)]
+#[derive(rustyline::Helper, rustyline::Highlighter, rustyline::Hinter)]
 pub struct Completion(pub Surroundings);
+
+/// Enter begins another line while the Python is unfinished. On an empty line, it ends the input all the same.
+impl Validator for Completion {
+    fn validate(&self, context: &mut ValidationContext) -> rustyline::Result<ValidationResult> {
+        let input = context.input();
+        let is_at_empty_line = input.trim_end_matches([' ', '\t']).ends_with('\n');
+        Ok(match Command::unfinished(input) {
+            Some(lack) if lack == Unfinished::Text || !is_at_empty_line => ValidationResult::Incomplete,
+            _ => ValidationResult::Valid(None),
+        })
+    }
+}
 
 impl Completer for Completion {
     type Candidate = String;

@@ -17,6 +17,7 @@ pub fn text(bytes: &[u8]) {
         python::function_names(&text).first().map(|name| python::definition(&text, name, line));
     }
     python::reflow(&text, 8);
+    Command::unfinished(&text);
 }
 
 #[cfg(test)]
@@ -24,7 +25,7 @@ proptest::proptest! {
     #![proptest_config(crate::seeded())]
 
     #[test]
-    fn any_text_is_harmless(noise in r#"(b |catch |log |def f|\.remote\(|\.py:| if |[0-9]|[\n\\'"\[\](){},:# é]|\PC){0,30}"#) {
+    fn any_text_is_harmless(noise in r#"(b |catch | raises|save |until |"""|log |def f|\.remote\(|\.py:| if |[0-9]|[\n\\'"\[\](){},:# é]|\PC){0,30}"#) {
         text(noise.as_bytes());
     }
 }

@@ -47,8 +47,10 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Run to the next line. Past a task's last line, this follows its result."),
         entry(&["step", "s"], "", Nothing, |_| Ok(Command::Move(parse::Motion::Step)),
             "Run to the next line, entering local calls."),
+        entry(&["until", "unt"], "[LINE]", Nothing, parse::until,
+            "Run to a line past this one, as out of a loop. With LINE, run to that line or a later one."),
         entry(&["finish", "fin", "return", "stepout", "so"], "", Nothing, |_| Ok(Command::Move(parse::Motion::Finish)),
-            "Run until this function returns. In a task's outermost function, this follows its result."),
+            "Run until this function returns, and show its value. In a task's outermost function, this follows its result."),
         entry(&["into"], "[TARGET]", Variables, parse::into,
             "Step into the task that this line launches. TARGET chooses among several: a function's name, an \
              index from 0, a task id, or a variable that holds the ref of an earlier child. The parent runs on."),
@@ -62,7 +64,7 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
     ("Stopping", &[
         entry(&["break", "b"], "[PLACE [if COND]]", Places, |rest| parse::breakpoint(rest, false),
             "Set a breakpoint, or list them all. PLACE is `FILE:LINE`, a line of the current file, or a \
-             function's name. `PLACE, COND` works too."),
+             function's name, such as `price` or `sea.price`. `PLACE, COND` works too."),
         entry(&["tbreak"], "PLACE [if COND]", Places, |rest| parse::breakpoint(rest, true),
             "Set a breakpoint that stops once."),
         entry(&["logpoint", "log"], "PLACE TEXT", Places, parse::logpoint,
@@ -79,9 +81,9 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Remove these breakpoints, or all."),
         entry(&["raise"], "[on | off]", Words(&["on", "off"]), parse::on_raise,
             "Stop in the failed frame when an exception is about to end a task. Its caller still gets the error."),
-        entry(&["catch"], "[COUNT] FUNCTION [if COND]", Places, parse::catch,
-            "Take the next matching task out of live traffic. It stops before its first statement. COND may look \
-             at plain argument data only. This needs the oncall role."),
+        entry(&["catch"], "[COUNT] FUNCTION [raises] [if COND]", Places, parse::catch,
+            "Take the next matching task out of live traffic. It stops before its first statement, or with `raises` \
+             only if it fails, in its failed frame. COND may look at plain data only. This needs the oncall role."),
         entry(&["uncatch"], "", Nothing, |_| Ok(Command::Uncatch),
             "Withdraw every catch."),
         entry(&["pause"], "TASK", Tasks, |rest| Ok(Command::Pause(parse::required(rest)?)),
@@ -107,6 +109,10 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Show a value over several lines."),
         entry(&["whatis"], "EXPR", Variables, |rest| Ok(Command::WhatIs(parse::required(rest)?)),
             "Show a value's type."),
+        entry(&["retval", "rv"], "", Nothing, |_| Ok(Command::Returned),
+            "Show what the function or task that `finish` has just left returned."),
+        entry(&["save"], "FILE EXPR", Variables, parse::save,
+            "Write a value to a pickle file on this machine."),
         entry(&["locals"], "", Nothing, |_| Ok(Command::Locals),
             "Show this frame's variables."),
         entry(&["args", "a"], "", Nothing, |_| Ok(Command::Args),
@@ -178,7 +184,7 @@ pub fn overview() -> String {
             let _ = writeln!(text, "  {names:<16} {}", entry.summary());
         }
     }
-    text + "Anything else is a Python expression; so is a line that starts with `!`.\n\
+    text + "Anything else is Python; so is a line that starts with `!`.\n\
             An empty line repeats a step. `help COMMAND` says more."
 }
 

@@ -221,8 +221,13 @@ fn holds(
         Err(Failure::Raised(error)) => Err(exception(py, &error)),
         Err(Failure::NeedsSandbox(needs)) => pace::stopped(py, || {
             before_fork(needs);
-            let test = || condition.run(py, scope)?.is_truthy();
-            sandbox::run(py, || test().map_err(|error| printed(py, &error)))
+            let test = |scope: &Scope| {
+                condition
+                    .run(py, scope)
+                    .and_then(|value| value.is_truthy())
+                    .map_err(|error| printed(py, &error))
+            };
+            sandbox::run(py, sandbox::TIME_LIMIT, || Ok(scope.clone_ref(py)), test).answer
         }),
     })
 }
@@ -235,7 +240,7 @@ impl Piece {
         };
         let in_sandbox = |needs| {
             before_fork(needs);
-            pace::stopped(py, || question.in_sandbox(py, scope))
+            pace::stopped(py, || question.in_sandbox(py, || Ok(scope.clone_ref(py))).0)
         };
         match question.in_place(py, scope).unwrap_or_else(in_sandbox) {
             Answer::Value(value) => shorten(&value.display),

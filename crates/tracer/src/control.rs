@@ -17,7 +17,7 @@ use crate::host::{host, send};
 use crate::inspect::MAX_LAUNCH_FRAMES;
 use crate::inspect::display::exception;
 use crate::inspect::expression::Expression;
-use crate::inspect::question::Question;
+use crate::inspect::question::{Question, with_printed};
 use crate::mode::Mode;
 use crate::search::Held;
 use crate::state::{self, State, fail};
@@ -139,17 +139,18 @@ fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option
         }
         Query::Returned(frame) => (frame, Question::Returned),
         Query::Locals(frame) => (frame, Question::Locals),
-        Query::Eval(frame, text) => (frame, Question::Value(Expression::parse(py, &text))),
+        Query::Eval(frame, input) => (frame, Question::Value(Expression::of(py, input))),
+        Query::Exec(frame, input) => (frame, Question::exec(py, input)),
+        Query::Pickle(frame, input) => (frame, Question::Pickle(Expression::of(py, input))),
         Query::Children { frame, expression, path, start, count } => {
-            (frame, Question::Children { of: Expression::parse(py, &expression), path, start, count })
+            (frame, Question::Children { of: Expression::of(py, expression), path, start, count })
         }
     };
     let Some((thread, view)) = find_frame(py, ticket, &frame)? else { return Ok(Some(Answer::Gone)) };
-    let scope = view.scope(py)?;
-    let answer = question.in_place(py, &scope).ok();
+    let answer = question.in_place(py, &view.scope(py)?).ok();
     if answer.is_none() {
         stop::run_on(thread, move |py| {
-            send(FromTracer::Answer { id, answer: question.in_sandbox(py, &scope) });
+            send(FromTracer::Answer { id, answer: with_printed(question.in_sandbox(py, || view.scope(py))) });
             Ok(())
         });
     }

@@ -76,6 +76,13 @@ impl<'py> Code<'py> {
         self.has_flag(CO_COROUTINE)
     }
 
+    /// Whether it looks like a decorator's wrapper: a closure that takes any arguments.
+    pub fn is_wrapper(&self) -> PyResult<bool> {
+        Ok(self.has_flag(CO_VARARGS)?
+            && self.has_flag(CO_VARKEYWORDS)?
+            && !self.0.getattr("co_freevars")?.is_empty()?)
+    }
+
     pub fn is_comprehension(&self) -> PyResult<bool> {
         Ok(matches!(self.name()?.as_str(), "<listcomp>" | "<setcomp>" | "<dictcomp>" | "<genexpr>"))
     }
@@ -247,6 +254,12 @@ impl<'py> Live<'py> {
 pub(crate) struct Scope {
     pub locals: Py<PyDict>,
     pub globals: Py<PyDict>,
+}
+
+impl Scope {
+    pub fn clone_ref(&self, py: Python<'_>) -> Self {
+        Self { locals: self.locals.clone_ref(py), globals: self.globals.clone_ref(py) }
+    }
 }
 
 /// A frame as the engineer sees it. A comprehension is part of the function around it, on every Python.

@@ -130,12 +130,12 @@ impl Departure {
 
     fn follow(self, py: Python<'_>, text: String) -> PyResult<()> {
         self.await_armed(true);
-        let scope = self.view.scope(py)?;
         let question = Question::Value(Expression::parse(py, &text));
-        match question.in_place(py, &scope) {
+        let answer = question.in_place(py, &self.view.scope(py)?);
+        match answer {
             Ok(answer) => self.follow_answer(&text, answer),
             Err(_) => stop::run_on(self.thread, move |py| {
-                self.follow_answer(&text, question.in_sandbox(py, &scope));
+                self.follow_answer(&text, question.in_sandbox(py, || self.view.scope(py)).0);
                 Ok(())
             }),
         }

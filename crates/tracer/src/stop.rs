@@ -55,7 +55,10 @@ pub(crate) struct Scene {
 impl Scene {
     /// `None` if no frame is the user's.
     pub fn new(py: Python<'_>, stack: Vec<View>, stage: Stage) -> PyResult<Option<Self>> {
-        let Some(outermost) = stack.last() else { return Ok(None) };
+        let is_wrapper = |view: &&View| view.live(py).code().is_wrapper().unwrap_or(false);
+        let Some(outermost) = stack.iter().rfind(|view| !is_wrapper(view)).or(stack.last()) else {
+            return Ok(None);
+        };
         Ok(Some(Self { args: inspect::parameters(py, outermost)?, stack, stage }))
     }
 

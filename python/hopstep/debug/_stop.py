@@ -1,6 +1,7 @@
 """A paused task."""
 
-from typing import Generic, TypeVar, cast
+import pickle
+from typing import Any, Generic, TypeVar, cast
 
 from hopstep import _core
 
@@ -88,8 +89,22 @@ class Stop:
         self._handle.resume()
 
     def eval(self, expr: str, frame: int = 0) -> str:
-        """The repr of an expression. It runs in a copy of the task, which it cannot change."""
+        """The repr of an expression. It runs in a copy of the task, which it cannot change.
+
+        What it prints is written to `sys.stdout` here.
+        """
         return self._handle.eval(expr, frame)
+
+    def exec(self, code: str, frame: int = 0) -> str | None:
+        """Runs statements in such a copy, and gives the repr of the last if it is an expression.
+
+        The names that they set or import last for the session, and any expression can use them.
+        """
+        return self._handle.exec(code, frame)
+
+    def value(self, expr: str, frame: int = 0) -> Any:
+        """A copy of an expression's value, in this process. It travels as a pickle."""
+        return pickle.loads(self._handle.value(expr, frame))
 
     def locals(self, frame: int = 0) -> Locals:
         """The frame's variables, as `{name: repr}`."""

@@ -1,5 +1,6 @@
 //! Breakpoints, frames and values: what a session asks a tracer, and what it gets.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::StepId;
@@ -85,14 +86,42 @@ pub enum FrameOf {
     Live { depth: u32, function: String },
 }
 
+/// Python text from the engineer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    pub text: String,
+    /// The engineer's own names that it mentions, each with its pickle. The session keeps them.
+    pub scratch: Vec<(String, Bytes)>,
+}
+
+impl From<String> for Input {
+    fn from(text: String) -> Self {
+        Self { text, scratch: Vec::new() }
+    }
+}
+
+/// What came of an input that ran in a copy of the task.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub value: Option<Variable>,
+    pub pickle: Option<Bytes>,
+    pub printed: String,
+    /// The engineer's own names that it has set or deleted.
+    pub scratch: Vec<(String, Option<Bytes>)>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     Locals(FrameOf),
-    Eval(FrameOf, String),
+    Eval(FrameOf, Input),
+    /// A line or a block from a prompt: statements, an expression, or the one and then the other.
+    Exec(FrameOf, Input),
+    /// The expression's value itself.
+    Pickle(FrameOf, Input),
     /// The items or attributes of what the expression gives, after `path` indices into such lists.
     Children {
         frame: FrameOf,
-        expression: String,
+        expression: Input,
         path: Vec<u32>,
         start: u32,
         count: u32,
@@ -111,6 +140,7 @@ pub enum Answer {
     Stack(Vec<Frame>),
     Variables(Vec<Variable>),
     Value(Variable),
+    Ran(Box<Outcome>),
     Source(String),
     /// The expression raised or ran out of time, or there is no such file.
     Error(String),

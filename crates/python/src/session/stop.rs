@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hopstep_session::{Motion, Reason, Stop, Target};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 
 use super::calls::{OpenSession, seconds};
 use super::records::{FrameRecord, RefRecord, VariableRecord};
@@ -47,6 +48,14 @@ impl StopHandle {
         let timeout = timeout.map(seconds).transpose()?;
         self.open.stop(py, |session| session.step(self.stop().key, motion, timeout))
     }
+}
+
+/// What an expression prints appears here, as a task's printing does.
+fn show(py: Python<'_>, printed: &str) -> PyResult<()> {
+    if !printed.is_empty() {
+        py.import("hopstep._output")?.call_method1("show", ("stdout", printed))?;
+    }
+    Ok(())
 }
 
 #[pymethods]
@@ -131,7 +140,20 @@ impl StopHandle {
 
     fn eval(&self, py: Python<'_>, expression: &str, frame: usize) -> PyResult<String> {
         let scope = self.open.call(py, |session| session.eval(self.stop().key, frame, expression))?;
+        show(py, &scope.printed)?;
         Ok(scope.variables.into_iter().map(|variable| variable.display).collect())
+    }
+
+    fn exec(&self, py: Python<'_>, code: &str, frame: usize) -> PyResult<Option<String>> {
+        let mut scope = self.open.call(py, |session| session.exec(self.stop().key, frame, code))?;
+        show(py, &scope.printed)?;
+        Ok(scope.variables.pop().map(|variable| variable.display))
+    }
+
+    fn value<'py>(&self, py: Python<'py>, expression: &str, frame: usize) -> PyResult<Bound<'py, PyBytes>> {
+        let outcome = self.open.call(py, |session| session.pickle(self.stop().key, frame, expression))?;
+        show(py, &outcome.printed)?;
+        Ok(PyBytes::new(py, &outcome.pickle.unwrap_or_default()))
     }
 
     fn children(

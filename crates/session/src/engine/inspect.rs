@@ -19,14 +19,18 @@ impl Engine {
         frame: usize,
         what: Inspection,
     ) -> Result<()> {
-        if let Inspection::Eval(expression) | Inspection::Children { expression, .. } = &what {
-            check_length(expression)?;
+        if let Inspection::Eval(input)
+        | Inspection::Exec(input)
+        | Inspection::Pickle(input)
+        | Inspection::Children { expression: input, .. } = &what
+        {
+            check_length(&input.text)?;
         }
         let stop = self.stops.usable(key)?;
         if let (Inspection::Returned, Some(value)) =
             (&what, stop.step.and_then(|it| self.points.returned_in(it)))
         {
-            self.reply(call, Ok(Reply::Scope(Scope { variables: vec![value.clone()], live: true })));
+            self.reply(call, Ok(scope(vec![value.clone()], true)));
         } else if matches!(what, Inspection::Ancestors) || frame >= stop.raw.paused.frames.len() {
             self.find_ancestors(stop, move |engine| {
                 let asked = engine.inspect_frame(call, key, frame, what);
@@ -151,6 +155,8 @@ fn query(frame: FrameOf, what: Inspection) -> Query {
         Inspection::Returned => Query::Returned(frame),
         Inspection::Locals => Query::Locals(frame),
         Inspection::Eval(expression) => Query::Eval(frame, expression),
+        Inspection::Exec(input) => Query::Exec(frame, input),
+        Inspection::Pickle(input) => Query::Pickle(frame, input),
         Inspection::Children { expression, path, range } => {
             Query::Children { frame, expression, path, start: range.start, count: range.len() as u32 }
         }
@@ -160,14 +166,19 @@ fn query(frame: FrameOf, what: Inspection) -> Query {
 /// `None` if the frame is gone, or its tracer did not answer.
 fn answer(mut gathered: Gathered) -> Option<Result<Reply>> {
     let Some((_, Heard::Notice(Notice::Answer(_, answer)))) = gathered.answers.pop() else { return None };
-    let live = |variables| Some(Ok(Reply::Scope(Scope { variables, live: true })));
+    let live = |variables| Some(Ok(scope(variables, true)));
     match answer {
         Answer::Variables(variables) => live(variables),
         Answer::Value(variable) => live(vec![variable]),
+        Answer::Ran(outcome) => Some(Ok(Reply::Ran(outcome))),
         Answer::Source(text) => Some(Ok(Reply::Source(text))),
         Answer::Error(why) => Some(Err(Error::Evaluation(why))),
         Answer::Stack(_) | Answer::Gone => None,
     }
+}
+
+fn scope(variables: Vec<Variable>, live: bool) -> Reply {
+    Reply::Scope(Scope { variables, live, printed: String::new() })
 }
 
 fn as_at_launch(launch: Option<&LaunchFrame>, what: &Inspection) -> Result<Reply> {
@@ -180,12 +191,12 @@ fn as_at_launch(launch: Option<&LaunchFrame>, what: &Inspection) -> Result<Reply
     });
     let variables = match what {
         Inspection::Locals => Some(all.collect()),
-        Inspection::Eval(expression) => {
-            all.find(|variable| variable.name == expression.trim()).map(|one| vec![one])
+        Inspection::Eval(expression) | Inspection::Exec(expression) => {
+            all.find(|variable| variable.name == expression.text.trim()).map(|one| vec![one])
         }
         _ => None,
     };
     let why = "this frame is no longer live: only its variables as they were at the launch can be shown";
     let variables = variables.ok_or_else(|| Error::Evaluation(why.into()))?;
-    Ok(Reply::Scope(Scope { variables, live: false }))
+    Ok(scope(variables, false))
 }

@@ -24,6 +24,11 @@ pub(super) fn pretty(repr: &str) -> String {
     python::reflow(repr, PRETTY_WIDTH)
 }
 
+/// For after a label. A value of several lines, such as a table, begins on a line of its own.
+fn aligned(value: &str) -> String {
+    if value.contains('\n') { format!("\n{}", textwrap::indent(value, "    ")) } else { value.to_owned() }
+}
+
 fn around(line: u32, context: u32) -> RangeInclusive<u32> {
     line.saturating_sub(context)..=line.saturating_add(context)
 }
@@ -42,9 +47,16 @@ impl Debugger {
         Ok(focus.stop.backtrace().swap_remove(focus.frame))
     }
 
+    /// The whole backtrace, for which the ancestors may have to be asked.
+    fn frames(&self) -> Result<Vec<Frame>> {
+        let stop = &self.focus()?.stop;
+        answer(self.session.find_ancestors(stop.key))?;
+        Ok(stop.backtrace())
+    }
+
     pub(super) fn backtrace(&self) -> Result<()> {
         let (focus, mut hops) = (self.focus()?, None);
-        for (index, frame) in focus.stop.backtrace().iter().enumerate() {
+        for (index, frame) in self.frames()?.iter().enumerate() {
             if hops.replace(frame.hops) != Some(frame.hops) {
                 let whose =
                     if in_script(&frame.node) { "the script".into() } else { format!("task {}", frame.task) };
@@ -62,7 +74,7 @@ impl Debugger {
     /// Moves towards the callers, or with a negative count away from them, as far as there are frames.
     pub(super) fn climb(&mut self, count: i64) -> Result<()> {
         let focus = self.focus()?;
-        let index = (focus.frame as i64 + count).clamp(0, focus.stop.backtrace().len() as i64 - 1) as usize;
+        let index = (focus.frame as i64 + count).clamp(0, self.frames()?.len() as i64 - 1) as usize;
         let end = if count > 0 { "outermost" } else { "innermost" };
         ensure!(index != focus.frame || count == 0, "this is the {end} frame");
         self.select(index)
@@ -71,7 +83,7 @@ impl Debugger {
     pub(super) fn select(&mut self, index: usize) -> Result<()> {
         let stop = self.focus()?.stop.clone();
         let frame =
-            stop.backtrace().into_iter().nth(index).with_context(|| format!("there is no frame {index}"))?;
+            self.frames()?.into_iter().nth(index).with_context(|| format!("there is no frame {index}"))?;
         let mut row = frame_row(index, &frame).and(PLAIN, " on ").and(MACHINE, &frame.node);
         if frame.hops > 0 {
             let live = answer(self.session.locals(stop.key, index))?.live;
@@ -153,7 +165,22 @@ impl Debugger {
     }
 
     pub(super) fn print(&self, expression: &str, lay_out: fn(&str) -> String) -> Result<()> {
-        let Scope { variables, live } = self.evaluate(expression)?;
+        self.show_result(self.evaluate(expression)?, lay_out)
+    }
+
+    fn show_printed(&self, printed: &str) {
+        if !printed.is_empty() {
+            self.screen.show(printed.strip_suffix('\n').unwrap_or(printed));
+        }
+    }
+
+    fn show_result(&self, scope: Scope, lay_out: fn(&str) -> String) -> Result<()> {
+        let Scope { variables, live, printed } = scope;
+        self.show_printed(&printed);
+        // As at Python's own prompt, a call that is made for its printing shows only that.
+        if variables.iter().all(|variable| variable.display == "None" && !printed.is_empty()) {
+            return Ok(());
+        }
         let remark = if live { "" } else { "  (as at the launch)" };
         self.screen.show(Text::new(PLAIN, lay_out(&self.values(&variables)?.concat())).and(FAINT, remark));
         Ok(())
@@ -161,16 +188,39 @@ impl Debugger {
 
     /// A line that is no command may be a mistyped one.
     pub(super) fn expression(&self, text: &str) -> Result<()> {
-        self.print(text, str::to_owned).map_err(|error| {
+        let ran = self.focus().and_then(|focus| answer(self.session.exec(focus.stop.key, focus.frame, text)));
+        let is_words = text.chars().all(|letter| letter.is_alphanumeric() || " _.:".contains(letter));
+        let scope = ran.map_err(|error| {
             let is = |kind| error.to_string().starts_with(kind);
-            if is("SyntaxError") && text.contains('=') {
-                anyhow!("{error}\nOnly expressions work here: nothing in the debugger can change the job.")
-            } else if is("SyntaxError") || is("NameError") || self.focus.is_none() {
+            if is_words && (is("SyntaxError") || is("NameError")) || self.focus.is_none() {
                 anyhow!("{error}\nThat is not a command either: see `help`.")
             } else {
                 error
             }
-        })
+        })?;
+        self.show_result(scope, str::to_owned)
+    }
+
+    pub(super) fn show_returned(&self, lead: &str) -> Result<()> {
+        let stop = &self.focus()?.stop;
+        let variables = answer(self.session.returned(stop.key))?.variables;
+        let value = values(&self.session, stop.key, 0, &variables).pop();
+        let value = value.context("nothing has just returned: `finish` runs a function to its end")?;
+        self.screen
+            .show(Text::new(FAINT, lead).and(PLAIN, if lead.is_empty() { value } else { aligned(&value) }));
+        Ok(())
+    }
+
+    pub(super) fn save(&self, file: &str, expression: &str) -> Result<()> {
+        let focus = self.focus()?;
+        let outcome = answer(self.session.pickle(focus.stop.key, focus.frame, expression))?;
+        self.show_printed(&outcome.printed);
+        let pickle = outcome.pickle.context("the task's worker sent no value")?;
+        let home = file.strip_prefix("~/").zip(std::env::home_dir());
+        let path = home.map_or_else(|| file.into(), |(rest, home)| home.join(rest));
+        std::fs::write(path, &pickle).with_context(|| format!("cannot write {file}"))?;
+        self.screen.show(format!("Saved {} bytes to {file}.", pickle.len()));
+        Ok(())
     }
 
     pub(super) fn what_is(&self, expression: &str) -> Result<()> {
@@ -188,7 +238,7 @@ impl Debugger {
 
     pub(super) fn locals(&self, only: Option<Vec<String>>) -> Result<()> {
         let focus = self.focus()?;
-        let Scope { mut variables, live } = answer(self.session.locals(focus.stop.key, focus.frame))?;
+        let Scope { mut variables, live, .. } = answer(self.session.locals(focus.stop.key, focus.frame))?;
         variables.retain(|variable| only.as_ref().is_none_or(|names| names.contains(&variable.name)));
         if !live {
             self.screen.show(Text::new(FAINT, format!("({AS_AT_LAUNCH})")));
@@ -201,7 +251,7 @@ impl Debugger {
 
     fn show_named(&self, variables: &[Variable]) -> Result<()> {
         for (variable, value) in variables.iter().zip(self.values(variables)?) {
-            self.screen.show(Text::new(STRONG, &variable.name).and(PLAIN, format!(" = {value}")));
+            self.screen.show(Text::new(STRONG, &variable.name).and(PLAIN, format!(" = {}", aligned(&value))));
         }
         Ok(())
     }

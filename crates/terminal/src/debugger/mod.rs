@@ -240,6 +240,8 @@ impl Debugger {
             Command::Print(expression) => self.print(&expression, str::to_owned),
             Command::Pretty(expression) => self.print(&expression, looking::pretty),
             Command::WhatIs(expression) => self.what_is(&expression),
+            Command::Save(file, expression) => self.save(&file, &expression),
+            Command::Returned => self.show_returned(""),
             Command::Locals => self.locals(None),
             Command::Args => self.args(),
             Command::Display(expression) => self.display(expression),

@@ -41,8 +41,14 @@ impl Debugger {
     pub(super) fn step(&mut self, motion: Motion) -> Result<()> {
         let from = self.focus()?.stop.clone();
         self.begin_step()?;
+        let is_finish = motion == Motion::Finish;
         self.debuggee.step(&from, motion);
-        self.wait()
+        self.wait()?;
+        if is_finish && self.focus().is_ok_and(|focus| focus.stop.from == Some(from.key)) {
+            // There is none if the function raised.
+            let _ = self.show_returned("Returned: ");
+        }
+        Ok(())
     }
 
     pub(super) fn pause(&mut self, task: &str) -> Result<()> {

@@ -117,6 +117,7 @@ fn describe(point: &Point) -> String {
 
 fn describe_catch(CatchPoint { id, spec, taken }: &CatchPoint) -> String {
     let condition = spec.condition.as_ref().map(|condition| format!(" if {condition}")).unwrap_or_default();
+    let raises = if spec.raises { " when it raises" } else { "" };
     let (left, minutes) = (spec.count.saturating_sub(*taken), spec.lasts.as_secs() / 60);
-    format!("Catch {id} for {}{condition}, {left} to take, set for {minutes} minutes", spec.function)
+    format!("Catch {id} for {}{raises}{condition}, {left} to take, set for {minutes} minutes", spec.function)
 }

@@ -51,7 +51,8 @@ impl Debugger {
         if self.script == ScriptState::None && !in_script(&stop.node) {
             self.debuggee.watch(stop.job);
         }
-        self.catching &= stop.reason != Reason::Caught || !self.session.catches().is_empty();
+        self.catching &=
+            !matches!(stop.reason, Reason::Caught | Reason::Raised(_)) || !self.session.catches().is_empty();
         if landing && self.stepping || self.focus.is_none() && !self.stepping {
             self.stepping = false;
             self.go_to(stop);
@@ -198,8 +199,9 @@ fn paused_row(stops: &[Arc<Stop>]) -> Vec<String> {
     if stops.len() == 1 {
         let parent = first.parent.map_or("-".into(), |parent| parent.to_string());
         // The arguments are those of the thread's outermost frame, which in a task's other threads is not the task's.
-        let outermost = first.backtrace().into_iter().rfind(|frame| frame.hops == 0);
-        let function = outermost.as_ref().map_or(&first.task_function, |frame| &frame.function);
+        let own: Vec<_> = first.backtrace().into_iter().filter(|frame| frame.hops == 0).collect();
+        let outermost = own.iter().find(|frame| frame.function == first.task_function).or(own.last());
+        let function = outermost.map_or(&first.task_function, |frame| &frame.function);
         return vec![
             number,
             first.task.to_string(),

@@ -7,9 +7,10 @@ use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PySlice, PyString, PyTuple, PyType};
 
-use super::known::Scalar;
+use super::known::{Scalar, is_table};
 use super::plain::{Shape, shape};
 use super::{members, sandbox};
+use crate::frames::unwrapped;
 use crate::guard::unseen;
 use crate::host::object_id;
 
@@ -135,7 +136,11 @@ impl Writer {
             return self.put(&format!("<{name} object>"));
         }
         match sandbox::within(value.py(), left, || value.repr()) {
-            Some(Ok(text)) => self.put(&text.to_string_lossy()),
+            Some(Ok(text)) => match (text.to_string_lossy(), unwrapped(value)) {
+                // The default repr would name only the decorator's class.
+                (text, Some(function)) if text.contains(" object at 0x") => self.value(&function),
+                (text, _) => self.put(&text),
+            },
             Some(Err(error)) => {
                 let raised = type_name(error.value(value.py()));
                 self.put(&format!("<{name} object, whose repr raised {raised}>"))
@@ -146,9 +151,14 @@ impl Writer {
 
     /// Enough of an object to tell it from others of its class, as fifty children differ only in that.
     fn stored(&mut self, value: &Bound<'_, PyAny>, name: &str) -> Result<(), Halt> {
+        if is_table(value) {
+            return self.put(&format!("<{name} of shape {}>", value.getattr("shape")?));
+        } else if let Some(function) = unwrapped(value) {
+            return self.value(&function);
+        }
         let is_namespace = value.is_instance_of::<PyModule>() || value.is_instance_of::<PyType>();
         let is_skipped = is_namespace || self.open.len() >= MAX_FIELD_DEPTH;
-        let mut fields = if is_skipped { Vec::new() } else { members::page(value, 0, MAX_FIELDS)? };
+        let mut fields = if is_skipped { Vec::new() } else { members::stored(value, 0, MAX_FIELDS)? };
         fields.retain(|(field, _)| !field.starts_with('_'));
         if fields.is_empty() {
             return self.put(&format!("<{name} object>"));

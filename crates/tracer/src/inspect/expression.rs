@@ -1,5 +1,6 @@
 //! Expressions. Simple ones over plain data are evaluated in place; the rest need the sandbox.
 
+use hopstep_protocol::debug::Input;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
@@ -7,22 +8,27 @@ use super::display::{exception, shorten, type_name};
 use super::implied::Implied;
 pub(crate) use super::in_place::Failure;
 use super::in_place::{InPlace, Outcome, truth};
+use super::statements;
 use super::syntax::Node;
 use crate::frames::Scope;
 use crate::guard::unseen;
 use crate::source;
 
 pub(crate) struct Expression {
-    text: String,
+    input: Input,
     tree: Result<Node, PyErr>,
     implied: Option<Implied>,
 }
 
 impl Expression {
     pub fn parse(py: Python<'_>, text: &str) -> Self {
-        let text = text.trim().to_owned();
-        let tree = source::parse(py, &text, "eval").and_then(|tree| Node::of(&tree.getattr("body")?));
-        Self { text, tree, implied: None }
+        Self::of(py, text.to_owned().into())
+    }
+
+    pub fn of(py: Python<'_>, input: Input) -> Self {
+        let tree =
+            source::parse(py, input.text.trim(), "eval").and_then(|tree| Node::of(&tree.getattr("body")?));
+        Self { input, tree, implied: None }
     }
 
     /// For a breakpoint or a catch, where nothing can be imported first.
@@ -32,6 +38,9 @@ impl Expression {
 
     pub fn in_place<'py>(&self, py: Python<'py>, scope: &Scope) -> Outcome<'py> {
         let tree = self.tree.as_ref().map_err(|error| error.clone_ref(py))?;
+        if !self.input.scratch.is_empty() {
+            return Err(Failure::NeedsSandbox("to unpickle a name".into()));
+        }
         // Some of the trusted code is Python.
         let _unseen = unseen();
         InPlace::new(py, scope, self.implied.as_ref()).value(tree)
@@ -48,13 +57,13 @@ impl Expression {
 
     /// Runs whatever the expression says. Only for the sandbox.
     pub fn run<'py>(&self, py: Python<'py>, scope: &Scope) -> PyResult<Bound<'py, PyAny>> {
-        let names = namespace(py, scope)?;
-        for word in self.text.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
+        let names = statements::names(py, scope, &self.input)?;
+        for word in self.input.text.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
             if let (Some(implied), false) = (&self.implied, names.contains(word)?) {
                 implied.imported(py, word).map(|value| names.set_item(word, value)).transpose()?;
             }
         }
-        py.import("builtins")?.call_method1("eval", (&self.text, names))
+        py.import("builtins")?.call_method1("eval", (self.input.text.trim(), names))
     }
 }
 

@@ -1,12 +1,14 @@
 //! A value's items or attributes, for expanding it. Listing them runs no user code, so properties are left out.
 
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyFrozenSet, PyList, PySet, PyString, PyTuple, PyType};
+use pyo3::types::{PyDict, PyFrozenSet, PyList, PySet, PySlice, PyString, PyTuple, PyType};
 
 use super::attributes::{class_dicts, is_slot};
-use super::display::brief;
+use super::display::{brief, type_name};
+use super::known::is_table;
 use super::plain::{Shape, shape};
 use crate::frames::instance_dict;
+use crate::guard::in_sandbox;
 
 pub(crate) type Member<'py> = (String, Bound<'py, PyAny>);
 
@@ -24,14 +26,54 @@ fn container_base<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyType>> 
 }
 
 pub(crate) fn count(value: &Bound<'_, PyAny>) -> u32 {
+    // A table's shape is computed in Python.
+    let _unseen = crate::guard::unseen();
     let count = match container_base(value) {
         Some(base) => base.call_method1("__len__", (value,)).and_then(|length| length.extract()),
+        None if is_table(value) => table_length(value),
         None => attributes(value).map(|attributes| attributes.len()),
     };
     count.unwrap_or(0).try_into().unwrap_or(u32::MAX)
 }
 
-pub(crate) fn page<'py>(value: &Bound<'py, PyAny>, start: usize, count: usize) -> PyResult<Vec<Member<'py>>> {
+/// A table's columns, or the items of an array or a column.
+fn table_length(table: &Bound<'_, PyAny>) -> PyResult<usize> {
+    let shape: Vec<usize> = table.getattr("shape")?.extract()?;
+    let length = if type_name(table) == "ndarray" { shape.first() } else { shape.last() };
+    Ok(length.copied().unwrap_or(0))
+}
+
+fn table_member<'py>(table: &Bound<'py, PyAny>, index: usize) -> PyResult<Member<'py>> {
+    let label = |labels: &str| Ok::<_, PyErr>(table.getattr(labels)?.get_item(index)?.str()?.to_string());
+    Ok(match (type_name(table).as_str(), table.getattr_opt("iloc")?) {
+        ("DataFrame", Some(by_position)) => {
+            (label("columns")?, by_position.get_item((PySlice::full(table.py()), index))?)
+        }
+        ("Series", Some(by_position)) => (label("index")?, by_position.get_item(index)?),
+        ("DataFrame", None) => (label("columns")?, table.call_method1("to_series", (index,))?),
+        ("Table" | "RecordBatch", _) => (label("column_names")?, table.get_item(index)?),
+        _ => (index.to_string(), table.get_item(index)?),
+    })
+}
+
+/// `None` for a table, outside the sandbox.
+pub(crate) fn page<'py>(
+    value: &Bound<'py, PyAny>,
+    start: usize,
+    count: usize,
+) -> PyResult<Option<Vec<Member<'py>>>> {
+    if !is_table(value) {
+        return stored(value, start, count).map(Some);
+    }
+    let members = (start..table_length(value)?).take(count).map(|index| table_member(value, index));
+    in_sandbox().then(|| members.collect()).transpose()
+}
+
+pub(crate) fn stored<'py>(
+    value: &Bound<'py, PyAny>,
+    start: usize,
+    count: usize,
+) -> PyResult<Vec<Member<'py>>> {
     let Some(base) = container_base(value) else {
         return Ok(attributes(value)?.into_iter().skip(start).take(count).collect());
     };
@@ -52,8 +94,14 @@ fn attributes<'py>(value: &Bound<'py, PyAny>) -> PyResult<Vec<Member<'py>>> {
     for namespace in class_dicts(value)? {
         for entry in namespace.call_method0("items")?.try_iter()? {
             let (name, attribute): (Bound<'_, PyAny>, Bound<'_, PyAny>) = entry?.extract()?;
-            if is_slot(&attribute) {
-                attributes.extend(shown_name(&name).zip(attribute.call_method1("__get__", (value,)).ok()));
+            let Some(item) =
+                is_slot(&attribute).then(|| attribute.call_method1("__get__", (value,)).ok()).flatten()
+            else {
+                continue;
+            };
+            match item.cast_exact::<PyDict>() {
+                Ok(extra) if name.eq("__pydantic_extra__")? => attributes.extend(named(extra)),
+                _ => attributes.extend(shown_name(&name).zip(Some(item))),
             }
         }
     }

@@ -3,7 +3,6 @@
 pub(crate) mod attributes;
 mod calls;
 pub(crate) mod catch;
-mod deadlock;
 pub(crate) mod display;
 pub(crate) mod expression;
 mod implied;
@@ -13,6 +12,7 @@ mod members;
 mod plain;
 pub(crate) mod question;
 pub(crate) mod sandbox;
+pub(crate) mod statements;
 mod syntax;
 
 use hopstep_protocol::debug::LaunchFrame;

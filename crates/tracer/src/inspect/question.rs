@@ -2,29 +2,43 @@
 
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::debug::{Answer, Variable};
+use hopstep_protocol::debug::{Answer, Input, Outcome, Variable};
 use pyo3::prelude::*;
 
 use super::display::{Reprs, Width, exception, variable};
 use super::expression::{Expression, Failure, printed};
 use super::members::{self, Member};
-use super::sandbox;
+use super::sandbox::{self, Ran};
+use super::statements;
 use crate::frames::Scope;
 use crate::hooks::RETURNED;
 
 /// How long the reprs of one answer may take, and those of one variable among several.
 const REPRS_LIMIT: Duration = Duration::from_secs(2);
 const REPR_LIMIT: Duration = Duration::from_millis(400);
+/// For what may import a library, or move a large value.
+const LONG_LIMIT: Duration = Duration::from_secs(10);
 const MAX_CHILDREN: usize = 1000;
 
 pub(crate) enum Question {
     Locals,
     Returned,
     Value(Expression),
+    Pickle(Expression),
+    Exec(Input),
     Children { of: Expression, path: Vec<u32>, start: u32, count: u32 },
 }
 
 impl Question {
+    pub fn exec(py: Python<'_>, input: Input) -> Self {
+        // With `:=`, or through one of the engineer's own names, an expression can change those too.
+        let only_looks = input.scratch.is_empty() && !input.text.contains(":=");
+        match only_looks && statements::is_expression(py, &input.text) {
+            true => Self::Value(Expression::of(py, input)),
+            false => Self::Exec(input),
+        }
+    }
+
     /// The error says what would have to run.
     pub fn in_place(&self, py: Python<'_>, scope: &Scope) -> Result<Answer, String> {
         match self.answer(py, scope, |expression| expression.in_place(py, scope), |_| Reprs::Refuse) {
@@ -34,24 +48,34 @@ impl Question {
         }
     }
 
-    pub fn in_sandbox(&self, py: Python<'_>, scope: &Scope) -> Answer {
-        let in_copy = || {
-            let deadline = Instant::now() + REPRS_LIMIT;
+    /// Also gives what was printed.
+    pub fn in_sandbox(&self, py: Python<'_>, scope: impl Fn() -> PyResult<Scope>) -> (Answer, String) {
+        let in_copy = |scope: &Scope| {
+            // The reprs' time begins once the expression has been evaluated.
+            let deadline = std::cell::LazyCell::new(|| Instant::now() + REPRS_LIMIT);
             let reprs =
                 |limit: Duration| Reprs::Call(limit.min(deadline.saturating_duration_since(Instant::now())));
-            self.answer(py, scope, |expression| Ok(expression.run(py, scope)?), reprs).map_err(|failure| {
-                match failure {
-                    Failure::Raised(error) => printed(py, &error),
-                    Failure::NeedsSandbox(_) => unreachable!("nothing is refused in the sandbox"),
-                }
+            let answer = match self {
+                Self::Exec(input) => exec(py, scope, input, reprs).map_err(Failure::Raised),
+                Self::Pickle(expression) => pickle(py, scope, expression).map_err(Failure::Raised),
+                _ => self.answer(py, scope, |expression| Ok(expression.run(py, scope)?), reprs),
+            };
+            answer.map_err(|failure| match failure {
+                Failure::Raised(error) => printed(py, &error),
+                Failure::NeedsSandbox(_) => unreachable!("nothing is refused in the sandbox"),
             })
         };
-        sandbox::run(py, in_copy).unwrap_or_else(|why| {
+        let limit =
+            if matches!(self, Self::Exec(_) | Self::Pickle(_)) { LONG_LIMIT } else { sandbox::TIME_LIMIT };
+        let Ran { answer, printed } = sandbox::run(py, limit, &scope, in_copy);
+        let answer = answer.unwrap_or_else(|why| {
             // A repr that wrecks the copy must not hide the values that can be read in place.
-            let named =
-                self.answer(py, scope, |expression| expression.in_place(py, scope), |_| Reprs::Stored);
-            named.unwrap_or(Answer::Error(why))
-        })
+            let stored = |scope: Scope| {
+                self.answer(py, &scope, |expression| expression.in_place(py, &scope), |_| Reprs::Stored).ok()
+            };
+            scope().ok().and_then(stored).unwrap_or(Answer::Error(why))
+        });
+        (answer, printed)
     }
 
     fn answer<'py>(
@@ -66,6 +90,10 @@ impl Question {
                 |(name, value): &Member<'py>| variable(name, value, Width::VARIABLE, reprs(REPR_LIMIT));
             members.iter().map(describe).collect::<Option<Vec<Variable>>>().map(Answer::Variables)
         };
+        let page = |value: &Bound<'py, PyAny>, start: u32, count: usize| {
+            let page = members::page(value, start as usize, count)?;
+            page.ok_or_else(|| Failure::NeedsSandbox("to index a table".into()))
+        };
         let answer = match self {
             Self::Locals => list(members::named(scope.locals.bind(py))),
             Self::Returned => {
@@ -76,17 +104,42 @@ impl Question {
                 let value = evaluate(expression)?;
                 variable("", &value, Width::EXPRESSION, reprs(REPRS_LIMIT)).map(Answer::Value)
             }
+            Self::Pickle(_) | Self::Exec(_) => None,
             Self::Children { of, path, start, count } => {
                 let mut value = evaluate(of)?;
                 for index in path {
-                    let Some((_, member)) = members::page(&value, *index as usize, 1)?.pop() else {
-                        return Ok(Answer::Gone);
-                    };
+                    let Some((_, member)) = page(&value, *index, 1)?.pop() else { return Ok(Answer::Gone) };
                     value = member;
                 }
-                list(members::page(&value, *start as usize, MAX_CHILDREN.min(*count as usize))?)
+                list(page(&value, *start, MAX_CHILDREN.min(*count as usize))?)
             }
         };
         answer.ok_or_else(|| Failure::NeedsSandbox("to call a __repr__".into()))
+    }
+}
+
+fn exec(py: Python<'_>, scope: &Scope, input: &Input, reprs: impl Fn(Duration) -> Reprs) -> PyResult<Answer> {
+    let (value, outcome) = statements::run(py, scope, input)?;
+    let value = value.and_then(|value| variable("", &value, Width::EXPRESSION, reprs(REPRS_LIMIT)));
+    Ok(Answer::Ran(Box::new(Outcome { value, ..outcome })))
+}
+
+fn pickle(py: Python<'_>, scope: &Scope, expression: &Expression) -> PyResult<Answer> {
+    let pickle = Some(statements::pickle(&expression.run(py, scope)?)?.into());
+    Ok(Answer::Ran(Box::new(Outcome { pickle, ..Outcome::default() })))
+}
+
+/// An answer for the engineer, who also sees what the expression printed. What reprs print is left out of lists.
+pub(crate) fn with_printed((answer, printed): (Answer, String)) -> Answer {
+    match answer {
+        _ if printed.is_empty() => answer,
+        Answer::Value(value) => {
+            Answer::Ran(Box::new(Outcome { value: Some(value), printed, ..Outcome::default() }))
+        }
+        Answer::Ran(outcome) => {
+            Answer::Ran(Box::new(Outcome { printed: printed + &outcome.printed, ..*outcome }))
+        }
+        Answer::Error(error) => Answer::Error(format!("{error}\nIt printed:\n{}", printed.trim_end())),
+        other => other,
     }
 }

@@ -1,0 +1,104 @@
+"""What people type all day: Python of several lines, their own names, `until`, `finish` and `save`."""
+
+import pickle
+
+from front_support import Editor, assert_in_order, debug
+
+SCRIPT = """
+import hopstep, pandas
+
+def surcharge(km):
+    return km * 2
+
+@hopstep.remote
+def total(legs):
+    price = 0
+    for km in legs.km:
+        price += surcharge(km)  # @adds
+    return price
+
+print("total", hopstep.get(total.remote(pandas.DataFrame({"lane": ["HAM", "OSL"], "km": [3, 4]}))))
+"""
+
+COMMANDS = """
+tbreak surcharge
+continue
+finish
+retval
+locals
+import statistics
+long = legs[
+    legs.km > statistics.mean(legs.km)]
+for lane in long.lane:
+    print("lane", lane)
+
+price = 5
+p (1 +
+until
+p price
+save {file} long.lane.tolist()
+finish
+continue
+"""
+
+
+def test_a_day_at_the_prompt(shared_cluster, write_script, tmp_path):
+    file = tmp_path / "lanes.pickle"
+    assert_in_order(
+        debug(shared_cluster, COMMANDS.format(file=file), write_script(SCRIPT)),
+        r"^Returned: 6\n.*retval\n6$",
+        r"^legs = \n +lane  km\n    0  HAM   3$",
+        r"^lane OSL\n\(hopstep\) price = 5",
+        r"price is the task's own",
+        r"SyntaxError",
+        r"-> +return price\n.*p price\n14$",
+        r"Saved \d+ bytes",
+        r"Followed the result to <module>",
+        r"^total 14$",
+    )
+    assert pickle.loads(file.read_bytes()) == ["OSL"]
+
+
+FAILS_LATER = """
+import contextlib, hopstep
+
+@hopstep.remote
+def rate(km):
+    return 100 // km
+
+with contextlib.suppress(ZeroDivisionError):
+    hopstep.get([rate.remote(km) for km in (5, 0, 2)])
+"""
+
+
+def test_catch_waits_for_a_task_that_raises(shared_cluster, write_script):
+    command = f"import subprocess, sys\nsubprocess.run([sys.executable, {str(write_script(FAILS_LATER))!r}])"
+    assert_in_order(
+        debug(
+            shared_cluster,
+            "catch rate raises\ncontinue\np km\ncontinue\n",
+            write_script(command, "starts_production.py"),
+        ),
+        r"Catch 1 for rate when it raises",
+        r"Exception in rate at .*script.py:5",
+        r"^0$",
+        r"exited with code 0",
+    )
+
+
+def test_an_editors_console_keeps_names_and_shows_printing(shared_cluster, write_script):
+    script, editor = write_script(SCRIPT), Editor(shared_cluster)
+    try:
+        editor.launch(script, (script, "adds"))
+        stop = editor.stopped("breakpoint", script, "adds")
+
+        def console(code):
+            return editor.ask("evaluate", expression=code, frameId=stop["frameId"], context="repl")
+
+        assert console("short = legs[legs.km < 4]\nprint(len(short))")["result"] == "1"
+        assert list(editor.variables(console("short")["variablesReference"])) == ["lane", "km"]
+        editor.break_at(script)
+        console(":until")
+        assert editor.evaluate(editor.stopped("step", script), "price") == "14"
+    finally:
+        editor.close()
