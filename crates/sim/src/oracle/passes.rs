@@ -1,6 +1,6 @@
 //! No breakpoint is passed in silence: debugged work that comes to one is shown there, or the session says why not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::Location;
@@ -27,6 +27,7 @@ pub struct Passes {
     dropped: Vec<(PeerId, Option<TaskId>)>,
     /// When an attach came to each run that had begun without it.
     pub attached: BTreeMap<RunId, Duration>,
+    pub traced: BTreeSet<(TaskId, PeerId)>,
     pub ends: BTreeMap<PeerId, Duration>,
 }
 
@@ -41,12 +42,18 @@ impl Oracle {
 
     pub(super) fn note_fate_of_points(&mut self, session: PeerId, event: &Event) {
         match (event.kind, event.task) {
-            (EventKind::BreakpointsKept, Some(task)) => {
+            // A task that is only above or beside a caught one has no breakpoints to keep.
+            (EventKind::BreakpointsKept, Some(task)) if self.was_debugged(task, session) => {
                 self.passes.kept.entry((session, task)).or_insert(self.now);
             }
             (EventKind::BreakpointsDropped, task) => self.passes.dropped.push((session, task)),
             _ => {}
         }
+    }
+
+    fn was_debugged(&self, task: TaskId, session: PeerId) -> bool {
+        self.passes.traced.contains(&(task, session))
+            || self.script_of(task).and_then(|script| self.marking_session(script)) == Some(session)
     }
 
     /// The session that has reason to think that it debugs the run.

@@ -56,6 +56,7 @@ impl Oracle {
 
     pub fn note_traced(&mut self, run: RunId, session: Option<PeerId>) {
         self.runs[run].traced = session;
+        self.passes.traced.extend(self.runs[run].task.map(|it| it.1).zip(session));
         if self.now > self.runs[run].started {
             self.passes.attached.insert(run, self.now);
         }

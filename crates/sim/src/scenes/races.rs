@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Hold, LaunchDebug, Notice, Pace, Round,
-    SessionRoute, StepId, Token,
+    AgentMessage, Command, Debug, FromTracer, Hold, LaunchDebug, Notice, Pace, Round, SessionRoute, StepId,
+    Token,
 };
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
