@@ -1,5 +1,7 @@
 """Expressions on real data give their values, and can bring them home."""
 
+import datetime
+
 import orders
 import pandas
 import pytest
@@ -119,3 +121,10 @@ def test_names_at_the_prompt_last_through_steps_and_never_reach_the_task(session
         reader.eval("seen")
     reader.resume()
     assert hopstep.get(ref, timeout=PATIENCE) == {"total": 13}
+
+
+def test_a_jobs_arguments_are_listed_as_people_know_them(session):
+    values = orders.Leg(lane="HAM", km=5), pandas.DataFrame(tables.LEGS), tables.np.float64(1.5)
+    stop, _ = stop_at(session, "quote", orders.quote, *values, datetime.date(2026, 1, 4))
+    [task] = session.tasks(stop.job_id)
+    assert task.args == "Leg(lane='HAM', km=5), <DataFrame>, 1.5, date(2026, 1, 4)"

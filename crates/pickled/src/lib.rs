@@ -4,6 +4,7 @@
 
 mod digest;
 mod leaves;
+mod library;
 pub mod op;
 mod raised;
 mod read;

@@ -1,5 +1,6 @@
 //! Short text for a value. It holds no control codes, and the work done is bounded by its width.
 
+use crate::library;
 use crate::read::read;
 use crate::value::{Graph, Id, Kind, Object, Value};
 
@@ -116,10 +117,10 @@ impl<'a> Text<'a> {
     fn object(&mut self, object: &Object) -> Option<()> {
         let graph = self.graph;
         let args = graph.items(object.args, Kind::Tuple).unwrap_or_default();
-        let fields = object.state.and_then(|state| match graph.items(state, Kind::Tuple) {
-            Some(&[_, slots]) => graph.items(slots, Kind::Dict),
-            _ => graph.items(state, Kind::Dict),
-        });
+        let fields = object.state.and_then(|state| library::fields(graph, state));
+        if let Some(shown) = library::shown(graph, object) {
+            return self.put(&shown);
+        }
         match (graph.global(object.maker), args) {
             (Some((module, _)), [id, ..])
                 if module.starts_with(b"hopstep")
