@@ -14,7 +14,9 @@ type Name = (TaskId, u32);
 #[derive(Default)]
 pub(super) struct Fates {
     failures: BTreeMap<Name, Failure>,
-    /// The most takeovers that an owner of each saved job has counted.
+    /// The highest number among each task's failed attempts. The next attempt gets a higher one.
+last_failed: BTreeMap<TaskId, u32>,
+/// The most takeovers that an owner of each saved job has counted.
     takeovers: BTreeMap<TaskId, u32>,
     /// The chain of the launch that each attempt now answers to.
     adopters: BTreeMap<AttemptAt, Vec<Who>>,
@@ -34,11 +36,12 @@ impl Fates {
 
     /// The last attempt of the task that has been replaced.
     pub fn last_failed(&self, task: TaskId) -> Option<u32> {
-        self.failures.range((task, 0)..=(task, u32::MAX)).next_back().map(|((_, attempt), _)| *attempt)
+        self.last_failed.get(&task).copied()
     }
 
     pub fn note_failure(&mut self, name: Name, fate: Fate, on: Option<PeerId>) {
-        self.failures.insert(name, Failure { fate, on, is_before_attach: false });
+        self.last_failed.entry(name.0).and_modify(|last| *last = name.1.max(*last)).or_insert(name.1);
+self.failures.insert(name, Failure { fate, on, is_before_attach: false });
     }
 
     pub fn note_attach(&mut self, top: TaskId) {
