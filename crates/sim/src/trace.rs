@@ -24,7 +24,9 @@ pub fn message(message: &Message) -> String {
             format!("Run s{} {} attempt {attempt} {marker:x?} {:?}", script(call), call.task, run.loans)
         }
         Message::Debug(debug) => match &**debug {
-            Debug::Notice(Notice::Paused(stop)) => format!("{:?}", stop.paused),
+            Debug::Notice(Notice::Paused(stop)) => {
+let chain = stop.lineage.iter().map(|hop| &hop.who).chain([&stop.who]).map(|who| (who.depth, who.task, who.attempt));
+format!("Stopped {:?} {:?}", chain.collect::<Vec<_>>(), stop.paused) }
             Debug::Notice(Notice::Launch(notice)) => launch_notice(notice),
             Debug::Notice(notice) => format!("{notice:?}"),
             Debug::Command(Command::Configure(Config { version, replaying, .. })) => {
