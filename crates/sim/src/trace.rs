@@ -20,13 +20,19 @@ pub fn message(message: &Message) -> String {
     match message {
         Message::Run(run) => {
             let (call, attempt) = (&run.spec.call, run.attempt);
-            let marker = run.marker.as_ref().map(|it| (it.passive, it.step, it.asks));
+            let marker = run.marker.as_ref().map(|it| (it.passive, it.step));
             format!("Run s{} {} attempt {attempt} {marker:x?} {:?}", script(call), call.task, run.loans)
         }
         Message::Debug(debug) => match &**debug {
             Debug::Notice(Notice::Paused(stop)) => {
-let chain = stop.lineage.iter().map(|hop| &hop.who).chain([&stop.who]).map(|who| (who.depth, who.task, who.attempt));
-format!("Stopped {:?} {:?}", chain.collect::<Vec<_>>(), stop.paused) }
+                let chain = stop
+                    .lineage
+                    .iter()
+                    .map(|hop| &hop.who)
+                    .chain([&stop.who])
+                    .map(|who| (who.depth, who.task, who.attempt));
+                format!("Stopped {:?} {:?}", chain.collect::<Vec<_>>(), stop.paused)
+            }
             Debug::Notice(Notice::Launch(notice)) => launch_notice(notice),
             Debug::Notice(notice) => format!("{notice:?}"),
             Debug::Command(Command::Configure(Config { version, replaying, .. })) => {

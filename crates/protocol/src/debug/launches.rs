@@ -106,8 +106,6 @@ pub struct Question {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Clearance {
     Run {
-        /// Its launches have to ask too.
-        asks: bool,
         /// It stands for a caught task, and so is debugged.
         is_caught: bool,
         /// The version of the `Config` that names it as replaying, or 0.

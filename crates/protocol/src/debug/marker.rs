@@ -32,8 +32,6 @@ pub struct Marker {
     pub passive: bool,
     /// Stop before the first statement. It goes one hop, and a retry does not carry it.
     pub step: Option<StepId>,
-    /// It asks the session before it runs: it is a retry, or is below one and the session may have orphans.
-    pub asks: bool,
     /// It starts only with this version of the session's `Config`.
     pub version: u64,
     /// A step or a catch came to this task before any attach did.
@@ -41,6 +39,14 @@ pub struct Marker {
 }
 
 impl Marker {
+    /// Whether it is below a retry, or is the top-level task of a job that was submitted below one.
+    pub fn is_below_retry(&self) -> bool {
+        let above = self.lineage.iter().map(|hop| &hop.who);
+        above
+            .chain(self.submitters.last().into_iter().flatten().filter(|_| self.lineage.is_empty()))
+            .any(|who| who.attempt > 1)
+    }
+
     pub fn new(route: SessionRoute) -> Self {
         Self {
             route,
@@ -49,7 +55,6 @@ impl Marker {
             submitters: Submitters::default(),
             passive: false,
             step: None,
-            asks: false,
             version: 0,
 
             unattached: false,

@@ -1,5 +1,5 @@
-//! The owner's side of adoption. A marked retry asks its session whether to run, and so do the launches below it
-//! while the session has orphans. A task that has asked stays here until it has a `Clearance`.
+//! The owner's side of adoption. A marked retry asks its session whether to run, and so does every launch below it.
+//! A task that has asked stays here until it has a `Clearance`.
 
 use std::sync::Arc;
 
@@ -60,7 +60,11 @@ impl<H: Host> Runtime<H> {
         else {
             return false;
         };
-        let Some(marker) = state.marker.as_ref().filter(|marker| marker.asks) else { return false };
+        let Some(marker) =
+            state.marker.as_ref().filter(|marker| owned.attempt > 1 || marker.is_below_retry())
+        else {
+            return false;
+        };
         let own = Who {
             at: AttemptAt { peer: self.me, ticket: Ticket::NONE },
             task,
@@ -109,15 +113,12 @@ impl<H: Host> Runtime<H> {
         let hold_if =
             |is_held, pace| if is_held { Hold { below: pace, result: pace } } else { Hold::default() };
         match clearance {
-            Clearance::Run { asks, is_caught, version } => {
-                let launcher = self.owned[&task].launcher.and_then(|by| self.attempts.get_mut(&by));
-                let parents = launcher.and_then(|attempt| attempt.debug.0.as_mut()?.marker.as_mut());
-                parents.into_iter().for_each(|marker| marker.asks &= asks);
+            Clearance::Run { is_caught, version } => {
                 self.open_gates(task, |state| {
                     (state.asking, state.inquiry) = (false, Inquiry::Cleared);
                     state.reported = hold_if(version > 0, Pace::Stopped);
                     if let Some(marker) = &mut state.marker {
-                        (marker.asks, marker.version) = (asks, version.max(marker.version));
+                        marker.version = version.max(marker.version);
                         marker.passive &= !is_caught;
                     }
                 });

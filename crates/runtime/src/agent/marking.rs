@@ -70,7 +70,7 @@ impl<H: Host> Runtime<H> {
         self.set_marker(task, Marker { fingerprint, ..marker });
     }
 
-    /// For the top-level task of a job that is being submitted. Under a retry it asks, as it may be a paused job's twin.
+    /// For the top-level task of a job that is being submitted.
     pub(super) fn submitted_marker(
         &mut self,
         Launch { by, call, .. }: &Launch,
@@ -82,7 +82,6 @@ impl<H: Host> Runtime<H> {
         let chain: Vec<_> = parent.lineage.iter().map(|hop| hop.who.clone()).collect();
         let earlier = &parent.submitters[parent.submitters.len().saturating_sub(MAX_SUBMITTERS - 1)..];
         Marker {
-            asks: chain.iter().any(|who| who.attempt > 1),
             submitters: earlier.iter().cloned().chain([chain]).collect(),
             fingerprint: self.fingerprint(*by, call, 0),
             ..Marker::new(route)

@@ -95,10 +95,7 @@ impl<H: Host> Runtime<H> {
             |owned: &&mut Box<Owned>| owned.debug.session() == Some(session) && owned.peer().is_none();
         if let Some(owned) = self.owned.get_mut(&task).filter(is_asking) {
             owned.attempt = owned.attempt.max(last.saturating_add(1));
-            self.open_gates(task, |state| {
-                (state.asking, state.reported) = (false, Hold::default());
-                state.marker.iter_mut().for_each(|marker| marker.asks = true);
-            });
+            self.open_gates(task, |state| (state.asking, state.reported) = (false, Hold::default()));
         }
     }
 

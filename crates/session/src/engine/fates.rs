@@ -15,8 +15,8 @@ type Name = (TaskId, u32);
 pub(super) struct Fates {
     failures: BTreeMap<Name, Failure>,
     /// The highest number among each task's failed attempts. The next attempt gets a higher one.
-last_failed: BTreeMap<TaskId, u32>,
-/// The most takeovers that an owner of each saved job has counted.
+    last_failed: BTreeMap<TaskId, u32>,
+    /// The most takeovers that an owner of each saved job has counted.
     takeovers: BTreeMap<TaskId, u32>,
     /// The chain of the launch that each attempt now answers to.
     adopters: BTreeMap<AttemptAt, Vec<Who>>,
@@ -41,7 +41,20 @@ impl Fates {
 
     pub fn note_failure(&mut self, name: Name, fate: Fate, on: Option<PeerId>) {
         self.last_failed.entry(name.0).and_modify(|last| *last = name.1.max(*last)).or_insert(name.1);
-self.failures.insert(name, Failure { fate, on, is_before_attach: false });
+        self.failures.insert(name, Failure { fate, on, is_before_attach: false });
+    }
+
+    /// A later attempt shows that the one before has failed, maybe before an attach. Says whether that is news.
+    pub fn note_retries(&mut self, chain: &[Who]) -> bool {
+        let mut is_news = false;
+        for who in chain.iter().filter(|who| who.attempt > 1) {
+            if self.last_failed(who.task).is_none() {
+                // Only a task that raised leaves work running.
+                self.note_failure((who.task, who.attempt - 1), Fate::Raised, None);
+                is_news = true;
+            }
+        }
+        is_news
     }
 
     pub fn note_attach(&mut self, top: TaskId) {

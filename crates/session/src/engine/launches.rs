@@ -38,7 +38,7 @@ struct Launch {
     asked_at: Duration,
     is_key_due: bool,
     key: Option<CallKey>,
-    /// The user has heard that it waits for a saved job.
+    /// The user has heard that it waits for a relative.
     is_reported: bool,
 }
 
@@ -64,7 +64,8 @@ enum Decision {
     Wait(Option<Duration>),
     /// For an orphan to resume, or else to end until then.
     Twin(AttemptAt, Option<Duration>),
-    TwinOfJob(Arc<Stop>),
+    /// For this stop to resume.
+    Relative(Arc<Stop>),
 }
 
 impl Engine {
@@ -75,6 +76,9 @@ impl Engine {
             _ if self.peers.is_evicted(from) => {}
             LaunchNotice::Asks(question) => {
                 let Some(task) = question.chain.last().map(|who| who.task) else { return };
+                if self.retries.fates.note_retries(&question.chain) {
+                    self.enter_all_orphans(None);
+                }
                 let (asked_at, (is_key_due, key, is_reported)) = (self.now, Default::default());
                 let launch = Launch { owner: from, task, question, asked_at, is_key_due, key, is_reported };
                 self.retries.launches.waiting.push(launch);
@@ -216,8 +220,9 @@ impl Engine {
         }
         let chain = self.retries.fates.chain(&launch.question.chain);
         let mut candidates = self.candidates(launch, &chain);
+        let run = || self.paused_relative(&launch.question).map_or(Decision::Run, Decision::Relative);
         if candidates.is_empty() {
-            return self.paused_twin_job(launch).map_or(Decision::Run, Decision::TwinOfJob);
+            return run();
         }
         let Some(key) = &launch.key else { return Decision::SendKey };
         candidates.sort_by_key(|it| !twins::is_in_place(&it.chain, &chain));
@@ -254,7 +259,7 @@ impl Engine {
                 twin = twin.or(Some(Decision::Twin(*at, until.filter(|until| *until < Duration::MAX))));
             }
         }
-        wait.map(Decision::Wait).or(twin).unwrap_or(Decision::Run)
+        wait.map(Decision::Wait).or(twin).unwrap_or_else(run)
     }
 
     fn is_kept_whole(&self, at: AttemptAt, in_hand: &InHand) -> bool {
@@ -264,28 +269,6 @@ impl Engine {
     fn has_promise_below(&self, at: AttemptAt) -> bool {
         let mut promised = self.retries.orphans.all.iter().filter(|(_, it)| it.promised.is_some());
         promised.any(|(own, it)| it.chain(*own, &self.retries.fates).iter().any(|who| who.at == at))
-    }
-
-    /// A stop in a saved job that an earlier attempt submitted, if the launch may be that job over again.
-    fn paused_twin_job(&self, Launch { question, .. }: &Launch) -> Option<Arc<Stop>> {
-        let fates = &self.retries.fates;
-        let (submitter, [top]) = (fates.chain(question.submitters.last()?), &question.chain[..]) else {
-            return None;
-        };
-        let is_twin = |old: &Vec<Who>, old_top: &Who| {
-            let old = fates.chain(old);
-            (old_top.task != top.task
-                && old_top.function == top.function
-                && fates.is_retry_of(&old, &submitter))
-                && twins::likeness(&old, &submitter).min(twins::likeness_of_calls(old_top, top))
-                    > Likeness::Sibling
-        };
-        let has_twin = |stop: &&Arc<Stop>| {
-            let submitters = &stop.raw.submitters;
-            let tops = submitters.iter().skip(1).filter_map(|chain| chain.first()).chain(stop.chain().next());
-            submitters.iter().zip(tops).any(|(old, old_top)| is_twin(old, old_top))
-        };
-        self.stops_in_hand().find(has_twin).cloned()
     }
 
     fn promise(
@@ -329,9 +312,13 @@ impl Engine {
                     self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} with other arguments"));
                 }
             }
-            Decision::TwinOfJob(stop) => {
+            Decision::Relative(stop) => {
                 if !std::mem::replace(&mut launch.is_reported, true) {
-                    self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} as another saved job"));
+                    self.report_orphan(
+                        &stop,
+                        EventKind::Relaunched,
+                        &format!("{what} and which may be the same call"),
+                    );
                 }
             }
         }
@@ -347,9 +334,8 @@ impl Engine {
         let (fates, job) = (&self.retries.fates, launch.question.job);
         let chain = fates.chain(&launch.question.chain);
         let depth = chain.last().map_or(0, |who| who.depth);
-        let (mut has_orphans, mut outwaited, mut was_held) = (false, Vec::new(), false);
+        let (mut outwaited, mut was_held) = (Vec::new(), false);
         for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| it.stop.job == job) {
-            has_orphans = true;
             let old = orphan.chain(*at, fates);
             let is_in_place = fates.is_retry_of(&old, &chain) && twins::is_in_place(&old, &chain);
             let own_depth = old.last().map_or(0, |who| who.depth);
@@ -368,21 +354,7 @@ impl Engine {
         }
         outwaited.into_iter().for_each(|at| self.close_orphan(at, true));
         let is_caught = self.stands_for_caught(&launch.question.chain) || was_held;
-        Clearance::Run { asks: has_orphans || self.matches.has_caught_in(job), is_caught, version: 0 }
-    }
-
-    /// Only the attempt was taken by a catch. Its owner's marker is passive, so whatever replaces it has to be named.
-    fn stands_for_caught(&self, chain: &[Who]) -> bool {
-        let (fates, Some(own)) = (&self.retries.fates, chain.last()) else { return false };
-        let new = fates.chain(chain);
-        self.matches.caught().map(|stop| fates.chain(stop.chain())).any(|old| {
-            let is_alike = |it: &Who| {
-                let is_same_call =
-                    twins::is_in_place(&old, &new) || it.fingerprint.digest == own.fingerprint.digest;
-                (it.depth, &it.function) == (own.depth, &own.function) && is_same_call
-            };
-            old.last().is_some_and(|it| is_alike(it)) && fates.is_retry_of(&old, &new)
-        })
+        Clearance::Run { is_caught, version: 0 }
     }
 
     fn publish_replaying(&mut self, in_hand: &InHand) {

@@ -58,10 +58,6 @@ impl Matches {
         self.caught.iter()
     }
 
-    pub fn has_caught_in(&self, job: JobId) -> bool {
-        self.caught.iter().any(|stop| stop.job == job)
-    }
-
     pub fn was_caught(&self, at: AttemptAt) -> bool {
         self.caught.iter().any(|stop| stop.at() == at)
     }

@@ -20,6 +20,7 @@ mod orphans;
 mod peers;
 mod permits;
 mod points;
+mod relatives;
 mod retries;
 mod steps;
 mod stops;
