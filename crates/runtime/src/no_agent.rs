@@ -45,6 +45,7 @@ impl ObjectDebug {
 
     absent! {
         is_watched() -> bool;
+        is_unread() -> bool;
         arrive(&Resolved) -> bool;
     }
 }
@@ -95,12 +96,13 @@ impl<H: Host> Runtime<H> {
         debugger_revived(ObjectId);
         debugger_sent_value(ObjectId, PeerId);
         debugger_started(Ticket);
-        debugger_stored(ObjectId, &Resolved);
+        debugger_stored(JobId, ObjectId, &Resolved);
         debugger_watching_job(JobId, Option<PeerId>);
         debugger_waiting(u64);
         defers_abort(Ticket, Abort) -> bool;
         finish_in_order(u64) -> bool;
         is_claiming_for_store(&rustc_hash::FxHashSet<ObjectId>) -> bool;
+        is_result_followed(JobId) -> bool;
         must_claim_arguments(Ticket) -> bool;
         puts_off_lost_read(u64) -> bool;
         sessions_and_pauses() -> (u64, u64);

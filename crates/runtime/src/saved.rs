@@ -57,7 +57,7 @@ pub struct Running {
     pub pace: hopstep_protocol::debug::Pace,
     pub watchers: Vec<PeerId>,
     submitter: Option<PeerId>,
-    /// Kept until it is on disk, and whether it must be offered again.
+    /// Kept until it is on disk, and whether it has yet to be offered.
     result: Option<(SavedResult, bool)>,
 }
 
@@ -148,6 +148,8 @@ impl<H: Host> Runtime<H> {
         if gateway != self.me && self.saved.code_sent.replace((gateway, code)) == Some((gateway, code)) {
             job.blobs.retain(|blob| blob.id != code);
         }
+        #[cfg(feature = "debugger")]
+        self.lend_beside_store(gateway, id, job.objects.iter().map(|(object, _)| *object).collect());
         self.send(gateway, Message::JobRequest(JobRequest::Save(job)));
     }
 
@@ -198,14 +200,20 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn take_job_status(&mut self, from: PeerId, job: JobId, status: JobStatus) {
-        if self.saved.opened.get(&job) != Some(&Some(from)) {
+        let is_awaited = self.saved.opened.get(&job) == Some(&Some(from));
+        let is_done = matches!(status, JobStatus::Done(_));
+        #[cfg(feature = "debugger")]
+        if is_done {
+            self.settle_stored_loans(job, is_awaited && self.is_pending(job.result()));
+        }
+        if !is_awaited {
             return;
         }
         self.saved.opened.remove(&job);
         if self.saved.submitting.get(&job).is_some_and(|submitting| submitting.awaits_result) {
             self.answer_submitters(job, Ok(()));
         }
-        if matches!(status, JobStatus::Done(_)) {
+        if is_done {
             self.keep_for_polls(job.result());
         }
         let outcome = match status {
@@ -263,11 +271,19 @@ impl<H: Host> Runtime<H> {
         for job in unasked.map(|(job, _)| *job).collect::<Vec<_>>() {
             self.watch_through(job, None);
         }
-        for (job, running) in &mut self.saved.running {
-            if let Some((result, refused @ true)) = &mut running.result {
-                *refused = false;
-                self.host.ask_control(JobRequest::Finish(*job, result.clone()));
-            }
+        let unsaved = self.saved.running.iter().filter(|(_, it)| matches!(it.result, Some((_, true))));
+        for job in unsaved.map(|(job, _)| *job).collect::<Vec<_>>() {
+            self.offer_result(job);
+        }
+    }
+
+    /// A result that a step follows waits for somebody to ask for it.
+    fn offer_result(&mut self, job: JobId) {
+        let is_followed = self.is_result_followed(job);
+        let running = self.saved.running.get_mut(&job).filter(|it| !is_followed || !it.watchers.is_empty());
+        if let Some((result, is_due @ true)) = running.and_then(|running| running.result.as_mut()) {
+            *is_due = false;
+            self.host.ask_control(JobRequest::Finish(job, result.clone()));
         }
     }
 }
@@ -303,6 +319,9 @@ impl<H: Host> Runtime<H> {
             self.note_needed(job.0.result(0));
         }
         self.debugger_new_job_watcher(job, peer);
+        if self.is_result_followed(job) {
+            self.offer_result(job);
+        }
     }
 
     pub fn on_job_assigned(&mut self, Assigned { job: mut saved, takeovers }: Assigned) {
@@ -317,6 +336,8 @@ impl<H: Host> Runtime<H> {
         let running = self.saved.running.entry(job).or_default();
         running.submitter = self.saved.askers.get(&job).and_then(|askers| Some(askers.first()?.peer));
         running.user = saved.user;
+        #[cfg(feature = "debugger")]
+        self.settle_stored_loans(job, true);
         self.unseal(saved.objects);
         self.add_result(task.result(0), task, None);
         self.hold(task.result(0));
@@ -331,7 +352,9 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn seal_result(&mut self, job: JobId) {
-        let outcome = self.read_for_store(job.0.result(0));
+        #[cfg(feature = "debugger")]
+        self.debugger_job_ended(job);
+        let outcome = self.read_for_store(Some(job), job.0.result(0));
         self.begin_seal(outcome.refs().to_vec(), Purpose::Finish { job, outcome });
         self.release(job.0.result(0));
     }
@@ -345,8 +368,8 @@ impl<H: Host> Runtime<H> {
             let outcome = Outcome::Failed(Failure::Refused, too_large("the job's results", bytes));
             result = SavedResult { outcome, objects: Vec::new() };
         }
-        running.result = Some((result.clone(), false));
-        self.host.ask_control(JobRequest::Finish(job, result));
+        running.result = Some((result, true));
+        self.offer_result(job);
     }
 
     pub fn on_job_status(&mut self, job: JobId, status: JobStatus) {

@@ -23,7 +23,6 @@ pub enum Purpose {
 }
 
 impl Seal {
-    #[cfg(feature = "debugger")]
     pub fn finishes(&self) -> Option<JobId> {
         if let Purpose::Finish { job, .. } = self.purpose { Some(job) } else { None }
     }
@@ -54,7 +53,7 @@ impl<H: Host> Runtime<H> {
             }
             seal.unvisited.pop();
             if seal.seen.insert(id) {
-                let outcome = self.read_for_store(id);
+                let outcome = self.read_for_store(seal.finishes(), id);
                 seal.unvisited.extend(outcome.refs());
                 seal.gathered.push((id, outcome));
             }
@@ -83,9 +82,10 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(crate) fn read_for_store(&mut self, id: ObjectId) -> Outcome {
+    /// `result_of` is `None` for a job's argument.
+    pub(crate) fn read_for_store(&mut self, result_of: Option<JobId>, id: ObjectId) -> Outcome {
         let value = self.hand_out(id);
-        self.debugger_stored(id, &value);
+        result_of.into_iter().for_each(|job| self.debugger_stored(job, id, &value));
         value.outcome
     }
 
@@ -99,15 +99,20 @@ impl<H: Host> Runtime<H> {
             // It needs no other peer now, and that peer may come to borrow it from here.
             let me = self.me;
             let object = self.object_or_new(*id, me);
-            if let Some(lender) = object.lender.take_if(|_| object.task.is_none()) {
+            if object.task.is_none() && object.lender.is_some() {
                 object.owner = me;
+            }
+            // A step may be armed on it for as long as the loan lasts.
+            if let Some(lender) =
+                object.lender.take_if(|_| object.task.is_none() && !object.debug.is_unread())
+            {
                 let repayment = object.debug.repayment(*id);
                 self.send(lender, repayment);
             }
         }
         for (id, outcome) in objects {
             self.resolve(id, outcome);
-            // Going to the store was its first read.
+            // Anyone may have read it from the store.
             self.hand_out(id);
         }
     }

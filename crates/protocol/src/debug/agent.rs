@@ -200,6 +200,11 @@ pub enum AgentMessage {
         token: Token,
         refusal: Option<String>,
     },
+    /// Just ahead of a saved job or its result: the values in it that are unread, and their arbiters. Each is lent.
+    Stored {
+        job: JobId,
+        arbiters: Vec<(ObjectId, PeerId)>,
+    },
     /// To the arbiter: the sender is about to hand the object to user code.
     Claim {
         claim: u64,

@@ -3,7 +3,7 @@
 use hopstep_protocol::debug::{AgentMessage, Reason, StepError, StepId, Token};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::worker::Reply;
-use hopstep_protocol::{ObjectId, Outcome, PeerId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Ticket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::executor::AttemptState;
@@ -25,8 +25,8 @@ enum Reader {
         outcomes: Vec<Outcome>,
     },
     Arguments(Ticket),
-    /// The control group, which keeps it for clients.
-    Store(ObjectId),
+    /// The control group, which keeps it as part of a job's result.
+    Store(JobId, ObjectId),
     /// Anything here, unannounced, as the channel to the arbiter was lost.
     Unknown,
 }
@@ -65,9 +65,9 @@ impl<H: Host> Runtime<H> {
         true
     }
 
-    pub(crate) fn debugger_stored(&mut self, id: ObjectId, value: &Resolved) {
+    pub(crate) fn debugger_stored(&mut self, job: JobId, id: ObjectId, value: &Resolved) {
         if let Some(arbiter) = value.arbiter {
-            self.claim(vec![(id, arbiter)], Reader::Store(id));
+            self.claim(vec![(id, arbiter)], Reader::Store(job, id));
         }
     }
 
@@ -76,7 +76,7 @@ impl<H: Host> Runtime<H> {
         self.agent
             .claims
             .values()
-            .any(|claim| matches!(claim.reader, Reader::Store(id) if objects.contains(&id)))
+            .any(|claim| matches!(claim.reader, Reader::Store(_, id) if objects.contains(&id)))
     }
 
     fn claim(&mut self, arbiters: Vec<(ObjectId, PeerId)>, reader: Reader) {
@@ -106,7 +106,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Later reads here need no claim. Gives the token, if this is the arbiter and there is one.
-    fn note_read(&mut self, id: ObjectId) -> Option<Token> {
+    pub(super) fn note_read(&mut self, id: ObjectId) -> Option<Token> {
         let watch =
             self.objects.get_mut(&id).filter(|object| object.outcome.is_some())?.debug.watch.as_mut()?;
         (watch.read, watch.arbiter) = (true, None);
@@ -156,7 +156,7 @@ impl<H: Host> Runtime<H> {
         match reader {
             Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
             Reader::Arguments(ticket) => Some(*ticket),
-            Reader::Store(_) | Reader::Unknown => None,
+            Reader::Store(..) | Reader::Unknown => None,
         }
     }
 
@@ -169,7 +169,10 @@ impl<H: Host> Runtime<H> {
         let mut landing = None;
         for token in tokens {
             let refusal = match reader {
-                Reader::Store(_) => Some(CLIENT_READ),
+                Reader::Store(job, id) => {
+                    self.follow_stored(job, id, token);
+                    continue;
+                }
                 Reader::Unknown => Some("the result may have been read, on a machine that was out of touch"),
                 _ if landing.is_some() => {
                     Some("the result has been read, by a task that stopped for another step")
@@ -187,7 +190,7 @@ impl<H: Host> Runtime<H> {
             }
             (Reader::Get { request, outcomes }, None) => self.reply(request, Reply::Got(outcomes)),
             (Reader::Arguments(ticket), _) => self.start_reader(ticket, landing),
-            (Reader::Store(id), _) => self.advance_seals_with(id),
+            (Reader::Store(_, id), _) => self.advance_seals_with(id),
             (Reader::Unknown, _) => {}
         }
     }

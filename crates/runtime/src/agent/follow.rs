@@ -89,7 +89,7 @@ impl<H: Host> Runtime<H> {
         self.tell_agent(origin, AgentMessage::Armed { token, refusal: (!armed).then(|| refusal.into()) });
     }
 
-    fn set_tokens(&mut self, objects: Vec<ObjectId>, token: Token) {
+    pub(super) fn set_tokens(&mut self, objects: Vec<ObjectId>, token: Token) {
         self.report(token, Progress::Following(objects.clone()));
         self.report_waiting(token, None, "a reader of the result, which is ready".into());
         let mut producer = None;
@@ -169,6 +169,7 @@ impl<H: Host> Runtime<H> {
         for id in self.agent.followed.remove(&(session, step)).unwrap_or_default() {
             self.objects.entry(id).and_modify(|object| object.debug.watch_mut().token = None);
         }
+        self.release_stored(|_, token| (token.route.session, token.step) == (session, step));
     }
 
     pub(crate) fn debugger_freed(&mut self, object: &Object) {

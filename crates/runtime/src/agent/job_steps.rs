@@ -39,6 +39,7 @@ impl<H: Host> Runtime<H> {
 
     /// A new job is assigned before its status comes, so a step that still waits has missed.
     pub(crate) fn debugger_job_status(&mut self, job: JobId, status: &JobStatus) {
+        self.hand_out_stored(job, status);
         self.begin_saved_attaches(job);
         if *status != JobStatus::Unknown
             && let Some(halt) = self.agent.coming_jobs.remove(&job)

@@ -35,6 +35,7 @@ mod siblings;
 mod spares;
 mod state;
 mod stops;
+mod stored;
 mod strays;
 mod subscriptions;
 mod urge;
@@ -76,6 +77,7 @@ pub struct Agent {
     warm: FxHashMap<WorkerId, FxHashSet<BlobId>>,
     /// The spares that are still importing these modules.
     importing: FxHashMap<WorkerId, Vec<String>>,
+    stored: stored::Stored,
     claims: FxHashMap<u64, claims::Claim>,
     recalls: BTreeMap<u64, recall::Recall>,
     adoptions: adoption::Adoptions,
@@ -193,6 +195,7 @@ impl<H: Host> Runtime<H> {
                 self.take_arm(objects, token, origin, has_value)
             }
             AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
+            AgentMessage::Stored { job, arbiters } => self.take_stored(from, job, arbiters),
             AgentMessage::Claim { claim, object } => self.arbitrate(from, claim, object),
             AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
             AgentMessage::Recall { id, objects, arbiter } => self.take_recall(from, id, objects, arbiter),

@@ -50,6 +50,10 @@ impl ObjectDebug {
         self.watch.is_some()
     }
 
+    pub fn is_unread(&self) -> bool {
+        self.arbiter().is_some()
+    }
+
     pub(super) fn watch_mut(&mut self) -> &mut Watch {
         self.watch.get_or_insert_default()
     }

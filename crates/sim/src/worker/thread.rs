@@ -12,7 +12,7 @@ use super::launches::Launches;
 use super::tracer::Trace;
 use crate::context::Context;
 use crate::oracle::RunId;
-use crate::plan::{Audience, BRIEF, DEADLINE, Fate, Op, Script, ScriptId, Thing, ThingId, Var};
+use crate::plan::{BRIEF, DEADLINE, Fate, Op, Script, ScriptId, Thing, ThingId, Var};
 use crate::value::{UNEXPECTED, Value};
 
 pub struct Thread {
@@ -197,9 +197,8 @@ impl Turn<'_> {
     pub fn wait(&mut self, vars: &[Var], count: Option<u32>, timeout: Option<Duration>) {
         let (by, objects, aside) = (self.thread.ticket, self.objects(vars), timeout == Some(Duration::ZERO));
         let things: Vec<_> = vars.iter().map(|var| self.script().vars[*var]).collect();
-        let maker = self.cx.plan.things[things[0]].maker;
-        let marking = by == Ticket::CLIENT
-            && (self.cx.plan.is_untidy || self.cx.plan.scripts[maker].audience != Audience::Nobody);
+        // No client's thread here drives a session.
+        let marking = true;
         self.cx.oracle.note_wait(self.thread.run, timeout.filter(|timeout| *timeout <= BRIEF), things);
         let waiting = Waiting { by, request: self.block(), objects, timeout, aside, marking };
         self.thread.has_slot = aside;

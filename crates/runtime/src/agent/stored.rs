@@ -1,0 +1,105 @@
+//! `follow` through the store, into or out of a saved job.
+//!
+//! The store keeps no arbiter. So the arbiters of unread values go beside it, to whoever is to take them out, with a
+//! loan that keeps the step armed. A followed result is not saved until somebody asks for it, so its readers all ask
+//! the job's owner.
+
+use hopstep_protocol::debug::{AgentMessage, Token};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::{JobId, ObjectId, PeerId};
+use rustc_hash::FxHashMap;
+
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+#[derive(Default)]
+pub struct Stored {
+    /// What has been lent here ahead of a job or its result: the lender, the object and its arbiter.
+    lent: FxHashMap<JobId, Vec<(PeerId, ObjectId, PeerId)>>,
+    /// The followed parts of results that have yet to be saved. Each is held.
+    followed: Vec<(JobId, Token, ObjectId)>,
+}
+
+impl<H: Host> Runtime<H> {
+    /// `to` is about to take these out of the store.
+    pub(crate) fn lend_beside_store(&mut self, to: PeerId, job: JobId, objects: Vec<ObjectId>) {
+        let unread = objects.into_iter().filter_map(|id| Some((id, self.objects.get(&id)?.debug.arbiter()?)));
+        let arbiters: Vec<_> = unread.filter(|_| to != self.me).collect();
+        if !arbiters.is_empty() {
+            arbiters.iter().for_each(|(id, _)| _ = self.lend(to, *id));
+            self.tell_agent(to, AgentMessage::Stored { job, arbiters });
+        }
+    }
+
+    pub(super) fn take_stored(&mut self, from: PeerId, job: JobId, arbiters: Vec<(ObjectId, PeerId)>) {
+        let lent = arbiters.into_iter().map(|(id, arbiter)| (from, id, arbiter));
+        self.agent.stored.lent.entry(job).or_default().extend(lent);
+    }
+
+    /// Takes up the loans that came ahead of a job, just before its values are unsealed, or else repays them.
+    pub(crate) fn settle_stored_loans(&mut self, job: JobId, is_unsealing: bool) {
+        for (lender, id, arbiter) in self.agent.stored.lent.remove(&job).unwrap_or_default() {
+            if is_unsealing && !self.peers.is_gone(arbiter) {
+                let object = self.object_or_new(id, self.me);
+                if object.outcome.is_none() {
+                    object.debug.watch_mut().arbiter = Some(arbiter);
+                    if object.task.is_none() && object.lender.is_none() {
+                        object.lender = Some(lender);
+                        continue;
+                    }
+                }
+            }
+            self.send(lender, Message::Repay(id));
+        }
+    }
+
+    /// A step that follows the top task's result goes on to the job's.
+    pub(crate) fn debugger_job_ended(&mut self, job: JobId) {
+        if let Some(token) = self.note_read(job.0.result(0)) {
+            self.unfollow(token.route.session, token.step);
+            self.follow_stored(job, job.result(), token);
+        }
+    }
+
+    /// The job's owner becomes the arbiter of a part of its result.
+    pub(super) fn follow_stored(&mut self, job: JobId, id: ObjectId, token: Token) {
+        if self.subscribe(token.route) {
+            self.object_or_new(id, self.me).debug.watch_mut().read = false;
+            self.hold(id);
+            self.agent.stored.followed.push((job, token, id));
+            self.set_tokens(vec![id], token);
+            self.report_waiting(token, None, format!("somebody to ask for the result of saved job {job}"));
+        }
+    }
+
+    pub(crate) fn is_result_followed(&self, job: JobId) -> bool {
+        self.agent.stored.followed.iter().any(|(other, ..)| *other == job)
+    }
+
+    pub(super) fn release_stored(&mut self, is_over: impl Fn(JobId, Token) -> bool) {
+        let over = self.agent.stored.followed.extract_if(.., |(job, token, _)| is_over(*job, *token));
+        for (.., id) in over.collect::<Vec<_>>() {
+            self.release(id);
+            self.timers.set(Alarm::Jobs, self.now);
+        }
+    }
+
+    /// Before the job's watchers are told.
+    pub(super) fn hand_out_stored(&mut self, job: JobId, status: &JobStatus) {
+        if *status != JobStatus::Unknown {
+            self.settle_stored_loans(job, false);
+        }
+        let (JobStatus::Done(result), true) = (status, self.is_result_followed(job)) else { return };
+        let followed = self.agent.stored.followed.iter().filter(|(other, ..)| *other == job);
+        let objects: Vec<_> = followed.map(|(.., id)| *id).collect();
+        let watchers = self.saved.running_mut(job).map(|it| it.watchers.clone()).unwrap_or_default();
+        // An arbiter gives a step only to the reader of a value that it has.
+        if objects.contains(&job.result()) && !watchers.contains(&self.me) {
+            self.unseal(result.objects.clone());
+            self.resolve(job.result(), result.outcome.clone());
+        }
+        watchers.into_iter().for_each(|watcher| self.lend_beside_store(watcher, job, objects.clone()));
+        self.release_stored(|other, _| other == job);
+    }
+}
