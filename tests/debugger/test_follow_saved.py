@@ -1,5 +1,6 @@
 """`follow` goes into and out of a saved job, and lands in the task that reads the result."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -95,6 +96,16 @@ def test_follow_lands_in_the_reader(s, job, reader):
     assert stop.function == reader
     stop.resume()
     assert hopstep.get(ref, timeout=PATIENCE) == 2
+
+
+def test_a_submit_that_waits_for_a_paused_argument_holds_its_callers(s):
+    s.break_at("producer")
+    ref = launch(s, passes_an_argument)
+    stop = s.wait(PATIENCE)
+    answer = ThreadPoolExecutor().submit(hopstep.get, ref, timeout=2)
+    time.sleep(3)
+    stop.resume()
+    assert answer.result() == 2
 
 
 def test_follow_lands_in_a_job_that_a_client_submits(s):

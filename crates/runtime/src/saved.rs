@@ -118,7 +118,7 @@ impl<H: Host> Runtime<H> {
         let roots = call.refs().collect();
         let user = call.options.tenant.user.to_string();
         let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker });
-        self.begin_seal(roots, Purpose::Submit { job, worker, request });
+        self.begin_seal(roots, Purpose::Submit { job, by: launch.by, worker, request });
     }
 
     pub(crate) fn save_job(&mut self, job: Box<SavedJob>, worker: WorkerId, request: RequestId) {

@@ -3,14 +3,14 @@
 use hopstep_protocol::peer::Standing;
 use hopstep_protocol::saved::SavedJob;
 use hopstep_protocol::worker::RequestId;
-use hopstep_protocol::{JobId, ObjectId, Outcome, WorkerId};
+use hopstep_protocol::{JobId, ObjectId, Outcome, Ticket, WorkerId};
 use rustc_hash::FxHashSet;
 
 use crate::objects::Waiter;
 use crate::{Host, Runtime};
 
 pub struct Seal {
-    purpose: Purpose,
+    pub purpose: Purpose,
     roots: Vec<ObjectId>,
     unvisited: Vec<ObjectId>,
     seen: FxHashSet<ObjectId>,
@@ -18,8 +18,17 @@ pub struct Seal {
 }
 
 pub enum Purpose {
-    Submit { job: Box<SavedJob>, worker: WorkerId, request: RequestId },
-    Finish { job: JobId, outcome: Outcome },
+    Submit {
+        job: Box<SavedJob>,
+        #[cfg_attr(not(feature = "debugger"), expect(dead_code))]
+        by: Ticket,
+        worker: WorkerId,
+        request: RequestId,
+    },
+    Finish {
+        job: JobId,
+        outcome: Outcome,
+    },
 }
 
 impl Seal {
@@ -64,7 +73,7 @@ impl<H: Host> Runtime<H> {
         }
         self.release_all(seal.roots);
         match seal.purpose {
-            Purpose::Submit { mut job, worker, request } => {
+            Purpose::Submit { mut job, worker, request, .. } => {
                 job.objects = seal.gathered;
                 self.save_job(job, worker, request);
             }

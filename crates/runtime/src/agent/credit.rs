@@ -25,7 +25,10 @@ pub struct ResultTime {
     pub inherited: Time,
     /// The part of its lag that its source does not know of. `None` until a new source has spoken.
     untold: Option<Time>,
-    dispatched: Option<Time>,
+    is_dispatched: bool,
+    /// How long an adopted attempt had run before its new launch. A fault may have made that long, so it sets only
+    /// the result's place in a race, and misses no deadline.
+    pub head_start: Time,
     /// The lag of the client's thread that last waited for it. A client has no clock to keep that on.
     pub waiters_lag: Time,
 }
@@ -122,14 +125,16 @@ impl<H: Host> Runtime<H> {
         let (now, Some(owned)) = (self.now, self.owned.get(&task)) else { return };
         let Some(result) = owned.spec.call.results().find_map(|id| self.result_time(id)) else { return };
         let arguments = owned.spec.call.deps.iter().map(|id| self.arrival(*id).earliest(result.inherited));
-        let launched = time(owned.debug.launched_at) - result.inherited;
+        // An heir's retry was launched long before it came here.
+        let launched =
+            if owned.attempt == 1 { time(owned.debug.launched_at) - result.inherited } else { LONG_AGO };
         let start = arguments.fold(result.clock.read(now).max(launched), Ord::max);
         let (lag, state) = (time(now) - start, owned.debug.state.as_deref());
         let lasts = state.map_or(Duration::ZERO, |state| state.timed_until.saturating_sub(now));
         let tells = lag > NEGLIGIBLE && (owned.debug.marker().is_some() || !lasts.is_zero());
         let untold = Some(if tells { ZERO } else { lag });
         self.set_results(task, |result| {
-            (result.untold, result.dispatched) = (untold, Some(start));
+            (result.untold, result.is_dispatched, result.head_start) = (untold, true, ZERO);
             start
         });
         if tells {
@@ -141,17 +146,17 @@ impl<H: Host> Runtime<H> {
         let now = self.now;
         self.set_results(task, |result| {
             // With no dispatch noted, the task was not late when it left.
-            let by_clock = result.dispatched.map(|_| result.clock.lag(now) - time(lag));
+            let by_clock = result.is_dispatched.then(|| result.clock.lag(now) - time(lag));
             time(now) - *result.untold.get_or_insert(by_clock.unwrap_or_default()) - time(lag)
         });
     }
 
     /// An adopted attempt counts as having begun with its new launch, and as being this old.
     pub(super) fn take_head_start(&mut self, task: TaskId, age: Duration) {
-        let now = time(self.now);
+        let now = self.now;
         self.set_results(task, |result| {
-            result.untold = None;
-            *result.dispatched.get_or_insert(now) + time(age)
+            (result.untold, result.is_dispatched, result.head_start) = (None, true, time(age));
+            result.clock.read(now)
         });
     }
 

@@ -15,6 +15,7 @@ use crate::objects::{Object, Waiter};
 use crate::owner::OwnedState;
 use crate::requests::Request;
 use crate::room::Crowd;
+use crate::seal::Purpose;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -250,11 +251,11 @@ impl<H: Host> Runtime<H> {
             Waiter::Task(task) => self.shift_argument(task, from, to),
             Waiter::Borrower(peer) | Waiter::Heir(peer) => self.tell_pace(peer, id, to),
             Waiter::Job(job) => self.tell_job_watchers(job, to),
-            Waiter::Seal(seal) => {
-                if let Some(job) = self.seals.get(&seal).and_then(crate::seal::Seal::finishes) {
-                    self.tell_job_watchers(job, to);
-                }
-            }
+            Waiter::Seal(seal) => match self.seals.get(&seal).map(|seal| &seal.purpose) {
+                Some(&Purpose::Finish { job, .. }) => self.tell_job_watchers(job, to),
+                Some(&Purpose::Submit { by, .. }) => self.shift_wait(by, false, from, to),
+                None => {}
+            },
             Waiter::Attempt(_) | Waiter::Key => {}
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Reason, StepId};
-use hopstep_protocol::{ObjectId, PeerId, TaskId};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 use hopstep_session::{ArmedStep, Error, StopKey};
 
 use super::timers::LATENESS;
@@ -164,7 +164,9 @@ impl Oracle {
             let Goal::Reader { objects, producer, .. } = &step.goal else { continue };
             let is_own =
                 |(_, script): (TaskId, ScriptId)| producer.is_some_and(|it| self.runs[it].script == script);
-            if landing == Some(*id) && (objects.contains(&object) || task.is_some_and(is_own)) {
+            // A saved job's result is its top task's.
+            let is_saved = JobId::with_result(object).is_some_and(|job| objects.contains(&job.0.result(0)));
+            if landing == Some(*id) && (objects.contains(&object) || is_saved || task.is_some_and(is_own)) {
                 step.has_reader = true;
                 // Two reads that are under way at once may come in either order.
                 late =
