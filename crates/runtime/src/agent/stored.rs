@@ -94,10 +94,15 @@ impl<H: Host> Runtime<H> {
         let followed = self.agent.stored.followed.iter().filter(|(other, ..)| *other == job);
         let objects: Vec<_> = followed.map(|(.., id)| *id).collect();
         let watchers = self.saved.running_mut(job).map(|it| it.watchers.clone()).unwrap_or_default();
-        // An arbiter gives a step only to the reader of a value that it has.
-        if objects.contains(&job.result()) && !watchers.contains(&self.me) {
-            self.unseal(result.objects.clone());
-            self.resolve(job.result(), result.outcome.clone());
+        if objects.contains(&job.result()) {
+            // It may have been borrowed from a watcher, and two loans in a ring would never be repaid.
+            self.object_or_new(job.result(), self.me).owner = self.me;
+            self.repay_lender(job.result());
+            // An arbiter gives a step only to the reader of a value that it has.
+            if !watchers.contains(&self.me) {
+                self.unseal(result.objects.clone());
+                self.resolve(job.result(), result.outcome.clone());
+            }
         }
         watchers.into_iter().for_each(|watcher| self.lend_beside_store(watcher, job, objects.clone()));
         self.release_stored(|other, _| other == job);
