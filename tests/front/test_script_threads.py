@@ -85,3 +85,29 @@ def test_an_uncaught_exception_is_a_post_mortem(shared_cluster, write_script):
         r"<module>",
         r"exited with code 1",
     )
+
+
+FAILS_IN_A_LIBRARY = """
+import json, hopstep
+
+@hopstep.remote
+def parse(text):
+    return json.loads(text)
+
+hopstep.get(parse.remote("{"))
+"""
+
+
+def test_a_failure_shows_the_users_frame_and_then_the_remote_traceback(
+    shared_cluster, write_script
+):
+    commands = "raise\ncontinue\np text\ncontinue\ncontinue\n"
+    assert_in_order(
+        debug(shared_cluster, commands, write_script(FAILS_IN_A_LIBRARY), code=1),
+        r"Exception in raw_decode",
+        r"^#\d +parse at ",
+        r"^'\{'$",
+        r"Exception in <module>",
+        r"^Raised by parse on n\d",
+        r"-> hopstep.get",
+    )

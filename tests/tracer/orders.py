@@ -167,3 +167,25 @@ def totals(kms):
 @hopstep.remote
 def reads_totals(kms):
     return hopstep.get(totals.remote(kms))
+
+
+def timed(function):
+    def wrapper(*args, **kwargs):
+        return function(*args, **kwargs)
+
+    return wrapper
+
+
+@hopstep.remote
+@timed
+def insure(leg):
+    return leg.km  # @insure
+
+
+async def gather_legs(legs):
+    return await price_leg.remote(legs[1])
+
+
+@hopstep.remote
+async def price_order_later(order):
+    return await gather_legs(order.legs)

@@ -163,6 +163,19 @@ def test_a_dotted_name_means_one_function(shared_cluster, write_script):
         for name in "sea.price", "freight.price", "sea.Rates.price", "Rates.price", "air.price":
             print(name, *stops(lambda s: s.break_at(name), True))
         print("catch", *stops(lambda s: s.catch("sea.price"), False))
+
+        from freight import road as by_lorry
+
+        @hopstep.remote
+        def both():
+            return hopstep.get([by_lorry.price.remote(1), freight.sea.price.remote(2)])
+
+        for name in "sea.price", "by_lorry.price":
+            with Session() as s:
+                s.break_at("both")
+                with s.marking():
+                    ref = both.remote()
+                print("into", s.wait(20).into(name, timeout=20).eval("km"))
         """
     )
     assert run_script(folder / "script.py", cluster=shared_cluster).stdout.splitlines() == [
@@ -172,4 +185,6 @@ def test_a_dotted_name_means_one_function(shared_cluster, write_script):
         "Rates.price road.py:5 sea.py:5",
         "air.price",
         "catch sea.py:9",
+        "into 2",
+        "into 1",
     ]

@@ -77,6 +77,25 @@ def test_a_caught_tasks_live_ancestors_show_their_variables(session, raises):
     assert (parent.function, parent.file) == ("price_order", orders.__file__)
 
 
+def test_an_ancestor_that_awaits_shows_its_variables(session):
+    session.catch("price_leg")
+    _ref = orders.price_order_later.remote(orders.order(2))
+    stop = session.wait(PATIENCE)
+    assert [frame.function for frame in stop.backtrace()[2:]] == [
+        "gather_legs",
+        "price_order_later",
+    ]
+    assert (stop.eval("len(legs)", 2), stop.eval("order.number", 3)) == ("2", "2")
+
+
+def test_a_task_under_a_bare_decorator_goes_by_its_own_name(session):
+    session.catch("orders.insure", "leg.km == 5")
+    _ref = orders.insure.remote(orders.Leg(lane="HAM", km=5))
+    stop = session.wait(PATIENCE)
+    assert (marker_of(stop), stop.args) == ("insure", "leg=Leg(lane='HAM', km=5)")
+    assert [task.function for task in session.tasks(stop.job_id)] == ["insure"]
+
+
 def test_a_catch_of_a_function_that_no_node_has_seen_says_so(session):
     assert hopstep.get(orders.totals.remote([]), timeout=PATIENCE) == {"total": 1}
     session.catch("totals")

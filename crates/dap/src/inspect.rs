@@ -6,6 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use hopstep_frontend::python::is_library;
 use hopstep_frontend::{in_script, printable, values};
 use hopstep_session::{Error, Frame, JobId, Pending, Reason, Session, Stop, TaskInfo, Variable};
 use parking_lot::Mutex;
@@ -114,6 +115,10 @@ impl Inspector {
             row["presentationHint"] = "label".into();
         } else if let Some(source) = self.sources.describe(&self.session, stop, &frame.file) {
             row["source"] = source;
+            if matches!(stop.reason, Reason::Raised(_)) && is_library(&frame.file) {
+                // The editor then opens the user's own frame.
+                row["source"]["presentationHint"] = "deemphasize".into();
+            }
             row["line"] = self.sources.editor_line(frame.line).into();
             row["column"] = self.sources.first_column().into();
         } else {

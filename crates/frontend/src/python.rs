@@ -42,6 +42,11 @@ pub fn tokens(source: &str) -> impl Iterator<Item = (Token, Range<usize>)> {
     Token::lexer(source).spanned().map(|(token, span)| (token.unwrap_or(Token::Other), span))
 }
 
+/// Whether a file is of the standard library or an installed package, by where Python keeps those.
+pub fn is_library(file: &str) -> bool {
+    ["/lib/python3", "/site-packages/", "/dist-packages/", "<frozen "].iter().any(|part| file.contains(part))
+}
+
 /// With no byte order mark, and `\n` for line ends.
 pub fn normalized(source: &str) -> String {
     source.trim_start_matches('\u{feff}').replace("\r\n", "\n")

@@ -52,7 +52,7 @@ impl RemoteFunction {
                 "@remote takes a plain function, or options as keywords, not {function:?}"
             )));
         }
-        let name = function.getattr_opt(intern!(py, "__name__"))?;
+        let name = crate::decorated::known_as(function).getattr_opt(intern!(py, "__name__"))?;
         let name = name.map_or_else(|| function.get_type().name(), |name| name.str())?;
         let remote = Bound::new(py, Self::blank(name.to_string(), options))?;
         Self::__setstate__(&remote, (function.clone(),))?;

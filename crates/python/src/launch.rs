@@ -124,7 +124,8 @@ impl Invocation<'_, '_> {
             && (marking.is_some() || hopstep_tracer::is_active())
         {
             let (function, args, kwargs) = (self.function.get().name(), self.args, self.kwargs);
-            let launching = hopstep_tracer::Launching { task, function, args, kwargs, marking };
+            let callable = &crate::decorated::known_as(self.function.get().function(py)?);
+            let launching = hopstep_tracer::Launching { task, function, callable, args, kwargs, marking };
             return hopstep_tracer::launch(launching, |debug| {
                 send(Launch { by: caller.live_ticket(py)?, call, debug })
             })?;

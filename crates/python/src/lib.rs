@@ -5,6 +5,7 @@ mod client;
 mod courier;
 #[cfg(feature = "debugger")]
 mod debug;
+mod decorated;
 mod errors;
 mod function;
 mod group;

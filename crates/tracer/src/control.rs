@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyType;
 
 use crate::breakpoints::{self, Points};
-use crate::frames::{Live, View, stack_from};
+use crate::frames::{View, stack_of_task};
 use crate::guard::{contained, is_active};
 use crate::host::{host, send};
 use crate::inspect::MAX_LAUNCH_FRAMES;
@@ -163,7 +163,7 @@ fn stacks(py: Python<'_>, ticket: Ticket) -> PyResult<Vec<(ThreadHandle, Vec<Vie
     if threads.is_empty() {
         threads = state::with(|state| state.threads_of(ticket));
     }
-    threads.into_iter().map(|thread| Ok((thread, stack_from(Live::of_thread(py, thread))?))).collect()
+    threads.into_iter().map(|thread| Ok((thread, stack_of_task(py, thread)?))).collect()
 }
 
 fn find_frame(py: Python<'_>, ticket: Ticket, frame: &FrameOf) -> PyResult<Option<(ThreadHandle, View)>> {

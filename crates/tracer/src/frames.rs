@@ -8,6 +8,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use pyo3::{ffi, intern};
 
+use crate::inspect::known::{is_builtin, is_export};
 use crate::{ThreadHandle, fast_locals};
 
 const CO_OPTIMIZED: u32 = 0x1;
@@ -340,4 +341,35 @@ pub(crate) fn stack_of_error(py: Python<'_>, error: &PyErr) -> PyResult<Vec<View
         entry = entry.getattr("tb_next")?;
     }
     views(frames.into_iter())
+}
+
+/// A thread's shown frames. While an `async def` task awaits it has none, so its coroutines are taken.
+pub(crate) fn stack_of_task(py: Python<'_>, thread: ThreadHandle) -> PyResult<Vec<View>> {
+    let innermost = Live::of_thread(py, thread);
+    let stack = stack_from(innermost.clone())?;
+    let runs_loop = |frame: &Live<'_>| {
+        let code = frame.code();
+        code.name().is_ok_and(|name| name == "run_until_complete")
+            && code.origin().ok() == Some(Origin::Machinery)
+    };
+    let Some(runner) = innermost.iter().flat_map(Live::outwards).find(runs_loop).filter(|_| stack.is_empty())
+    else {
+        return Ok(stack);
+    };
+    let task = runner
+        .scope()?
+        .locals
+        .bind(py)
+        .get_item("future")?
+        .filter(|it| is_export(&it.get_type(), "_asyncio", "Task"));
+    let outermost = task.map(|task| task.call_method0("get_coro")).transpose()?;
+    let is_coroutine = |value: &Bound<'_, PyAny>| is_builtin(value, &["coroutine"]);
+    let chain = std::iter::successors(outermost.filter(is_coroutine), |outer| {
+        outer.getattr("cr_await").ok().filter(is_coroutine)
+    });
+    let frames = chain.filter_map(|coroutine| coroutine.getattr("cr_frame").ok().filter(|it| !it.is_none()));
+    views(frames.map(Live).map(|frame| {
+        let line = frame.line();
+        (frame, line)
+    }))
 }

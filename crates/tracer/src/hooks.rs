@@ -12,6 +12,7 @@ use crate::guard::{contained, is_active};
 use crate::host::send;
 use crate::inspect::{self, display};
 use crate::mode::Mode;
+use crate::names::FullNames;
 use crate::search;
 use crate::state::{self, State};
 use crate::stop::{self, Scene, Stage};
@@ -184,6 +185,7 @@ pub struct Launching<'a, 'py> {
     pub task: TaskId,
     /// The function's bare name.
     pub function: &'a str,
+    pub callable: &'a Bound<'py, PyAny>,
     pub args: &'a Bound<'py, PyTuple>,
     pub kwargs: Option<&'a Bound<'py, PyDict>>,
     /// Set on a client's thread inside `marking()`.
@@ -210,7 +212,7 @@ pub fn launch<T>(
 }
 
 fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDebug>>> {
-    let Launching { task, function, args, kwargs, marking } = *launching;
+    let Launching { task, function, callable, args, kwargs, marking } = *launching;
     let py = args.py();
     let me = ThreadHandle::current(py);
     if !state::with(|state| state.threads.contains_key(&me)) {
@@ -226,9 +228,12 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
         }
         let keywords = kwargs.into_iter().flatten().map(|(name, value)| (name.extract().ok(), value));
         let args = display::arguments(args.iter().map(|value| (None, value)).chain(keywords));
+        let names = FullNames::of_function(callable)?;
         Ok(state::with(|state| {
             let Some(searcher) = state.searcher_for(me) else { return false };
-            state.search_mut(searcher).is_some_and(|search| search.launching(searcher, task, function, args))
+            state
+                .search_mut(searcher)
+                .is_some_and(|search| search.launching(searcher, task, function, names, args))
         }))
     })?;
     Ok(Some(Box::new(LaunchDebug { marking, frames, held })))

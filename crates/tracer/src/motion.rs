@@ -10,6 +10,7 @@ use crate::host::{object_id, send};
 use crate::inspect::expression::Expression;
 use crate::inspect::question::Question;
 use crate::mode::{Anchor, Mode, Stride};
+use crate::names::FullNames;
 use crate::search::{Held, Search};
 use crate::source::Statements;
 use crate::state::{self, State, fail};
@@ -94,6 +95,7 @@ impl Departure {
             }
             return Ok(());
         }
+        let target = self.in_full(py, target)?;
         // An index counts in the line that was ambiguous, even once that line is over.
         let is_settled =
             !self.held.is_empty() && self.stage == Stage::AfterLine && matches!(target, Target::Index(_));
@@ -111,6 +113,16 @@ impl Departure {
         let Target::Name(name) = target else { return Ok(None) };
         let value = Expression::parse(py, name).in_place(py, &self.view.scope(py)?).ok();
         Ok(value.as_ref().and_then(object_id).or_else(|| Some(name.parse::<TaskId>().ok()?.result(0))))
+    }
+
+    /// A dotted name means the function that it gives in this frame, whatever that was imported as.
+    fn in_full(&self, py: Python<'_>, target: Target) -> PyResult<Target> {
+        let Target::Name(name) = &target else { return Ok(target) };
+        let value = Expression::parse(py, name).in_place(py, &self.view.scope(py)?).ok();
+        let names = value.filter(|_| name.contains('.')).map(|it| FullNames::of_function(&it)).transpose()?;
+        let is_same_function = |full: &&str| full.rsplit('.').next() == name.rsplit('.').next();
+        let full = names.as_ref().and_then(FullNames::fullest).filter(is_same_function);
+        Ok(full.map_or_else(|| target.clone(), |full| Target::Name(full.to_owned())))
     }
 
     fn search(&self, py: Python<'_>, target: Target) -> PyResult<()> {

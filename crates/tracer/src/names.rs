@@ -7,22 +7,40 @@ use crate::frames::{Code, instance_dict, unwrapped};
 use crate::inspect::attributes::class_attribute;
 use crate::inspect::known::loaded;
 
+/// A function's dotted names: by its module, and by its file, as people call a script that is `__main__`.
+#[derive(Clone, Default)]
+pub(crate) struct FullNames(Vec<String>);
+
+impl FullNames {
+    fn of(code: &Code<'_>, globals: &Bound<'_, PyDict>) -> PyResult<Self> {
+        let (qualified, file) = (code.qualified_name()?.replace(".<locals>", ""), code.file()?);
+        let module = globals.get_item("__name__")?.and_then(|name| name.extract::<String>().ok());
+        let path = file.trim_end_matches(".py").trim_end_matches("/__init__").replace('/', ".");
+        Ok(Self(module.into_iter().chain([path]).map(|module| format!(".{module}.{qualified}")).collect()))
+    }
+
+    /// Beneath its decorators. What has no code has none.
+    pub fn of_function(function: &Bound<'_, PyAny>) -> PyResult<Self> {
+        match unwrapped(function).zip(Code::of_function(function)) {
+            Some((inner, code)) => Self::of(&code, &inner.getattr("__globals__")?.cast_into()?),
+            None => Ok(Self::default()),
+        }
+    }
+
+    pub fn fullest(&self) -> Option<&str> {
+        self.0.last().map(|name| name.trim_start_matches('.'))
+    }
+
+    pub fn end_with(&self, wanted: &str) -> bool {
+        self.0.iter().any(|name| name.strip_suffix(wanted).is_some_and(|rest| rest.ends_with('.')))
+    }
+}
+
 /// Whether `wanted` is the end of the code's full name, or leads to its function from a module.
 pub(crate) fn is_named(code: &Code<'_>, globals: &Bound<'_, PyDict>, wanted: &str) -> PyResult<bool> {
     let (owner, bare) = wanted.rsplit_once('.').unwrap_or(("", wanted));
-    if code.name()? != bare {
-        return Ok(false);
-    }
-    let (qualified, file) = (code.qualified_name()?, code.file()?);
-    let module = globals.get_item("__name__")?.and_then(|name| name.extract::<String>().ok());
-    // A script's module is `__main__`, but people call it by its file.
-    let path = file.trim_end_matches(".py").trim_end_matches("/__init__").replace('/', ".");
-    let ends_so = |module: &str| {
-        let full = module.split('.').chain(qualified.split('.')).filter(|part| *part != "<locals>");
-        full.collect::<Vec<_>>().ends_with(&wanted.split('.').collect::<Vec<_>>())
-    };
     let is_reached = || Some(Code::of_function(&resolve(code.0.py(), owner, bare)?)?.0.is(&code.0));
-    Ok(module.iter().chain([&path]).any(|module| ends_so(module)) || is_reached() == Some(true))
+    Ok(code.name()? == bare && (FullNames::of(code, globals)?.end_with(wanted) || is_reached() == Some(true)))
 }
 
 /// The same for a function, beneath its decorators. What has no code is known only by its bare name.

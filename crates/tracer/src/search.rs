@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use crate::frames::{Live, View, stack_from};
 use crate::host::send;
 use crate::mode::{Anchor, Mode, Position, Stride};
+use crate::names::FullNames;
 use crate::state::{self, State, Thread};
 use crate::stop::{self, Scene, Stage};
 use crate::{ThreadHandle, alarm, backend};
@@ -20,7 +21,7 @@ const ROUND: Duration = Duration::from_secs(1);
 /// Launches that their owner keeps from starting.
 #[derive(Clone, Default)]
 pub(crate) struct Held {
-    launches: Vec<Candidate>,
+    launches: Vec<(Candidate, FullNames)>,
     /// How many launches the line has made, held or not.
     made: u32,
 }
@@ -31,11 +32,12 @@ impl Held {
     }
 
     pub fn matching(&self, target: &Target) -> Vec<Candidate> {
-        self.launches.iter().filter(|launch| matches(target, launch)).cloned().collect()
+        let matching = self.launches.iter().filter(|(launch, names)| matches(target, launch, names));
+        matching.map(|(launch, _)| launch.clone()).collect()
     }
 
     pub fn has(&self, task: TaskId) -> bool {
-        self.launches.iter().any(|launch| launch.task == task)
+        self.launches.iter().any(|(launch, _)| launch.task == task)
     }
 
     pub fn free(&mut self, ticket: Ticket, chosen: Option<(TaskId, StepId)>) {
@@ -45,11 +47,14 @@ impl Held {
     }
 }
 
-fn matches(target: &Target, launch: &Candidate) -> bool {
+fn matches(target: &Target, launch: &Candidate, names: &FullNames) -> bool {
     match target {
         Target::Only => true,
         Target::Index(index) => *index == launch.index,
-        Target::Name(name) => name.rsplit('.').next() == Some(&launch.function),
+        Target::Name(name) => match names.fullest() {
+            Some(_) => *name == launch.function || names.end_with(name),
+            None => name.rsplit('.').next() == Some(&launch.function),
+        },
     }
 }
 
@@ -89,15 +94,22 @@ impl Search {
     }
 
     /// Counts a launch that is about to be sent, and says whether to hold it. `launched` must follow.
-    pub fn launching(&mut self, thread: ThreadHandle, task: TaskId, function: &str, args: String) -> bool {
+    pub fn launching(
+        &mut self,
+        thread: ThreadHandle,
+        task: TaskId,
+        function: &str,
+        names: FullNames,
+        args: String,
+    ) -> bool {
         let launch = Candidate { index: self.held.made, task, function: function.to_owned(), args };
         self.held.made += 1;
         self.is_launching = true;
-        if self.deadline.is_none() && matches(&self.target, &launch) {
+        if self.deadline.is_none() && matches(&self.target, &launch, &names) {
             self.deadline = Some(begin_round(thread));
         }
         if self.deadline.is_some() {
-            self.held.launches.push(launch);
+            self.held.launches.push((launch, names));
         }
         self.deadline.is_some()
     }

@@ -14,6 +14,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
+use crate::decorated::known_as;
 use crate::link::{Link, Port};
 use crate::refs::ObjectRef;
 use crate::worker::{Attempt, Loaded, Worker};
@@ -157,7 +158,8 @@ pub fn begin(py: Python<'_>, attempt: &Attempt) {
 pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<FromWorker> {
     let OfferDebug::Test(catches) = offer.debug.as_deref()? else { return None };
     let Loaded { function, args, kwargs } = loaded.as_ref().ok()?;
-    let (session, catch) = tracer::test_catches(offer.ticket, catches, function, args, Some(kwargs))?;
+    let (session, catch) =
+        tracer::test_catches(offer.ticket, catches, &known_as(function), args, Some(kwargs))?;
     Some(FromWorker::Debug(Box::new(FromTracer::Matched { ticket: offer.ticket, session, catch })))
 }
 
@@ -169,7 +171,7 @@ pub fn is_marked(offer: &Offer) -> bool {
 #[inline]
 pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
     if let Some(OfferDebug::Marked { session, stop }) = offer.debug.as_deref() {
-        tracer::enter(offer.ticket, *session, stop.clone(), function);
+        tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
     }
 }
 

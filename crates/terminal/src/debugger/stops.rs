@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use hopstep_frontend::python::is_library;
 use hopstep_frontend::{call, in_script};
 use hopstep_session::{Candidate, Reason, Stop, StopKey};
 
@@ -102,9 +103,26 @@ impl Debugger {
         self.screen.show(headline(&stop));
         if let Reason::Raised(error) = &stop.reason {
             self.screen.show(Text::new(ERROR, error));
+            self.show_failure(&stop);
+        } else {
+            self.show_line(stop.reason != Reason::Step);
         }
-        self.show_line(stop.reason != Reason::Step);
         self.show_displays();
+    }
+
+    /// Selects the user's own frame, as most exceptions are raised inside a library.
+    fn show_failure(&mut self, stop: &Stop) {
+        const NOTES: &str = "print(*getattr(__exception__, '__notes__', ()), sep='\\n', end='')";
+        // A task's error carries its remote traceback as a note.
+        let notes =
+            in_script(&stop.node).then(|| answer(self.session.eval(stop.key, 0, NOTES)).ok()).flatten();
+        if let Some(notes) = notes.filter(|notes| !notes.printed.trim().is_empty()) {
+            self.screen.show(Text::new(FAINT, notes.printed.trim()));
+        }
+        let own = stop.backtrace().iter().position(|frame| frame.hops == 0 && !is_library(&frame.file));
+        if own.filter(|index| *index > 0).is_none_or(|index| self.select(index).is_err()) {
+            self.show_line(true);
+        }
     }
 
     fn show_candidates(&self, candidates: &[Candidate]) {

@@ -1,0 +1,38 @@
+//! The function beneath a decorator that does not use `functools.wraps`.
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+
+const MOST_DECORATORS: usize = 32;
+/// `CO_VARARGS` and `CO_VARKEYWORDS`.
+const TAKES_ANYTHING: u32 = 0x4 | 0x8;
+
+/// The function that people know the task by. Otherwise every such task would be called `wrapper`.
+pub fn known_as<'py>(function: &Bound<'py, PyAny>) -> Bound<'py, PyAny> {
+    let (mut known, mut layer) = (function.clone(), function.clone());
+    for _ in 0..MOST_DECORATORS {
+        if !is_function(&layer) {
+            break;
+        } else if let Ok(Some(wrapped)) = layer.getattr_opt(intern!(layer.py(), "__wrapped__")) {
+            layer = wrapped;
+        } else {
+            let Some(inner) = enclosed(&layer) else { break };
+            (known, layer) = (inner.clone(), inner);
+        }
+    }
+    known
+}
+
+fn is_function(value: &Bound<'_, PyAny>) -> bool {
+    value.get_type().name().is_ok_and(|name| name == "function")
+}
+
+/// The one other function in the closure of a function that takes any arguments.
+fn enclosed<'py>(wrapper: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    let cells = wrapper.getattr(intern!(wrapper.py(), "__closure__")).ok()?.cast_into::<PyTuple>().ok()?;
+    let flags: u32 = wrapper.getattr("__code__").ok()?.getattr("co_flags").ok()?.extract().ok()?;
+    let contents = cells.iter().filter_map(|cell| cell.getattr("cell_contents").ok());
+    let mut functions = contents.filter(|value| is_function(value) && !value.is(wrapper));
+    functions.next().filter(|_| flags & TAKES_ANYTHING == TAKES_ANYTHING && functions.next().is_none())
+}
