@@ -1,4 +1,4 @@
-//! A client for the `hopstep` command, which only asks questions.
+//! A client for the `hopstep` command, which has no Python and asks one thing at a time.
 
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopstep_protocol::survey::{Response, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, ToWorker, Waiting};
-use hopstep_protocol::{GuestKind, JobId, Ticket};
+use hopstep_protocol::{GuestKind, JobId, Printed, Ticket};
 
 use crate::{Client, Delivery, Error, Surveyor};
 
@@ -14,17 +14,31 @@ pub struct Tool {
     client: Client,
     deliveries: Receiver<Delivery>,
     last_request: RequestId,
+    show: Box<dyn Fn(Printed) + Send>,
 }
 
 impl Tool {
     pub fn connect(cluster_file: &Path) -> Result<Self, Error> {
-        let (sender, deliveries) = mpsc::channel();
-        let deliver = move |delivery| drop(sender.send(delivery));
-        let client = Client::connect_as(GuestKind::Tool, cluster_file, None, deliver)?;
-        Ok(Self { client, deliveries, last_request: 0 })
+        Self::connect_as(GuestKind::Tool, cluster_file, drop)
     }
 
-    fn ask(&mut self, message: impl FnOnce(RequestId) -> FromWorker) -> Result<Reply, Error> {
+    /// One that launches tasks must be a `GuestKind::Client`. `show` gets their printing while it waits.
+    pub fn connect_as(
+        kind: GuestKind,
+        cluster_file: &Path,
+        show: impl Fn(Printed) + Send + 'static,
+    ) -> Result<Self, Error> {
+        let (sender, deliveries) = mpsc::channel();
+        let deliver = move |delivery| drop(sender.send(delivery));
+        let client = Client::connect_as(kind, cluster_file, None, deliver)?;
+        Ok(Self { client, deliveries, last_request: 0, show: Box::new(show) })
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn ask(&mut self, message: impl FnOnce(RequestId) -> FromWorker) -> Result<Reply, Error> {
         self.last_request += 1;
         self.client.send(message(self.last_request));
         for delivery in &self.deliveries {
@@ -37,6 +51,7 @@ impl Tool {
                     ToWorker::Reply { request, reply, .. } if request == self.last_request => {
                         return Ok(reply);
                     }
+                    ToWorker::Print(printed) => (self.show)(printed),
                     _ => {}
                 }
             }

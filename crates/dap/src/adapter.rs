@@ -267,7 +267,7 @@ impl Adapter {
                 }
                 self.end_if_idle();
             }
-            Happening::JobEnded(_) => {}
+            Happening::JobEnded(_) | Happening::ReplayEnded(_) => {}
         }
     }
 

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use hopstep_client::{EMBEDDED_VARIABLE, Embedded};
+use hopstep_client::{EMBEDDED_VARIABLE, Embedded, Tool};
 use hopstep_session::{Error, JobId, Motion, Options, Pending, Session, Stop, StopKey, TaskId, Update};
 use parking_lot::Mutex;
 
@@ -37,6 +37,8 @@ pub enum Happening {
     /// With its exit code, or 128 plus the signal that ended it.
     ScriptEnded(u8),
     JobEnded(JobId),
+    /// Completes "The replay ...".
+    ReplayEnded(String),
 }
 
 pub(crate) type Tell = Arc<dyn Fn(Happening) + Send + Sync>;
@@ -49,6 +51,8 @@ pub struct Debuggee {
     cluster: PathBuf,
     python: PathBuf,
     tell: Tell,
+    /// Their clients.
+    replays: Vec<thread::JoinHandle<Tool>>,
     embedded: Option<Embedded>,
 }
 
@@ -78,7 +82,16 @@ impl Debuggee {
         let watched = Arc::default();
         let watcher = (session.clone(), Arc::downgrade(&watched), tell.clone());
         thread::spawn(move || watch_jobs(&watcher.0, &watcher.1, &watcher.2));
-        Ok(Self { session, process: None, watched, cluster, python: python.into(), tell, embedded })
+        Ok(Self {
+            session,
+            process: None,
+            watched,
+            cluster,
+            python: python.into(),
+            tell,
+            replays: Vec::new(),
+            embedded,
+        })
     }
 
     /// A script that is `debugged` stops on its first statement. Call this from a thread that outlives it.
@@ -87,6 +100,13 @@ impl Debuggee {
         command.envs(self.embedded.as_ref().map(|_| (EMBEDDED_VARIABLE, &self.cluster)));
         self.process = Some(Process::spawn(command, self.embedded.is_some(), self.tell.clone())?);
         Ok(())
+    }
+
+    /// Runs a failed task's call again as marked work. [`Happening::ReplayEnded`] follows.
+    pub fn replay(&mut self, task: TaskId) -> Result<JobId> {
+        let (job, client) = crate::replay::start(&self.cluster, &self.session, task, self.tell.clone())?;
+        self.replays.push(client);
+        Ok(job)
     }
 
     pub fn wait_for_script(&self) {

@@ -2,6 +2,7 @@
 
 mod debuggee;
 pub mod python;
+mod replay;
 mod script;
 mod words;
 

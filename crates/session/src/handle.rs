@@ -134,6 +134,11 @@ impl Session {
         self.act(Request::StopOnRaise(on))
     }
 
+    /// Before a replay is launched: its tasks stop where they raise, whatever `stop_on_raise` says.
+    pub fn expect_replay(&self, job: JobId, of: TaskId) -> Pending<()> {
+        self.act(Request::Replay { job, of })
+    }
+
     pub fn catch(&self, spec: CatchSpec) -> Pending<CatchPoint> {
         let checked = CHECKS.get().zip(spec.condition.as_ref()).map(|(it, text)| (it.catch)(text));
         match checked {

@@ -28,6 +28,11 @@ pub enum Request {
     },
     RemovePoint(u32),
     StopOnRaise(bool),
+    /// This job, which is yet to be launched, runs that failed task's call again.
+    Replay {
+        job: JobId,
+        of: TaskId,
+    },
     Catch(CatchSpec),
     Attach(JobId),
     Wait {

@@ -75,6 +75,8 @@ pub enum EventKind {
     Caught,
     /// A catch expired or was refused.
     CatchEnded,
+    /// A failed task's call is about to run again.
+    Replaying,
     /// An operator ended the session.
     Released,
 }
@@ -100,6 +102,7 @@ impl EventKind {
             Self::Attached => "attached",
             Self::Caught => "caught",
             Self::CatchEnded => "catch_ended",
+            Self::Replaying => "replaying",
             Self::Released => "released",
         }
     }
@@ -123,6 +126,7 @@ pub struct TaskInfo {
     pub parent: Option<TaskId>,
     /// Its indentation in a tree: 0 at the top.
     pub depth: u32,
+    pub user: String,
     pub function: String,
     pub args: String,
     pub attempt: u32,

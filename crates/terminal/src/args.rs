@@ -9,6 +9,9 @@ pub struct DebugArgs {
     /// Join this running job
     #[arg(long, value_name = "JOB", conflicts_with = "script")]
     pub attach: Option<String>,
+    /// Run this failed task's call again, and stop where it raises: see `hopstep failures`
+    #[arg(long, value_name = "TASK", conflicts_with_all = ["script", "attach"])]
+    pub replay: Option<String>,
     /// Run the debugger commands in this file first
     #[arg(short = 'x', long, value_name = "FILE")]
     pub commands: Vec<PathBuf>,
@@ -26,6 +29,21 @@ pub struct DebugArgs {
 /// List the jobs that are running
 #[derive(Debug, clap::Args)]
 pub struct JobsArgs {
+    /// Only this user's
+    #[arg(long, value_name = "NAME")]
+    pub user: Option<String>,
+    /// Only those of this function
+    #[arg(long, value_name = "NAME")]
+    pub function: Option<String>,
+    /// Only those in this state, such as running, queued, blocked or paused
+    #[arg(long)]
+    pub state: Option<String>,
+    /// A line for each user and function [default: when there are over 50 jobs]
+    #[arg(long, conflicts_with_all = ["all", "json"])]
+    pub group: bool,
+    /// A line for each job, however many there are
+    #[arg(long)]
+    pub all: bool,
     /// Print JSON
     #[arg(long)]
     pub json: bool,

@@ -52,6 +52,7 @@ pub enum Command {
     Jobs,
     Tasks(Option<String>),
     Attach(String),
+    Replay(Option<String>),
     Help(Option<String>),
     Quit,
     Kill,

@@ -32,8 +32,20 @@ pub fn debug(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u
 /// `hopstep jobs`.
 pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
     look(cluster, |session| {
-        let jobs = session.jobs().wait()?;
-        Ok(if args.json { as_json("jobs", &jobs, listing::task_json) } else { listing::jobs(&jobs) })
+        let mut jobs = session.jobs().wait()?;
+        let fits =
+            |wanted: &Option<String>, found: &str| wanted.as_ref().is_none_or(|wanted| wanted == found);
+        jobs.retain(|job| {
+            fits(&args.user, &job.user)
+                && fits(&args.function, &job.function)
+                && fits(&args.state, job.state_name())
+        });
+        Ok(match args {
+            JobsArgs { json: true, .. } => as_json("jobs", &jobs, listing::task_json),
+            JobsArgs { group: true, .. } => listing::job_groups(&jobs),
+            JobsArgs { all: true, .. } => listing::each_job(&jobs),
+            _ => listing::jobs(&jobs),
+        })
     })
 }
 

@@ -1,5 +1,7 @@
 //! Jobs, tasks and sessions, as tables and as JSON.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopstep_frontend::{call, printable};
@@ -10,16 +12,44 @@ use crate::screen::Text;
 
 /// The most ids in one cell.
 const MAX_IDS: usize = 3;
+/// More jobs than this are grouped.
+const MAX_UNGROUPED: usize = 50;
 
 pub fn jobs(jobs: &[TaskInfo]) -> Text {
+    if jobs.len() <= MAX_UNGROUPED {
+        return each_job(jobs);
+    }
+    job_groups(jobs)
+        .join("\n`hopstep jobs --all` lists each. `--user`, `--function` and `--state` narrow that.".into())
+}
+
+/// The jobs are oldest first.
+pub fn job_groups(jobs: &[TaskInfo]) -> Text {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    jobs.iter().for_each(|job| groups.entry((&job.user, &job.function)).or_default().push(job));
+    let mut groups: Vec<_> = groups.into_values().collect();
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let row = |group: Vec<&TaskInfo>| {
+        let (count, oldest) = (group.len().to_string(), group[0]);
+        vec![count, oldest.user.clone(), oldest.function.clone(), oldest.job.to_string(), age(oldest.age)]
+    };
+    Text::table(&["JOBS", "USER", "FUNCTION", "OLDEST", "AGE"], groups.into_iter().map(row))
+}
+
+pub fn each_job(jobs: &[TaskInfo]) -> Text {
     if jobs.is_empty() {
         return "No job is running.".into();
     }
     let row = |job: &TaskInfo| {
         let session = job.session.map_or("-".into(), |session| session.to_string());
-        [vec![job.job.to_string()], standing(job), vec![session, call(&job.function, &job.args)]].concat()
+        [
+            vec![job.job.to_string(), job.user.clone()],
+            standing(job),
+            vec![session, call(&job.function, &job.args)],
+        ]
+        .concat()
     };
-    Text::table(&["JOB", "MACHINE", "STATE", "AGE", "SESSION", "CALL"], jobs.iter().map(row))
+    Text::table(&["JOB", "USER", "MACHINE", "STATE", "AGE", "SESSION", "CALL"], jobs.iter().map(row))
 }
 
 pub fn tasks(tasks: &[TaskInfo]) -> Text {
@@ -60,6 +90,7 @@ pub fn task_json(task: &TaskInfo) -> Value {
         "job_id": task.job.to_string(),
         "parent": task.parent.map(|parent| parent.to_string()),
         "depth": task.depth,
+        "user": printable(&task.user),
         "function": printable(&task.function),
         "args": printable(&task.args),
         "attempt": task.attempt,

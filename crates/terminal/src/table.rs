@@ -137,6 +137,8 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Show a job's live tasks as a tree. The default is the job that you are in."),
         entry(&["attach"], "JOB", Jobs, |rest| Ok(Command::Attach(parse::required(rest)?)),
             "Debug a job that is already running. Nothing stops until a breakpoint or `pause` says so."),
+        entry(&["replay"], "[TASK]", Nothing, |rest| Ok(Command::Replay(parse::optional(rest))),
+            "Run a failed task's call again, outside effects too, and stop at a breakpoint or where it raises. The default is the last one replayed."),
     ]),
     ("The debugger", &[
         entry(&["help", "h", "?"], "[COMMAND]", Commands, |rest| Ok(Command::Help(parse::optional(rest))),

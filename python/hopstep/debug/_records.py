@@ -105,6 +105,7 @@ class TaskInfo:
     job_id: str
     parent_id: str | None
     depth: int
+    user: str
     function: str
     args: str
     attempt: int

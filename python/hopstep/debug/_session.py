@@ -5,7 +5,7 @@ import inspect
 import os
 import sys
 from collections.abc import Iterator
-from typing import Self
+from typing import Any, Self
 
 from hopstep import _core
 
@@ -76,6 +76,7 @@ class Session:
         self, address: str | os.PathLike[str] | None = None, node: str | None = None
     ) -> None:
         self._handle = _core.SessionHandle(address, node, _sources())
+        self._address = address
         self.id: str = self._handle.id
 
     def __enter__(self) -> Self:
@@ -102,6 +103,16 @@ class Session:
     def attach(self, job_id: str) -> None:
         """Debugs a job that is already running, its running tasks included."""
         self._handle.attach(job_id)
+
+    def replay(self, task_id: str) -> "_core.ObjectRef[Any]":
+        """Runs a failed task's call again as marked work, which stops where it raises.
+
+        It has the code and arguments that it had then. Its outside effects happen again, and the
+        original's result does not change. `hopstep failures` lists the tasks.
+        """
+        if not _core.is_initialized():
+            _core.init(self._address)
+        return self._handle.replay(task_id)
 
     def break_at(
         self,
@@ -182,7 +193,7 @@ class Session:
         return [Event(**row) for row in self._handle.events()]
 
     def jobs(self) -> list[TaskInfo]:
-        """The top-level task of each running job, oldest first."""
+        """Each job's top-level task, or its oldest other once that has ended. Oldest first."""
         return [TaskInfo(**row) for row in self._handle.jobs()]
 
     def tasks(self, job_id: str) -> list[TaskInfo]:

@@ -115,7 +115,8 @@ pub enum Command {
     },
     /// The session is still attaching to this match's job.
     Keep(Ticket),
-    /// Answered by `Tasks`: those of this job that the peer owns or runs, or else the top-level tasks it owns.
+    /// Answered by `Tasks`: those of this job that the peer owns or runs, or else one for each job that
+    /// has a task here with no parent.
     /// It needs no subscription.
     List {
         id: u64,
@@ -266,6 +267,7 @@ pub struct TaskRow {
     pub adopted_as: Option<TaskId>,
     /// Known to the task's owner, while the parent runs.
     pub parent: Option<TaskId>,
+    pub user: String,
     pub function: String,
     pub args: String,
     pub attempt: u32,

@@ -2,6 +2,7 @@
 
 mod calls;
 mod records;
+mod replay;
 mod stop;
 
 use std::path::PathBuf;
@@ -172,6 +173,10 @@ impl SessionHandle {
 
     fn events(&self) -> Vec<EventRecord> {
         self.0.session.events().into_iter().map(Into::into).collect()
+    }
+
+    fn replay(&self, py: Python<'_>, task: &str) -> PyResult<crate::refs::ObjectRef> {
+        replay::replay(py, &self.0, parse(task)?)
     }
 
     fn jobs(&self, py: Python<'_>) -> PyResult<Vec<TaskRecord>> {

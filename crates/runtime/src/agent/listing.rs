@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Notice, ObjectRow, SessionRoute, TaskRow, TaskState};
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
+use rustc_hash::FxHashMap;
 
 use crate::executor::AttemptState;
 use crate::owner::{Owned, OwnedState};
@@ -20,15 +21,32 @@ const HIDDEN: &str = "<hidden: needs the oncall role>";
 
 impl<H: Host> Runtime<H> {
     pub(super) fn list_tasks(&mut self, asker: PeerId, id: u64, job: Option<JobId>) {
-        let listed = |spec: &Spec| job.map_or(spec.depth == 0, |job| spec.job == job);
-        let owned =
-            self.owned.values().filter(|owned| listed(&owned.spec)).map(|owned| self.owned_row(asker, owned));
-        let running = self.attempts.iter().filter(|(ticket, attempt)| {
-            Some(attempt.spec.job) == job && !attempt.given_up && **ticket != Ticket::CLIENT
-        });
-        let rows =
-            running.map(|(ticket, _)| self.attempt_row(asker, *ticket)).chain(owned).take(MAX_ROWS).collect();
+        let rows = job.map_or_else(|| self.job_rows(asker), |job| self.task_rows(asker, job));
         self.answer_broadcast(asker, Notice::Tasks(id, rows));
+    }
+
+    fn task_rows(&self, asker: PeerId, job: JobId) -> Vec<TaskRow> {
+        let owned = self.owned.values().filter(|owned| owned.spec.job == job);
+        let running = self.attempts.iter().filter(|(ticket, attempt)| {
+            attempt.spec.job == job && !attempt.given_up && **ticket != Ticket::CLIENT
+        });
+        let running = running.map(|(ticket, _)| self.attempt_row(asker, *ticket));
+        running.chain(owned.map(|owned| self.owned_row(asker, owned))).take(MAX_ROWS).collect()
+    }
+
+    /// Every live task leads up to one whose launcher has ended, or to a paused one that has outlived its owner.
+    fn job_rows(&self, asker: PeerId) -> Vec<TaskRow> {
+        let has_parent =
+            |owned: &Owned| owned.launcher.is_some_and(|it| it != Ticket::CLIENT && self.is_working(it));
+        let mut tops = FxHashMap::<JobId, &Owned>::default();
+        for owned in self.owned.values().filter(|owned| !has_parent(owned)).take(MAX_ROWS) {
+            let top = tops.entry(owned.spec.job).or_insert(owned);
+            *top = std::cmp::min_by_key(*top, &**owned, |it| (it.spec.depth, it.spec.call.task));
+        }
+        let paused =
+            self.attempts.iter().filter(|(ticket, it)| **ticket != Ticket::CLIENT && it.debug.is_paused());
+        let paused = paused.map(|(ticket, _)| self.attempt_row(asker, *ticket));
+        tops.into_values().map(|owned| self.owned_row(asker, owned)).chain(paused).collect()
     }
 
     /// A session that has never spoken to this peer is not known here. Its request came through a peer that checked it.
@@ -69,6 +87,7 @@ impl<H: Host> Runtime<H> {
             job: spec.job,
             adopted_as: None,
             parent: None,
+            user: spec.call.options.tenant.user.to_string(),
             function: spec.call.options.name.as_deref().unwrap_or(self.function_name(&spec.call)).into(),
             args: if self.may_see(asker, spec) {
                 hopstep_pickled::arguments(&spec.call.args.bytes, SUMMARY_WIDTH)

@@ -62,7 +62,8 @@ impl Engine {
         };
         let counts = match stop.reason {
             Reason::Breakpoint(_) => !hit.is_empty(),
-            Reason::Hardcoded | Reason::Caught | Reason::Entry | Reason::Raised(_) => true,
+            Reason::Hardcoded | Reason::Caught | Reason::Entry => true,
+            Reason::Raised(_) => !self.is_beside_a_replay(stop),
             // The landing of a step that has ended.
             Reason::Step | Reason::Into | Reason::Follow | Reason::Pause | Reason::Ambiguous(_) => false,
         };

@@ -42,6 +42,14 @@ impl Rows {
         }
     }
 
+    /// Its top-level task, or if that has ended, its oldest other.
+    fn keep_one_for_each_job(&mut self) {
+        let mut rows: Vec<_> = std::mem::take(&mut self.0).into_values().collect();
+        rows.sort_by_key(|row| (row.job, row.task != row.job.0, Reverse(row.age)));
+        rows.dedup_by_key(|row| row.job);
+        self.0.extend(rows.into_iter().map(|row| (row.task, row)));
+    }
+
     fn add_all(&mut self, gathered: Gathered, wanted: impl Fn(&Self, &TaskRow) -> bool) {
         for (from, heard) in gathered.answers {
             let Heard::Notice(Notice::Tasks(_, rows)) = heard else { continue };
@@ -75,6 +83,7 @@ impl Engine {
                 }
                 let mut rows = Rows::default();
                 rows.add_all(gathered, |_, _| true);
+                rows.keep_one_for_each_job();
                 engine.refine_rows(rows, then);
             });
         });
@@ -183,6 +192,7 @@ impl Engine {
                 task,
                 job,
                 parent,
+                user,
                 function,
                 args,
                 attempt,
@@ -199,6 +209,7 @@ impl Engine {
                 job,
                 parent,
                 depth,
+                user,
                 function,
                 args,
                 attempt,

@@ -193,6 +193,10 @@ impl Engine {
         self.review_matches();
     }
 
+    pub(super) fn was_caught(&self, stop: &Stop) -> bool {
+        self.matches.caught.iter().any(|caught| caught.key == stop.key && caught.at() == stop.at())
+    }
+
     /// These stops must not just fail to come. `None` is all on the node.
     pub(super) fn miss_caught(&mut self, node: PeerId, which: Option<TaskId>, why: &str) {
         let missed =

@@ -168,6 +168,7 @@ impl Engine {
             Request::RemovePoint(id) if self.catches.has(id) => self.remove_catch(call, id),
             Request::RemovePoint(id) => self.remove_point(call, id)?,
             Request::StopOnRaise(on) => self.stop_on_raise(call, on),
+            Request::Replay { job, of } => self.expect_replay(call, job, of),
             Request::Catch(spec) => self.add_catch(call, spec)?,
             Request::Attach(job) => {
                 self.attach(job, move |engine, done| engine.reply(call, done.map(|()| Reply::Done)));

@@ -6,18 +6,20 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     Breakpoint, Breakpoints, Command, Config, Location, Remark, StepId, Variable, Who,
 };
-use hopstep_protocol::{PeerId, TaskId};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use super::errands::Expect;
 use super::{Engine, check_length};
 use crate::limits::{ACK_WITHIN, MAX_BREAKPOINTS, MAX_PAUSED};
-use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Update};
+use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Stop, Update};
 
 #[derive(Default)]
 pub(super) struct Points {
     all: BTreeMap<u32, Point>,
     last_id: u32,
     on_raise: bool,
+    /// The jobs that stop where they raise even so. Tracers know no jobs, so they stop in any.
+    replays: BTreeSet<JobId>,
     version: u64,
     /// The last error of each condition, so that a thousand hits report it once.
     errors: BTreeMap<u32, String>,
@@ -131,6 +133,23 @@ impl Engine {
         self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
     }
 
+    pub(super) fn expect_replay(&mut self, call: CallId, job: JobId, of: TaskId) {
+        self.points.replays.insert(job);
+        self.record(format!("replays task {of} as job {job}"));
+        let detail = format!(
+            "task {of} runs again as job {job}. Its outside effects happen again; the original's result does not change"
+        );
+        self.event(EventKind::Replaying, Some(job.0), None, detail);
+        self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
+    }
+
+    /// Whether a task has stopped at its exception only because another job is a replay.
+    pub(super) fn is_beside_a_replay(&self, stop: &Stop) -> bool {
+        let Points { on_raise, replays, .. } = &self.points;
+        let is_wanted = *on_raise || replays.is_empty() || replays.contains(&stop.job);
+        !is_wanted && stop.at().ticket != Ticket::CLIENT && !self.was_caught(stop)
+    }
+
     pub(super) fn on_subscribe(&mut self, from: PeerId) {
         self.ask_shortcut(from);
         if !self.peers.is_evicted(from) {
@@ -177,7 +196,10 @@ impl Engine {
         });
         Config {
             version: self.points.version,
-            breakpoints: Breakpoints { points: points.collect(), on_raise: self.points.on_raise },
+            breakpoints: Breakpoints {
+                points: points.collect(),
+                on_raise: self.points.on_raise || !self.points.replays.is_empty(),
+            },
             replaying: self.retries.launches.replaying.clone(),
         }
     }

@@ -289,13 +289,14 @@ fn a_pause_fails_with_its_tasks_machine_while_the_attach_still_waits() {
     let Some((_, Command::Describe { id, .. })) = bench.sent().pop() else {
         panic!("the owner is not asked")
     };
-    let (adopted_as, parent, function, args, age, waits_for, session) = Default::default();
+    let (adopted_as, parent, user, function, args, age, waits_for, session) = Default::default();
     let (task, job, attempt, at, state) = (JOB.0, JOB, 1, Some(N2), TaskState::Sent);
     let row = TaskRow {
         task,
         job,
         adopted_as,
         parent,
+        user,
         function,
         args,
         attempt,

@@ -3,6 +3,7 @@
 mod looking;
 mod moving;
 mod points;
+mod replays;
 mod stops;
 
 use std::collections::{HashMap, VecDeque};
@@ -86,6 +87,7 @@ struct Debugger {
     catching: bool,
     others: stops::Others,
     last_job: Option<JobId>,
+    replays: replays::Replays,
     displays: Vec<String>,
     /// Two jobs may run different versions of one file.
     sources: HashMap<(JobId, String), Rc<Source>>,
@@ -123,6 +125,7 @@ pub fn run(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8>
         catching: false,
         others: stops::Others::default(),
         last_job: None,
+        replays: Default::default(),
         displays: Vec::new(),
         sources: HashMap::new(),
         leaving: false,
@@ -130,6 +133,7 @@ pub fn run(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8>
     match (script, args.attach) {
         (Some(script), _) => debugger.start(&script)?,
         (None, Some(job)) => debugger.attach(&job)?,
+        (None, None) if args.replay.is_some() => debugger.replay(args.replay.as_deref())?,
         (None, None) => {
             debugger.screen.show("Connected. Try `jobs`, `attach JOB`, `catch FUNCTION` or `help`.")
         }
@@ -216,6 +220,7 @@ impl Debugger {
             Command::Cancel => self.cancel(),
             Command::Pause(task) => self.pause(&task),
             Command::Attach(job) => self.attach(&job),
+            Command::Replay(task) => self.replay(task.as_deref()),
             Command::Break(spec) => self.add_point(spec),
             Command::Breakpoints => self.list_points(),
             Command::Condition(id, condition) => {

@@ -102,7 +102,11 @@ impl Debugger {
     }
 
     /// False if Ctrl-C came first. `why` completes "Waiting for".
-    fn wait_until(&mut self, done: impl Fn(&Self) -> bool, why: impl Fn(&Self) -> Option<String>) -> bool {
+    pub(super) fn wait_until(
+        &mut self,
+        done: impl Fn(&Self) -> bool,
+        why: impl Fn(&Self) -> Option<String>,
+    ) -> bool {
         let (mut explain_at, mut said) = (Instant::now() + EXPLAIN_AFTER, None);
         while !done(self) {
             if interrupted() {
@@ -126,7 +130,10 @@ impl Debugger {
 
     fn nothing_runs(&self) -> bool {
         self.leaving
-            || self.script != ScriptState::Running && self.debuggee.jobs().is_empty() && !self.catching
+            || self.script != ScriptState::Running
+                && self.debuggee.jobs().is_empty()
+                && !self.catching
+                && self.replays.running == 0
     }
 
     fn leave_if_over(&mut self) {
@@ -184,7 +191,9 @@ impl Debugger {
             }
             Happening::RanOut => (self.stepping, self.ran_out) = (false, true),
             Happening::JobEnded(job) => self.screen.show(format!("Job {job} has ended.")),
-            Happening::Update(Update::StepFailed { .. } | Update::Point(_)) | Happening::Printed { .. } => {}
+            Happening::ReplayEnded(ending) => self.replay_ended(&ending),
+            Happening::Printed { text, .. } => self.screen.show(text.strip_suffix('\n').unwrap_or(&text)),
+            Happening::Update(Update::StepFailed { .. } | Update::Point(_)) => {}
         }
     }
 

@@ -1,0 +1,63 @@
+//! Replaying a failed task with no script: the debugger's own process is its client.
+
+use std::path::Path;
+use std::thread::{self, JoinHandle};
+
+use anyhow::Result;
+use hopstep_client::Tool;
+use hopstep_client::replay::{Replay, failed_call};
+use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
+use hopstep_protocol::{GuestKind, JobId, Outcome, Printed, Stream, TaskId, Ticket};
+use hopstep_session::Session;
+
+use crate::Happening;
+use crate::debuggee::Tell;
+
+const VALUE_WIDTH: usize = 200;
+
+/// The job's tasks end if the handle is dropped once the thread has ended, as that closes their client.
+pub(crate) fn start(
+    cluster: &Path,
+    session: &Session,
+    task: TaskId,
+    tell: Tell,
+) -> Result<(JobId, JoinHandle<Tool>)> {
+    let relay = tell.clone();
+    let show = move |Printed { stream, text, .. }| {
+        relay(Happening::Printed { stream: if stream == Stream::Stdout { "stdout" } else { "stderr" }, text })
+    };
+    let mut tool = Tool::connect_as(GuestKind::Client, cluster, show)?;
+    let replay = Replay::new(failed_call(&mut tool, task)??, &mut tool.client().mint());
+    let job = replay.job();
+    session.expect_replay(job, task).wait()?;
+    replay.blobs.iter().for_each(|blob| tool.client().send(FromWorker::Define(blob.clone())));
+    replay.messages(session.route()).for_each(|message| tool.client().send(message));
+    let reading = thread::spawn(move || {
+        let result = job.0.result(0);
+        let get = |request| {
+            FromWorker::Get(Waiting {
+                timeout: None,
+                ..Waiting::aside(Ticket::CLIENT, request, result, Default::default())
+            })
+        };
+        let ending = match tool.ask(get) {
+            Ok(Reply::Got(outcomes)) => outcomes.iter().map(ending_of).collect(),
+            Ok(other) => unreachable!("a get was answered with {other:?}"),
+            Err(why) => format!("is lost: {why}"),
+        };
+        tell(Happening::ReplayEnded(ending));
+        tool
+    });
+    Ok((job, reading))
+}
+
+fn ending_of(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Value(value) => format!("returned {}", hopstep_pickled::summary(&value.bytes, VALUE_WIDTH)),
+        Outcome::Raised(error) => {
+            let error = hopstep_pickled::raised(&error.bytes).unwrap_or_default();
+            format!("raised {}: {}", error.kind, error.message)
+        }
+        Outcome::Failed(failure, why) => format!("ended with {}: {why}", failure.exception_name()),
+    }
+}

@@ -1,0 +1,34 @@
+//! `replay` and `--replay`.
+
+use anyhow::{Context, Result};
+use hopstep_session::TaskId;
+
+use super::Debugger;
+
+#[derive(Default)]
+pub(super) struct Replays {
+    last: Option<TaskId>,
+    pub running: usize,
+}
+
+impl Debugger {
+    /// It waits for the new run's first stop, or for its end.
+    pub(super) fn replay(&mut self, task: Option<&str>) -> Result<()> {
+        let task = task.map(str::parse).transpose()?.or(self.replays.last);
+        let task = task.context("name a task: see `hopstep failures`")?;
+        let job = self.debuggee.replay(task)?;
+        (self.last_job, self.replays.last, self.focus) = (Some(job), Some(task), None);
+        let before = self.replays.running;
+        self.replays.running += 1;
+        self.wait_until(
+            |this| this.focus.is_some() || this.leaving || this.replays.running <= before,
+            |_| None,
+        );
+        Ok(())
+    }
+
+    pub(super) fn replay_ended(&mut self, ending: &str) {
+        self.replays.running -= 1;
+        self.screen.show(format!("The replay {ending}"));
+    }
+}
