@@ -166,8 +166,9 @@ def _reduce_for_pool(pickler: object, value: object) -> object:
 
 def set_variables(variables: Mapping[str, str]) -> None:
     os.environ.update(variables)
+    _state.fixed_variables.update(variables)
     # Then the imports here are meant to give other values than the client's.
-    if (bundle := _core.installed_bundle()) and any(map(bundle.mentions, variables)):
+    if (bundle := _core.installed_bundle()) and any(bundle.mentions(it, False) for it in variables):
         _state.takes_initial_values = False
 
 

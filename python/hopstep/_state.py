@@ -5,15 +5,17 @@ identity, and a lock or a connection never has to travel. A worker edits a modul
 something there has imported it.
 """
 
+import _thread
 import contextlib
 import copy
+import functools
 import importlib
 import io
 import os
 import pickle
 import sys
 import threading
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
@@ -34,10 +36,18 @@ class Edit(NamedTuple):
     was_empty: bool = False
 
 
+# An object that the client has made since the import can travel with a lock in it.
+_NEW_LOCKS = {
+    type(threading.Lock()): lambda _: (_thread.allocate_lock, ()),
+    type(threading.RLock()): lambda _: (threading.RLock, ()),
+}
+
+
 class _Pickler(_pickler.Pickler):
     def __init__(self, file: io.BytesIO, refs: list[object]) -> None:
         super().__init__(file, 5)
         self._refs = refs
+        self.dispatch_table.update(_NEW_LOCKS)
 
     def persistent_id(self, value: object) -> object:
         if type(value) is not _core.ObjectRef:
@@ -95,7 +105,11 @@ class _Packed(tuple[Any, ...]):
         return _enter, tuple(self)
 
 
-def pack(modules: dict[str, tuple[list[Edit], list[Edit]]], imported: list[str]) -> _Packed | None:
+def pack(
+    modules: dict[str, tuple[list[Edit], list[Edit]]],
+    imported: list[str],
+    variables: dict[str, str | None],
+) -> _Packed | None:
     """For each module: the values that its import gave here, and the changes since."""
     refs: list[object] = []
     packed = {
@@ -103,7 +117,8 @@ def pack(modules: dict[str, tuple[list[Edit], list[Edit]]], imported: list[str])
         for name, (initial, changes) in modules.items()
     }
     loggers = _logging.describe()
-    return _Packed((packed, imported, refs, loggers)) if packed or loggers else None
+    is_empty = not (packed or loggers or variables)
+    return None if is_empty else _Packed((packed, imported, refs, loggers, variables))
 
 
 class _Applied:
@@ -118,8 +133,10 @@ class _Applied:
 _applied = _Applied()
 # The entries that have been given the client's initial values. That happens once in a process.
 _initialised: dict[tuple[int, object], object] = {}
-_thread = threading.local()
+_this_thread = threading.local()
 takes_initial_values = True
+# Those of `env_vars`.
+fixed_variables: set[str] = set()
 
 
 def _enter(
@@ -127,9 +144,15 @@ def _enter(
     imported: list[str],
     refs: list[object],
     loggers: _logging.Settings | None,
+    variables: dict[str, str | None],
 ) -> None:
     _applied.pending, _applied.imported, _applied.refs = modules, set(imported), refs
     try:
+        _clear_caches()
+        _applied.undo.callback(_clear_caches)
+        for name in variables.keys() - fixed_variables:
+            _applied.undo.callback(_write, "item", os.environ, name, os.environ.get(name, Unset))
+            _write("item", os.environ, name, Unset if variables[name] is None else variables[name])
         if loggers:
             _logging.apply(loggers, _applied.undo)
         with importing(None):
@@ -139,19 +162,38 @@ def _enter(
         raise
 
 
+@functools.cache
+def _client_clears_caches() -> bool:
+    bundle = _core.installed_bundle()
+    return bool(bundle and bundle.mentions("cache_clear", True))
+
+
+def _clear_caches() -> None:
+    """A program that changes state and then calls `cache_clear` means the workers' caches too."""
+    modules = [sys.modules[name] for name in _applied.imported if name in sys.modules]
+    if modules and _client_clears_caches():
+        for value in [value for module in modules for value in vars(module).values()]:
+            if type(value) is type(_client_clears_caches):
+                value.cache_clear()
+
+
 def undo() -> None:
     global _applied
-    left, _applied = _applied, _Applied()
-    left.undo.close()
+    try:
+        _applied.undo.close()
+    finally:
+        _applied = _Applied()
 
 
 @contextlib.contextmanager
 def importing(name: str | None) -> Iterator[None]:
     """The client's state comes after all that its imports did, so it is applied as they end."""
-    if getattr(_thread, "is_importing", False) or not (name is None or name in _applied.imported):
+    if getattr(_this_thread, "is_importing", False) or not (
+        name is None or name in _applied.imported
+    ):
         yield
         return
-    _thread.is_importing = True
+    _this_thread.is_importing = True
     try:
         # The client's lists already hold what this import adds to them.
         kept = [(target, target[:]) for target in _applied.lists]
@@ -162,7 +204,7 @@ def importing(name: str | None) -> Iterator[None]:
             if pickles := _applied.pending.pop(ready, None):
                 _apply(*(_Unpickler(io.BytesIO(it)).load() for it in pickles))
     finally:
-        _thread.is_importing = False
+        _this_thread.is_importing = False
 
 
 def _apply(initial: list[Any], changes: list[Any]) -> None:
@@ -237,7 +279,10 @@ def _write(how: str, target: Any, key: Any, value: Any) -> None:
 
 
 def _fill(target: Any, value: Any) -> None:
-    if isinstance(target, dict | set):
+    if isinstance(target, OrderedDict) and isinstance(value, list):
+        for key in filter(target.__contains__, value):
+            target.move_to_end(key)
+    elif isinstance(target, dict | set):
         target.clear()
         target.update(value)
     elif isinstance(target, list | deque | bytearray):

@@ -56,6 +56,7 @@ pub fn watch_imports(py: Python<'_>) -> PyResult<()> {
         reloaded
     })?;
     notice_imports(py)?;
+    crate::state::record_environment();
     bootstrap.setattr("_exec", reload)?;
     bootstrap.getattr("ModuleSpec")?.setattr("_initializing", Initializing)
 }

@@ -96,8 +96,8 @@ impl Installed {
     }
 
     /// Whether a module's text has this word, in any case.
-    fn mentions(&self, word: &str) -> bool {
-        let modules = self.bundle.modules.iter().filter(|(name, _)| *name != MAIN);
+    fn mentions(&self, word: &str, in_script_too: bool) -> bool {
+        let modules = self.bundle.modules.iter().filter(|(name, _)| in_script_too || *name != MAIN);
         modules.filter_map(|(_, source)| source.text.as_ref()).any(|text| {
             String::from_utf8_lossy(text).split(|it| !is_word(it)).any(|it| it.eq_ignore_ascii_case(word))
         })

@@ -9,6 +9,7 @@ mod budget;
 mod code;
 mod digest;
 mod edits;
+mod environment;
 mod part;
 mod reach;
 mod watch;
@@ -21,10 +22,11 @@ pub use applied::{enter, leave};
 pub use baseline::{origin_of, record, record_late, reloads};
 use bytes::Bytes;
 pub use code::importable_as;
+pub use environment::record_environment;
 use hopstep_protocol::BlobId;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
+use reach::Reached;
 pub use reach::{note_pickled, watch_by_value};
 pub use watch::Watch;
 
@@ -67,7 +69,7 @@ pub fn current(py: Python<'_>, link: &Link) -> PyResult<Option<Arc<State>>> {
     loop {
         let epoch = EPOCH.load(Relaxed);
         let reached = reach::explore(py)?;
-        let state = pack(&edits::by_module(py, &reached)?)?;
+        let state = pack(py, &reached)?;
         // Pickling can show more code, which reads more globals.
         if epoch == EPOCH.load(Relaxed) {
             let latest = Latest { epoch, watch: reached.into_watch(py)?, state: state.clone() };
@@ -84,8 +86,9 @@ pub fn check_ref(found: &Bound<'_, ObjectRef>) -> PyResult<()> {
     found.get().live_id().map(drop)
 }
 
-fn pack(edits: &Bound<'_, PyDict>) -> PyResult<Option<Arc<State>>> {
-    let packed = imported!(edits.py(), "hopstep._state", "pack")?.call1((edits, baseline::modules()))?;
+fn pack(py: Python<'_>, reached: &Reached<'_>) -> PyResult<Option<Arc<State>>> {
+    let all = (edits::by_module(py, reached)?, baseline::modules(), environment::changes(reached));
+    let packed = imported!(py, "hopstep._state", "pack")?.call1(all)?;
     if packed.is_none() {
         return Ok(None);
     }

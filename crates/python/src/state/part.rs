@@ -95,6 +95,10 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
     let mut parts = Vec::new();
     if let Some(kind) = container_kind(object)? {
         parts.push(Part::container(object, kind)?);
+        // It keeps its order apart from the dict's.
+        if is_a(imported!(py, "collections", "OrderedDict")?) && object.len()? <= MAX_COPIED_ITEMS {
+            parts.push(Part::keyless(Kind::Set, object, members(object, usize::MAX).into_iter()));
+        }
         if class.hasattr("__dict__")? && is_own(&class) {
             parts.extend(Part::vars(object));
         }
@@ -148,7 +152,8 @@ fn container_kind(object: &Bound<'_, PyAny>) -> PyResult<Option<Kind>> {
 
 fn slots<'py>(class: &Bound<'py, PyType>) -> PyResult<Vec<Bound<'py, PyString>>> {
     let member = imported!(class.py(), "types", "MemberDescriptorType")?;
-    let dicts = class.mro().iter().filter(is_own).filter_map(|base| dict_of(&base));
+    let dicts = class.mro().iter().filter_map(|base| dict_of(&base));
+    let dicts = dicts.filter(|dict| dict.contains("__slots__").unwrap_or(false));
     let found = dicts.flatten().filter(|(_, value)| value.get_type().is(member));
     Ok(found.filter_map(|(name, _)| name.cast_into().ok()).collect())
 }

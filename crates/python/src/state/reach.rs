@@ -121,8 +121,13 @@ impl Reached<'_> {
         self.reach.has(module, name)
     }
 
+    pub fn mentions(&self, name: &str) -> bool {
+        self.reach.names.contains(name)
+    }
+
     pub fn into_watch(self, py: Python<'_>) -> PyResult<Watch> {
-        let mut parts: Vec<_> = self.modules.into_values().map(|(_, globals)| globals).collect();
+        let mut parts = Vec::from_iter(super::environment::copy(py, &self)?);
+        parts.extend(self.modules.into_values().map(|(_, globals)| globals));
         for (object, copies) in self.objects {
             // Pickling it may have filled its caches.
             let again =
