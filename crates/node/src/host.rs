@@ -82,7 +82,7 @@ impl Host for NodeHost {
         self.net.identity(guest)
     }
 
-    fn start_worker(&mut self, worker: WorkerId, profile: &Profile) {
+    fn start_worker(&mut self, worker: WorkerId, profile: &Profile, _needs: hopstep_protocol::Needs) {
         self.workers.start(worker, profile);
     }
 

@@ -5,6 +5,7 @@ pub mod debug;
 mod ids;
 pub mod limits;
 mod membership;
+mod needs;
 mod options;
 pub mod peer;
 pub mod saved;
@@ -17,6 +18,7 @@ pub mod worker;
 
 pub use ids::*;
 pub use membership::*;
+pub use needs::*;
 pub use options::*;
 pub use task::*;
 pub use text::printable;

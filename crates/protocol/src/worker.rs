@@ -67,6 +67,8 @@ pub enum ToWorker {
     Setup { node: String, mint: Mint, code: Blob, profile: Profile },
     /// Comes once, before the first task that needs it.
     Functions(Blob),
+    /// Offers that have come keep theirs. Each comes again before any other task that needs it.
+    DropFunctions(Vec<BlobId>),
     /// An offer: the worker must win the seat before it starts the task, as the node can take it back.
     Run(Offer),
     Reply {
@@ -96,7 +98,7 @@ impl ToWorker {
     /// Whether the worker must see this at once, even while it runs a task.
     pub fn is_urgent(&self) -> bool {
         match self {
-            Self::Setup { .. } | Self::Functions(_) | Self::Run(_) => false,
+            Self::Setup { .. } | Self::Functions(_) | Self::DropFunctions(_) | Self::Run(_) => false,
             Self::Reply { aside, .. } => *aside,
             _ => true,
         }
@@ -206,6 +208,9 @@ pub enum FromWorker {
     },
     /// A call of this function ran for over `BRIEF_TURN` before it blocked or ended.
     LongTurn(Function),
+    Readiness(Readiness),
+    /// For the fork servers, which the runtime knows nothing of.
+    Imports(Vec<crate::Import>),
     /// Answers `Interrupt`, and so shows that nothing is stuck holding Python's lock.
     Interrupted(Ticket),
     Output {
@@ -285,4 +290,12 @@ impl Reply {
             _ => None,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    Starting,
+    /// It is in an import that has turned out to be slow.
+    Importing,
+    Ready,
 }

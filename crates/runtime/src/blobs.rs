@@ -10,7 +10,7 @@ use crate::{Host, Runtime};
 /// Unused blobs are dropped each time that this much more has been stored.
 const SWEEP_BYTES: usize = 16 << 20;
 const BLOB_OVERHEAD_BYTES: usize = 4096;
-/// A worker keeps every function that it has loaded, so it is replaced after this many.
+/// A worker keeps every small function that it has loaded, so it is replaced after this many.
 const MAX_WORKER_BLOBS: usize = 4096;
 
 #[derive(Default)]
@@ -123,14 +123,17 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn ship_functions(&mut self, id: WorkerId, group: BlobId) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
-        if worker.blobs.insert(group) {
-            if worker.blobs.len() > MAX_WORKER_BLOBS {
-                worker.drain();
-            }
-            if let Some(blob) = self.blobs.get(group) {
-                self.host.tell(id, ToWorker::Functions(blob.clone()));
-            }
+        let Some(blob) = (!worker.blobs.touch(group)).then(|| self.blobs.get(group)).flatten() else {
+            return;
+        };
+        let dropped = worker.blobs.insert(group, blob.bytes.len());
+        if worker.blobs.count_ever_sent() > MAX_WORKER_BLOBS {
+            worker.drain();
         }
+        if !dropped.is_empty() {
+            self.host.tell(id, ToWorker::DropFunctions(dropped));
+        }
+        self.host.tell(id, ToWorker::Functions(blob.clone()));
     }
 
     /// Only between turns, when whatever a blob was stored for has been recorded.
@@ -143,7 +146,7 @@ impl<H: Host> Runtime<H> {
         let calls = calls.chain(self.attempts.values().map(|attempt| &attempt.spec.call));
         let mut used: FxHashSet<_> = calls.flat_map(|call| [call.code, call.function.group]).collect();
         for worker in self.workers.values() {
-            used.extend(worker.blobs.iter().chain(&worker.defined).chain([&worker.profile.code]));
+            used.extend(worker.blobs.held().chain(&worker.defined).chain([&worker.profile.code]));
         }
         self.blobs.stored.retain(|id, _| used.contains(id));
     }

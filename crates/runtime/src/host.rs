@@ -52,7 +52,7 @@ pub trait Host {
     fn identity(&self, guest: PeerId) -> Option<Identity>;
 
     /// Starts a process. If that fails, or when it ends, `on_worker_exit` follows.
-    fn start_worker(&mut self, _worker: WorkerId, _profile: &Profile) {}
+    fn start_worker(&mut self, _worker: WorkerId, _profile: &Profile, _needs: hopstep_protocol::Needs) {}
 
     fn kill_worker(&mut self, _worker: WorkerId) {}
 

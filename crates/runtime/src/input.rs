@@ -90,6 +90,8 @@ impl<H: Host> Runtime<H> {
             FromWorker::Started(ticket) => self.start_clock(ticket),
             FromWorker::Finished { ticket, ending } => self.finish(ticket, ending),
             FromWorker::LongTurn(function) => self.habits.note_long_turn(function),
+            FromWorker::Readiness(readiness) => self.note_readiness(worker, readiness),
+            FromWorker::Imports(_) => {}
             FromWorker::Interrupted(_) => self.note_responsive(worker),
             FromWorker::Output { by, stream, text } => self.print(by, stream, text),
             #[cfg(feature = "debugger")]

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::limits::SEATS;
-use hopstep_protocol::worker::{BRIEF_TURN, Offer, ToWorker};
+use hopstep_protocol::worker::{BRIEF_TURN, Offer, Readiness, ToWorker};
 use hopstep_protocol::{Outcome, Ticket, WorkerId};
 use smallvec::SmallVec;
 
@@ -97,6 +97,7 @@ impl<H: Host> Runtime<H> {
         if self.lanes.production_queues().next().is_none() && self.steal() {
             self.fill_lanes();
         }
+        self.bypass_starting_workers();
     }
 
     /// The lanes take turns, a task at a time.
@@ -153,6 +154,10 @@ impl<H: Host> Runtime<H> {
     fn usage(&self, lane: LaneId) -> Usage {
         let mut usage = Usage::default();
         for (_, worker) in self.busy_workers(lane) {
+            // An import holds a slot only against its own client, whose other new workers would import too.
+            if worker.readiness == Readiness::Importing && worker.lane != lane {
+                continue;
+            }
             let is_long = self.now >= worker.turn_began + LONG_TURN;
             if worker.is_aside && !is_long {
                 usage.brief += 1;
@@ -245,7 +250,7 @@ impl<H: Host> Runtime<H> {
             && self.take_offers_back(id, worker.runnable as usize / 2)
     }
 
-    fn offer(&mut self, id: WorkerId, ticket: Ticket, habit: Habit, is_aside: bool) {
+    pub(crate) fn offer(&mut self, id: WorkerId, ticket: Ticket, habit: Habit, is_aside: bool) {
         let (Some(worker), Some(attempt)) = (self.workers.get_mut(&id), self.attempts.get_mut(&ticket))
         else {
             return;

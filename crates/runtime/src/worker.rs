@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use hopstep_protocol::limits::SEATS;
-use hopstep_protocol::worker::{Profile, Seat};
+use hopstep_protocol::worker::{Profile, Readiness, Seat};
 use hopstep_protocol::{BlobId, Call, Function, ObjectId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::lanes::{LaneId, Lanes, Listing};
+use crate::loaded::LoadedGroups;
 
 const MAX_WINDOW: u32 = SEATS as u32;
 
@@ -26,10 +27,11 @@ pub struct Worker {
     pub lane: LaneId,
     pub profile: Profile,
     pub life: Life,
+    pub readiness: Readiness,
     listing: Listing,
     pub grants: FxHashMap<ObjectId, u32>,
     /// The function groups that it has been sent, and the blobs that it has made itself.
-    pub blobs: FxHashSet<BlobId>,
+    pub blobs: LoadedGroups,
     pub defined: FxHashSet<BlobId>,
     /// Of the functions that have `max_calls`.
     calls: FxHashMap<Function, u32>,
@@ -70,6 +72,7 @@ impl Worker {
             lane,
             profile,
             life: Life::Serving,
+            readiness: Readiness::Starting,
             listing: Listing::Unlisted,
             grants,
             blobs,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::limits::SEATS;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
-use hopstep_protocol::{Failure, Mint, Ticket, WorkerId};
+use hopstep_protocol::{Failure, Mint, Needs, Ticket, WorkerId};
 
 use crate::executor::{Attempt, AttemptState};
 use crate::lanes::LaneId;
@@ -32,8 +32,13 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn fork_worker(&mut self, lane: LaneId, profile: Profile) -> WorkerId {
         self.last_worker += 1;
         let id = WorkerId(self.last_worker);
-        self.host.start_worker(id, &profile);
-        if let Some(code) = self.blobs.get(profile.code).cloned() {
+        let code = self.blobs.get(profile.code).cloned();
+        self.host.start_worker(
+            id,
+            &profile,
+            code.as_ref().map(|code| Needs::of(&code.bytes)).unwrap_or_default(),
+        );
+        if let Some(code) = code {
             let (node, mint) = (self.name.clone(), Mint::new(self.me, id));
             self.host.tell(id, ToWorker::Setup { node, mint, code, profile: profile.clone() });
         }

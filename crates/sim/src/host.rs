@@ -105,7 +105,7 @@ impl Host for SimHost {
         guest.is_guest().then(identity)
     }
 
-    fn start_worker(&mut self, worker: WorkerId, _: &Profile) {
+    fn start_worker(&mut self, worker: WorkerId, _: &Profile, _: hopstep_protocol::Needs) {
         self.workers.insert(worker, Worker::new(self.me, worker));
     }
 

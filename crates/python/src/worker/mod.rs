@@ -23,7 +23,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use attempts::Attempt;
-use hopstep_protocol::worker::{Ending, FromWorker, Reply, RequestId, ToWorker};
+use hopstep_protocol::worker::{Ending, FromWorker, Readiness, Reply, RequestId, ToWorker};
 use hopstep_protocol::{BlobId, Ticket};
 use hopstep_ring::{Receiver, Sender, Signals, Urgency, WorkerEnd};
 use parking_lot::Mutex;
@@ -113,6 +113,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     drop(code);
     worker.link.get_or_init(|| Link::install(Port::Worker(worker), mint));
     prepare.call1((profile.is_shared, profile.env))?;
+    worker.post(&FromWorker::Readiness(Readiness::Ready));
     let Some(main) = &worker.main else { return py.detach(|| worker.control()) };
     ending::catch_interrupts(py)?;
     ending::spawn_without_signals(|| worker.control())?;
@@ -351,6 +352,10 @@ impl Worker {
                     self.schedule.lock().answer(request, reply, aside)
                 }
                 ToWorker::Functions(blob) => drop(incoming.groups.insert(blob.id, Functions::new(blob))),
+                ToWorker::DropFunctions(ids) => {
+                    ids.iter().for_each(|id| drop(incoming.groups.remove(id)));
+                    task::note_dropped_functions();
+                }
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
                 ToWorker::Interrupt(ticket) => self.interrupt(ticket),
                 ToWorker::Exit => {

@@ -1,6 +1,8 @@
 //! Running one attempt.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::worker::{Ending, FromWorker, Offer};
@@ -34,8 +36,19 @@ impl Functions {
     }
 
     fn get<'py>(&self, py: Python<'py>, worker: &Worker, index: u32) -> PyResult<Bound<'py, PyAny>> {
+        if HAS_DROPPED_FUNCTIONS.load(Relaxed) {
+            HAS_DROPPED_FUNCTIONS.store(false, Relaxed);
+            imported!(py, "gc", "collect")?.call0()?;
+        }
         self.group.enter(py, worker.link(), index)?.ok_or_else(unknown_function)
     }
+}
+
+static HAS_DROPPED_FUNCTIONS: AtomicBool = AtomicBool::new(false);
+
+/// A function is in a cycle with its globals, and the collector is not prompted by size.
+pub fn note_dropped_functions() {
+    HAS_DROPPED_FUNCTIONS.store(true, Relaxed);
 }
 
 fn unknown_function() -> PyErr {

@@ -196,7 +196,10 @@ impl Worker {
                 self.threads.retain(|thread| !matches!(thread.state, State::Ended));
             }
             ToWorker::Exit => self.is_dead = true,
-            ToWorker::Setup { profile, .. } => self.is_shared = profile.is_shared,
+            ToWorker::Setup { profile, .. } => {
+                self.is_shared = profile.is_shared;
+                self.process.output.push(FromWorker::Readiness(hopstep_protocol::worker::Readiness::Ready));
+            }
             ToWorker::Nudge => {
                 self.threads.iter_mut().for_each(|thread| thread.has_slot |= thread.wants_slot())
             }
