@@ -325,8 +325,8 @@ impl Oracle {
         self.check_reader(run, object, landing, may_be_alias);
         if !may_be_alias {
             self.first_reads.entry(object).or_insert(self.now);
-            self.compare_reads(run, object, outcome);
         }
+        self.compare_reads(run, object, outcome, may_be_alias);
     }
 
     /// After a loss, an adoption gives the refs in a task's arguments the values of the retry's.

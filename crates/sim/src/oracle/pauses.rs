@@ -78,7 +78,9 @@ impl Oracle {
 
     pub fn note_paused(&mut self, id: RunId, refs: &[ObjectId]) {
         let run = &mut self.runs[id];
-        run.refs = refs.to_vec();
+        // A saved job's result is no ref that a variable could hold.
+        let is_ref = |id: &ObjectId| !self.plan.is_untidy || JobId::with_result(*id).is_none();
+        run.refs = refs.iter().copied().filter(is_ref).collect();
         self.pauses.touched.insert(run.script, Duration::MAX);
         self.pauses.paused.insert(id);
         self.pauses.paused_at.insert(id, self.now);

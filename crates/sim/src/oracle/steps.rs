@@ -122,13 +122,16 @@ impl Oracle {
             .then_some(*task)
     }
 
+    /// Of each launch of the script.
+    fn results_of(&self, script: ScriptId) -> impl Iterator<Item = ObjectId> {
+        let launches = self.launches.iter().filter(move |(_, launch)| launch.script == script);
+        let returns = self.plan.scripts[script].options.returns;
+        launches.flat_map(move |(task, _)| (0..returns).map(|index| task.result(index)))
+    }
+
     pub fn note_follow(&mut self, step: StepId, by: RunId, object: Option<ObjectId>) {
         // An adopted task has the results of each launch of its script.
-        let script = self.runs[by].script;
-        let launches = self.launches.iter().filter(|(_, launch)| launch.script == script);
-        let returns = self.plan.scripts[script].options.returns;
-        let own = launches.flat_map(|(task, _)| (0..returns).map(|index| task.result(index)));
-        let objects = object.map_or_else(|| own.collect(), |object| vec![object]);
+        let objects = object.map_or_else(|| self.results_of(self.runs[by].script).collect(), |it| vec![it]);
         self.step(step).goal =
             Goal::Reader { objects, producer: object.is_none().then_some(by), since: self.now };
     }
@@ -159,6 +162,9 @@ impl Oracle {
         // A result that two steps ask for goes to one, and the other keeps the task's other results.
         let is_contested = self.steps.values().filter(follows_it).count() > 1;
         let has_two_owners = self.may_have_two_owners(object);
+        let has_adopted = self.counts.contains_key("paused tasks adopted");
+        let twins: Vec<_> =
+            task.iter().filter(|_| has_adopted).flat_map(|it| self.results_of(it.1)).collect();
         let mut late = None;
         for (id, step) in &mut self.steps {
             let Goal::Reader { objects, producer, .. } = &step.goal else { continue };
@@ -166,7 +172,9 @@ impl Oracle {
                 |(_, script): (TaskId, ScriptId)| producer.is_some_and(|it| self.runs[it].script == script);
             // A saved job's result is its top task's.
             let is_saved = JobId::with_result(object).is_some_and(|job| objects.contains(&job.0.result(0)));
-            if landing == Some(*id) && (objects.contains(&object) || is_saved || task.is_some_and(is_own)) {
+            // An adopted task has its adopter's ref under the old name, whether it follows or reads.
+            let is_followed = objects.iter().any(|it| *it == object || twins.contains(it));
+            if landing == Some(*id) && (is_followed || is_saved || task.is_some_and(is_own)) {
                 step.has_reader = true;
                 // Two reads that are under way at once may come in either order.
                 late =

@@ -80,14 +80,19 @@ impl Oracle {
         }
     }
 
-    /// Where no adoption can have replaced a value, any two reads agree, whatever becomes of the readers' results.
-    pub(super) fn compare_reads(&mut self, run: RunId, object: ObjectId, outcome: &Outcome) {
+    /// Any two reads agree, whatever becomes of the readers' results. Only an adopted task, whose refs may stand
+    /// for its adopter's, need agree with no other.
+    pub(super) fn compare_reads(
+        &mut self,
+        run: RunId,
+        object: ObjectId,
+        outcome: &Outcome,
+        may_be_alias: bool,
+    ) {
         let Some(value) = outcome.payload().map(Value::of) else { return };
         let mut differs =
             |reader| self.values.last.insert((object, reader), value).is_some_and(|it| it != value);
-        let (for_itself, for_others) = (differs(Some(run)), differs(None));
-        let is_client = self.runs[run].task.is_none();
-        if for_itself && is_client || (for_itself || for_others) && !self.may_stand_for_another(object) {
+        if differs(Some(run)) || !may_be_alias && differs(None) {
             self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
         }
     }
