@@ -127,3 +127,15 @@ def test_a_result_survives_a_crash_of_every_node(make_cluster):
     cluster.restart()
     hopstep.init(cluster.file)
     assert job.result() == value
+
+
+@pytest.mark.parametrize("shares_process", [False, True])
+def test_a_task_frees_its_slot_while_its_submit_waits_for_an_argument(make_cluster, shares_process):
+    make_cluster(nodes=1, workers=1)
+
+    @hopstep.remote(shares_process=shares_process)
+    def submit_a_sum():
+        pending = echo.options(shares_process=shares_process).remote(1)
+        return hopstep.submit(add, pending, b=2).result()
+
+    assert hopstep.get(submit_a_sum.remote(), timeout=60) == 3

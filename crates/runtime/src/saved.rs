@@ -118,6 +118,8 @@ impl<H: Host> Runtime<H> {
         let roots = call.refs().collect();
         let user = call.options.tenant.user.to_string();
         let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker });
+        // The tasks that make the job's arguments may need the submitter's slot.
+        self.begin_wait(launch.by);
         self.begin_seal(roots, Purpose::Submit { job, by: launch.by, worker, request });
     }
 

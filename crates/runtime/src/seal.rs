@@ -18,17 +18,8 @@ pub struct Seal {
 }
 
 pub enum Purpose {
-    Submit {
-        job: Box<SavedJob>,
-        #[cfg_attr(not(feature = "debugger"), expect(dead_code))]
-        by: Ticket,
-        worker: WorkerId,
-        request: RequestId,
-    },
-    Finish {
-        job: JobId,
-        outcome: Outcome,
-    },
+    Submit { job: Box<SavedJob>, by: Ticket, worker: WorkerId, request: RequestId },
+    Finish { job: JobId, outcome: Outcome },
 }
 
 impl Seal {
@@ -73,7 +64,8 @@ impl<H: Host> Runtime<H> {
         }
         self.release_all(seal.roots);
         match seal.purpose {
-            Purpose::Submit { mut job, worker, request, .. } => {
+            Purpose::Submit { mut job, by, worker, request } => {
+                self.end_wait(by);
                 job.objects = seal.gathered;
                 self.save_job(job, worker, request);
             }
