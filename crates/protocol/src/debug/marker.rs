@@ -39,12 +39,10 @@ pub struct Marker {
 }
 
 impl Marker {
-    /// Whether it is below a retry, or is the top-level task of a job that was submitted below one.
+    /// Whether it is below a retry, in its own job or in the one that submitted that.
     pub fn is_below_retry(&self) -> bool {
         let above = self.lineage.iter().map(|hop| &hop.who);
-        above
-            .chain(self.submitters.last().into_iter().flatten().filter(|_| self.lineage.is_empty()))
-            .any(|who| who.attempt > 1)
+        above.chain(self.submitters.last().into_iter().flatten()).any(|who| who.attempt > 1)
     }
 
     pub fn new(route: SessionRoute) -> Self {

@@ -157,6 +157,8 @@ pub enum Notice {
         on: Option<PeerId>,
         fate: Fate,
         why: String,
+        /// As in its marker.
+        passive: bool,
     },
     /// A marked task has failed for good, its retries used up.
     GaveUp {

@@ -11,7 +11,7 @@ use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
 use super::Alarm;
-use super::keys::Inputs;
+use super::keys::{Digests, Inputs};
 use super::renaming::rename_in;
 use crate::executor::{outcomes_of, refs_in};
 use crate::objects::lost_text;
@@ -29,6 +29,7 @@ const KEY_DELAY: Duration = Duration::from_millis(5);
 pub struct Adoptions {
     kept: BTreeMap<Ticket, Kept>,
     watched: BTreeMap<Ticket, Watched>,
+    pub digests: Digests,
 }
 
 /// The verdict of an attempt that was paused lately, in case its owner turns out to have been lost.
@@ -71,9 +72,12 @@ impl<H: Host> Runtime<H> {
     fn send_orphan_key(&mut self, session: PeerId, ticket: Ticket) {
         let is_running =
             self.is_working(ticket) && self.route_of(ticket).is_some_and(|it| it.session == session);
-        let kept = self.agent.adoptions.kept.get(&ticket).filter(|kept| kept.session == session);
-        let inputs = if is_running && kept.is_none() { self.inputs_of_attempt(ticket) } else { None };
-        let Some(key) = kept.map(|kept| &kept.inputs).or(inputs.as_ref()).map(Inputs::key) else {
+        let is_running = is_running && !self.agent.adoptions.kept.contains_key(&ticket);
+        let inputs = if is_running { self.inputs_of_attempt(ticket) } else { None };
+        let Adoptions { kept, digests, .. } = &mut self.agent.adoptions;
+        let kept = kept.get(&ticket).filter(|kept| kept.session == session);
+        let Some(key) = kept.map(|kept| &kept.inputs).or(inputs.as_ref()).map(|inputs| inputs.key(digests))
+        else {
             return self.tell_launch(session, LaunchNotice::Over(ticket));
         };
         inputs.iter().for_each(|inputs| self.fetch_inputs(inputs));

@@ -1,16 +1,20 @@
 //! The strict key of a call. It is worked out only after a failure, for a call that may adopt or be adopted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hopstep_protocol::debug::{CallKey, RefValue};
-use hopstep_protocol::{ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
+use hopstep_protocol::{JobId, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 
-use super::renaming::{GivenRefs, Use};
+use super::renaming::{GivenRefs, Use, search_for};
 use crate::objects::{Waiter, is_lost};
 use crate::{Host, Runtime};
 
+/// A larger pickle is compared byte for byte, which takes about as long as copying it.
+const MAX_READ_BYTES: usize = 256 << 10;
+/// How many large values' digests are remembered, as many calls may take the same one.
+const REMEMBERED: usize = 16;
 /// Only this many of a call's values have their leaves listed.
 const MAX_LISTED_VALUES: usize = 16;
 /// Of the arguments that rebuild an exception: its type, its message and its pickles. The rest names machines.
@@ -31,12 +35,40 @@ pub struct Inputs {
 /// A ref counts by its index among `refs`.
 pub(super) fn digest(pickle: &[u8], refs: &[ObjectId]) -> [u8; 32] {
     let indices: BTreeMap<_, u128> = refs.iter().map(|id| id.0.to_bytes()).zip(0..).collect();
-    hopstep_pickled::digest(pickle, &|id| indices.get(id).map(|index| index.to_le_bytes()))
+    if pickle.len() <= MAX_READ_BYTES {
+        return hopstep_pickled::digest(pickle, &|id| indices.get(id).map(|index| index.to_le_bytes()));
+    }
+    let (mut hasher, mut done) = (blake3::Hasher::new_derive_key("hopstep: a large pickle"), 0);
+    for found in search_for(refs).find_iter(pickle) {
+        hasher.update(&(found.start() - done).to_le_bytes()).update(&pickle[done..found.start()]);
+        hasher.update(&found.pattern().as_u32().to_le_bytes());
+        done = found.end();
+    }
+    hasher.update(&(pickle.len() - done).to_le_bytes()).update(&pickle[done..]).finalize().into()
 }
 
-fn value_of(outcome: &Outcome) -> RefValue {
+/// The digests of the latest large values.
+#[derive(Default)]
+pub struct Digests(VecDeque<(ObjectId, [u8; 32])>);
+
+impl Digests {
+    fn of(&mut self, id: ObjectId, value: &Payload) -> [u8; 32] {
+        // A saved job's key can come to name another job, and so its result's id another value.
+        if value.bytes.len() <= MAX_READ_BYTES || JobId(id.0).client().is_none() {
+            return digest(&value.bytes, &value.refs);
+        }
+        self.0.iter().find(|(known, _)| *known == id).map(|(_, digest)| *digest).unwrap_or_else(|| {
+            let digest = digest(&value.bytes, &value.refs);
+            self.0.truncate(REMEMBERED - 1);
+            self.0.push_front((id, digest));
+            digest
+        })
+    }
+}
+
+fn value_of(id: ObjectId, outcome: &Outcome, digests: &mut Digests) -> RefValue {
     let digest = match outcome {
-        Outcome::Value(value) => digest(&value.bytes, &value.refs),
+        Outcome::Value(value) => digests.of(id, value),
         Outcome::Raised(error) => hopstep_pickled::digest_of_arguments(&error.bytes, &ERROR_PARTS),
         Outcome::Failed(failure, _) => [*failure as u8; 32],
     };
@@ -61,21 +93,25 @@ impl Inputs {
         self.refs == other.refs && self.values.iter().map(known).eq(other.values.iter().map(known))
     }
 
-    pub fn key(&self) -> CallKey {
+    pub fn key(&self, digests: &mut Digests) -> CallKey {
         let call = &self.spec.call;
         let function = digest(&self.function, &call.args.refs);
         let arguments = || [&call.args].into_iter().chain(&self.deps);
         let mut hasher = blake3::Hasher::new();
         hasher.update(&wire::encode_one(&(call.code, function, call.function.index, &call.options)));
-        arguments().for_each(|value| _ = hasher.update(&digest(&value.bytes, &value.refs)));
+        hasher.update(&digest(&call.args.bytes, &call.args.refs));
+        call.deps.iter().zip(&self.deps).for_each(|(id, dep)| _ = hasher.update(&digests.of(*id, dep)));
 
         let given = self.refs.iter().map(|id| self.values.get(id)?.as_ref()?.payload());
         let listed = arguments().map(Some).chain(given).zip(0..).take(MAX_LISTED_VALUES);
-        let leaves = listed
-            .flat_map(|(value, index)| hopstep_pickled::leaves(value.map_or(&[], |it| &it.bytes), index));
+        let readable = listed
+            .filter_map(|(value, index)| Some((value.filter(|it| it.bytes.len() <= MAX_READ_BYTES)?, index)));
+        let leaves = readable.flat_map(|(value, index)| hopstep_pickled::leaves(&value.bytes, index));
         let closure = u32::from_le_bytes(std::array::from_fn(|index| function[index]));
-        let values =
-            self.values.iter().map(|(id, it)| (*id, it.as_ref().map_or(RefValue::Unknown, value_of)));
+        let values = self
+            .values
+            .iter()
+            .map(|(id, it)| (*id, it.as_ref().map_or(RefValue::Unknown, |it| value_of(*id, it, digests))));
         CallKey {
             digest: hasher.finalize().into(),
             refs: self.refs.clone(),

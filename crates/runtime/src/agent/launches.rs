@@ -2,6 +2,7 @@
 //! A task that has asked stays here until it has a `Clearance`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{
     Adoption, AgentMessage, AttemptAt, Clearance, Hold, LaunchCommand, LaunchNotice, Marker, Notice, Pace,
@@ -10,17 +11,22 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::peer::Abort;
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
+use super::Alarm;
 use super::keys::Inputs;
 use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
+
+/// A retry can launch thousands of candidates at once, and other work must get its turns between their keys.
+const KEY_BYTES_PER_TURN: usize = 256 << 10;
 
 /// How far a task's next attempt has got with its session.
 #[derive(Default)]
 pub enum Inquiry {
     #[default]
     Unasked,
-    /// With the inputs of the last key that was sent, if the session wants that.
-    Asked(Option<Box<Inputs>>),
+    Asked,
+    /// The session wants its key. These are the inputs of the last that was sent.
+    Keyed(Option<Box<Inputs>>),
     /// It has gone to an orphan's node, and asks again if it comes back.
     Adopting,
     Cleared,
@@ -37,7 +43,8 @@ impl<H: Host> Runtime<H> {
                 self.clear(task, clearance)
             }
             LaunchCommand::SendKey(task) if self.has_asked(session, task) => {
-                self.send_launch_key(session, task)
+                self.change_task(task, |state| state.inquiry = Inquiry::Keyed(None));
+                self.set_alarm(Alarm::Keys, Duration::ZERO);
             }
             LaunchCommand::Clear(task, _) | LaunchCommand::SendKey(task) => {
                 self.tell_launch(session, LaunchNotice::Withdrawn(task))
@@ -50,7 +57,9 @@ impl<H: Host> Runtime<H> {
     fn has_asked(&self, session: PeerId, task: TaskId) -> bool {
         let owned =
             self.owned.get(&task).filter(|it| it.debug.session() == Some(session) && it.peer().is_none());
-        owned.and_then(|it| it.debug.state.as_ref()).is_some_and(|it| matches!(it.inquiry, Inquiry::Asked(_)))
+        owned
+            .and_then(|it| it.debug.state.as_ref())
+            .is_some_and(|it| matches!(it.inquiry, Inquiry::Asked | Inquiry::Keyed(_)))
     }
 
     /// For a task that is ready to be sent. If this returns true, it waits for the session's answer.
@@ -77,35 +86,40 @@ impl<H: Host> Runtime<H> {
         let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
         let question = Question { job: owned.spec.job, chain, submitters: Arc::clone(&marker.submitters) };
         self.tell_launch(marker.route.session, LaunchNotice::Asks(question));
-        self.change_task(task, |state| (state.asking, state.inquiry) = (true, Inquiry::Asked(None)));
+        self.change_task(task, |state| (state.asking, state.inquiry) = (true, Inquiry::Asked));
         true
     }
 
-    fn send_launch_key(&mut self, session: PeerId, task: TaskId) {
-        let inputs = self.inputs_of_task(task);
-        inputs.iter().for_each(|inputs| self.fetch_inputs(inputs));
+    /// Gives the bytes that it has had to read.
+    fn send_launch_key(&mut self, session: PeerId, task: TaskId) -> usize {
+        let Some(inputs) = self.inputs_of_task(task) else {
+            // The default key equals no orphan's.
+            self.tell_launch(session, LaunchNotice::LaunchKey(task, Default::default()));
+            self.change_task(task, |state| state.inquiry = Inquiry::Asked);
+            return 0;
+        };
+        self.fetch_inputs(&inputs);
         let inquiry = self.owned[&task].debug.state.as_ref().map(|state| &state.inquiry);
-        if let (Some(Inquiry::Asked(Some(sent))), Some(inputs)) = (inquiry, &inputs)
-            && sent.is_same(inputs)
-        {
-            return;
+        if matches!(inquiry, Some(Inquiry::Keyed(Some(sent))) if sent.is_same(&inputs)) {
+            return 0;
         }
-        // The default key equals no orphan's.
-        let key = inputs.as_ref().map(Inputs::key).unwrap_or_default();
+        let (key, size) = (inputs.key(&mut self.agent.adoptions.digests), inputs.size());
         self.tell_launch(session, LaunchNotice::LaunchKey(task, key));
-        self.change_task(task, |state| state.inquiry = Inquiry::Asked(inputs.map(Box::new)));
+        self.change_task(task, |state| state.inquiry = Inquiry::Keyed(Some(Box::new(inputs))));
+        size
     }
 
     pub(super) fn renew_launch_keys(&mut self) {
-        let has_sent_key = |it: &Owned| {
-            it.debug.state.as_ref().is_some_and(|state| matches!(state.inquiry, Inquiry::Asked(Some(_))))
+        let is_keyed = |it: &Owned| {
+            it.debug.state.as_ref().is_some_and(|state| matches!(state.inquiry, Inquiry::Keyed(_)))
         };
-        for task in self.tasks_where(has_sent_key) {
-            self.owned[&task]
-                .debug
-                .session()
-                .into_iter()
-                .for_each(|session| self.send_launch_key(session, task));
+        let mut spent = 0;
+        for task in self.tasks_where(is_keyed) {
+            if spent > KEY_BYTES_PER_TURN {
+                return self.debugger_key_changed();
+            }
+            spent +=
+                self.owned[&task].debug.session().map_or(0, |session| self.send_launch_key(session, task));
         }
     }
 
@@ -147,7 +161,11 @@ impl<H: Host> Runtime<H> {
 
     /// For a task that has ended. The session may be keeping an orphan for it.
     pub(super) fn withdraw_question(&mut self, owned: &Owned) {
-        let is_open = owned.debug.state.as_ref().is_some_and(|it| matches!(it.inquiry, Inquiry::Asked(_)));
+        let is_open = owned
+            .debug
+            .state
+            .as_ref()
+            .is_some_and(|it| matches!(it.inquiry, Inquiry::Asked | Inquiry::Keyed(_)));
         if let Some(session) = owned.debug.session().filter(|_| is_open) {
             self.tell_launch(session, LaunchNotice::Withdrawn(owned.spec.call.task));
         }

@@ -62,7 +62,7 @@ impl GivenRefs {
     }
 }
 
-fn search_for(ids: &[ObjectId]) -> AhoCorasick {
+pub(super) fn search_for(ids: &[ObjectId]) -> AhoCorasick {
     AhoCorasick::new(ids.iter().map(|id| id.0.to_bytes()))
         .expect("a message has too few refs to reach its limits")
 }

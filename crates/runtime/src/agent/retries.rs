@@ -84,9 +84,10 @@ impl<H: Host> Runtime<H> {
         fate: Fate,
         why: String,
     ) {
-        let Some(session) = self.owned[&task].debug.session() else { return };
+        let Some(marker) = self.owned[&task].debug.marker() else { return };
+        let (session, passive) = (marker.route.session, marker.passive);
         self.tell_evictions(session);
-        self.notify(session, Notice::Retrying { task, failed, on, fate, why });
+        self.notify(session, Notice::Retrying { task, failed, on, fate, why, passive });
         self.change_task(task, |state| (state.asking, state.inquiry) = (true, Inquiry::Unasked));
     }
 

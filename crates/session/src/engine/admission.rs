@@ -94,8 +94,7 @@ impl Engine {
         self.stops.last_key = key.0;
         let stop = Arc::new(stop);
         self.stops.held.insert(key, Held { stop: stop.clone(), moving: None, shown: false });
-        self.retries.note_change();
-        self.enter_orphans(std::slice::from_ref(&stop), None);
+        self.note_held(&stop);
         // Word of it was long on the way, and its machine has been reported silent since.
         if self.peers.is_lost(stop.at().peer) {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));

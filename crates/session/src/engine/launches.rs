@@ -283,7 +283,8 @@ impl Engine {
         let earlier =
             self.retries.orphans.all.get_mut(&at).and_then(|orphan| orphan.promised.replace(promise));
         debug_assert!(earlier.is_none(), "an orphan is promised to one launch at a time");
-        let is_caught = self.stands_for_caught(&launch.question.chain) || self.matches.was_caught(at);
+        let is_caught = self.stands_for_caught(&launch.question.chain)
+            || self.retries.taken.iter().any(|stop| stop.at() == at);
         Clearance::Adopt { at, version, renames, is_caught, is_paused: in_hand.above.contains(&at) }
     }
 

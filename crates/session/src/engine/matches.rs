@@ -3,7 +3,7 @@
 //! A match waits until an attach has come down to it, as its pause could otherwise decide a race or give it a twin.
 //! Only its stop spends the catch. Until then the nodes go on testing its job, so a retry can take its place.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AttemptAt, Command};
@@ -12,15 +12,15 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 use super::Engine;
 use super::attach::Begun;
 use crate::limits::{MATCH_ROUND, MATCH_WAITS, MAX_PAUSED};
-use crate::{Error, EventKind, Result, Stop};
+use crate::{Error, EventKind, Result, Stop, StopKey};
 
 #[derive(Default)]
 pub(super) struct Matches {
     /// Oldest first.
     waiting: BTreeMap<u64, Match>,
     next_round: Duration,
-    /// The first stops of the latest tasks to be caught.
-    caught: VecDeque<Stop>,
+    /// The latest stop that was a match's.
+    caught: Option<(StopKey, AttemptAt)>,
 }
 
 struct Match {
@@ -52,14 +52,6 @@ impl Matches {
             .values()
             .filter(move |it| it.catch == catch && it.stage != Stage::InLine)
             .map(|it| it.job)
-    }
-
-    pub fn caught(&self) -> impl Iterator<Item = &Stop> {
-        self.caught.iter()
-    }
-
-    pub fn was_caught(&self, at: AttemptAt) -> bool {
-        self.caught.iter().any(|stop| stop.at() == at)
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
@@ -186,15 +178,14 @@ impl Engine {
     pub(super) fn note_caught(&mut self, stop: &Stop) {
         let keys = self.matches.matching(|it| it.at == stop.at());
         let Some(it) = keys.first().and_then(|key| self.matches.waiting.remove(key)) else { return };
-        self.matches.caught.truncate(MAX_PAUSED - 1);
-        self.matches.caught.push_front(stop.clone());
+        self.matches.caught = Some((stop.key, stop.at()));
         self.note_attached(it.job);
         self.spend_catch(it.catch, stop);
         self.review_matches();
     }
 
     pub(super) fn was_caught(&self, stop: &Stop) -> bool {
-        self.matches.caught.iter().any(|caught| caught.key == stop.key && caught.at() == stop.at())
+        self.matches.caught == Some((stop.key, stop.at()))
     }
 
     /// These stops must not just fail to come. `None` is all on the node.

@@ -213,9 +213,9 @@ impl Engine {
             Notice::Released(peer) => self.on_released(from, peer),
             Notice::Progress(step, progress) => self.on_progress(from, step, progress),
             Notice::Remark(who, remark) => self.on_remark(&who, remark),
-            Notice::Retrying { task, failed, on, fate, why } => {
+            Notice::Retrying { task, failed, on, fate, why, passive } => {
                 on.into_iter().for_each(|node| self.miss_caught(node, Some(task), &why));
-                self.on_retrying(from, &retries::Failure { task, attempt: failed, on, fate, why });
+                self.on_retrying(from, &retries::Failure { task, attempt: failed, on, fate, why, passive });
             }
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
             Notice::Launch(notice) => self.on_launch_notice(from, *notice),

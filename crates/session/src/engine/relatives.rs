@@ -26,33 +26,45 @@ impl Engine {
         self.stops_in_hand().find(is_stray).cloned()
     }
 
-    /// A stop in a saved job that an earlier attempt submitted, if the launch may be that job over again.
+    /// A stop in a saved job that an earlier attempt submitted, if the launch's job may be that one over again.
     fn paused_twin_job(&self, question: &Question) -> Option<Arc<Stop>> {
         let fates = &self.retries.fates;
-        let (submitter, [top]) = (fates.chain(question.submitters.last()?), &question.chain[..]) else {
-            return None;
-        };
+        let submitter = fates.chain(question.submitters.last()?);
+        let (top, own) = question.chain.first().zip(question.chain.last())?;
+        let is_alike = |old_top: &Who| old_top.task != top.task && old_top.function == top.function;
         let is_twin = |old: &Vec<Who>, old_top: &Who| {
             let old = fates.chain(old);
-            (old_top.task != top.task
-                && old_top.function == top.function
-                && fates.is_retry_of(&old, &submitter))
+            is_alike(old_top)
+                && fates.is_retry_of(&old, &submitter)
                 && twins::likeness(&old, &submitter).min(twins::likeness_of_calls(old_top, top))
                     > Likeness::Sibling
         };
         let has_twin = |stop: &&Arc<Stop>| {
             let submitters = &stop.raw.submitters;
             let tops = submitters.iter().skip(1).filter_map(|chain| chain.first()).chain(stop.chain().next());
+            // Nothing says who submitted a job before an attach.
+            let may_be_anyones =
+                submitters.is_empty() && stop.job.client().is_none() && self.attached.contains(&stop.job);
             submitters.iter().zip(tops).any(|(old, old_top)| is_twin(old, old_top))
+                || may_be_anyones
+                    && submitter.iter().any(|who| who.attempt > 1)
+                    && stop.chain().next().is_some_and(is_alike)
         };
-        self.stops_in_hand().find(has_twin).cloned()
+        let is_at_or_above = |stop: &&Arc<Stop>| {
+            own.depth == 0 || stop.chain().any(|who| (who.depth, &who.function) == (own.depth, &own.function))
+        };
+        self.stops_in_hand()
+            .filter(|stop| stop.job != question.job)
+            .filter(is_at_or_above)
+            .find(has_twin)
+            .cloned()
     }
 
-    /// Only the attempt was taken by a catch. Its owner's marker is passive, so whatever replaces it has to be named.
+    /// Only the attempt was taken by a catch or a step. Its owner's marker is passive, so whatever replaces it has to be named.
     pub(super) fn stands_for_caught(&self, chain: &[Who]) -> bool {
         let (fates, Some(own)) = (&self.retries.fates, chain.last()) else { return false };
         let new = fates.chain(chain);
-        self.matches.caught().map(|stop| fates.chain(stop.chain())).any(|old| {
+        self.retries.taken.iter().map(|stop| fates.chain(stop.chain())).any(|old| {
             let is_alike = |it: &Who| {
                 let is_same_call =
                     twins::is_in_place(&old, &new) || it.fingerprint.digest == own.fingerprint.digest;

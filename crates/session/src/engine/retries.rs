@@ -12,7 +12,7 @@ use super::fates::Fates;
 use super::launches::Launches;
 use super::orphans::Orphans;
 use super::steps::Step;
-use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED};
+use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED, MAX_PAUSED};
 use crate::{EventKind, Stop};
 
 /// An attempt that is over, as its owner reports it.
@@ -22,6 +22,7 @@ pub(super) struct Failure {
     pub fate: Fate,
     pub on: Option<PeerId>,
     pub why: String,
+    pub passive: bool,
 }
 
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub(super) struct Retries {
     pub fates: Fates,
     pub orphans: Orphans,
     pub launches: Launches,
+    /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
+    pub taken: VecDeque<Arc<Stop>>,
     /// Stops that have resumed, and when, oldest first.
     lately: VecDeque<(Duration, Arc<Stop>)>,
     /// The waiting launches are to be looked at again.
@@ -74,6 +77,16 @@ impl Engine {
         all.filter(|stop| !self.peers.is_evicted(stop.at().peer))
     }
 
+    pub(super) fn note_held(&mut self, stop: &Arc<Stop>) {
+        self.retries.note_change();
+        if stop.raw.unattached || self.attached.contains(&stop.job) {
+            self.retries.taken.retain(|other| other.at() != stop.at());
+            self.retries.taken.truncate(MAX_PAUSED - 1);
+            self.retries.taken.push_front(stop.clone());
+        }
+        self.enter_orphans(std::slice::from_ref(stop), None);
+    }
+
     pub(super) fn enter_all_orphans(&mut self, news: Option<TaskId>) {
         self.retries.note_change();
         if !self.retries.fates.is_empty() {
@@ -89,7 +102,7 @@ impl Engine {
     }
 
     pub(super) fn on_retrying(&mut self, owner: PeerId, failure: &Failure) {
-        let Failure { task, mut attempt, fate, on, ref why } = *failure;
+        let Failure { task, mut attempt, fate, on, ref why, passive } = *failure;
         let is_takeover = (fate, on) == (Fate::Ownerless, None);
         if self.peers.is_evicted(owner) || is_takeover && !self.retries.fates.note_takeover(task, attempt) {
             return;
@@ -107,8 +120,13 @@ impl Engine {
         lost_on.into_iter().for_each(|node| self.on_evicted(node));
         let node = on.map(|peer| self.peers.name(peer));
         self.event(EventKind::Retrying, Some(task), node.clone(), why.clone());
-        let detail = "the next attempt stops at the same breakpoints".into();
-        self.event(EventKind::BreakpointsKept, Some(task), node, detail);
+        let is_it = |stop: &Arc<Stop>| {
+            self.retries.fates.chain(stop.chain()).last().is_some_and(|who| who.task == task)
+        };
+        if !passive || self.retries.taken.iter().any(is_it) {
+            let detail = "the next attempt stops at the same breakpoints".into();
+            self.event(EventKind::BreakpointsKept, Some(task), node, detail);
+        }
         self.enter_all_orphans(Some(task));
         let left = self.word_runs_out(lost_on).saturating_sub(self.now);
         self.after(left, move |engine| engine.command(owner, Command::Retry(task, last)));

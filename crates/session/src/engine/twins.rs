@@ -20,8 +20,11 @@ fn pairs<'a>(old: &'a [&Who], new: &'a [&Who]) -> impl Iterator<Item = (&'a Who,
     new.iter().filter_map(|new| Some((*old.iter().find(|old| old.depth == new.depth)?, *new)))
 }
 
+/// From the deepest task that the two share.
 fn knows_each_depth(old: &[&Who], new: &[&Who]) -> bool {
-    new.last().is_some_and(|last| pairs(old, new).count() > last.depth as usize)
+    let shared = pairs(old, new).filter(|(old, new)| old.task == new.task).last().map_or(0, |it| it.0.depth);
+    let known = pairs(old, new).filter(|it| it.0.depth >= shared).count();
+    new.last().is_some_and(|last| known > last.depth.saturating_sub(shared) as usize)
 }
 
 pub(super) fn likeness_of_calls(old: &Who, new: &Who) -> Likeness {

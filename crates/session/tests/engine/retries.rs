@@ -5,7 +5,14 @@ use hopstep_session::{Error, EventKind, Request};
 use crate::bench::*;
 
 pub fn failed(who: &Who, fate: Fate) -> Notice {
-    Notice::Retrying { task: who.task, failed: who.attempt, on: Some(who.at.peer), fate, why: String::new() }
+    Notice::Retrying {
+        passive: false,
+        task: who.task,
+        failed: who.attempt,
+        on: Some(who.at.peer),
+        fate,
+        why: String::new(),
+    }
 }
 
 fn ended(who: &Who) -> Notice {
@@ -37,7 +44,8 @@ fn a_new_owner_replaces_the_attempt_that_an_attach_found() {
     bench.tell(N1, Notice::Top(top.clone()));
     bench.tell(client, Notice::Attached { job: JOB, task: None, next: Vec::new() });
     let (Who { task, .. }, why) = (top, String::new());
-    bench.tell(N3, Notice::Retrying { task, failed: 1, on: None, fate: Fate::Ownerless, why });
+    bench
+        .tell(N3, Notice::Retrying { passive: false, task, failed: 1, on: None, fate: Fate::Ownerless, why });
     assert!(bench.sent().iter().any(|(_, command)| matches!(command, Command::Retry(_, 3))));
 }
 
@@ -47,7 +55,8 @@ fn an_attach_shows_stops_in_an_attempt_whose_number_the_session_had_only_guessed
     let top = Who { task: JOB.0, ..who(1, N1) };
     bench.tell(N3, ended(&top));
     let (task, why) = (top.task, String::new());
-    bench.tell(N2, Notice::Retrying { task, failed: 1, on: None, fate: Fate::Ownerless, why });
+    bench
+        .tell(N2, Notice::Retrying { passive: false, task, failed: 1, on: None, fate: Fate::Ownerless, why });
     bench.tell(client, Notice::Subscribe);
     bench.ask(Request::Attach(JOB));
     let unmarked = Who { attempt: 2, at: who(2, N2).at, ..top };
@@ -91,7 +100,10 @@ fn late_word_from_a_jobs_earlier_owner_does_not_replace_its_successors_attempt()
     let (mut bench, top) = (Bench::new(), who(1, N1));
     for (owner, failed) in [(N3, 2), (N2, 1)] {
         let (task, why) = (top.task, String::new());
-        bench.tell(owner, Notice::Retrying { task, failed, on: None, fate: Fate::Ownerless, why });
+        bench.tell(
+            owner,
+            Notice::Retrying { passive: false, task, failed, on: None, fate: Fate::Ownerless, why },
+        );
     }
     bench.stop_at(&[Who { attempt: 3, ..top }]);
 }
@@ -104,7 +116,7 @@ fn an_owners_news_of_an_eviction_ends_the_sessions_word_before_a_retry() {
     bench.tell(N1, Notice::Evicted(vec![N3]));
     let Who { task, .. } = chain[2];
     let (on, fate, why) = (Some(N2), Fate::Ownerless, String::new());
-    bench.tell(N1, Notice::Retrying { task, failed: 1, on, fate, why });
+    bench.tell(N1, Notice::Retrying { passive: false, task, failed: 1, on, fate, why });
     bench.tell(N3, Notice::Unsure(2));
     assert!(bench.sent().is_empty());
     bench.pass(SECOND);

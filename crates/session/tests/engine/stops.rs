@@ -217,7 +217,10 @@ fn an_attempt_that_pauses_after_it_was_given_up_for_lost_is_ended_and_not_resume
     let mut bench = Bench::new();
     let Who { task, .. } = who(1, N2);
     let why = String::new();
-    bench.tell(N1, Notice::Retrying { task, failed: 1, on: Some(N2), fate: Fate::CutOff, why });
+    bench.tell(
+        N1,
+        Notice::Retrying { passive: false, task, failed: 1, on: Some(N2), fate: Fate::CutOff, why },
+    );
     bench.sent();
     bench.tell(N2, paused(&[who(1, N2)], 1, Reason::Hardcoded, None));
     assert!(matches!(bench.sent()[..], [(N2, Command::Discard(_))]));
@@ -243,7 +246,7 @@ fn a_task_in_a_long_step_is_watched_as_an_orphan() {
     bench.tell(N2, Notice::Resumed(StopId { ticket: who(2, N2).at.ticket, serial: 1 }));
     bench.pass(600 * SECOND);
     let (Who { task, .. }, why) = (who(1, N1), String::new());
-    bench.tell(N3, Notice::Retrying { task, failed: 1, on: Some(N1), fate: Fate::Lost, why });
+    bench.tell(N3, Notice::Retrying { passive: false, task, failed: 1, on: Some(N1), fate: Fate::Lost, why });
     assert!(bench.sent().iter().any(|sent| matches!(sent, (N2, Command::Launch(_)))));
 }
 
