@@ -19,6 +19,7 @@ STUCK = {
     "on an event": lambda: threading.Event().wait(),
     "on a lock": lambda: (lock := threading.Lock()).acquire() and lock.acquire(),
     "on a pipe": lambda: os.read(os.pipe()[0], 1),
+    "in a shell": lambda: os.system("sleep 600; true"),
     "in a loop of its own": lambda: asyncio.run(asyncio.sleep(600)),
 }
 

@@ -2,12 +2,15 @@
 
 import asyncio
 import os
+import queue
 import random
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from logging.handlers import QueueListener
 
 import pytest
-from runtime_tasks import echo, gated
+from runtime_tasks import block_until, echo, gated
 
 import hopstep
 from hopstep.exceptions import RefusedError
@@ -150,6 +153,42 @@ def test_gevents_patch_works(write_script):
     assert run_script(script).stdout == "0 2 4 6\n"
 
 
+LEAVERS = {
+    "thread": lambda work: threading.Thread(target=work).start(),
+    "timer": lambda work: threading.Timer(0.05, work).start(),
+    "job": lambda work: ThreadPoolExecutor(1).submit(work),
+}
+
+
+@pytest.mark.parametrize("leave", LEAVERS)
+def test_a_thread_that_a_task_leaves_runs_on_and_meets_no_other_task(one_slot, tmp_path, leave):
+    def meddle():
+        block_until(tmp_path / "next")
+        os.chdir("/")
+        (tmp_path / "meddled").touch()
+
+    @hopstep.remote
+    def following():
+        os.chdir(tmp_path)
+        (tmp_path / "next").touch()
+        block_until(tmp_path / "meddled")
+        return os.getcwd()
+
+    first = hopstep.remote(lambda: LEAVERS[leave](meddle) and None).remote()
+    assert hopstep.get([first, following.remote()]) == [None, str(tmp_path)]
+
+
+def test_a_librarys_thread_and_an_idle_pool_keep_their_process(one_slot):
+    @hopstep.remote
+    def use_pools():
+        if "pools" not in STATE:
+            STATE["pools"] = ThreadPoolExecutor(2), QueueListener(queue.Queue())
+            STATE["pools"][1].start()
+        return STATE["pools"][0].submit(lambda: os.getpid()).result()
+
+    assert len({hopstep.get(use_pools.remote()) for _ in range(5)}) == 1
+
+
 def test_a_crash_reruns_no_other_task(one_slot, tmp_path):
     @hopstep.remote
     def crash_once():
@@ -216,10 +255,12 @@ def test_num_cpus_sets_the_threads_of_numerical_libraries(make_cluster):
     assert counts == [(1, 1, "1"), (3, 3, "3"), (1, 1, "1")]
 
 
-def test_env_vars_reach_their_task_alone(cluster):
+def test_env_vars_reach_their_task_and_its_children_alone(cluster):
     region = hopstep.remote(lambda: os.environ.get("REGION"))
     north = region.options(runtime_env={"env_vars": {"REGION": "north"}})
     assert hopstep.get([north.remote(), region.remote()]) == ["north", None]
+    parent = hopstep.remote(lambda: hopstep.get(region.remote()))
+    assert hopstep.get(parent.options(runtime_env={"env_vars": {"REGION": "x"}}).remote()) == "x"
     assert hopstep.get([region.remote() for _ in range(20)]) == [None] * 20
 
 

@@ -211,6 +211,8 @@ pub enum FromWorker {
     Readiness(Readiness),
     /// For the fork servers, which the runtime knows nothing of.
     Imports(Vec<crate::Import>),
+    /// It starts no more tasks, as one has left a thread running.
+    Leaving,
     /// Answers `Interrupt`, and so shows that nothing is stuck holding Python's lock.
     Interrupted(Ticket),
     Output {

@@ -92,6 +92,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::LongTurn(function) => self.habits.note_long_turn(function),
             FromWorker::Readiness(readiness) => self.note_readiness(worker, readiness),
             FromWorker::Imports(_) => {}
+            FromWorker::Leaving => self.drain(worker),
             FromWorker::Interrupted(_) => self.note_responsive(worker),
             FromWorker::Output { by, stream, text } => self.print(by, stream, text),
             #[cfg(feature = "debugger")]

@@ -89,17 +89,24 @@ pub fn cancelled(task: TaskId) -> String {
 }
 
 impl<H: Host> Runtime<H> {
-    /// A call is its launcher's tenant's. Only a client's own code chooses a priority.
-    pub(crate) fn set_tenant(&self, launch: &mut Launch) {
-        let tenant = &mut launch.call.options.tenant;
-        match self.attempts.get(&launch.by).filter(|_| launch.by != Ticket::CLIENT) {
-            Some(launcher) => tenant.clone_from(&launcher.spec.call.options.tenant),
-            None => (tenant.client, tenant.user) = (self.me.0, self.user.as_str().into()),
+    /// A call has its launcher's tenant and `env_vars`. Only a client's own code chooses a priority.
+    pub(crate) fn inherit_options(&self, launch: &mut Launch) {
+        let options = &mut launch.call.options;
+        let Some(launcher) = self.attempts.get(&launch.by).filter(|_| launch.by != Ticket::CLIENT) else {
+            (options.tenant.client, options.tenant.user) = (self.me.0, self.user.as_str().into());
+            return;
+        };
+        let inherited = &launcher.spec.call.options;
+        options.tenant.clone_from(&inherited.tenant);
+        for (name, value) in &inherited.process().env {
+            options.change_process(|process| {
+                _ = process.env.entry(name.clone()).or_insert_with(|| value.clone())
+            });
         }
     }
 
     pub(crate) fn launch(&mut self, worker: WorkerId, mut launch: Launch) {
-        self.set_tenant(&mut launch);
+        self.inherit_options(&mut launch);
         let (by, task) = (launch.by, launch.call.task);
         self.note_started(by);
         #[allow(unused_mut)]

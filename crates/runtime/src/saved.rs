@@ -104,7 +104,7 @@ fn stored_bytes(objects: &[(ObjectId, Outcome)]) -> usize {
 /// The submitting and waiting side, in a client or for a task.
 impl<H: Host> Runtime<H> {
     pub(crate) fn submit_job(&mut self, worker: WorkerId, request: RequestId, mut launch: Launch) {
-        self.set_tenant(&mut launch);
+        self.inherit_options(&mut launch);
         #[cfg(feature = "debugger")]
         let marker = self.marker_to_save(&launch);
         #[cfg(not(feature = "debugger"))]

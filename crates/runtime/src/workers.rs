@@ -204,8 +204,8 @@ impl<H: Host> Runtime<H> {
     fn retire(&mut self, id: WorkerId) {
         if self.move_on(id, Life::Exiting) {
             self.host.tell(id, ToWorker::Exit);
-            self.timers.cancel(Alarm::Stuck(id));
-            self.timers.set(Alarm::Stuck(id), self.now + CLEAN_UP_TIME);
+            // One that was interrupted has a deadline already. Any other may have threads to wait for.
+            self.timers.set(Alarm::Stuck(id), self.now + IDLE_LIFE);
         }
     }
 

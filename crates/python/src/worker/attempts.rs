@@ -2,9 +2,9 @@
 
 use std::cell::RefCell;
 use std::ffi::c_long;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::worker::Offer;
 use hopstep_protocol::{BadId, JobId, TaskId, Ticket};
@@ -32,6 +32,8 @@ pub struct Attempt {
     /// Its own thread has had the `KeyboardInterrupt`.
     is_unwinding: AtomicBool,
     ended: AtomicBool,
+    /// Shared with each thread or job that runs the task's own code, until that is over.
+    side_work: OnceLock<Arc<()>>,
     pub ration: Ration,
     pub unsent: Mutex<Unsent>,
     #[cfg(feature = "debugger")]
@@ -60,6 +62,7 @@ impl Attempt {
             interrupted: AtomicBool::new(false),
             is_unwinding: AtomicBool::new(false),
             ended: AtomicBool::new(false),
+            side_work: OnceLock::new(),
             ration: Ration::default(),
             unsent: Mutex::default(),
             #[cfg(feature = "debugger")]
@@ -80,7 +83,11 @@ impl Attempt {
         self.ended.load(SeqCst)
     }
 
+    /// Call this before its end is reported.
     pub fn end(&self) {
+        if let Some((work, worker)) = self.side_work.get().zip(Worker::get()) {
+            worker.leave_unless(|| Arc::strong_count(work) == 1);
+        }
         self.ended.store(true, SeqCst);
     }
 
@@ -180,6 +187,7 @@ pub fn is_side_thread() -> bool {
 struct Owned {
     attempt: Arc<Attempt>,
     callable: Py<PyAny>,
+    unfinished: Mutex<Option<Arc<()>>>,
     #[cfg(feature = "debugger")]
     serves: Option<hopstep_protocol::debug::StepId>,
 }
@@ -189,6 +197,7 @@ impl Owned {
     #[pyo3(signature = (*args, **kwargs))]
     fn __call__(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
         let py = args.py();
+        let _unfinished = self.unfinished.lock().take();
         // gevent's threads take turns on the main one, which is its task's own.
         if Worker::get().is_some_and(Worker::is_on_main_thread) {
             return self.callable.call(py, args, kwargs);
@@ -204,11 +213,14 @@ impl Owned {
     }
 }
 
-/// Binds `callable` to the calling thread's attempt, if it has one.
+/// Binds `callable` to the calling thread's attempt, if it has one. While `is_tasks_work` has yet to end, no
+/// other task may have the process.
 #[pyfunction]
-pub fn owned(py: Python<'_>, callable: Py<PyAny>) -> PyResult<Py<PyAny>> {
+#[pyo3(signature = (callable, is_tasks_work=false))]
+pub fn owned(py: Python<'_>, callable: Py<PyAny>, is_tasks_work: bool) -> PyResult<Py<PyAny>> {
     let Some(attempt) = of_this_thread() else { return Ok(callable) };
     let owned = Owned {
+        unfinished: Mutex::new(is_tasks_work.then(|| attempt.side_work.get_or_init(Arc::default).clone())),
         attempt,
         callable,
         #[cfg(feature = "debugger")]

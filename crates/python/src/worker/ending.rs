@@ -1,14 +1,19 @@
 //! Interrupting the main thread's task, and ending the process.
 
-use std::io;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use hopstep_protocol::worker::FromWorker;
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 
 use super::{Worker, attempts};
 use crate::imported;
+
+/// A thread that its task has just told to stop gets this long.
+const LAST_MOMENT: Duration = Duration::from_millis(4);
 
 /// Not `SIGINT`, which a task or its library may handle or ignore.
 fn interrupt_signal() -> i32 {
@@ -36,6 +41,39 @@ fn on_interrupt(py: Python<'_>, _signal: i32, _frame: &Bound<'_, PyAny>) -> PyRe
     // The tracer has raised it already in a task that was paused. A second would cut the clean-up short.
     let is_unwinding = imported!(py, "sys", "exception")?.call0()?.is_instance_of::<PyKeyboardInterrupt>();
     if is_unwinding { Ok(()) } else { Err(error) }
+}
+
+/// Ends what keeps a task from its interrupt: `os.system` returns for no signal but its command's end.
+pub fn end_subprocesses() {
+    let mut parents = vec![std::process::id() as i32];
+    let mut found = Vec::new();
+    while let Some(parent) = parents.pop() {
+        let listed = fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap_or_default();
+        let children = listed.split_whitespace().filter_map(|pid| pid.parse::<i32>().ok());
+        parents.extend(children.inspect(|pid| found.push(*pid)));
+    }
+    // SAFETY: it takes no pointer.
+    found.into_iter().for_each(|pid| _ = unsafe { libc::kill(pid, libc::SIGTERM) });
+}
+
+impl Worker {
+    /// A thread that a task leaves running could change the next task's state, so there is no next task.
+    pub(super) fn leave_unless(&self, is_clean: impl Fn() -> bool + Sync) {
+        if self.main.is_none() || is_clean() {
+            return;
+        }
+        let began = Instant::now();
+        let settle = || {
+            while !is_clean() && began.elapsed() < LAST_MOMENT {
+                std::thread::sleep(LAST_MOMENT / 20);
+            }
+        };
+        Python::attach(|py| py.detach(settle));
+        if !is_clean() {
+            self.schedule.lock().close();
+            self.post(&FromWorker::Leaving);
+        }
+    }
 }
 
 /// Signals for the process must reach the main thread, as only that runs Python's handlers.

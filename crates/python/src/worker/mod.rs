@@ -44,6 +44,8 @@ use crate::{bundle, imported};
 const STACK_BYTES: usize = 8 << 20;
 /// A signal that comes just before a system call does not end it, so an interrupt is sent again this often.
 const REPEAT_INTERRUPT: Duration = Duration::from_millis(50);
+/// After this many, the task may be waiting for a subprocess.
+const UNHEEDED_INTERRUPTS: u32 = 10;
 
 static WORKER: OnceLock<Worker> = OnceLock::new();
 
@@ -138,6 +140,7 @@ impl Worker {
 
     /// Takes the messages that cannot wait for a task's thread.
     fn control(&'static self) -> ! {
+        let mut unheeded = 0;
         loop {
             self.pump();
             self.reschedule(None);
@@ -149,6 +152,10 @@ impl Worker {
                 self.main.as_ref().filter(|_| interrupted.iter().any(|it| it.awaits_interrupt()))
             {
                 ending::interrupt(main.id);
+                unheeded += 1;
+                if unheeded == UNHEEDED_INTERRUPTS {
+                    ending::end_subprocesses();
+                }
             }
             self.signals.wait_urgent((!interrupted.is_empty()).then_some(REPEAT_INTERRUPT));
         }
