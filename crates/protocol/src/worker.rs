@@ -205,6 +205,8 @@ pub enum FromWorker {
     Finished {
         ticket: Ticket,
         ending: Ending,
+        /// How long it ran. Only the worker knows when an offer started.
+        micros: u64,
     },
     /// A call of this function ran for over `BRIEF_TURN` before it blocked or ended.
     LongTurn(Function),

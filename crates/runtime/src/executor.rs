@@ -225,7 +225,7 @@ impl<H: Host> Runtime<H> {
         self.give_up(ticket, Some(Verdict::Failed(Failure::TimedOut, why)));
     }
 
-    pub(crate) fn finish(&mut self, ticket: Ticket, ending: Ending) {
+    pub(crate) fn finish(&mut self, ticket: Ticket, ending: Ending, micros: u64) {
         let Some(attempt) = self.attempts.get(&ticket).filter(|_| ticket != Ticket::CLIENT) else { return };
         if !attempt.given_up {
             let verdict = match ending {
@@ -236,7 +236,7 @@ impl<H: Host> Runtime<H> {
                 Ending::Interrupted => Verdict::Bystander,
             };
             self.counters.tasks_finished += 1;
-            self.record_ending(ticket, &verdict, None);
+            self.record_ending(ticket, &verdict, Some(Duration::from_micros(micros)));
             self.conclude(ticket, Some(verdict));
         }
         self.note_finished(ticket);

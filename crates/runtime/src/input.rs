@@ -88,7 +88,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Abandon => self.abandon_owned(),
             FromWorker::Leave => self.report_what_is_left(),
             FromWorker::Started(ticket) => self.start_clock(ticket),
-            FromWorker::Finished { ticket, ending } => self.finish(ticket, ending),
+            FromWorker::Finished { ticket, ending, micros } => self.finish(ticket, ending, micros),
             FromWorker::LongTurn(function) => self.habits.note_long_turn(function),
             FromWorker::Readiness(readiness) => self.note_readiness(worker, readiness),
             FromWorker::Imports(_) => {}

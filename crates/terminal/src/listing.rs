@@ -20,7 +20,7 @@ pub fn jobs(jobs: &[TaskInfo]) -> Text {
         return each_job(jobs);
     }
     job_groups(jobs)
-        .join("\n`hopstep jobs --all` lists each. `--user`, `--function` and `--state` narrow that.".into())
+        .join("\n`hopstep jobs --all` lists each. `--user`, `--function` and `--state` narrow that.\n`hopstep top` counts a client's tasks past its first 10,000 too.".into())
 }
 
 /// The jobs are oldest first.

@@ -386,7 +386,7 @@ impl Worker {
         }
         self.post(&FromWorker::Interrupted(ticket));
         if was_queued {
-            self.post(&FromWorker::Finished { ticket, ending: Ending::Interrupted });
+            self.post(&FromWorker::Finished { ticket, ending: Ending::Interrupted, micros: 0 });
         }
         self.announce();
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::worker::{Ending, FromWorker, Offer};
@@ -81,7 +82,7 @@ struct Task<'py> {
 
 /// Runs the attempt, and reports how it ended.
 pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket {
-    let attempt = started.attempt.clone();
+    let (attempt, began) = (started.attempt.clone(), Instant::now());
     let _working = Working::on(&attempt, false);
     let mut task = Task { py, worker, started, inputs: SmallVec::new() };
     // In a shared worker, an import that is cut short would spoil the other tasks' modules.
@@ -117,7 +118,8 @@ pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket 
     };
     output::flush(worker, &attempt);
     attempt.end();
-    worker.post(&FromWorker::Finished { ticket: attempt.ticket, ending });
+    let micros = began.elapsed().as_micros() as u64;
+    worker.post(&FromWorker::Finished { ticket: attempt.ticket, ending, micros });
     attempt.ticket
 }
 

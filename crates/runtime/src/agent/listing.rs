@@ -39,14 +39,14 @@ impl<H: Host> Runtime<H> {
         let has_parent =
             |owned: &Owned| owned.launcher.is_some_and(|it| it != Ticket::CLIENT && self.is_working(it));
         let mut tops = FxHashMap::<JobId, &Owned>::default();
-        for owned in self.owned.values().filter(|owned| !has_parent(owned)).take(MAX_ROWS) {
+        for owned in self.owned.values().filter(|owned| !has_parent(owned)) {
             let top = tops.entry(owned.spec.job).or_insert(owned);
             *top = std::cmp::min_by_key(*top, &**owned, |it| (it.spec.depth, it.spec.call.task));
         }
         let paused =
             self.attempts.iter().filter(|(ticket, it)| **ticket != Ticket::CLIENT && it.debug.is_paused());
         let paused = paused.map(|(ticket, _)| self.attempt_row(asker, *ticket));
-        tops.into_values().map(|owned| self.owned_row(asker, owned)).chain(paused).collect()
+        paused.chain(tops.into_values().map(|owned| self.owned_row(asker, owned))).take(MAX_ROWS).collect()
     }
 
     /// A session that has never spoken to this peer is not known here. Its request came through a peer that checked it.

@@ -131,7 +131,7 @@ impl<H: Host> Runtime<H> {
                 self.rename_ids(waiting.by, &mut waiting.objects)
             }
             FromWorker::Cancel(id) | FromWorker::CancelAs(id, _) => self.rename_cancelled(worker, id),
-            FromWorker::Finished { ticket, ending } => match (self.given_refs(*ticket), ending) {
+            FromWorker::Finished { ticket, ending, .. } => match (self.given_refs(*ticket), ending) {
                 (Some(given), Ending::Returned(values)) => {
                     values.iter_mut().for_each(|value| _ = rename_in(value, &given.renamed))
                 }

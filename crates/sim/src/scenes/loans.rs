@@ -74,7 +74,7 @@ fn a_copy_that_is_returned_within_a_node_is_freed_at_last() {
     node.on_worker(worker, FromWorker::Get(waiting));
     let (childs_worker, ticket) = start_next(&mut node);
     let ending = Ending::Returned([boxed].into_iter().collect());
-    node.on_worker(childs_worker, FromWorker::Finished { ticket, ending });
+    node.on_worker(childs_worker, FromWorker::Finished { ticket, ending, micros: 0 });
     node.settle();
     [worker, childs_worker].into_iter().for_each(|worker| node.on_worker_exit(worker, "killed"));
     node.settle();

@@ -343,7 +343,7 @@ impl Turn<'_> {
         self.leave();
         self.forget_closures();
         if ticket != Ticket::CLIENT {
-            self.process.output.push(FromWorker::Finished { ticket, ending });
+            self.process.output.push(FromWorker::Finished { ticket, ending, micros: 0 });
         }
         self.process.release(std::mem::take(&mut self.thread.grants));
         (self.thread.state, self.thread.has_slot) = (State::Ended, false);

@@ -1,0 +1,80 @@
+"""`hopstep top` says what runs, for whom, and how long it takes."""
+
+import json
+import time
+
+import pexpect
+import pytest
+
+import hopstep
+from support import HOPSTEP, environment, eventually, run_hopstep
+
+
+@hopstep.remote
+def nap(seconds):
+    time.sleep(seconds)
+
+
+@hopstep.remote
+def invert(number):
+    return 1 / number
+
+
+@hopstep.remote
+def crunch():
+    time.sleep(3600)
+
+
+def top(cluster):
+    return json.loads(run_hopstep("top", "--json", cluster=cluster).stdout)
+
+
+def test_functions_have_their_counts_and_their_own_times(make_cluster):
+    cluster = make_cluster(2, 1)
+    began = time.monotonic()
+    hopstep.get([nap.remote(0.05) for _ in range(39)] + [nap.remote(0.5)])
+    took_ms = 1000 * (time.monotonic() - began)
+    for ref in [invert.remote(number % 4) for number in range(12)]:
+        ref.future().exception()
+    report = top(cluster)
+    functions = {row["function"]: row for row in report["functions"]}
+    assert (functions["invert"]["finished"], functions["invert"]["failed"]) == (9, 3)
+    naps = functions["nap"]
+    assert (naps["finished"], naps["failed"]) == (40, 0)
+    # Half of 40 tasks on two slots cannot each have taken more than a tenth of the whole.
+    assert 46 < naps["p50_ms"] < took_ms / 9 and naps["p99_ms"] > 460 and naps["queue_p99_ms"] > 46
+    assert sum(node["finished"] for node in report["nodes"]) == 49
+    assert all(0 < node["memory_used"] < node["memory_total"] for node in report["nodes"])
+
+
+@pytest.fixture
+def flooded(make_cluster, tmp_path):
+    cluster = make_cluster(2, 1, connect=False)
+    run_hopstep("credentials", "issue", "ada", cluster=cluster, cwd=tmp_path)
+    hopstep.init(tmp_path / "ada/cluster.json")
+    for _ in range(1000):
+        crunch.remote()
+    eventually(lambda: [row["running"] for row in top(cluster)["clients"]] == [2])
+    return cluster
+
+
+def test_a_flood_is_put_down_to_its_user(flooded):
+    eventually(lambda: top(flooded)["clients"][0]["queued"] == 998)
+    (client,) = top(flooded)["clients"]
+    assert (client["user"], client["share"], client["function"]) == ("ada", 1, "crunch")
+    assert "tasks are ada's" in run_hopstep("top", cluster=flooded).stdout
+
+
+def test_the_live_view_refreshes_and_quits(flooded):
+    command, *words = [*HOPSTEP, "top"]
+    env = environment(flooded, TERM="xterm")
+    with pexpect.spawn(command, words, env=env, dimensions=(30, 120), timeout=30) as screen:
+        for text in ("ada", "crunch", "n1"):
+            screen.expect(text)
+        screen.send("\t\tjjk")
+        flooded.freeze("n1")
+        screen.expect("silent")
+        screen.setwinsize(3, 10)
+        screen.send("q")
+        screen.expect(pexpect.EOF)
+    assert screen.exitstatus == 0
