@@ -79,7 +79,19 @@ impl<H: Host> Runtime<H> {
         let lineage: Vec<_> =
             sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
         let marker = Marker { lineage, passive: sought.passive, ..Marker::new(route) };
-        strays.into_iter().filter_map(|task| self.mark_running_task(task, marker.clone())).collect()
+        let top_runs =
+            sought.top.as_ref().is_some_and(|top| top.at.ticket != Ticket::NONE && top.attempt > 1);
+        let mark = |task| {
+            // Its parent was a top-level attempt and has ended, so the one that runs is a retry, and no ancestor.
+            let owned = &self.owned[&task];
+            let has_parent = owned.launcher.is_some_and(|it| self.is_working(it));
+            let is_left_over = top_runs && owned.spec.depth == 1 && !has_parent;
+            self.mark_running_task(
+                task,
+                Marker { lineage: marker.lineage[usize::from(is_left_over)..].into(), ..marker.clone() },
+            )
+        };
+        strays.into_iter().filter_map(mark).collect()
     }
 
     /// The attempt is about to end, which makes strays of its children.
