@@ -90,6 +90,9 @@ impl Driver {
             hopstep_ring::trim_heap();
         }
 
+        let cores = self.runtime.host.workers.doorbell().cores();
+        cores.keep_time(now - self.born);
+        cores.join(0);
         let dozes = self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();

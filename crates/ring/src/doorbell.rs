@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
+use crate::Cores;
 use crate::mapping::Mapping;
 use crate::segment::Line;
 
@@ -37,6 +38,7 @@ struct Page {
     node: Line<AtomicU32>,
     /// A bit for each worker that has written since the node last looked.
     callers: [AtomicU64; MAX_WORKERS / 64],
+    cores: Line<Cores>,
 }
 
 /// Watch it edge-triggered.
@@ -63,6 +65,10 @@ impl Doorbell {
     fn page(&self) -> &Page {
         // SAFETY: the mapping is aligned, holds a `Page` and lives as long as `self`.
         unsafe { self.mapping.start().cast().as_ref() }
+    }
+
+    pub fn cores(&self) -> &Cores {
+        &self.page().cores.0
     }
 
     fn words(&self, places: usize) -> &[AtomicU64] {

@@ -7,6 +7,7 @@
 //! A node holds a [`ForkServer`], a [`Doorbell`] and a [`NodeEnd`] for each worker. The fork server's process
 //! calls [`serve`], which returns a [`WorkerEnd`] in each forked worker.
 
+mod cores;
 mod doorbell;
 mod fork_server;
 mod forking;
@@ -19,6 +20,7 @@ mod segment;
 mod stream;
 mod worker_end;
 
+pub use cores::Cores;
 pub use doorbell::{Doorbell, MAX_WORKERS, Urgency};
 pub use fork_server::{ForkServer, Report};
 pub use forking::serve;

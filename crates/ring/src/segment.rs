@@ -33,8 +33,15 @@ pub struct Line<T>(pub T);
 /// How many bytes have ever gone into a ring, and come out of it.
 #[repr(C)]
 pub struct Cursors {
-    pub written: Line<AtomicU64>,
+    pub written: Line<Written>,
     pub read: Line<AtomicU64>,
+}
+
+#[repr(C)]
+pub struct Written {
+    pub count: AtomicU64,
+    /// A count at which the stream was at the ring's start. It changes only while the ring is empty.
+    pub origin: AtomicU64,
 }
 
 /// Atomics only, so any bytes that the other process leaves here are a valid value.

@@ -2,7 +2,7 @@
 
 use std::ptr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crate::RingError;
 use crate::segment::{Direction, RING_BYTES, Segment};
@@ -22,11 +22,12 @@ pub struct Writer {
     segment: Arc<Segment>,
     direction: Direction,
     written: u64,
+    origin: u64,
 }
 
 impl Writer {
     pub fn new(segment: Arc<Segment>, direction: Direction) -> Self {
-        Self { segment, direction, written: 0 }
+        Self { segment, direction, written: 0, origin: 0 }
     }
 
     pub fn is_full(&self) -> bool {
@@ -37,8 +38,14 @@ impl Writer {
     /// Publishes as many of `bytes` as fit, and says how many.
     pub fn write(&mut self, bytes: &[u8]) -> Result<usize, RingError> {
         let cursors = self.segment.header().cursors(self.direction);
-        let count = bytes.len().min(RING_BYTES - in_flight(self.written, cursors.read.0.load(SeqCst))?);
-        let (start, before_wrap) = span(self.written, count);
+        let unread = in_flight(self.written, cursors.read.0.load(SeqCst))?;
+        if unread == 0 {
+            // So a quiet worker keeps to the ring's first pages, and the rest is never touched.
+            self.origin = self.written;
+            cursors.written.0.origin.store(self.origin, Relaxed);
+        }
+        let count = bytes.len().min(RING_BYTES - unread);
+        let (start, before_wrap) = span(self.written - self.origin, count);
         let ring = self.segment.ring(self.direction);
         // SAFETY: `span` keeps both copies inside the ring, in bytes that the reader has finished with.
         unsafe {
@@ -46,7 +53,7 @@ impl Writer {
             ptr::copy_nonoverlapping(bytes.as_ptr().add(before_wrap), ring, count - before_wrap);
         }
         self.written += count as u64;
-        cursors.written.0.store(self.written, SeqCst);
+        cursors.written.0.count.store(self.written, SeqCst);
         Ok(count)
     }
 }
@@ -65,11 +72,12 @@ impl Reader {
     /// Moves all published bytes to the end of `into`. False if there were none.
     pub fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, RingError> {
         let cursors = self.segment.header().cursors(self.direction);
-        let count = in_flight(cursors.written.0.load(SeqCst), self.read)?;
+        let count = in_flight(cursors.written.0.count.load(SeqCst), self.read)?;
         if count == 0 {
             return Ok(false);
         }
-        let (start, before_wrap) = span(self.read, count);
+        let (start, before_wrap) =
+            span(self.read.wrapping_sub(cursors.written.0.origin.load(Relaxed)), count);
         let ring = self.segment.ring(self.direction);
         into.reserve(count);
         // SAFETY: `span` keeps both copies inside the ring, and they fill the `count` bytes just reserved.

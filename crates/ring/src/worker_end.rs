@@ -137,6 +137,16 @@ impl Signals {
         self.node_bell.call(urgency)
     }
 
+    /// For a worker that has tasks queued.
+    pub fn mark_core(&self) {
+        self.node_bell.cores().mark_this_one();
+    }
+
+    /// For a worker that is about to sleep.
+    pub fn join_marked_core(&self) {
+        self.node_bell.cores().join(self.place);
+    }
+
     /// How often the ordinary doorbell has rung. Read it, then look for work, then pass it to `wait`.
     pub fn rings(&self) -> u32 {
         self.segment.header().ordinary.0.rings()

@@ -47,7 +47,7 @@ pub struct Worker {
     pub milli_cpus: u32,
     /// Its latest task is likely to block or has, so nothing is queued behind it.
     pub may_block: bool,
-    /// That task started without a slot, and has yet to block.
+    /// That task has started or resumed without a slot, and has yet to block.
     pub is_aside: bool,
     /// It was forked ahead of its first task, which is not to blame for what it imported meanwhile.
     pub was_spare: bool,

@@ -95,6 +95,8 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn end_wait(&mut self, ticket: Ticket) {
         let (now, mut behind, mut is_stuck) = (self.now, false, false);
+        let function = self.attempts.get(&ticket).map(|attempt| attempt.spec.call.function);
+        let is_brief = function.is_some_and(|function| self.habits.of(function).is_brief());
         let worker = self.update(ticket, |attempt, worker| {
             attempt.waits = attempt.waits.saturating_sub(1);
             behind = worker.runnable > 0;
@@ -102,7 +104,7 @@ impl<H: Host> Runtime<H> {
             is_stuck = worker.interrupted > 0;
             if !behind {
                 (worker.milli_cpus, worker.still_ticks) = (attempt.spec.call.options.milli_cpus, 0);
-                worker.turn_began = now;
+                (worker.turn_began, worker.is_aside) = (now, is_brief && !worker.profile.is_shared);
             }
         });
         if let Some(worker) = worker.filter(|_| is_stuck) {

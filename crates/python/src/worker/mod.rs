@@ -261,6 +261,7 @@ impl Worker {
             }
             if watching {
                 me.leash.before_watch();
+                self.main.iter().for_each(|_| self.signals.join_marked_core());
             }
             let mut is_signalled = false;
             me.leash.while_asleep(|| match watching {
@@ -280,6 +281,9 @@ impl Worker {
         let effects = self.schedule.lock().settle(me, &self.signals);
         effects.unused_grants.into_iter().for_each(|id| self.post(&FromWorker::Release(id)));
         self.has_backlog.store(effects.has_backlog, Relaxed);
+        if effects.has_backlog && effects.is_watcher {
+            self.signals.mark_core();
+        }
         effects.long_turns.into_iter().for_each(|function| self.post(&FromWorker::LongTurn(function)));
         self.call_node(match (effects.runs_low, effects.has_backlog) {
             (true, _) => Urgency::Now,
