@@ -13,8 +13,9 @@ T = TypeVar("T")
 
 
 def run(coroutine: Coroutine[Any, Any, T]) -> T:
-    """Runs an `async def` task."""
-    return asyncio.run(coroutine)
+    """Runs an `async def` task. `asyncio.run` would unset the loop that an import has made."""
+    with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
+        return runner.run(coroutine)
 
 
 async def value_of(ref: "_core.ObjectRef[T]") -> T:
