@@ -278,3 +278,37 @@ def test_a_step_goes_before_an_await_that_a_pause_holds_back(s):
     assert stops["sleep"].follow(timeout=PATIENCE).function == "awaits_the_slower_first"
     s.close()
     assert hopstep.get(ref) == ("other", "quick")
+
+
+@hopstep.remote(num_cpus=0)
+def boxes():
+    return [quick.remote()]
+
+
+@hopstep.remote(num_cpus=0)
+def submits_after_a_pause():
+    breakpoint()
+    return hopstep.get(hopstep.submit(boxes).result(TIMEOUT)[0], timeout=TIMEOUT)
+
+
+def test_a_job_that_is_submitted_late_misses_no_deadline(s):
+    ref = launch(s, submits_after_a_pause)
+    stop = s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    stop.resume()
+    assert hopstep.get(ref) == "quick"
+
+
+def test_a_second_handle_of_a_paused_job_waits_too(s):
+    s.break_at("quick")
+    with s.marking():
+        job_id = hopstep.submit(quick).id
+    stop = s.wait(PATIENCE)
+    with pytest.raises(GetTimeoutError):
+        hopstep.job(job_id).result(0)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        time.sleep(0.5)
+        answer = pool.submit(hopstep.job(job_id).result, TIMEOUT)
+        time.sleep(TIMEOUT + 1)
+        stop.resume()
+        assert answer.result() == "quick"

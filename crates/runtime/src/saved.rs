@@ -164,6 +164,12 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn open_job(&mut self, worker: WorkerId, job: JobId) {
+        #[cfg(feature = "debugger")]
+        if let Some(&Some(node)) =
+            self.saved.opened.get(&job).filter(|_| !self.objects.contains_key(&job.result()))
+        {
+            self.debugger_reopened_job(job, node);
+        }
         let pending = self.object_or_new(job.result(), self.me).outcome.is_none();
         self.grant(worker, job.result());
         if pending && !self.saved.opened.contains_key(&job) {
@@ -235,6 +241,8 @@ impl<H: Host> Runtime<H> {
                 Outcome::Failed(Failure::Lost, why)
             }
             JobStatus::Done(SavedResult { outcome, objects }) => {
+                #[cfg(feature = "debugger")]
+                objects.iter().for_each(|(id, _)| self.forget_time(*id));
                 self.unseal(objects);
                 outcome
             }

@@ -25,10 +25,7 @@ pub struct ResultTime {
     pub inherited: Time,
     /// The part of its lag that its source does not know of. `None` until a new source has spoken.
     untold: Option<Time>,
-    is_dispatched: bool,
-    /// How long an adopted attempt had run before its new launch. A fault may have made that long, so it sets only
-    /// the result's place in a race, and misses no deadline.
-    pub head_start: Time,
+    dispatched: Option<Time>,
     /// The lag of the client's thread that last waited for it. A client has no clock to keep that on.
     pub waiters_lag: Time,
 }
@@ -98,6 +95,13 @@ impl<H: Host> Runtime<H> {
         result.is_known |= is_launched_here;
     }
 
+    /// A saved job's clock starts afresh, so times inside it mean nothing outside.
+    pub(crate) fn forget_time(&mut self, id: ObjectId) {
+        if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
+            (watch.time.is_known, watch.time.ended) = (false, None);
+        }
+    }
+
     /// A launch after a pause is late by as much, even if the session has detached since.
     pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
         let now = self.now;
@@ -134,7 +138,7 @@ impl<H: Host> Runtime<H> {
         let tells = lag > NEGLIGIBLE && (owned.debug.marker().is_some() || !lasts.is_zero());
         let untold = Some(if tells { ZERO } else { lag });
         self.set_results(task, |result| {
-            (result.untold, result.is_dispatched, result.head_start) = (untold, true, ZERO);
+            (result.untold, result.dispatched) = (untold, Some(start));
             start
         });
         if tells {
@@ -146,17 +150,17 @@ impl<H: Host> Runtime<H> {
         let now = self.now;
         self.set_results(task, |result| {
             // With no dispatch noted, the task was not late when it left.
-            let by_clock = result.is_dispatched.then(|| result.clock.lag(now) - time(lag));
+            let by_clock = result.dispatched.map(|_| result.clock.lag(now) - time(lag));
             time(now) - *result.untold.get_or_insert(by_clock.unwrap_or_default()) - time(lag)
         });
     }
 
     /// An adopted attempt counts as having begun with its new launch, and as being this old.
     pub(super) fn take_head_start(&mut self, task: TaskId, age: Duration) {
-        let now = self.now;
+        let now = time(self.now);
         self.set_results(task, |result| {
-            (result.untold, result.is_dispatched, result.head_start) = (None, true, time(age));
-            result.clock.read(now)
+            result.untold = None;
+            *result.dispatched.get_or_insert(now) + time(age)
         });
     }
 

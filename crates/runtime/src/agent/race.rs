@@ -206,7 +206,6 @@ impl<H: Host> Runtime<H> {
             } else {
                 arrival.at
             };
-            let at = at + self.result_time(id).map_or(ZERO, |result| result.head_start);
             // What was ready when the wait began goes in list order, as it does with no debugger.
             runners.push((at.max(order.began()), is_pending && at >= order.began(), index, at, is_pending));
         }
