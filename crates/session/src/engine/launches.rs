@@ -19,7 +19,7 @@ use super::Engine;
 use super::orphans::{Orphan, Promise, Standing};
 use super::twins::{self, Likeness};
 use crate::limits::{REPORT_TWIN_AFTER, TWIN_PATIENCE};
-use crate::{EventKind, Stop};
+use crate::{EventKind, Stop, StopKey};
 
 #[derive(Default)]
 pub(super) struct Launches {
@@ -29,6 +29,8 @@ pub(super) struct Launches {
     pub replaying: BTreeSet<TaskId>,
     /// When a wait ends by the clock.
     pub next_review: Option<Duration>,
+    /// The stops that were paused or in a step at the last review.
+    in_hand: Vec<StopKey>,
 }
 
 struct Launch {
@@ -119,13 +121,15 @@ impl Engine {
 
     pub(super) fn review_launches(&mut self) {
         let is_due = self.retries.launches.next_review.take_if(|at| *at <= self.now).is_some();
-        if !(self.retries.take_change() || is_due) || self.ending.is_some() {
+        let has_changed = self.retries.take_change();
+        let Launches { waiting, replaying, in_hand, .. } = &self.retries.launches;
+        let is_idle = waiting.is_empty() && replaying.is_empty() && self.retries.orphans.all.is_empty();
+        // Stops and steps end in many ways, so each is seen here and not reported from there.
+        let has_moved = || !self.stops_in_hand().map(|stop| stop.key).eq(in_hand.iter().copied());
+        if is_idle || self.ending.is_some() || !(has_changed || is_due || has_moved()) {
             return;
         }
-        let Launches { waiting, replaying, .. } = &self.retries.launches;
-        if waiting.is_empty() && replaying.is_empty() && self.retries.orphans.all.is_empty() {
-            return;
-        }
+        self.retries.launches.in_hand = self.stops_in_hand().map(|stop| stop.key).collect();
         self.revoke_promises(|engine, promise| engine.judge(&promise.chain) == Standing::Replaced);
         let in_hand = self.note_in_hand();
         self.note_closest();

@@ -170,3 +170,16 @@ fn a_stop_that_a_raising_parent_has_left_running_is_passed_aloud() {
     assert!(bench.sent().iter().any(|sent| matches!(sent, (N3, Command::Move { .. }))));
     assert_eq!(bench.events().last(), Some(&EventKind::BreakpointsDropped));
 }
+
+#[test]
+fn a_twin_runs_after_the_orphans_step_has_failed() {
+    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
+    let twin = ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    let stop = bench.engine.stops()[0].clone();
+    let (_, step) = bench.step(&stop, Motion::Next);
+    bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+    bench.pass(SECOND);
+    bench.tell(N3, Notice::Progress(step, Progress::Failed(StepError::TaskFinished, String::new())));
+    bench.pass(5 * SECOND);
+    assert_eq!(cleared(&mut bench), [(twin, None)]);
+}
