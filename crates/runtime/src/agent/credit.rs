@@ -70,7 +70,10 @@ impl<H: Host> Runtime<H> {
         };
         // A cancellation would have cut a failure short, if a pause had not delayed it.
         let is_cut_short = matches!(self.outcome(id), Some(Outcome::Failed(..)));
-        Arrival { at, is_known: !is_cut_short && result.is_some_and(|it| it.is_known) }
+        // A saved job counts only its own pauses, and not those before its `submit`.
+        let is_job =
+            JobId::with_result(id).is_some() && self.objects.get(&id).is_some_and(|it| it.task.is_none());
+        Arrival { at, is_known: !is_cut_short && !is_job && result.is_some_and(|it| it.is_known) }
     }
 
     pub(super) fn is_late(&self, id: ObjectId) -> bool {
@@ -82,16 +85,11 @@ impl<H: Host> Runtime<H> {
         objects.iter().filter(|id| self.is_late(**id)).map(|id| self.arrival(*id).at).min()
     }
 
-    /// Has the end of a pending result noted, for a reader that is `lag` behind.
-    pub(super) fn time_result(&mut self, id: ObjectId, lag: Time) {
+    /// Has the end of a pending result noted.
+    pub(super) fn time_result(&mut self, id: ObjectId) {
         let Some(object) = self.objects.get_mut(&id).filter(|it| it.outcome.is_none()) else { return };
         let is_launched_here = object.task.is_some() && object.lender.is_none();
         let result = &mut object.debug.watch_mut().time;
-        if !result.is_known && JobId::with_result(id).is_some() {
-            let pace = result.clock.pace;
-            *result = ResultTime::starting_behind(lag, self.now);
-            result.clock.set_pace(pace, self.now);
-        }
         result.is_known |= is_launched_here;
     }
 
@@ -115,7 +113,7 @@ impl<H: Host> Runtime<H> {
         if let Some(until) = timed_until.filter(|until| now < *until) {
             self.change_task(task, |state| state.timed_until = until);
         }
-        spec.call.deps.iter().for_each(|id| self.time_result(*id, ZERO));
+        spec.call.deps.iter().for_each(|id| self.time_result(*id));
         for id in spec.call.results() {
             let mut result = ResultTime::starting_behind(lag.unwrap_or_default(), now);
             result.clock.set(argument.into_iter().fold(result.clock.read(now), Ord::min), now);
@@ -178,7 +176,7 @@ impl<H: Host> Runtime<H> {
         }
         let (now, Some(lag)) = (self.now, lag.map(time)) else { return };
         self.set_result(id, |result| {
-            let by_clock = (result.clock.lag(now) - lag).max(result.inherited);
+            let by_clock = (result.clock.lag(now) - lag).max(ZERO);
             time(now) - *result.untold.get_or_insert(by_clock) - lag
         });
     }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
-use super::pace::ZERO;
 pub(super) use super::pace::stands_still;
 use crate::objects::{Object, Waiter};
 use crate::owner::OwnedState;
@@ -267,7 +266,7 @@ impl<H: Host> Runtime<H> {
             is_timed = std::mem::replace(&mut state.times_arguments, true);
         });
         if !is_timed {
-            self.owned[&task].spec.clone().call.deps.iter().for_each(|id| self.time_result(*id, ZERO));
+            self.owned[&task].spec.clone().call.deps.iter().for_each(|id| self.time_result(*id));
         }
     }
 

@@ -134,10 +134,9 @@ impl<H: Host> Runtime<H> {
     /// An ordered request has to wait. It can order only results whose ends are noted.
     #[cold]
     pub(crate) fn debugger_waiting(&mut self, key: u64) {
-        let Some(request) = self.requests.get(&key) else { return };
-        let Some(order) = order_of(request) else { return };
+        let Some(request) = self.requests.get(&key).filter(|it| it.debug.keeps_order()) else { return };
         let objects = request.objects.clone();
-        objects.iter().for_each(|id| self.time_result(*id, order.lag));
+        objects.iter().for_each(|id| self.time_result(*id));
         if let Some(earliest) = self.earliest_pending(&objects) {
             self.wait_from_behind(key, earliest);
         }
