@@ -25,7 +25,7 @@ Only sets of strings are still unordered. The key now has every option too, as `
 
 ## The design
 
-A marked retry asks the session before it runs. While the job has orphans, so does every launch below it. The session
+A marked retry asks the session before it runs. So does every launch below it. The session
 has one table, and one function decides (`session/src/engine/launches.rs`). Keys are sent only for an orphan and for
 a launch of its function, so no marked launch hashes more than 4 KiB unless something has failed.
 
@@ -49,3 +49,11 @@ and asks again. Nothing is left to check at the end, so there is no audit.
 them. Below a parent that only *raised*, children run on with no debugger too, so those are let go with `breakpoints_dropped`.
 
 A hold need not outlive a detach, as was first planned: an adoption is complete when it is reported, and a detach ends every pause.
+
+## Wrong guesses
+
+- "Launches need ask only while the job has orphans." That was a flag in the marker, which the session cleared. It missed retries from before
+  an attach, and stops whose ancestors an attach had not learnt. The attempt numbers in the lineage say the same with no state (77590c2). The price is a round
+  trip to the session for each marked launch below a retry.
+- "A wait ends when a stop changes." It also ends when a step from that stop fails, and seeds hung. The session now compares what it has in hand at each turn.
+- "Only a catch's match needs its retry to be debugged." So does any task in a caught job that a step has come to.

@@ -42,3 +42,8 @@ call may be yet to come. So the orphan gets 5 s to finish while the launch still
 A `submit` with no key makes a new job in each attempt, with no debugger too. Giving the retry the old job would change
 that, so the new job is saved at once, and its top-level task waits while the old one is paused. The marker that is saved
 with it names the attempts that submitted it. `submit` itself never blocks.
+
+## Strays
+
+An attach does not learn the ancestors of a task whose parent has ended and dropped its ref. Any retry in the job may have replaced one of them. Adopting it
+could take a result from a live caller, so launches of its function below any retry only wait.

@@ -46,7 +46,7 @@ def test_a_second_task_is_reported_where_it_will_be_seen(doomed, editor):
     editor.launch(TROUBLE, (TROUBLE, "tiny"), args=["fickle"])
     editor.stopped("breakpoint", TROUBLE, "tiny")
     doomed.kill("n1")
-    told = editor.take(lambda it: "may now run twice" in it.get("body", {}).get("output", ""))
+    told = editor.take(lambda it: "with other arguments" in it.get("body", {}).get("output", ""))
     assert told["body"]["category"] == "important"
 
 

@@ -127,7 +127,7 @@ def test_a_second_task_is_reported_at_the_prompt(terminal, make_cluster):
     debugger.run("break tiny")
     debugger.run("continue")
     cluster.kill("n1")
-    debugger.expect(r"\[relaunched\] tiny .* may now run twice")
+    debugger.expect(r"\[relaunched\] tiny .* keeps task .* waiting")
 
 
 @pytest.mark.parametrize("how", ["kill", "quit"])

@@ -66,8 +66,8 @@ enum Decision {
     Wait(Option<Duration>),
     /// For an orphan to resume, or else to end until then.
     Twin(AttemptAt, Option<Duration>),
-    /// For this stop to resume.
-    Relative(Arc<Stop>),
+    /// For this stop to resume, or else until then.
+    Relative(Arc<Stop>, Option<Duration>),
 }
 
 impl Engine {
@@ -125,11 +125,11 @@ impl Engine {
         let Launches { waiting, replaying, in_hand, .. } = &self.retries.launches;
         let is_idle = waiting.is_empty() && replaying.is_empty() && self.retries.orphans.all.is_empty();
         // Stops and steps end in many ways, so each is seen here and not reported from there.
-        let has_moved = || !self.stops_in_hand().map(|stop| stop.key).eq(in_hand.iter().copied());
+        let has_moved = || !self.keys_in_hand().eq(in_hand.iter().copied());
         if is_idle || self.ending.is_some() || !(has_changed || is_due || has_moved()) {
             return;
         }
-        self.retries.launches.in_hand = self.stops_in_hand().map(|stop| stop.key).collect();
+        self.retries.launches.in_hand = self.keys_in_hand().collect();
         self.revoke_promises(|engine, promise| engine.judge(&promise.chain) == Standing::Replaced);
         let in_hand = self.note_in_hand();
         self.note_closest();
@@ -165,6 +165,10 @@ impl Engine {
             }
             self.tell_launch(owner, LaunchCommand::Clear(task, clearance));
         }
+    }
+
+    fn keys_in_hand(&self) -> impl Iterator<Item = StopKey> {
+        self.stops_in_hand().chain(self.stops_in_play().map(|(stop, _)| stop)).map(|stop| stop.key)
     }
 
     fn note_in_hand(&mut self) -> InHand {
@@ -224,7 +228,10 @@ impl Engine {
         }
         let chain = self.retries.fates.chain(&launch.question.chain);
         let mut candidates = self.candidates(launch, &chain);
-        let run = || self.paused_relative(&launch.question).map_or(Decision::Run, Decision::Relative);
+        let run = || {
+            self.paused_relative(&launch.question)
+                .map_or(Decision::Run, |(stop, until)| Decision::Relative(stop, until))
+        };
         if candidates.is_empty() {
             return run();
         }
@@ -317,8 +324,9 @@ impl Engine {
                     self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} with other arguments"));
                 }
             }
-            Decision::Relative(stop) => {
-                if !std::mem::replace(&mut launch.is_reported, true) {
+            Decision::Relative(stop, until) => {
+                self.review_at(until);
+                if until.is_none() && !std::mem::replace(&mut launch.is_reported, true) {
                     self.report_orphan(
                         &stop,
                         EventKind::Relaunched,

@@ -1,6 +1,7 @@
 //! Stops that a launch may stand for, though they are not in the table of orphans and so cannot be adopted.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{Question, Who};
 
@@ -9,55 +10,57 @@ use super::twins::{self, Likeness};
 use crate::Stop;
 
 impl Engine {
-    pub(super) fn paused_relative(&self, question: &Question) -> Option<Arc<Stop>> {
-        self.paused_twin_job(question).or_else(|| self.paused_stray(question))
+    /// Gives the stop, and when the wait ends if that has resumed.
+    pub(super) fn paused_relative(&self, question: &Question) -> Option<(Arc<Stop>, Option<Duration>)> {
+        let mut stops = self.stops_in_play();
+        let (stop, until) = stops.find(|(stop, _)| {
+            if stop.job == question.job {
+                self.may_be_its_stray(stop, question)
+            } else {
+                self.may_be_in_twin_job(stop, question)
+            }
+        })?;
+        Some((stop.clone(), until))
     }
 
-    /// A stop whose ancestors ended before an attach, so that any retry in its job may have replaced one of them.
-    fn paused_stray(&self, question: &Question) -> Option<Arc<Stop>> {
-        let new = question.chain.last()?;
-        let is_stray = |stop: &&Arc<Stop>| {
-            let old = &stop.raw.who;
-            (stop.job, old.depth, &old.function) == (question.job, new.depth, &new.function)
-                && old.task != new.task
-                && !self.retries.orphans.all.contains_key(&old.at)
-                && self.retries.fates.chain(stop.chain()).len() <= old.depth as usize
+    /// Some of the stop's ancestors ended before an attach, so any retry in its job may have replaced one of them.
+    fn may_be_its_stray(&self, stop: &Stop, question: &Question) -> bool {
+        let (fates, own) = (&self.retries.fates, &stop.raw.who);
+        let is_alike =
+            |new: &Who| (own.depth, &own.function) == (new.depth, &new.function) && own.task != new.task;
+        question.chain.last().is_some_and(is_alike) && {
+            let (old, new) = (fates.chain(stop.chain()), fates.chain(&question.chain));
+            // Then the table has decided.
+            let is_its_orphan = fates.is_retry_of(&old, &new);
+            old.len() <= own.depth as usize && !is_its_orphan && new.iter().any(|who| who.attempt > 1)
+        }
+    }
+
+    /// The stop is in a saved job that an earlier attempt submitted, and the launch's job may be that one over again.
+    fn may_be_in_twin_job(&self, stop: &Stop, question: &Question) -> bool {
+        let (fates, submitters) = (&self.retries.fates, &stop.raw.submitters);
+        let (Some(submitter), Some(top), Some(own)) =
+            (question.submitters.last(), question.chain.first(), question.chain.last())
+        else {
+            return false;
         };
-        self.stops_in_hand().find(is_stray).cloned()
-    }
-
-    /// A stop in a saved job that an earlier attempt submitted, if the launch's job may be that one over again.
-    fn paused_twin_job(&self, question: &Question) -> Option<Arc<Stop>> {
-        let fates = &self.retries.fates;
-        let submitter = fates.chain(question.submitters.last()?);
-        let (top, own) = question.chain.first().zip(question.chain.last())?;
+        if own.depth > 0 && stop.chain().all(|who| (who.depth, &who.function) != (own.depth, &own.function)) {
+            return false;
+        }
+        let submitter = fates.chain(submitter);
         let is_alike = |old_top: &Who| old_top.task != top.task && old_top.function == top.function;
-        let is_twin = |old: &Vec<Who>, old_top: &Who| {
+        // Nothing says who submitted a job before an attach.
+        if submitters.is_empty() && stop.job.client().is_none() && self.attached.contains(&stop.job) {
+            return submitter.iter().any(|who| who.attempt > 1) && stop.chain().next().is_some_and(is_alike);
+        }
+        let tops = submitters.iter().skip(1).filter_map(|chain| chain.first()).chain(stop.chain().next());
+        submitters.iter().zip(tops).any(|(old, old_top)| {
             let old = fates.chain(old);
             is_alike(old_top)
                 && fates.is_retry_of(&old, &submitter)
                 && twins::likeness(&old, &submitter).min(twins::likeness_of_calls(old_top, top))
                     > Likeness::Sibling
-        };
-        let has_twin = |stop: &&Arc<Stop>| {
-            let submitters = &stop.raw.submitters;
-            let tops = submitters.iter().skip(1).filter_map(|chain| chain.first()).chain(stop.chain().next());
-            // Nothing says who submitted a job before an attach.
-            let may_be_anyones =
-                submitters.is_empty() && stop.job.client().is_none() && self.attached.contains(&stop.job);
-            submitters.iter().zip(tops).any(|(old, old_top)| is_twin(old, old_top))
-                || may_be_anyones
-                    && submitter.iter().any(|who| who.attempt > 1)
-                    && stop.chain().next().is_some_and(is_alike)
-        };
-        let is_at_or_above = |stop: &&Arc<Stop>| {
-            own.depth == 0 || stop.chain().any(|who| (who.depth, &who.function) == (own.depth, &own.function))
-        };
-        self.stops_in_hand()
-            .filter(|stop| stop.job != question.job)
-            .filter(is_at_or_above)
-            .find(has_twin)
-            .cloned()
+        })
     }
 
     /// Only the attempt was taken by a catch or a step. Its owner's marker is passive, so whatever replaces it has to be named.

@@ -77,6 +77,11 @@ impl Step {
         self.from.as_ref().map(|(stop, _)| stop)
     }
 
+    /// Whether it waits for a reader, and no longer for its own task to stop.
+    pub fn is_following(&self) -> bool {
+        !self.followed.is_empty()
+    }
+
     /// Where it began, unless it follows a ref that the task there holds.
     fn producer(&self) -> Option<PeerId> {
         let (stop, motion) = self.from.as_ref()?;

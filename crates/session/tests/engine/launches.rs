@@ -183,3 +183,17 @@ fn a_twin_runs_after_the_orphans_step_has_failed() {
     bench.pass(5 * SECOND);
     assert_eq!(cleared(&mut bench), [(twin, None)]);
 }
+
+#[test]
+fn a_twin_waits_through_a_step_and_not_after_it_has_failed() {
+    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
+    let twin = ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    let stop = bench.engine.stops()[0].clone();
+    let (_, step) = bench.step(&stop, Motion::Next);
+    bench.tell(N3, Notice::Resumed(stop.id()));
+    bench.pass(60 * SECOND);
+    assert_eq!(cleared(&mut bench), []);
+    bench.tell(N3, Notice::Progress(step, Progress::Failed(StepError::TaskFinished, String::new())));
+    bench.pass(5 * SECOND);
+    assert_eq!(cleared(&mut bench), [(twin, None)]);
+}
