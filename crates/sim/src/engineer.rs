@@ -325,7 +325,8 @@ impl Engineer {
             }
             return;
         }
-        if let Some(step) = self.engine.armed_steps().first().filter(|_| self.farewell == Farewell::Tidy) {
+        let stuck = self.engine.armed_steps().into_iter().find(|it| !cx.oracle.follows_saved_result(it.id));
+        if let Some(step) = stuck.filter(|_| self.farewell == Farewell::Tidy) {
             cx.oracle.broken("every step ends", format!("all jobs are over, and there is still {step:?}"));
         }
         trace!(cx, "{} LEAVES", self.me);

@@ -107,6 +107,8 @@ pub struct Oracle {
     pauses: pauses::Pauses,
     breakpoints: breakpoints::Breakpoints,
     passes: passes::Passes,
+    /// The runs that lost a race or met a deadline for no reason, with the rule and the detail.
+    mistimed: Vec<(RunId, &'static str, String)>,
     moves: moves::Moves,
     releases: BTreeSet<StepId>,
     steps: BTreeMap<StepId, steps::Step>,
@@ -402,6 +404,7 @@ impl Oracle {
     pub fn check_completions(&mut self) {
         self.check_passed_stops();
         self.check_passes();
+        self.check_mistimed();
         for (id, script) in self.plan.clone().scripts.iter().enumerate() {
             let Some(planned) = script.completions else { continue };
             let done = self.completions.get(&id).map_or(0, Vec::len);

@@ -106,7 +106,7 @@ impl Oracle {
     }
 
     /// Whether the run or one above it has died, or has been done again.
-    fn is_replaced(&self, id: RunId) -> bool {
+    pub(super) fn is_replaced(&self, id: RunId) -> bool {
         self.ancestry(id).map(|launch| launch.by).chain([id]).any(|id| {
             let run = &self.runs[id];
             run.crashed

@@ -214,9 +214,37 @@ impl Oracle {
             self.replaces(**run, paused) && (self.plan.is_untidy || self.has_a_known_place(paused, **run))
         };
         if let Some(&copy) = copies.iter().find(is_rival) {
+            if excuse!(self, "copies in another saved job", self.has_unknown_submitter(paused, copy))
+                || excuse!(self, "copies that precede an attach", self.was_replaced_unseen(paused, copy))
+            {
+                return;
+            }
             let detail = format!("run {copy} repeats {}, {}", self.name(paused), self.describe(paused));
             self.broken("a paused task is never duplicated", detail);
         }
+    }
+
+    /// Each `submit` with no key begins a job, and the debugger has no hold on a submitter that it does not debug.
+    fn has_unknown_submitter(&self, paused: RunId, copy: RunId) -> bool {
+        let is_shared = |launch: &&Launch| self.ancestry(copy).any(|it| std::ptr::eq(it, *launch));
+        let mut own = self.ancestry(paused).take_while(|launch| !is_shared(launch));
+        own.any(|it| self.plan.scripts[it.script].is_saved && it.marked_by != self.runs[paused].seen_by)
+    }
+
+    /// The retry was running before the session came to the job, so the paused task was a leftover by then.
+    fn was_replaced_unseen(&self, paused: RunId, copy: RunId) -> bool {
+        let old = self.line_of_runs(paused);
+        let retry = self.line_of_runs(copy).into_iter().find(|run| !old.contains(run)).unwrap_or(copy);
+        let Run { seen_by, first_shown, .. } = self.runs[paused];
+        self.ancestry(paused).any(|launch| launch.marked_by != seen_by)
+            && first_shown.is_some_and(|(_, shown)| self.runs[retry].started < shown)
+    }
+
+    /// The run and those above it, outermost first.
+    fn line_of_runs(&self, run: RunId) -> Vec<RunId> {
+        let mut line: Vec<_> = [run].into_iter().chain(self.ancestry(run).map(|launch| launch.by)).collect();
+        line.reverse();
+        line
     }
 
     /// What may make a retry's launch hard to match with this run's.
@@ -282,12 +310,7 @@ impl Oracle {
 
     /// What is left of an older attempt, or runs on a machine that has been cut off, replaces nothing.
     fn replaces(&self, copy: RunId, paused: RunId) -> bool {
-        let line = |run| {
-            let mut line: Vec<_> =
-                [run].into_iter().chain(self.ancestry(run).map(|launch| launch.by)).collect();
-            line.reverse();
-            line
-        };
+        let line = |run| self.line_of_runs(run);
         let is_zombie =
             |run: &RunId| self.evicted.contains(&self.runs[*run].peer) && !line(paused).contains(run);
         // A peer that has given up on the session runs its work as if undebugged, retries and all.

@@ -136,6 +136,17 @@ impl Oracle {
             Goal::Reader { objects, producer: object.is_none().then_some(by), since: self.now };
     }
 
+    /// What a saved job returns can be read for as long as it is kept, so a step may wait for that.
+    pub fn follows_saved_result(&self, step: StepId) -> bool {
+        let Some(Goal::Reader { objects, .. }) = self.steps.get(&step).map(|step| &step.goal) else {
+            return false;
+        };
+        let is_saved = |task: TaskId| JobId(task).client().is_none();
+        objects
+            .iter()
+            .any(|it| JobId::with_result(*it).is_some() || self.producer_of(*it).is_some_and(is_saved))
+    }
+
     pub fn note_reader(&mut self, step: StepId, run: RunId) {
         self.step(step).given_to = Some(run);
     }

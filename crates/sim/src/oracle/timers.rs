@@ -167,7 +167,17 @@ impl Oracle {
             excuse!(self, "deadlines over a paused task", is_excused);
         }
         if !has_timed_out && !is_excused {
-            self.broken("a pause lets no late result meet its deadline", self.name(run));
+            self.mistimed.push((run, "a pause lets no late result meet its deadline", self.name(run)));
+        }
+    }
+
+    /// A replaced attempt's waits may be answered with the loss of its children, and nobody reads what it makes of that.
+    pub(super) fn check_mistimed(&mut self) {
+        let counting = self.runs_that_count();
+        for (run, rule, detail) in std::mem::take(&mut self.mistimed) {
+            if counting.contains(&run) || !self.is_replaced(run) {
+                self.broken(rule, detail);
+            }
         }
     }
 
@@ -188,7 +198,7 @@ impl Oracle {
                 lines.iter().flatten().any(|op| matches!(op, Op::Race { by_futures: true, .. }));
             let is_client = self.runs[run].task.is_none();
             let detail = format!("{}, futures {has_futures}, client {is_client}", self.name(run));
-            self.broken("a pause decides no race", detail);
+            self.mistimed.push((run, "a pause decides no race", format!("{detail}, at {:.3?}", self.now)));
         }
     }
 }
