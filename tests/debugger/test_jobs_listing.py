@@ -1,4 +1,4 @@
-"""`jobs` says whose each job is, narrows and groups them, and keeps one until its last task ends."""
+"""`jobs` shows users, narrows and groups jobs, and keeps one until its last task ends."""
 
 import json
 

@@ -7,7 +7,7 @@ from runtime_tasks import announce, block_until, echo
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError
-from support import eventually, is_running, run_script
+from support import eventually, is_running, run_hopstep, run_script
 
 
 @hopstep.remote
@@ -103,6 +103,17 @@ def test_log_to_driver_decides_whether_printing_is_shown(
         hopstep.get(hopstep.remote(print).remote("hello"))
     """)
     assert run_script(script, cluster=shared_cluster).stdout == shown
+
+
+@pytest.mark.debugger
+def test_a_debugged_scripts_keywords_count_too(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep
+        hopstep.init(log_to_driver=False)
+        hopstep.get(hopstep.remote(print).remote("hello".upper()))
+    """)
+    text = run_hopstep("debug", "-c", "continue", script, cluster=shared_cluster).stdout
+    assert "exited with code 0" in text and "HELLO" not in text
 
 
 @pytest.mark.parametrize(

@@ -117,7 +117,8 @@ impl Invocation<'_, '_> {
         };
         let deps = deps.iter().map(|dep| dep.get().live_id()).collect::<PyResult<_>>()?;
         let mut options = self.options.clone();
-        options.tenant.is_low = matches!(&caller.link.port, Port::Client(client) if client.has_low_priority);
+        options.tenant.is_low =
+            matches!(&caller.link.port, Port::Client(client) if client.has_low_priority.load(Relaxed));
         let call = Call { task, code, function: shipped.define(), args, deps, options };
         #[cfg(feature = "debugger")]
         if let marking = crate::debug::marking(py)?

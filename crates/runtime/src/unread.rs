@@ -30,6 +30,10 @@ struct Error {
 }
 
 impl Unread {
+    pub fn is_empty(&self) -> bool {
+        self.errors.is_empty()
+    }
+
     #[inline]
     pub fn note_read(&mut self, id: ObjectId, object: &Object) {
         if !self.errors.is_empty() {

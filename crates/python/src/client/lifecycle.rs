@@ -32,8 +32,6 @@ struct Wanted {
     address: Option<PathBuf>,
     node: Option<String>,
     num_cpus: Option<u32>,
-    has_low_priority: bool,
-    drops_printing: bool,
 }
 
 /// What `init` returns. As a context manager, it shuts down at the end of the block.
@@ -95,7 +93,7 @@ pub fn init(
         )));
     }
     let num_cpus = num_cpus.map(|count| count as u32);
-    let wanted = Wanted { address, node, num_cpus, has_low_priority: priority == "low", drops_printing };
+    let wanted = Wanted { address, node, num_cpus };
     let runtime_env = runtime_env.filter(|_| Worker::get().is_none());
     let runtime_env = runtime_env.as_ref().map(RuntimeEnv::parse).transpose()?;
     let (link, is_new) = connect_once(py, &wanted)?;
@@ -107,6 +105,11 @@ pub fn init(
         return Err(PyRuntimeError::new_err(
             "hopstep is already initialised: call shutdown() first, or pass ignore_reinit_error=True",
         ));
+    }
+    // Not as it connects, since a debugged script is connected before it starts.
+    if is_new {
+        port.has_low_priority.store(priority == "low", SeqCst);
+        port.replies.drops_printing.store(drops_printing, SeqCst);
     }
     runtime_env.into_iter().for_each(bundle::configure);
     bundle::read_ahead(py);
@@ -151,7 +154,6 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
     }
     let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
     let replies = Arc::new(Replies::default());
-    replies.drops_printing.store(wanted.drops_printing, SeqCst);
     let connecting = || -> Result<_, hopstep_client::Error> {
         let (cluster_file, embedded) = match given {
             Some(file) => (file, None),
@@ -177,7 +179,7 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
         cluster_file,
         #[cfg(feature = "debugger")]
         preferred_node: wanted.node.clone(),
-        has_low_priority: wanted.has_low_priority,
+        has_low_priority: false.into(),
         embedded: Mutex::new(embedded),
         code: Mutex::default(),
     };

@@ -7,6 +7,7 @@ mod replies;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ pub struct ClientPort {
     #[cfg(feature = "debugger")]
     pub preferred_node: Option<String>,
     /// Its work takes only what other clients leave.
-    pub has_low_priority: bool,
+    pub has_low_priority: AtomicBool,
     embedded: Mutex<Option<Embedded>>,
     code: Mutex<Option<Arc<Defined>>>,
 }

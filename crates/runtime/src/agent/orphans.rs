@@ -32,9 +32,12 @@ impl<H: Host> Runtime<H> {
         let attempt = &self.attempts[&ticket];
         match why {
             Abort::Cancelled if attempt.debug.is_paused() || self.is_stepping(ticket) => {
+                let is_news = self.attempt_state(ticket).is_none_or(|state| !state.cancelled);
                 self.change_attempt(ticket, |state| state.cancelled = true);
                 self.cancel_if_free(ticket);
-                self.who(ticket).into_iter().for_each(|who| self.relay(ticket, Notice::CancelWaits(who)));
+                if let Some(who) = self.who(ticket).filter(|_| is_news) {
+                    self.relay(ticket, Notice::CancelWaits(who));
+                }
                 true
             }
             Abort::Abandoned if self.was_protected(ticket) => {
