@@ -197,7 +197,7 @@ pub enum HeirloomState {
     },
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// Tasks that are running or waiting for a slot.
     pub runnable: u32,
@@ -205,4 +205,29 @@ pub struct Load {
     pub nested: u32,
     /// How many `Run`s the sender has had from the receiver, wrapping.
     pub received: u32,
+    /// The parts of that which other clients' tasks do not wait behind.
+    pub backlogs: SmallVec<[Backlog; 1]>,
+}
+
+/// One client's long queue at a node, or all its tasks there if it has low priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    #[serde(with = "crate::wire::word")]
+    pub client: u64,
+    pub runnable: u32,
+    pub nested: u32,
+    pub is_low: bool,
+}
+
+impl Load {
+    /// `runnable` and `nested`, as they count against this client. Others' backlogs only fill the slots.
+    pub fn before(&self, client: u64, slots: u32) -> (u32, u32) {
+        let (mut runnable, mut nested, mut taken) = (self.runnable, self.nested, 0);
+        for other in self.backlogs.iter().filter(|backlog| backlog.client != client) {
+            (runnable, nested) =
+                (runnable.saturating_sub(other.runnable), nested.saturating_sub(other.nested));
+            taken = if other.is_low { taken } else { slots };
+        }
+        (runnable.saturating_add(taken), nested)
+    }
 }

@@ -34,16 +34,25 @@ pub struct Profile {
     pub env: BTreeMap<String, String>,
     /// Other tasks run there while one waits.
     pub is_shared: bool,
+    /// It yields the CPU to other processes. That cannot be undone without privilege.
+    pub is_low: bool,
 }
 
 impl Profile {
     pub fn plain(client: u64, code: BlobId) -> Self {
-        Self { client, code, threads: 1, env: BTreeMap::new(), is_shared: false }
+        Self { client, code, threads: 1, env: BTreeMap::new(), is_shared: false, is_low: false }
     }
 
     pub fn of(call: &Call, is_shared: bool) -> Self {
         let (client, env) = (call.options.tenant.client, call.options.process().env.clone());
-        Self { client, code: call.code, threads: threads_for(call), env, is_shared }
+        Self {
+            client,
+            code: call.code,
+            threads: threads_for(call),
+            env,
+            is_shared,
+            is_low: call.options.tenant.is_low,
+        }
     }
 
     /// Whether this is `Profile::of(call, is_shared)`.

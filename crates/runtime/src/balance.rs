@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::peer::{Load, Message, Verdict};
+use hopstep_protocol::peer::{Backlog, Load, Message, Verdict};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
@@ -15,8 +15,13 @@ use crate::{Host, Runtime};
 
 /// The pressure on a node with as many runnable tasks as slots.
 pub const FULL: u64 = 256;
-/// An owner keeps its tasks once a node has this many for each slot.
+/// An owner keeps a client's tasks once a node has this many of them for each slot.
 const QUEUE_PER_SLOT: u32 = 64;
+/// A node reports a client's queue apart from this length for each slot, and so many at most.
+const LONG_QUEUE_PER_SLOT: u32 = 8;
+const MOST_LONG_QUEUES: usize = 8;
+/// Stands for any client that has no long queue.
+pub const LIGHT_CLIENT: u64 = 0;
 /// A report counts half as much after each of these, or a node once busy would never be tried again.
 const HALF_LIFE: Duration = Duration::from_millis(20);
 /// An unreported task counts once for each `HALF_LIFE` of the node's silence, up to this. The node may be frozen.
@@ -96,9 +101,21 @@ impl<H: Host> Runtime<H> {
     fn own_load(&self) -> Load {
         let in_workers: u32 = self.busy_in_production().map(|(_, worker)| worker.runnable).sum();
         let mut load = Load { runnable: in_workers + self.admission.deferred() as u32, ..Load::default() };
-        for queue in self.lanes.production_queues() {
-            load.runnable += queue.len() as u32;
-            load.nested += queue.nested() as u32;
+        for (client, is_low, queue) in self.lanes.client_queues() {
+            let (queued, nested) = (queue.len() as u32, queue.nested() as u32);
+            load.runnable += queued;
+            load.nested += nested;
+            if is_low {
+                let its = self.busy_in_production().filter(|(_, worker)| worker.profile.client == client);
+                let runnable = queued + its.map(|(_, worker)| worker.runnable).sum::<u32>();
+                load.backlogs.push(Backlog { client, runnable, nested, is_low });
+            } else if queued >= LONG_QUEUE_PER_SLOT * self.slots {
+                load.backlogs.push(Backlog { client, runnable: queued, nested, is_low });
+            }
+        }
+        if load.backlogs.len() > MOST_LONG_QUEUES {
+            load.backlogs.sort_by_key(|backlog| std::cmp::Reverse(backlog.runnable));
+            load.backlogs.truncate(MOST_LONG_QUEUES);
         }
         load
     }
@@ -129,21 +146,27 @@ impl<H: Host> Runtime<H> {
         self.peers.live.get(&peer).map_or(0, |node| node.slots)
     }
 
-    /// A node's likely number of runnable tasks for each slot, where `FULL` is one.
-    pub(crate) fn pressure(&self, peer: PeerId) -> u64 {
+    /// How many runnable tasks for each slot a client's next one is likely to meet at a node, where `FULL` is one.
+    pub(crate) fn pressure(&self, peer: PeerId, client: u64) -> u64 {
         let Some(link) = self.balance.links.get(&peer) else { return 0 };
         let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
-        let reported = (u64::from(link.heard.runnable) * FULL) >> halvings.min(63);
+        let reported =
+            (u64::from(link.heard.before(client, self.slots_of(peer)).0) * FULL) >> halvings.min(63);
         let silent = (self.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
         let weight = (silent as u64).clamp(1, MOST_WEIGHT);
         (reported + u64::from(link.unreported()) * weight * FULL) / u64::from(self.slots_of(peer).max(1))
     }
 
     /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
-    pub(crate) fn has_room(&self, peer: PeerId, depth: u32) -> bool {
+    pub(crate) fn has_room(&self, peer: PeerId, client: u64, depth: u32) -> bool {
         self.balance.links.get(&peer).is_none_or(|link| {
-            let queued = if depth == 0 { link.heard.runnable } else { link.heard.nested };
-            queued.saturating_add(link.unreported()) < QUEUE_PER_SLOT * self.slots_of(peer)
+            let slots = self.slots_of(peer);
+            let (runnable, nested) = link.heard.before(client, slots);
+            // The unreported tasks may be all of a client that has a long queue.
+            let has_batch_beside =
+                link.heard.backlogs.iter().all(|it| it.client != client) && !link.heard.backlogs.is_empty();
+            let room = QUEUE_PER_SLOT * slots * (1 + u32::from(has_batch_beside));
+            link.unreported().saturating_add(if depth == 0 { runnable } else { nested }) < room
         })
     }
 
@@ -154,7 +177,7 @@ impl<H: Host> Runtime<H> {
         let load = self.own_load();
         if self.now < self.balance.next_look {
             if self.has_queue()
-                || self.balance.links.iter().any(|(peer, link)| self.is_misled(*peer, link, load))
+                || self.balance.links.iter().any(|(peer, link)| self.is_misled(*peer, link, &load))
             {
                 self.timers.set(Alarm::Balance, self.balance.next_look);
             }
@@ -162,7 +185,7 @@ impl<H: Host> Runtime<H> {
         }
         self.balance.changed = false;
         self.balance.next_look = self.now + PATIENCE / 2;
-        let misled = self.balance.links.iter().filter(|(peer, link)| self.is_misled(**peer, link, load));
+        let misled = self.balance.links.iter().filter(|(peer, link)| self.is_misled(**peer, link, &load));
         for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.balance.note_traffic(peer);
         }
@@ -172,16 +195,18 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Whether the peer would send us work if it knew our load.
-    fn is_misled(&self, peer: PeerId, link: &Link, load: Load) -> bool {
+    fn is_misled(&self, peer: PeerId, link: &Link, load: &Load) -> bool {
         let unreported = link.received.wrapping_sub(link.told.received);
         let overrated = |told: u32, truth: u32| {
             let belief = told.saturating_add(unreported);
             belief >= QUEUE_PER_SLOT * self.slots / 2 && truth <= belief / 2
         };
-        peer != self.me
-            && (overrated(link.told.runnable, load.runnable)
-                || overrated(link.told.nested, load.nested)
-                || link.has_work && load.runnable < self.slots)
+        let misleads = |client| {
+            let (told, truth) = (link.told.before(client, self.slots), load.before(client, self.slots));
+            overrated(told.0, truth.0) || overrated(told.1, truth.1)
+        };
+        let mut clients = link.told.backlogs.iter().map(|backlog| backlog.client).chain([LIGHT_CLIENT]);
+        peer != self.me && (clients.any(misleads) || link.has_work && load.runnable < self.slots)
     }
 
     /// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
@@ -229,11 +254,11 @@ impl<H: Host> Runtime<H> {
         for peer in self.balance.with_traffic.drain(..) {
             let Some(link) = self.balance.links.get_mut(&peer) else { continue };
             link.has_traffic = false;
-            let load = Load { received: link.received, ..own };
+            let load = Load { received: link.received, ..own.clone() };
             let answers_offer = link.has_work && load.runnable < self.slots;
             link.has_work &= !answers_offer;
             if load != link.told || answers_offer {
-                link.told = load;
+                link.told = load.clone();
                 self.host.send(peer, Message::Load(load));
             }
         }

@@ -1,16 +1,21 @@
 //! Queued attempts and idle workers, kept apart by whose they are.
 
-use hopstep_protocol::{PeerId, Ticket, WorkerId};
+use std::time::Duration;
+
+use hopstep_protocol::{PeerId, Tenant, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::queue::DepthQueue;
+
+/// About how far back a lane's use of slots counts.
+const MEMORY: Duration = Duration::from_millis(400);
 
 /// No worker ever serves two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LaneId {
     /// One client's unmarked work. All of these share the node's slots.
     Client(u64),
-    /// The work that one session has marked. It has as many slots again.
+    /// The work that one session has marked. All of these share as many slots again.
     Session(PeerId),
 }
 
@@ -20,7 +25,7 @@ impl LaneId {
     }
 
     pub fn shares_slots_with(self, other: Self) -> bool {
-        self == other || self.is_production() && other.is_production()
+        self.is_production() == other.is_production()
     }
 }
 
@@ -30,12 +35,40 @@ struct Lane {
     /// Its workers that can start a task, the most recently used last.
     idle: Vec<WorkerId>,
     workers: u32,
+    /// That of its latest task.
+    tenant: Tenant,
+    /// How many of its workers are busy, and the moving average of that as of `averaged_at`.
+    running: u32,
+    recent: f32,
+    averaged_at: Duration,
+}
+
+impl Lane {
+    fn recent_at(&self, now: Duration) -> f32 {
+        let elapsed = (now - self.averaged_at).as_secs_f32() / MEMORY.as_secs_f32();
+        self.recent + (self.running as f32 - self.recent) * elapsed / (1.0 + elapsed)
+    }
+
+    fn is_active(&self) -> bool {
+        self.running > 0 || !self.queue.is_empty()
+    }
+}
+
+/// What a lane's share is worked out from.
+pub struct Usage<'a> {
+    pub user: &'a str,
+    pub is_low: bool,
+    pub running: u32,
+    pub recent: f32,
+    pub has_queue: bool,
 }
 
 #[derive(Default)]
 pub struct Lanes {
     all: FxHashMap<LaneId, Lane>,
-    /// The lanes whose queues are not empty.
+    pub now: Duration,
+    /// The lanes that have a busy worker or a queue, and those that have a queue.
+    active: Vec<LaneId>,
     backlogged: Vec<LaneId>,
     /// The workers that have a runnable attempt.
     busy: Vec<WorkerId>,
@@ -52,12 +85,18 @@ pub enum Listing {
 
 impl Lanes {
     /// `is_first` is for an attempt that has had its turn in the queue.
-    pub fn push(&mut self, id: LaneId, depth: u32, ticket: Ticket, is_first: bool) {
-        let queue = &mut self.all.entry(id).or_default().queue;
-        if queue.is_empty() {
+    pub fn push(&mut self, id: LaneId, tenant: &Tenant, depth: u32, ticket: Ticket, is_first: bool) {
+        let lane = self.all.entry(id).or_default();
+        if !lane.is_active() {
+            self.active.push(id);
+        }
+        if lane.queue.is_empty() {
             self.backlogged.push(id);
         }
-        if is_first { queue.push_front(depth, ticket) } else { queue.push(depth, ticket) }
+        if lane.tenant.client != tenant.client {
+            lane.tenant = tenant.clone();
+        }
+        if is_first { lane.queue.push_front(depth, ticket) } else { lane.queue.push(depth, ticket) }
     }
 
     pub fn peek(&mut self, id: LaneId) -> Option<Ticket> {
@@ -70,14 +109,37 @@ impl Lanes {
         lane.queue.remove(ticket);
         if lane.queue.is_empty() {
             self.backlogged.retain(|other| *other != id);
+            if !lane.is_active() {
+                self.active.retain(|other| *other != id);
+            }
             if lane.workers == 0 {
                 self.all.remove(&id);
             }
         }
     }
 
-    pub fn backlogged(&self) -> &[LaneId] {
-        &self.backlogged
+    pub fn has_queue(&self) -> bool {
+        !self.backlogged.is_empty()
+    }
+
+    pub fn active(&self) -> impl Iterator<Item = (LaneId, Usage<'_>)> {
+        self.active.iter().map(|id| {
+            let lane @ Lane { tenant, running, .. } = &self.all[id];
+            let (recent, has_queue) = (lane.recent_at(self.now), !lane.queue.is_empty());
+            (*id, Usage { user: &tenant.user, is_low: tenant.is_low, running: *running, recent, has_queue })
+        })
+    }
+
+    pub fn user(&self, id: LaneId) -> &str {
+        &self.all[&id].tenant.user
+    }
+
+    /// Each client's unmarked attempts, and whether it has low priority.
+    pub fn client_queues(&self) -> impl Iterator<Item = (u64, bool, &DepthQueue<Ticket>)> {
+        self.active.iter().filter_map(|id| match (id, &self.all[id]) {
+            (LaneId::Client(client), lane) => Some((*client, lane.tenant.is_low, &lane.queue)),
+            (LaneId::Session(_), _) => None,
+        })
     }
 
     pub fn production_queues(&self) -> impl Iterator<Item = &DepthQueue<Ticket>> {
@@ -120,6 +182,16 @@ impl Lanes {
             list.remove(index.expect("a worker knows which list it is on"));
         }
         self.list(id, to).into_iter().for_each(|list| list.push(worker));
+        let change = i32::from(to == Listing::Busy) - i32::from(from == Listing::Busy);
+        let Some(lane) = self.all.get_mut(&id).filter(|_| change != 0) else { return };
+        let was_active = lane.is_active();
+        (lane.recent, lane.averaged_at) = (lane.recent_at(self.now), self.now);
+        lane.running = lane.running.strict_add_signed(change);
+        match (was_active, lane.is_active()) {
+            (false, true) => self.active.push(id),
+            (true, false) => self.active.retain(|other| *other != id),
+            _ => {}
+        }
     }
 
     fn list(&mut self, id: LaneId, listing: Listing) -> Option<&mut Vec<WorkerId>> {

@@ -9,6 +9,7 @@ mod admission;
 #[cfg_attr(feature = "debugger", path = "agent/mod.rs")]
 #[cfg_attr(not(feature = "debugger"), path = "no_agent.rs")]
 mod agent;
+mod backlog;
 mod balance;
 mod blobs;
 mod cancel;
@@ -33,6 +34,7 @@ mod requests;
 mod room;
 mod saved;
 mod seal;
+mod shares;
 mod slots;
 mod starting;
 mod succession;
@@ -116,7 +118,7 @@ pub struct Runtime<H> {
     /// Owned tasks that have just become free to go.
     unblocked: VecDeque<TaskId>,
     /// Owned tasks for which no node has room.
-    backlog: queue::DepthQueue<TaskId>,
+    backlog: backlog::Backlog,
 
     attempts: FxHashMap<Ticket, Box<executor::Attempt>>,
     tickets: FxHashMap<(PeerId, TaskId), Ticket>,
@@ -187,7 +189,7 @@ impl<H: Host> Runtime<H> {
 
     /// Time since any fixed moment. It never goes back.
     pub fn set_time(&mut self, now: Duration) {
-        self.now = now;
+        (self.now, self.lanes.now) = (now, now);
     }
 
     /// Fires due timers, places ready tasks and fills workers.

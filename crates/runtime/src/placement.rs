@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use crate::objects::INLINE_BYTES;
 use crate::owner::OwnedState;
+use crate::queue::DepthQueue;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -36,20 +37,26 @@ impl<H: Host> Runtime<H> {
         while let Some(task) = self.unblocked.pop_front() {
             self.place_unblocked(task);
         }
+        let mut backlog = std::mem::take(&mut self.backlog);
+        backlog.queues().for_each(|(client, queue)| self.place_queue(client, queue));
+        self.backlog = backlog;
+    }
+
+    fn place_queue(&mut self, client: u64, queue: &mut DepthQueue<TaskId>) {
         // The node that the last task went to, and how many more may follow it there.
         let mut run = None;
-        while let Some(task) = self.backlog.peek() {
+        while let Some(task) = queue.peek() {
             let ready = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready);
             if let Some(&(depth, spread)) = ready
                 .map(|it| (it.spec.depth + u32::from(it.is_needed), it.spec.call.options.spread))
                 .as_ref()
             {
                 let next = run
-                    .filter(|(node, left)| *left > 0 && self.has_room(*node, depth))
+                    .filter(|(node, left)| *left > 0 && self.has_room(*node, client, depth))
                     .filter(|(node, _)| spread || *node != self.me)
                     .or_else(|| {
                         Some((
-                            self.least_loaded(depth, spread)?,
+                            self.least_loaded(client, depth, spread)?,
                             self.tempo.longest_run(self.now, self.slots),
                         ))
                     });
@@ -57,7 +64,7 @@ impl<H: Host> Runtime<H> {
                 run = Some((node, left - 1));
                 self.dispatch(task, node);
             }
-            self.backlog.pop();
+            queue.pop();
         }
     }
 
@@ -69,7 +76,7 @@ impl<H: Host> Runtime<H> {
         if let Some(error) = arguments.find(|outcome| !outcome.is_value()) {
             return self.fail(task, error.clone());
         }
-        let depth = owned.spec.depth;
+        let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
         let choice = self.required_node(&owned.spec);
         #[cfg(feature = "debugger")]
         let choice = match choice {
@@ -81,8 +88,8 @@ impl<H: Host> Runtime<H> {
         match choice {
             Choice::Node(node) => self.dispatch(task, node),
             // New jobs that wait for a process must not crowd out one that they wait for.
-            Choice::NoRoom if self.owned[&task].is_needed => self.backlog.push(depth + 1, task),
-            Choice::NoRoom => self.backlog.push(depth, task),
+            Choice::NoRoom if self.owned[&task].is_needed => self.backlog.push(client, depth + 1, task),
+            Choice::NoRoom => self.backlog.push(client, depth, task),
             Choice::Impossible(_) => _ = self.timers.set(Alarm::Unplaceable(task), self.now + JOIN_PATIENCE),
         }
     }
@@ -107,17 +114,18 @@ impl<H: Host> Runtime<H> {
     /// A bounce names a neighbour of the executor's. Following them all would link us to hundreds of nodes.
     /// With `None` the task takes its turn in the backlog.
     fn node_in_place_of(&mut self, idle: PeerId, task: TaskId) -> Option<PeerId> {
-        let (state, depth) = self.owned.get(&task).map(|owned| (owned.state, owned.spec.depth))?;
+        let owned = self.owned.get(&task)?;
+        let (state, depth, client) = (owned.state, owned.spec.depth, owned.spec.call.options.tenant.client);
         self.peers.live.get(&idle).filter(|node| !node.quiet && !self.peers.spared.contains(&idle))?;
         self.peers.choose_neighbours(self.me);
         let neighbours = &self.peers.neighbours;
-        let idle = Some(idle).filter(|idle| self.has_room(*idle, depth));
+        let idle = Some(idle).filter(|idle| self.has_room(*idle, client, depth));
         if idle.is_some_and(|idle| neighbours.contains(&idle)) {
             return idle;
         }
         let elsewhere = neighbours.iter().filter(|it| **it != self.me && state != OwnedState::Sent(**it));
-        let open = elsewhere.filter(|it| self.has_room(**it, depth));
-        let best = open.map(|peer| (self.pressure(*peer), *peer)).min();
+        let open = elsewhere.filter(|it| self.has_room(**it, client, depth));
+        let best = open.map(|peer| (self.pressure(*peer, client), *peer)).min();
         let packets_cost_most = self.tempo.longest_run(self.now, self.slots) > 1;
         match best {
             Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
@@ -127,7 +135,7 @@ impl<H: Host> Runtime<H> {
 
     /// The node that a task's options ask for. A task that can go anywhere takes its turn in the backlog.
     fn required_node(&self, spec: &Spec) -> Choice {
-        let options = &spec.call.options;
+        let (options, client) = (&spec.call.options, spec.call.options.tenant.client);
         let fits = |slots: u32| u64::from(slots) * 1000 >= options.milli_cpus.into();
         let cpus = f64::from(options.milli_cpus) / 1000.0;
         if let Some(name) = &options.node {
@@ -144,13 +152,15 @@ impl<H: Host> Runtime<H> {
             return Choice::NoRoom;
         }
         // An idle neighbour is as good as any node, and saves looking at them all.
-        let is_idle = |peer: &&PeerId| fits(self.peers.live[peer].slots) && self.pressure(**peer) == 0;
+        let is_idle =
+            |peer: &&PeerId| fits(self.peers.live[peer].slots) && self.pressure(**peer, client) == 0;
         if let Some(&node) = self.peers.neighbours.iter().find(is_idle) {
             return Choice::Node(node);
         }
         let large = self.peers.live.iter().filter(|(_, node)| fits(node.slots));
         let is_spared = |peer| self.peers.spared.contains(peer);
-        let best = large.min_by_key(|(peer, node)| (node.quiet, is_spared(*peer), self.pressure(**peer)));
+        let best =
+            large.min_by_key(|(peer, node)| (node.quiet, is_spared(*peer), self.pressure(**peer, client)));
         best.map_or_else(
             || Choice::Impossible(format!("the task needs num_cpus={cpus}, and no node has that many slots")),
             |(peer, _)| Choice::Node(*peer),
@@ -158,13 +168,13 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The better of two neighbours. Without `spread`, a task stays here unless that is clearly worse.
-    fn least_loaded(&mut self, depth: u32, spread: bool) -> Option<PeerId> {
+    fn least_loaded(&mut self, client: u64, depth: u32, spread: bool) -> Option<PeerId> {
         let neighbours = &self.peers.neighbours;
         if neighbours.is_empty() {
             return None;
         }
-        let stays = !spread && neighbours[0] == self.me && self.has_room(self.me, depth);
-        let here = self.pressure(self.me);
+        let stays = !spread && neighbours[0] == self.me && self.has_room(self.me, client, depth);
+        let here = self.pressure(self.me, client);
         if stays && here < crate::balance::FULL {
             return Some(self.me);
         }
@@ -173,8 +183,8 @@ impl<H: Host> Runtime<H> {
         let other = self.peers.turn + self.random.random_range(1..neighbours.len().max(2));
         let pair = [self.peers.turn, other].map(|index| neighbours[index % neighbours.len()]);
         let best = |peers: &[PeerId]| {
-            let open = peers.iter().filter(|peer| self.has_room(**peer, depth));
-            open.map(|peer| (self.pressure(*peer), *peer)).min_by_key(|(pressure, _)| *pressure)
+            let open = peers.iter().filter(|peer| self.has_room(**peer, client, depth));
+            open.map(|peer| (self.pressure(*peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
         };
         let (there, node) = best(&pair).or_else(|| best(neighbours))?;
         let worth_the_trip = there < crate::balance::FULL || there * 2 < here;

@@ -9,13 +9,13 @@
 use std::time::Duration;
 
 use hopstep_protocol::limits::SEATS;
-use hopstep_protocol::worker::{BRIEF_TURN, Offer, Readiness, ToWorker};
+use hopstep_protocol::worker::{Offer, Readiness, ToWorker};
 use hopstep_protocol::{Outcome, Ticket, WorkerId};
-use smallvec::SmallVec;
 
 use crate::executor::{Attempt, AttemptState};
 use crate::habits::Habit;
 use crate::lanes::LaneId;
+use crate::shares::Share;
 use crate::timers::Alarm;
 use crate::worker::Worker;
 use crate::{Host, Runtime};
@@ -24,10 +24,10 @@ const TICK: Duration = Duration::from_millis(1);
 /// A task that keeps its worker for this many ticks has nothing queued behind it, and in a shared worker shares
 /// Python's lock with the tasks that have woken.
 const LONG_TICKS: u32 = 3;
-/// A worker's turn that has lasted this long counts against the slots, however it began.
-const LONG_TURN: Duration = BRIEF_TURN.saturating_mul(2);
 /// How many brief tasks may be under way for each slot. The node may hear of their blocking only at its next tick.
 const BRIEF_PER_SLOT: u32 = 8;
+/// Slots that a client has lately kept busy.
+const LIGHT_CLIENT: f32 = 0.1;
 const DEADLOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What the workers that share a set of slots are doing.
@@ -38,6 +38,11 @@ struct Usage {
     milli_cpus: u64,
     /// The part of that which will not be over in a moment.
     lasting_milli_cpus: u64,
+    /// The same for the lane that asks.
+    own_lasting_milli_cpus: u64,
+    /// Whether any may keep its slot for long.
+    has_long_tasks: bool,
+    /// The asking lane's tasks that are under way without a slot.
     brief: u32,
 }
 
@@ -55,7 +60,8 @@ impl<H: Host> Runtime<H> {
         let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
         let (lane, awaited) = (attempt.lane(), attempt.debug.is_awaited());
         attempt.state = AttemptState::Queued { lane };
-        self.lanes.push(lane, if awaited { u32::MAX } else { attempt.spec.depth }, ticket, awaited || again);
+        let depth = if awaited { u32::MAX } else { attempt.spec.depth };
+        self.lanes.push(lane, &attempt.spec.call.options.tenant, depth, ticket, awaited || again);
     }
 
     /// Takes an attempt out of its queue or its seat, so that it is `Preparing`. False if it has started.
@@ -100,20 +106,22 @@ impl<H: Host> Runtime<H> {
         self.bypass_starting_workers();
     }
 
-    /// The lanes take turns, a task at a time.
     fn fill_lanes(&mut self) {
-        let mut open = SmallVec::<[_; 8]>::from_slice(self.lanes.backlogged());
-        if !open.is_empty() {
-            let first = self.next_serial() as usize % open.len();
-            open.rotate_left(first);
+        if !self.lanes.has_queue() {
+            return;
         }
-        while !open.is_empty() {
-            open.retain(|lane| self.fill_one(*lane));
+        let mut shares = self.shares();
+        while let Some(share) = shares.next() {
+            if !self.fill_one(share) {
+                let lane = share.lane;
+                shares.close(lane, self.lanes.peek(lane).is_some());
+            }
         }
     }
 
     /// Deals with the lane's first attempt. False if that has to wait, or there is none.
-    fn fill_one(&mut self, lane: LaneId) -> bool {
+    fn fill_one(&mut self, share: &mut Share) -> bool {
+        let lane = share.lane;
         let Some(ticket) = self.lanes.peek(lane) else { return false };
         #[cfg(feature = "debugger")]
         if !lane.is_production() {
@@ -123,17 +131,18 @@ impl<H: Host> Runtime<H> {
         if !self.admit(lane, ticket, habit) {
             return true;
         }
-        let (usage, attempt) = (self.usage(lane), &self.attempts[&ticket]);
+        let (usage, attempt) = (self.usage(lane, share.is_low), &self.attempts[&ticket]);
         let must_claim = reads_marked_result(attempt);
-        let mut spot = self.find_spot(attempt, habit, &usage, attempt.debug.is_awaited());
+        let mut spot = self.find_spot(attempt, habit, share, &usage, attempt.debug.is_awaited());
         if spot.is_none() && self.is_shared(attempt) && self.may_be_deadlocked(lane, attempt.spec.depth) {
-            spot = self.find_spot(&self.attempts[&ticket], habit, &usage, true);
+            spot = self.find_spot(&self.attempts[&ticket], habit, share, &usage, true);
         }
         let Some(spot) = spot else { return false };
         self.lanes.remove(lane, ticket);
         if must_claim && self.must_claim_arguments(ticket) {
             return true;
         }
+        share.running += u32::from(!matches!(spot, Spot::Behind(_)));
         let worker = match spot {
             Spot::Idle(worker) | Spot::Aside(worker) | Spot::Behind(worker) => worker,
             Spot::NewWorker => self.start_worker(lane, ticket),
@@ -151,22 +160,25 @@ impl<H: Host> Runtime<H> {
         self.busy_workers(LaneId::Client(0))
     }
 
-    fn usage(&self, lane: LaneId) -> Usage {
+    /// Work of low priority holds no slot against other work.
+    fn usage(&self, lane: LaneId, is_low: bool) -> Usage {
         let mut usage = Usage::default();
-        for (_, worker) in self.busy_workers(lane) {
+        for (_, worker) in self.busy_workers(lane).filter(|(_, worker)| is_low || !worker.profile.is_low) {
             // An import holds a slot only against its own client, whose other new workers would import too.
             if worker.readiness == Readiness::Importing && worker.lane != lane {
                 continue;
             }
-            let is_long = self.now >= worker.turn_began + LONG_TURN;
+            let is_long = worker.is_in_long_turn(self.now);
             if worker.is_aside && !is_long {
-                usage.brief += 1;
+                usage.brief += u32::from(worker.lane == lane);
                 continue;
             }
             usage.busy += 1;
             usage.milli_cpus += u64::from(worker.milli_cpus);
             if is_long || !worker.may_block {
                 usage.lasting_milli_cpus += u64::from(worker.milli_cpus);
+                usage.own_lasting_milli_cpus += u64::from(worker.milli_cpus) * u64::from(worker.lane == lane);
+                usage.has_long_tasks |= is_long || !worker.is_brisk;
             }
         }
         usage
@@ -176,6 +188,22 @@ impl<H: Host> Runtime<H> {
         let fits = usage.milli_cpus + u64::from(milli_cpus) <= u64::from(self.slots) * 1000;
         // Tasks that ask for little or no CPU get only so many processes.
         usage.busy == 0 || (fits || milli_cpus == 0) && usage.busy < 4 * self.slots + 12
+    }
+
+    /// Whether a lane may start a task though no slot is free. Among short tasks that is always fair, and saves
+    /// handing a slot over through the node.
+    fn may_borrow(&self, share: &Share, usage: &Usage, milli_cpus: u32) -> bool {
+        // No engineer waits for another's task, which may never end.
+        if !share.lane.is_production() && share.running == 0 {
+            return true;
+        }
+        let is_within_share =
+            usage.own_lasting_milli_cpus + u64::from(milli_cpus) <= u64::from(share.whole_slots()) * 1000;
+        is_within_share
+            && !share.is_low
+            && !share.has_all(self.slots)
+            && usage.busy < 2 * self.slots + 2
+            && (share.is_light() || !usage.has_long_tasks && !share.must_yield)
     }
 
     /// Whether each slot may be waiting for a lock that a blocked task in the same shared worker holds. Only a
@@ -198,19 +226,32 @@ impl<H: Host> Runtime<H> {
     }
 
     /// With `awaited`, the attempt starts even if there is no free slot.
-    fn find_spot(&self, attempt: &Attempt, habit: Habit, usage: &Usage, awaited: bool) -> Option<Spot> {
+    fn find_spot(
+        &self,
+        attempt: &Attempt,
+        habit: Habit,
+        share: &Share,
+        usage: &Usage,
+        awaited: bool,
+    ) -> Option<Spot> {
         let (lane, call, is_shared) = (attempt.lane(), &attempt.spec.call, self.is_shared(attempt));
         let (milli_cpus, capacity) = (call.options.milli_cpus, u64::from(self.slots) * 1000);
         let fits = |(_, worker): &(WorkerId, &Worker)| worker.profile.fits(call, is_shared);
         let mut idle = self.lanes.idle(lane).map(|id| (id, &self.workers[&id])).filter(fits);
-        let is_oversubscribed = usage.lasting_milli_cpus > capacity;
-        if !is_shared && habit.is_brief() && milli_cpus <= 1000 && !is_oversubscribed {
+        let is_over_share =
+            share.is_low || usage.own_lasting_milli_cpus > u64::from(share.whole_slots()) * 1000;
+        let must_shrink =
+            share.must_yield && !share.is_light() || is_over_share && usage.lasting_milli_cpus > capacity;
+        if !is_shared && habit.is_brief() && milli_cpus <= 1000 && !must_shrink {
             let for_parents = idle.clone().find(|(_, worker)| worker.may_block);
             if let Some((id, _)) = for_parents.filter(|_| usage.brief < BRIEF_PER_SLOT * self.slots) {
                 return Some(Spot::Aside(id));
             }
         }
-        if awaited || self.has_slot(usage, milli_cpus) {
+        if awaited
+            || !share.must_yield && self.has_slot(usage, milli_cpus)
+            || self.may_borrow(share, usage, milli_cpus)
+        {
             let idle = if is_shared {
                 // Sharing with blocked tasks delays them when they wake, so it is for when there are enough processes.
                 let may_share = || {
@@ -234,7 +275,7 @@ impl<H: Host> Runtime<H> {
             || call.options.process().memory > 0
             || reads_marked_result(attempt)
             || has_large_inputs(attempt);
-        if is_oversubscribed || waits_for_idle {
+        if must_shrink || waits_for_idle {
             return None;
         }
         let open =
@@ -246,7 +287,7 @@ impl<H: Host> Runtime<H> {
     fn steal(&mut self) -> bool {
         let crowded = self.busy_in_production().filter(|(_, it)| it.runnable > 1 && !it.offers.is_empty());
         let Some((id, worker)) = crowded.max_by_key(|(_, worker)| worker.runnable) else { return false };
-        self.has_slot(&self.usage(worker.lane), worker.milli_cpus)
+        self.has_slot(&self.usage(worker.lane, worker.profile.is_low), worker.milli_cpus)
             && self.take_offers_back(id, worker.runnable as usize / 2)
     }
 
@@ -294,7 +335,15 @@ impl<H: Host> Runtime<H> {
     /// Whether every slot has its next task waiting in its worker, so that nothing is gained by waking at once.
     pub fn is_stocked(&self) -> bool {
         self.is_ticking()
+            && !self.has_light_client()
             && self.busy_in_production().filter(|(_, it)| it.runnable > 1).count() >= self.slots as usize
+    }
+
+    /// Such a client's work is waited for one hop at a time.
+    fn has_light_client(&self) -> bool {
+        self.lanes
+            .active()
+            .any(|(lane, usage)| lane.is_production() && !usage.is_low && usage.recent < LIGHT_CLIENT)
     }
 
     pub(crate) fn keep_ticking(&mut self) {
@@ -325,6 +374,7 @@ impl Worker {
         (1..self.window).contains(&self.runnable)
             && self.takes_offers()
             && !self.may_block
+            && self.is_brisk
             && self.milli_cpus == milli_cpus
             && self.still_ticks < LONG_TICKS
     }

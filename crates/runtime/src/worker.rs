@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use hopstep_protocol::limits::SEATS;
-use hopstep_protocol::worker::{Profile, Readiness, Seat};
+use hopstep_protocol::worker::{BRIEF_TURN, Profile, Readiness, Seat};
 use hopstep_protocol::{BlobId, Call, Function, ObjectId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::lanes::{LaneId, Lanes, Listing};
 use crate::loaded::LoadedGroups;
 
+/// A turn that has lasted this long counts against the slots, however it began.
+const LONG_TURN: Duration = BRIEF_TURN.saturating_mul(2);
 const MAX_WINDOW: u32 = SEATS as u32;
 
 /// Where a worker is in its life. It only moves down this list.
@@ -57,6 +59,8 @@ pub struct Worker {
     turns: u32,
     pub still_ticks: u32,
     pub turn_began: Duration,
+    /// Its last turn was short, so the next is likely to be.
+    pub is_brisk: bool,
     last_running: Option<Ticket>,
     /// In a shared worker: a reply came for a task while another had the slot.
     pub has_woken_tasks: bool,
@@ -92,6 +96,7 @@ impl Worker {
             turns: 0,
             still_ticks: 0,
             turn_began: now,
+            is_brisk: false,
             last_running: None,
             has_woken_tasks: false,
             is_deaf: false,
@@ -161,8 +166,13 @@ impl Worker {
         }
     }
 
+    pub fn is_in_long_turn(&self, now: Duration) -> bool {
+        now >= self.turn_began + LONG_TURN
+    }
+
     pub fn end_turn(&mut self, now: Duration) {
         self.turns += 1;
+        self.is_brisk = !self.is_in_long_turn(now);
         (self.still_ticks, self.turn_began, self.is_aside) = (0, now, false);
     }
 

@@ -95,6 +95,9 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     let ToWorker::Setup { node, mint, code, profile } = first else {
         return Err(PyRuntimeError::new_err("a worker's first message must be its set-up"));
     };
+    if profile.is_low {
+        rustix::process::nice(19).map_err(io::Error::from)?;
+    }
     // SAFETY: it only reads the calling thread's id.
     let main = (!profile.is_shared)
         .then(|| MainThread { sleeper: Inbox::new(), id: unsafe { libc::pthread_self() } });

@@ -10,7 +10,7 @@ use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rand::RngExt;
 
 use super::Alarm;
-use crate::balance::FULL;
+use crate::balance::{FULL, LIGHT_CLIENT};
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
@@ -82,7 +82,7 @@ impl<H: Host> Runtime<H> {
     }
 
     fn is_open(&self, node: PeerId, depth: u32) -> bool {
-        self.pressure(node) < TOO_BUSY && self.has_room(node, depth)
+        self.pressure(node, LIGHT_CLIENT) < TOO_BUSY && self.has_room(node, LIGHT_CLIENT, depth)
     }
 
     fn forget_lost_haunts(&mut self, session: PeerId) {
@@ -100,7 +100,7 @@ impl<H: Host> Runtime<H> {
         let (before, after) = self.peers.neighbours.split_at(first);
         let is_new = |node: &PeerId| *node != self.me && haunts.all().all(|haunt| haunt.node != *node);
         let open = after.iter().chain(before).copied().filter(|it| is_new(it) && self.is_open(*it, depth));
-        open.min_by_key(|node| self.pressure(*node)).map(|node| Haunt { node, last_task: None })
+        open.min_by_key(|node| self.pressure(*node, LIGHT_CLIENT)).map(|node| Haunt { node, last_task: None })
     }
 
     /// A step can follow a stop at once, so another node gets ready while this attempt is still on its way there.

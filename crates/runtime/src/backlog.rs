@@ -1,0 +1,35 @@
+//! Owned tasks that wait for a node with room. Each client's wait apart, so that a batch holds up no other's.
+
+use hopstep_protocol::TaskId;
+
+use crate::queue::DepthQueue;
+
+#[derive(Default)]
+pub struct Backlog(Vec<(u64, DepthQueue<TaskId>)>);
+
+impl Backlog {
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|(_, queue)| queue.len()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|(_, queue)| queue.is_empty())
+    }
+
+    pub fn push(&mut self, client: u64, depth: u32, task: TaskId) {
+        // An empty queue is used again, for its memory.
+        let its = self.0.iter().position(|(owner, _)| *owner == client);
+        let entry = match its.or_else(|| self.0.iter().position(|(_, queue)| queue.is_empty())) {
+            Some(index) => &mut self.0[index],
+            None => self.0.push_mut((client, DepthQueue::default())),
+        };
+        entry.0 = client;
+        entry.1.push(depth, task);
+    }
+
+    /// The shortest comes first.
+    pub fn queues(&mut self) -> impl Iterator<Item = (u64, &mut DepthQueue<TaskId>)> {
+        self.0.sort_by_key(|(_, queue)| queue.len());
+        self.0.iter_mut().filter(|(_, queue)| !queue.is_empty()).map(|(client, queue)| (*client, queue))
+    }
+}
