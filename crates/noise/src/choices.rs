@@ -81,6 +81,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
         deserialize_f64() |it, visitor| visitor.visit_f64(f64::from_le_bytes([(); 8].map(|()| it.below(256) as u8)));
         deserialize_string() |it, visitor| visitor.visit_str(TEXTS[it.below(TEXTS.len())]);
         deserialize_str() |it, visitor| it.deserialize_string(visitor);
+        deserialize_f32() |it, visitor| it.deserialize_f64(visitor);
         deserialize_unit() |_it, visitor| visitor.visit_unit();
         deserialize_bytes() |it, visitor| visitor.visit_borrowed_bytes(TEXTS[it.below(TEXTS.len())].as_bytes());
         deserialize_byte_buf() |it, visitor| it.deserialize_bytes(visitor);
@@ -111,7 +112,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 u16 f32 char unit_struct tuple_struct identifier ignored_any
+        i8 i16 i32 i64 u16 char unit_struct tuple_struct identifier ignored_any
     }
 }
 
