@@ -12,7 +12,8 @@ import psutil
 import pytest
 
 from hopstep.kestrel import demo
-from support import HOPSTEP, environment, eventually, run_hopstep
+from hopstep.kestrel.bench.text import render
+from support import HOPSTEP, environment, eventually, run_hopstep, run_script
 
 LIGHT = ["--size", "short", "--warmup", 0.5, "--json"]
 
@@ -63,6 +64,46 @@ def test_sessions_land_right_beside_production_a_pause_and_an_attach(shared_clus
     assert any("attached" in event for event in report["events"])
 
 
+def test_every_answer_is_right_beside_a_batch_and_from_a_table():
+    options = ["--nodes", 2, "--workers", 2, "--rate", 60, "--duration", 3, "--sessions", 0]
+    report = bench(*options, "--beside", "batch", "--beside", "table")
+    assert report["correct"] and report["job"]["count"] > 0
+    assert 0 < report["batch_slot_share"] < 1.1
+    assert "a batch at" in render(report) and "100 MB table" in render(report)
+
+
+@pytest.mark.debugger
+def test_engineers_with_their_own_checkouts_step_onto_new_nodes(shared_cluster, tmp_path):
+    options = ["--rate", 100, "--duration", 10, "--sessions", 3, "--cold-steps"]
+    how = {"cluster": shared_cluster, "env": {"TMPDIR": str(tmp_path)}}
+    report = bench(*options, "--beside", "checkouts", **how)
+    assert report["correct"] and not list(tmp_path.glob("kestrel-*"))
+    into, follow = (report["commands"][name]["count"] for name in ("into", "follow"))
+    assert report["first_steps"]["count"] >= into >= follow > 0
+    assert report["checks"]["right_landings"] >= into + follow
+
+
+def test_a_checkout_is_a_version_of_its_own_whose_quotes_read_the_table(
+    shared_cluster, write_script, tmp_path
+):
+    script = write_script("""
+        import pathlib, sys, hopstep
+        from hopstep.kestrel.bench import neighbours
+        from hopstep.kestrel.freight.answers import answer
+        from hopstep.kestrel.freight.orders import OrderBook, docket
+
+        tasks = neighbours.check_out(pathlib.Path(sys.argv[1]), 7)
+        print(hopstep.get(hopstep.remote(lambda: int(tasks.CHECKOUT[0])).remote()))
+        order, table = OrderBook("seed", 0).order(), hopstep.get(neighbours.put_rate_table())
+        print(table.nbytes)
+        for rates in (table, table + 1):
+            price = tasks.price_route.remote(order, docket(1) | {"rates": [hopstep.put(rates)]})
+            print(answer(order).matches(hopstep.get(price), 1))
+    """)
+    printed = run_script(script, tmp_path, cluster=shared_cluster).stdout
+    assert printed.split() == ["7", "100000000", "True", "False"]
+
+
 def test_undebugged_engineers_run_their_jobs_with_no_session(shared_cluster):
     options = ["--rate", 1, "--duration", 3, "--sessions", 10, "--undebugged"]
     report = bench(*options, cluster=shared_cluster)
@@ -97,6 +138,7 @@ def test_shards_start_together_and_merge(shared_cluster, tmp_path):
     [
         (["--rate", "nan"], "not a number"),
         (["--sessions", 61], "from 0 to 60"),
+        (["--beside", "table", "--entry", "saved"], "would store the table"),
         (["--shard", "2/2"], "not like 0/4"),
         (["--fault", "melt@1"], "not like kill@5"),
         (["--fault", "kill@99"], "after the run"),

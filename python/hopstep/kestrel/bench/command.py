@@ -1,6 +1,7 @@
 """The options of `hopstep bench`, and the run that they ask for."""
 
 import argparse
+import importlib.util
 import json
 import math
 import re
@@ -15,7 +16,9 @@ from ..freight import market
 from ..freight.orders import MEDIAN_TASK_MS
 from ..options import add_cluster_options, connect, given_cluster, has_debugger, number
 from . import report, text
+from .engineers import NODES_PER_COLD_ROUND
 from .entries import ENTRIES
+from .neighbours import NEIGHBOURS
 from .plan import Fault, Plan
 from .run import Stage, run, saturate
 
@@ -58,6 +61,14 @@ def _add_traffic_options(parser: argparse.ArgumentParser) -> None:
     add("--duration", type=number(float, 0.5), default=15.0, help="seconds measured (default: 15)")
     add("--warmup", type=number(float, 0), default=2.0, help="seconds before that (default: 2)")
     add("--seed", type=int, default=1)
+    add(
+        "--beside",
+        choices=NEIGHBOURS,
+        action="append",
+        default=[],
+        help="another client's batch, a checkout and a process for each engineer, or a 100 MB table"
+        " that every quote reads; may be repeated",
+    )
     add("--steps-per-ms", type=number(int, 1), help="simulation speed (default: calibrate)")
 
 
@@ -68,6 +79,7 @@ def _add_engineer_options(parser: argparse.ArgumentParser) -> None:
         type=number(int, 0, MAX_SESSIONS),
         help=f"engineers (default: {MAX_SESSIONS}, or 0 in a build without the debugger)",
     )
+    add("--cold-steps", action="store_true", help="step onto nodes that are new to the session")
     add("--undebugged", action="store_true", help="run the engineers' jobs with no session")
     add(
         "--pause",
@@ -110,7 +122,11 @@ def _check(args: argparse.Namespace) -> None:
         (sharded and not given_cluster(args), "shards need --cluster"),
         (sharded and not args.start_at, "shards need --start-at"),
         (args.start_at and not fixed_load, "--start-at needs --rate or --closed"),
+        ("table" in args.beside and args.entry == "saved", "each saved job would store the table"),
     ]
+    for name in args.beside:
+        if (library := NEIGHBOURS[name]) and not importlib.util.find_spec(library):
+            raise UsageError(f"--beside {name} needs {library}")
     for applies, why in refusals:
         if applies:
             raise UsageError(why)
@@ -124,6 +140,11 @@ def _plan(args: argparse.Namespace) -> Plan:
     slots = round(hopstep.cluster_resources()["CPU"])
     generators = args.generators or math.ceil(slots / SLOTS_PER_GENERATOR[args.size] / shards)
     default_sessions = MAX_SESSIONS if args.undebugged or has_debugger() else 0
+    sessions = default_sessions if args.sessions is None else args.sessions
+    if not sessions and (args.cold_steps or "checkouts" in args.beside):
+        raise UsageError("checkouts and cold steps need engineers: see --sessions and --undebugged")
+    if args.cold_steps and len(nodes) < NODES_PER_COLD_ROUND:
+        raise UsageError(f"--cold-steps needs {NODES_PER_COLD_ROUND} nodes or more")
     return Plan(
         seed=args.seed,
         size=args.size,
@@ -132,13 +153,15 @@ def _plan(args: argparse.Namespace) -> Plan:
         depth=args.depth or slots * JOBS_PER_SLOT[args.size],
         warmup=args.warmup,
         duration=max(args.duration, args.pause),
-        sessions=default_sessions if args.sessions is None else args.sessions,
+        sessions=sessions,
         debugged=not args.undebugged,
         pause=args.pause,
         faults=tuple(args.fault),
         shards=shards,
         generators=generators,
         outside_faults=args.outside_faults,
+        beside=tuple(sorted(set(args.beside))),
+        cold_steps=args.cold_steps,
     )
 
 

@@ -4,9 +4,11 @@ import contextlib
 import random
 import time
 from collections.abc import Callable, Iterator
+from types import ModuleType
 from typing import TYPE_CHECKING
 
-from ..freight import landmarks
+import hopstep
+
 from ..freight.orders import OrderBook, docket
 from . import probes
 from .plan import Plan, Window, sleep_until
@@ -18,6 +20,7 @@ if TYPE_CHECKING:
 
 COMMANDS_PER_S = 1.0
 COMMANDS_PER_ROUND = 4
+NODES_PER_COLD_ROUND = 3
 MISS_S = 5.0
 """A command that fails is timed as at least this, the time that a step may take."""
 
@@ -27,8 +30,10 @@ class TimeIsUp(Exception):
 
 
 class Engineer:
-    def __init__(self, plan: Plan, index: int, window: Window) -> None:
-        self._plan, self._window = plan, window
+    def __init__(self, plan: Plan, index: int, window: Window, tasks: ModuleType) -> None:
+        self._plan, self._window, self._tasks = plan, window, tasks
+        self._nodes = hopstep.nodes() if plan.cold_steps else []
+        self._places = random.Random(f"places {plan.seed} {index}")
         self._pace = random.Random(f"pace {plan.seed} {index}")
         self._choices = random.Random(f"choices {plan.seed} {index}")
         self._book = OrderBook(f"engineer {plan.seed} {index}", median_steps=0)
@@ -49,9 +54,20 @@ class Engineer:
 
     def _probe(self) -> Probe:
         order = self._book.order(legs=1, quotes=3)
-        return Probe(
-            order, docket(self._choices.randrange(1, 10**9), traced=True), self._plan.harms_nodes
-        )
+        papers = docket(self._choices.randrange(1, 10**9), traced=True, options=self._pins())
+        return Probe(order, papers, self._plan.harms_nodes, self._tasks)
+
+    def _unseen(self) -> list[str]:
+        return [node for node in self._nodes if node not in self._visited]
+
+    def _pins(self) -> dict[str, dict[str, object]]:
+        """For cold steps: the child and the reader run on nodes that are new to the session."""
+        if not self._plan.cold_steps:
+            return {}
+        start = self._places.choice(self._nodes)
+        child, reader = self._places.sample([node for node in self._unseen() if node != start], 2)
+        nodes = {"price_leg": start, "quote": child, "look_up_tolls": child, "pick_carrier": reader}
+        return {function: {"node": node} for function, node in nodes.items()}
 
     def _think(self) -> None:
         self._due += self._pace.expovariate(COMMANDS_PER_S)
@@ -69,17 +85,18 @@ class Engineer:
             self._think()
 
     def _session(self) -> None:
-        """Plays rounds until the time is up or a command fails. Detaching frees the last job."""
+        """Plays until a command fails, or time or new nodes run out. Detaching frees the job."""
         from hopstep.debug import MachineLost, Session, TaskFinished
 
         probe = None
         self._visited.clear()
         try:
             with Session() as session:
-                while True:
+                while not self._plan.cold_steps or len(self._unseen()) >= NODES_PER_COLD_ROUND:
                     probe = self._probe()
                     self._round(session, probe)
                     probe.finish(self._tally)
+                probe = None
         except TimeIsUp:
             raise
         except Exception as error:
@@ -103,7 +120,7 @@ class Engineer:
             start, child, reader = probes.AT_TOLLS, probes.IN_TOLLS, probes.TOLLS_READER
 
         with self._command("breakpoint"):
-            point = session.break_at(f"{landmarks.FILE}:{start.line}")
+            point = session.break_at(f"{self._tasks.__file__}:{start.line}")
             with session.marking():
                 probe.launch()
             stop = probe.landed(probes.wait_for_landing(session), start)

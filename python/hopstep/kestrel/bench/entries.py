@@ -47,14 +47,18 @@ class Entry(Protocol):
 class Remote:
     """Jobs enter by `.remote()`, and one thread waits for them all."""
 
-    def __init__(self) -> None:
+    def __init__(self, rate_table: object = None) -> None:
+        self._rate_table = rate_table
         self._jobs: dict[hopstep.ObjectRef[Price], Job] = {}
 
     def __len__(self) -> int:
         return len(self._jobs)
 
     def launch(self, order: Order, job: Job) -> None:
-        self._jobs[price_route.remote(order, docket(job.number))] = job
+        papers = docket(job.number)
+        if self._rate_table is not None:
+            papers["rates"] = [self._rate_table]
+        self._jobs[price_route.remote(order, papers)] = job
 
     def collect(self, timeout: float) -> Ended:
         if not self._jobs:

@@ -36,6 +36,10 @@ class Plan:
     """Processes in each shard."""
     outside_faults: bool = False
     """Whether something else takes nodes out during the run."""
+    beside: tuple[str, ...] = ()
+    """Of `NEIGHBOURS`."""
+    cold_steps: bool = False
+    """Whether engineers step onto nodes that their sessions have not stopped on."""
 
     def median_steps(self, steps_per_ms: int) -> float:
         return MEDIAN_TASK_MS[self.size] * steps_per_ms

@@ -1,14 +1,14 @@
 """An engineer's own job, and the check of its stops against what its tasks report."""
 
 from dataclasses import dataclass, field
+from types import ModuleType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import hopstep
 
-from ..freight import landmarks
+from ..freight import landmarks, pricing
 from ..freight.answers import answer
 from ..freight.model import Docket, Order, Price
-from ..freight.pricing import launch, price_route
 from .entries import PATIENCE_S
 from .tally import Tally
 
@@ -48,11 +48,13 @@ class Probe:
     docket: Docket
     may_rerun: bool = False
     """Whether nodes are being lost, so that a task may run again after its stop."""
+    tasks: ModuleType = pricing
+    """The engineer's version of `pricing`."""
     ref: Any = None
     landings: list[tuple[Spot, "Stop", dict[str, str]]] = field(default_factory=list)
 
     def launch(self) -> None:
-        self.ref = launch(price_route, self.docket, self.order)
+        self.ref = self.tasks.launch(self.tasks.price_route, self.docket, self.order)
 
     def landed(self, stop: "Stop", spot: Spot) -> "Stop":
         """Shows the stop's locals, and keeps it for `check`."""

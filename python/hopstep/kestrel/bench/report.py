@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from .neighbours import BATCH_TASK_S
 from .tally import Histogram, Tally
 
 JOB_P99_LIMIT_MS = 100
@@ -49,6 +50,10 @@ def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
         "client_cpu_share": _ratio(counts["client_cpu_us"] / 1e6, cpu_s),
         "task_code_cpu_share": _ratio(counts["work_ns"] / 1e9, cpu_s),
         "saturation_tasks_per_s": counts["saturation"] or None,
+        "batch_tasks_per_s": _ratio(counts["batch_tasks"], duration),
+        "batch_slot_share": _ratio(
+            counts["batch_tasks"] * BATCH_TASK_S, counts["slots"] * duration
+        ),
         "nodes": counts["nodes"],
         "machines": len(tally.hosts),
         "commands": {

@@ -1,10 +1,13 @@
 """What the benchmark's helper processes do. Each is a client of its own."""
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Protocol
 
+from ..freight import pricing
 from .engineers import Engineer
-from .entries import ENTRIES
+from .entries import ENTRIES, Remote
+from .neighbours import check_out, put_rate_table
 from .plan import Plan, Window, sleep_until
 from .tally import Tally
 from .traffic import Traffic, draw_orders
@@ -22,7 +25,8 @@ class Generator:
     def __init__(self, plan: Plan, index: int, steps_per_ms: int) -> None:
         self._plan, self._index, self._count = plan, index, plan.shards * plan.generators
         orders = draw_orders(plan.seed, index, plan.median_steps(steps_per_ms))
-        self._traffic = Traffic(plan.seed, index, self._count, orders, ENTRIES[plan.entry]())
+        entry = Remote(put_rate_table()) if "table" in plan.beside else ENTRIES[plan.entry]()
+        self._traffic = Traffic(plan.seed, index, self._count, orders, entry)
 
     def run(self, window: Window) -> Tally:
         plan, start = self._plan, window.opens - self._plan.warmup
@@ -35,13 +39,14 @@ class Generator:
 
 
 class Team:
-    """Some of the engineers, on a thread each."""
+    """Some of the engineers, on a thread each. One with a checkout of their own is alone."""
 
-    def __init__(self, plan: Plan, indexes: range) -> None:
+    def __init__(self, plan: Plan, indexes: range, checkouts: Path) -> None:
         self._plan, self._indexes = plan, indexes
+        self._tasks = check_out(checkouts, indexes[0]) if "checkouts" in plan.beside else pricing
 
     def run(self, window: Window) -> Tally:
-        engineers = [Engineer(self._plan, index, window) for index in self._indexes]
+        engineers = [Engineer(self._plan, index, window, self._tasks) for index in self._indexes]
         total = Tally()
         with ThreadPoolExecutor(len(engineers)) as threads:
             for tally in threads.map(Engineer.work, engineers):

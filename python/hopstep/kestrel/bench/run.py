@@ -2,12 +2,14 @@
 
 import math
 import os
+import tempfile
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, replace
 from functools import partial
+from pathlib import Path
 
 import hopstep
 
@@ -15,6 +17,7 @@ from ..errors import RunError
 from ..local import LocalCluster
 from . import cpu, outages
 from .crew import Casting, hire
+from .neighbours import Batch
 from .plan import Plan, Window, sleep_until
 from .roles import Drill, Generator, Role, Team
 from .tally import Tally
@@ -34,18 +37,19 @@ class Stage:
     steps_per_ms: int
 
 
-def _castings(plan: Plan, stage: Stage, nodes: list[str]) -> list[Casting]:
+def _castings(plan: Plan, stage: Stage, nodes: list[str], checkouts: Path) -> list[Casting]:
     first = stage.shard * plan.generators
     makers: list[Callable[[], Role]] = [
         partial(Generator, plan, first + index, stage.steps_per_ms)
         for index in range(plan.generators)
     ]
     engineers = range(stage.shard, plan.sessions, plan.shards)
-    teams = math.ceil(len(engineers) / ENGINEERS_PER_PROCESS)
-    makers += [partial(Team, plan, engineers[team::teams]) for team in range(teams)]
+    teams = math.ceil(len(engineers) / (1 if "checkouts" in plan.beside else ENGINEERS_PER_PROCESS))
+    makers += [partial(Team, plan, engineers[team::teams], checkouts) for team in range(teams)]
     if stage.shard == 0:
         makers += [partial(Drill, plan, "pause", 0)] if plan.pause else []
         makers += [partial(Drill, plan, f.kind, f.at) for f in plan.faults if f.kind == "attach"]
+        makers += [partial(Batch, plan)] if "batch" in plan.beside else []
     return [
         (make, nodes[(stage.shard + index * plan.shards) % len(nodes)])
         for index, make in enumerate(makers)
@@ -71,7 +75,10 @@ def _start_outages(plan: Plan, stage: Stage, window: Window) -> Future[Tally]:
 def run(plan: Plan, stage: Stage) -> Tally:
     nodes = sorted(hopstep.nodes())
     mine = nodes[stage.shard :: plan.shards]
-    with hire(_castings(plan, stage, nodes), stage.cluster) as crew:
+    with (
+        tempfile.TemporaryDirectory(prefix="kestrel-") as checkouts,
+        hire(_castings(plan, stage, nodes, Path(checkouts)), stage.cluster) as crew,
+    ):
         cpu.sample_nodes(mine)  # The first one starts workers, which is no part of the run.
         if stage.start_unix and (late := time.time() - stage.start_unix) > 0:
             raise RunError(f"this shard was ready {late:.1f} s after --start-at")
@@ -94,6 +101,7 @@ def run(plan: Plan, stage: Stage) -> Tally:
 def saturate(plan: Plan, stage: Stage) -> tuple[float, Tally]:
     """Tasks a second in a closed loop of production alone, and the checks made on the way."""
     seconds = min(SATURATION_S, plan.duration)
-    closed = replace(plan, rate=None, duration=seconds, sessions=0, pause=0, faults=())
+    own = tuple(name for name in plan.beside if name == "table")
+    closed = replace(plan, rate=None, duration=seconds, sessions=0, pause=0, faults=(), beside=own)
     tally = run(closed, stage)
     return tally.counts["tasks"] / seconds, tally

@@ -29,6 +29,14 @@ def _setting(report: Report) -> Iterator[str]:
     size = "empty" if plan["size"] == "none" else plan["size"]
     entry = "saved jobs" if plan["entry"] == "saved" else "by .remote()"
     yield _row("Load", f"{size} tasks {entry}, {loop}, {plan['duration']:g} s, seed {plan['seed']}")
+    neighbours = {
+        "batch": f"a batch at {report['batch_tasks_per_s']:,.0f} tasks/s"
+        f" ({report['batch_slot_share']:.0%} of the slots)",
+        "checkouts": "a checkout with pandas for each engineer",
+        "table": "a 100 MB table that every quote reads",
+    }
+    if plan["beside"]:
+        yield _row("Beside", "; ".join(neighbours[name] for name in plan["beside"]))
 
 
 def _production(report: Report) -> Iterator[str]:
@@ -61,7 +69,7 @@ def _engineers(report: Report) -> Iterator[str]:
         yield _row("Engineers", f"{plan['sessions']}, with no session")
         return
     heads = ("count", "p50 ms", "p99 ms", "max ms", "misses", "new node")
-    yield _row("Engineers", f"{plan['sessions']} sessions")
+    yield _row("Engineers", f"{plan['sessions']} sessions" + ", stepping cold" * plan["cold_steps"])
     yield " " * 24 + "".join(f"{head:>10}" for head in heads)
     for name, row in report["commands"].items():
         times = (_ms(row[key]) for key in ("p50_ms", "p99_ms", "max_ms"))

@@ -1,6 +1,6 @@
 """The plain data that pricing tasks take and return."""
 
-from typing import Any, TypedDict
+from typing import Any, NotRequired, TypedDict
 
 Work = tuple[int, int, int]
 """One task's market scenario, the steps to simulate it for, and its document's size in bytes."""
@@ -21,6 +21,8 @@ class Docket(TypedDict):
     """Task options, by function name."""
     patience: float | None
     """How long a task waits for each of its children."""
+    rates: NotRequired[list[Any]]
+    """A ref to a table of prices by distance and rate, which each quote then reads."""
 
 
 class Carrier(TypedDict):

@@ -45,8 +45,8 @@ def look_up_tolls(leg: Leg, docket: Docket) -> Price:
 
 
 @task
-def quote(leg: Leg, carrier: Carrier, docket: Docket) -> Price:
-    cents = tariffs.freight_cents(leg, carrier)
+def quote(leg: Leg, carrier: Carrier, *rates: object, docket: Docket) -> Price:
+    cents = tariffs.freight_cents(leg, carrier, *rates)
     return settle(f"quote by {carrier['name']}", cents, carrier["work"], docket)
 
 
@@ -59,7 +59,8 @@ def pick_carrier(leg: Leg, *quotes: Price, docket: Docket) -> Price:
 def request_quotes(leg: Leg, docket: Docket) -> list[ObjectRef[Price]]:
     # Carriers are not told who else is bidding.
     tender: Leg = {**leg, "carriers": []}
-    return [launch(quote, docket, tender, carrier) for carrier in leg["carriers"]]
+    rates = docket.get("rates", ())
+    return [launch(quote, docket, tender, carrier, *rates) for carrier in leg["carriers"]]
 
 
 def launch(function: RemoteFunction[Price], docket: Docket, *args: object) -> ObjectRef[Price]:

@@ -1,12 +1,16 @@
 """List prices, before the market has its say."""
 
+from typing import Any
+
 from .model import Carrier, Leg
 
 CENTS_PER_TONNE_HANDLED = 450
 BOOKING_FEE_CENTS = 2500
 
 
-def freight_cents(leg: Leg, carrier: Carrier) -> int:
+def freight_cents(leg: Leg, carrier: Carrier, rates: Any = None) -> int:
+    if rates is not None:
+        return int(rates[leg["km"], carrier["cents_per_km"]])
     return leg["km"] * carrier["cents_per_km"]
 
 
