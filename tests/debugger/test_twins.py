@@ -92,9 +92,8 @@ NOISE = {
 def fare(gate, log, city, noise):
     note(log, city)
     await_file(gate)
-    return city, hopstep.get(noise[0]) if isinstance(noise, list) and len(
-        noise
-    ) == 1 else noise  # @fare
+    is_boxed = isinstance(noise, list) and len(noise) == 1  # @fare
+    return city, hopstep.get(noise[0]) if is_boxed else noise
 
 
 @hopstep.remote(node="n3")
