@@ -57,8 +57,9 @@ class _Loader(SourceFileLoader):
         return _Resource(path).read_bytes() if data is None else data
 
     def get_code(self, fullname: str) -> CodeType:
-        """Never from a cached file, which may be another version's."""
-        return self.source_to_code(self.get_data(self.path), self._clients_path)
+        """Never from `__pycache__`, which may be another version's."""
+        path = self._clients_path
+        return _bundle.code(path, lambda: self.source_to_code(self.get_data(self.path), path))
 
     def exec_module(self, module: ModuleType) -> None:
         with _state.importing(self.name):
@@ -182,6 +183,10 @@ def enter(bundle: _core.Bundle) -> None:
     global _bundle
     _bundle = bundle
     set_variables(bundle.env_vars)
+    # The client has its own modules under these names.
+    if shadowed := {name for name in bundle.top_levels() if name in sys.modules}:
+        for name in [name for name in sys.modules if name.partition(".")[0] in shadowed]:
+            del sys.modules[name]
     if bundle.working_dir is not None:
         os.chdir(_location(bundle.working_dir, True))
     sys.path[:0] = [_Folder(root, bundle.locate(root)).path for root in bundle.roots()]

@@ -1,6 +1,7 @@
 """cloudpickle, but code keeps its file's name, which tracebacks and breakpoints need."""
 
 import copyreg
+import functools
 import io
 import linecache
 from collections.abc import Callable
@@ -12,6 +13,21 @@ import cloudpickle
 from hopstep import _core
 
 _CODE = (FunctionType, type, ModuleType)
+_CACHED: type = type(functools.cache(print))
+
+
+def _reduce_cached(cached: Any) -> tuple[object, ...]:
+    """Its own pickle is a name in the script. Its function comes second, as that may call it."""
+    return _new_cache, (cached.cache_parameters(),), cached.__wrapped__, None, None, _fill_cache
+
+
+def _new_cache(parameters: dict[str, Any]) -> object:
+    cached: Any = functools.lru_cache(**parameters)(lambda *a, **k: cached.__wrapped__(*a, **k))
+    return cached
+
+
+def _fill_cache(cached: Any, function: Callable[..., object]) -> None:
+    functools.update_wrapper(cached, function)
 
 
 def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[object, ...]]:
@@ -46,6 +62,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(file, protocol)
 
     def reducer_override(self, value: object) -> object:
+        if type(value) is _CACHED and value.__module__ == "__main__":
+            return _reduce_cached(value)
         if not issubclass(type(value), _CODE):
             return NotImplemented
         _core.note_pickled(value)

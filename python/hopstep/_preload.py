@@ -1,41 +1,96 @@
-"""Once one worker has imported numpy, its fork server does too, so that later workers start warm.
-
-No other library gets this: an import can start threads or keep state that a fork must not share.
-"""
+"""Imports a library in a fork server, and checks that a fork of it is as good as a fresh import."""
 
 import contextlib
 import gc
 import importlib
 import os
-import signal
+import random
 import sys
+from collections.abc import Iterator
+from typing import Any, NoReturn
 
-_FORK_SERVER = os.getpid()
+import hopstep
+
+# The generators that imports have seeded from the system.
+_generators: list[random.Random] = []
+# What draws random bytes as it is imported, but is seeded again after a fork.
+_RESEEDED = ("numpy.random.", "random.")
 
 
-class _Watcher:
-    @staticmethod
-    def find_spec(name: str, path: object, target: object = None) -> None:
-        if name == "numpy" and os.getppid() == _FORK_SERVER:
-            os.kill(_FORK_SERVER, signal.SIGUSR2)
+class _NoCluster:
+    def acquire(self) -> NoReturn:
+        raise SystemExit("it uses the cluster")
 
 
-def _import_numpy(number: int, frame: object) -> None:
-    signal.signal(signal.SIGUSR2, signal.SIG_IGN)
-    # If it fails, each worker meets the error for itself.
-    with contextlib.suppress(Exception):
-        importlib.import_module("numpy")
+def _resources() -> tuple[int, set[str], str]:
+    with open("/proc/thread-self/children") as file:
+        children = file.read()
+    return len(os.listdir("/proc/self/task")), set(os.listdir("/proc/self/fd")), children
+
+
+def _importing() -> str:
+    """The module whose own statements have led here."""
+    frame: Any = sys._getframe()
+    while frame and frame.f_code.co_name != "<module>":
+        frame = frame.f_back
+    return str(frame and frame.f_globals.get("__name__"))
+
+
+@contextlib.contextmanager
+def _watching(drawers: list[str]) -> Iterator[None]:
+    """Notes who takes random bytes, which every worker would share."""
+    urandom, seed, connecting = os.urandom, random.Random.seed, hopstep._connecting
+    is_watching = True
+
+    def draw(size: int, /) -> bytes:
+        if is_watching and not f"{_importing()}.".startswith(_RESEEDED):
+            drawers.append(_importing())
+        return urandom(size)
+
+    def note_seed(self: random.Random, a: Any = None, version: int = 2) -> None:
+        if a is None:
+            _generators.append(self)
+        elif self in _generators:
+            _generators.remove(self)
+        seed(self, a, version)
+
+    def patch(draw: object, seed: object, connecting: object) -> None:
+        vars(os)["urandom"] = vars(random)["_urandom"] = draw
+        vars(hopstep)["_connecting"] = connecting
+        random.Random.seed = seed  # type: ignore[assignment, method-assign]
+
+    patch(draw, note_seed, _NoCluster())
+    try:
+        yield
+    finally:
+        is_watching = False
+        patch(urandom, seed, connecting)
+
+
+def load(name: str) -> str | None:
+    """In the fork server. Says why it must not fork any more, if so."""
+    before, drawers = _resources(), list[str]()
+    try:
+        with _watching(drawers):
+            importlib.import_module(name)
+    except ModuleNotFoundError:
+        pass
+    except BaseException as error:
+        return f"its import raised {type(error).__name__}"
+    gc.collect()
+    # A collection would write to every shared object, and so copy its page.
     gc.freeze()
-
-
-def install() -> None:
-    """In the fork server."""
-    signal.signal(signal.SIGUSR2, _import_numpy)
-    sys.meta_path.insert(0, _Watcher)
+    if drawers:
+        return f"{drawers[0]:.100} draws random bytes"
+    if _resources() != before:
+        return "it leaves a thread, a process or an open file"
+    return None
 
 
 def prepare_worker() -> None:
-    signal.signal(signal.SIGUSR2, signal.SIG_DFL)
-    # numpy 1 imports this by itself, and every worker would draw the same numbers.
-    if random := sys.modules.get("numpy.random"):
-        random.seed()
+    for generator in _generators:
+        generator.seed()
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed()
+    if torch := sys.modules.get("torch"):
+        torch.seed()

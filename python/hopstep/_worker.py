@@ -12,12 +12,12 @@ def _prepare_worker(is_shared: bool, env: dict[str, str]) -> None:
     if is_shared:
         _cores.install()
     _preload.prepare_worker()
-    sys.stdout, sys.stderr = _output.TaskStream(sys.stdout), _output.TaskStream(sys.stderr)
 
 
 def main() -> None:
     _importer.install()
-    _preload.install()
+    # A library's logger keeps the stream that it finds as it is imported.
+    sys.stdout, sys.stderr = _output.TaskStream(sys.stdout), _output.TaskStream(sys.stderr)
     sys.breakpointhook = _core.breakpoint
     _threads.install()
     # A collection would write to every shared object, and so copy its page.

@@ -266,3 +266,16 @@ def test_tasks_log_at_the_clients_levels(run):
         "INFO/one below",
         "INFO/two",
     ]
+
+
+def test_a_scripts_cached_function_travels(run):
+    out = run("""
+        import functools, hopstep
+
+        @functools.lru_cache(maxsize=99)
+        def fib(n):
+            return n if n < 2 else fib(n - 1) + fib(n - 2)
+
+        print(hopstep.get(hopstep.remote(lambda: (fib(80), fib.cache_info().maxsize)).remote()))
+    """).stdout
+    assert out == "(23416728348467685, 99)\n"

@@ -36,25 +36,6 @@ def test_a_deep_recursion_finishes_on_one_slot(one_slot):
     assert hopstep.get(depth.remote(1000)) == 1000
 
 
-def test_later_workers_start_with_numpy_and_draw_their_own_numbers(one_slot):
-    @hopstep.remote
-    def draw():
-        was_imported = "numpy" in sys.modules
-        import numpy
-
-        return was_imported, numpy.random.random()
-
-    def in_a_new_worker():
-        with pytest.raises(hopstep.exceptions.WorkerCrashedError):
-            hopstep.get(hopstep.remote(lambda: os._exit(1)).options(max_retries=0).remote())
-        return hopstep.get(draw.remote())
-
-    imported, draws = zip(
-        hopstep.get(draw.remote()), in_a_new_worker(), in_a_new_worker(), strict=True
-    )
-    assert imported == (False, True, True) and len(set(draws)) == 3
-
-
 def test_blocked_parents_may_share_a_process_and_their_threads_end(make_cluster, tmp_path):
     cluster = make_cluster(nodes=1, workers=2)
 

@@ -82,8 +82,8 @@ impl Host for NodeHost {
         self.net.identity(guest)
     }
 
-    fn start_worker(&mut self, worker: WorkerId, profile: &Profile, _needs: hopstep_protocol::Needs) {
-        self.workers.start(worker, profile);
+    fn start_worker(&mut self, worker: WorkerId, profile: &Profile, needs: hopstep_protocol::Needs) {
+        self.workers.start(worker, profile, needs);
     }
 
     fn kill_worker(&mut self, worker: WorkerId) {

@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 use std::task::Context;
 use std::task::Poll::{Pending, Ready};
 
-use hopstep_protocol::WorkerId;
-
 use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
+use hopstep_protocol::{Needs, WorkerId};
 use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, Report, RingError, Urgency};
 use rustc_hash::FxHashMap;
 use tokio::io::unix::AsyncFd;
@@ -57,14 +56,14 @@ impl Workers {
         Ok(Self { servers, doorbell, all, places, callers, looks_at_all, unflushed, exits, pids })
     }
 
-    pub fn start(&mut self, worker: WorkerId, profile: &Profile) {
-        if let Err(error) = self.try_start(worker, profile) {
+    pub fn start(&mut self, worker: WorkerId, profile: &Profile, needs: Needs) {
+        if let Err(error) = self.try_start(worker, profile, needs) {
             warn!("could not start a worker: {error}");
             self.exits.push((worker, format!("could not start: {error}")));
         }
     }
 
-    fn try_start(&mut self, worker: WorkerId, profile: &Profile) -> io::Result<()> {
+    fn try_start(&mut self, worker: WorkerId, profile: &Profile, needs: Needs) -> io::Result<()> {
         let place = self.places.iter().position(Option::is_none).unwrap_or(self.places.len());
         if place == MAX_WORKERS {
             return Err(io::Error::other(format!("the node has {MAX_WORKERS} already")));
@@ -73,7 +72,7 @@ impl Workers {
         self.places.resize(self.places.len().max(place + 1), None);
         self.places[place] = Some(worker);
         self.all.insert(worker, Worker { link, place, is_unflushed: false, fault: None });
-        self.servers.start(worker, profile, descriptors)
+        self.servers.start(worker, profile, needs, descriptors)
     }
 
     pub fn kill(&mut self, worker: WorkerId) {
@@ -119,7 +118,10 @@ impl Workers {
             let read = |link: &mut NodeEnd| {
                 link.fill()?;
                 while let Some(message) = link.next_message()? {
-                    messages.push((id, message));
+                    match message {
+                        FromWorker::Imports(imports) => self.servers.note_imports(id, &imports),
+                        message => messages.push((id, message)),
+                    }
                 }
                 Ok(())
             };
@@ -191,6 +193,7 @@ impl Workers {
                 self.pids.lock().remove(&worker);
                 self.exits.push((worker, how));
             }
+            Report::Imported(_) | Report::Outdated => {}
         });
     }
 }

@@ -193,7 +193,15 @@ impl RemoteFunction {
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        if let Some(shipped) = self.shipped.try_lock() {
+            shipped.iter().flat_map(Shipped::references).try_for_each(|held| visit.call(held))?;
+        }
         visit.call(self.function.get())
+    }
+
+    fn __clear__(&self) {
+        let shipped = self.shipped.lock().take();
+        drop(shipped);
     }
 }
 

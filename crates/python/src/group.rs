@@ -97,6 +97,12 @@ impl Shipped {
             .then(|| Self { group: Group::new(link, pickle.clone(), state.as_deref()), index: self.index })
     }
 
+    /// What this alone holds for its watch, which may lead back to its function.
+    pub fn references(&self) -> impl Iterator<Item = &Py<PyAny>> {
+        let is_sole = Arc::strong_count(&self.group) == 1 && Arc::strong_count(&self.group.pickle) == 1;
+        self.group.pickle.made_from.iter().filter(move |_| is_sole).flat_map(|(watch, _)| watch.references())
+    }
+
     /// The refs that the functions and the state captured. Every call lists them.
     pub fn captured(&self) -> impl Iterator<Item = ObjectId> + '_ {
         pickling::ids(&self.group.pickle.captured).chain(pickling::ids(&self.group.captured))

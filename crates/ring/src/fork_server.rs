@@ -30,6 +30,7 @@ pub(crate) enum Request {
     /// Comes with the worker's descriptors.
     Start(WorkerId),
     Kill(WorkerId),
+    Import(String),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,10 @@ pub enum Report {
         worker: WorkerId,
         how: String,
     },
+    /// One for each `import`. An error says why the server is no longer safe to fork.
+    Imported(Result<(), String>),
+    /// Packages have been installed or removed since its imports.
+    Outdated,
 }
 
 /// Only `stop` blocks. Dropping it ends the fork server, its workers and their subprocesses.
@@ -68,6 +73,12 @@ impl ForkServer {
 
     pub fn kill(&mut self, worker: WorkerId) {
         self.backlog.push_back((Request::Kill(worker), None));
+        self.send_backlog();
+    }
+
+    /// Later workers start with this module imported.
+    pub fn import(&mut self, module: String) {
+        self.backlog.push_back((Request::Import(module), None));
         self.send_backlog();
     }
 

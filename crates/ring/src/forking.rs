@@ -28,15 +28,21 @@ struct Child {
     pidfd: OwnedFd,
 }
 
+/// What a fork server forks.
+pub trait Interpreter {
+    /// Returns what `fork(2)` does: 0 in the child.
+    fn fork(&mut self) -> io::Result<i32>;
+    /// An error says why it is no longer safe to fork.
+    fn import(&mut self, module: &str) -> Result<(), String>;
+    /// Whether packages have been installed or removed since its first import.
+    fn is_outdated(&mut self) -> bool;
+}
+
 /// Serves the node on standard input, and returns `Ok` only in a forked worker, whose input is `/dev/null`.
 /// A worker's subprocesses end with it. When the node goes, this process kills its workers and ends.
 ///
-/// `fork` returns what `fork(2)` does: 0 in the child. Call this on the main thread, with no other running.
-/// `on_signal` is called when a signal has interrupted the wait.
-pub fn serve(
-    mut fork: impl FnMut() -> io::Result<i32>,
-    mut on_signal: impl FnMut(),
-) -> io::Result<WorkerEnd> {
+/// Call this on the main thread, with no other running.
+pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
     let socket = io::stdin().as_fd().try_clone_to_owned()?;
     rustix::net::sockopt::socket_type(&socket)
         .map_err(|_| io::Error::other("only a hopstep node can start a fork server"))?;
@@ -47,7 +53,7 @@ pub fn serve(
     set_child_subreaper(Some(server))?;
     let mut children: Vec<Child> = Vec::new();
     loop {
-        if let Some(ended) = wait_for_event(&socket, &children, &mut on_signal)? {
+        if let Some(ended) = wait_for_event(&socket, &children)? {
             let Child { worker, pid, .. } = children.swap_remove(ended);
             let how = reap(pid);
             kill_children_but(&children);
@@ -60,9 +66,11 @@ pub fn serve(
                     kill_process(child.pid, Signal::KILL)?;
                 }
             }
+            (Request::Import(module), _) => report(&socket, &Report::Imported(interpreter.import(&module))),
             (Request::Start(worker), passed) => {
                 let descriptors = passed.try_into().map_err(|_| io::Error::other("too many open files"));
-                let started = match descriptors.and_then(|all| Ok((Pid::from_raw(fork()?), all))) {
+                let started = match descriptors.and_then(|all| Ok((Pid::from_raw(interpreter.fork()?), all)))
+                {
                     Ok((None, all)) => return become_worker(server, Descriptors(all)),
                     Ok((Some(pid), _)) => watch(worker, pid),
                     Err(error) => Err(error),
@@ -73,20 +81,19 @@ pub fn serve(
                 };
                 children.extend(started);
                 report(&socket, &news);
+                if interpreter.is_outdated() {
+                    report(&socket, &Report::Outdated);
+                }
             }
         }
     }
 }
 
 /// Sleeps until a child has ended, and gives its index, or until the socket is readable.
-fn wait_for_event(
-    socket: &OwnedFd,
-    children: &[Child],
-    on_signal: &mut impl FnMut(),
-) -> io::Result<Option<usize>> {
+fn wait_for_event(socket: &OwnedFd, children: &[Child]) -> io::Result<Option<usize>> {
     let all = children.iter().map(|child| &child.pidfd).chain([socket]);
     let mut watched: Vec<_> = all.map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
-    retry_on_intr(|| poll(&mut watched, None).inspect_err(|_| on_signal()))?;
+    retry_on_intr(|| poll(&mut watched, None))?;
     Ok(watched[..children.len()].iter().position(|child| !child.revents().is_empty()))
 }
 

@@ -23,7 +23,7 @@ mod worker_end;
 pub use cores::Cores;
 pub use doorbell::{Doorbell, MAX_WORKERS, Urgency};
 pub use fork_server::{ForkServer, Report};
-pub use forking::serve;
+pub use forking::{Interpreter, serve};
 pub use frames::RingError;
 pub use heap::trim_heap;
 pub use node_end::NodeEnd;

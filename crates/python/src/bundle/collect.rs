@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use hopstep_protocol::limits::MAX_CODE_BYTES;
-use hopstep_protocol::{Blob, BlobId, wire};
+use hopstep_protocol::{Blob, BlobId, Needs, wire};
 use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -30,6 +30,8 @@ struct Collector {
     seen: FxHashMap<String, Py<PyAny>>,
     /// Top-level names that nothing of the client's may shadow.
     libraries: FxHashSet<String>,
+    /// Those of the standard library.
+    standard: FxHashSet<String>,
     /// The folders that the imported modules were found in.
     roots: Vec<PathBuf>,
     imported: Modules,
@@ -55,7 +57,7 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     let entries = py.import("sys")?.getattr("path")?.try_iter()?.flatten();
     let folders = entries
         .filter_map(|entry| std::path::absolute(Path::new(".").join(entry.extract::<PathBuf>().ok()?)).ok());
-    let folders = folders.filter(|folder| !is_installed(folder, stdlib)).collect();
+    let folders = folders.filter(|folder| !is_in_libraries(folder, stdlib)).collect();
     COLLECTOR.lock().build(python_version(py), folders)
 }
 
@@ -79,7 +81,7 @@ pub fn is_shipped(name: &str) -> bool {
     collector.imported.get(name).is_some_and(|it| !collector.env.excludes(it.path(), &collector.roots))
 }
 
-/// Notes what a script's function imports, as a cell or a prompt has no file to search.
+/// Notes what a script's function imports or uses, as a cell or a prompt has no file to search.
 pub fn name_imports(names: &[String]) {
     let mut collector = COLLECTOR.lock();
     for name in names {
@@ -112,7 +114,9 @@ pub fn notice_imports(py: Python<'_>) -> PyResult<()> {
     }
     if COLLECTOR.lock().module_count == 0 {
         let stdlib_names: FxHashSet<String> = imported!(py, "sys", "stdlib_module_names")?.extract()?;
-        COLLECTOR.lock().libraries.extend(stdlib_names);
+        let mut collector = COLLECTOR.lock();
+        collector.libraries.extend(stdlib_names.iter().cloned());
+        collector.standard = stdlib_names;
     }
     let modules = modules.copy()?;
     // All are read before any is recorded, which has to know whose classes are the client's own.
@@ -182,7 +186,11 @@ fn unseen(name: &str, module: &Bound<'_, PyAny>) -> Option<Found> {
     Some(Found { spec, file, is_in_package })
 }
 
-fn is_installed(file: &Path, stdlib: &Path) -> bool {
+pub fn is_installed(py: Python<'_>, file: &Path) -> bool {
+    stdlib(py).is_ok_and(|stdlib| is_in_libraries(file, stdlib))
+}
+
+fn is_in_libraries(file: &Path, stdlib: &Path) -> bool {
     file.starts_with(stdlib) || file.iter().any(|part| part == "site-packages" || part == "dist-packages")
 }
 
@@ -201,7 +209,7 @@ impl Collector {
             Some(file) if name == MAIN => self.add_script(&file, stdlib),
             // Another name for the script.
             _ if name == "__mp_main__" => {}
-            Some(file) if top == "hopstep" || is_installed(&file, stdlib) => {
+            Some(file) if top == "hopstep" || is_in_libraries(&file, stdlib) => {
                 self.libraries.insert(top.to_owned());
             }
             Some(file) if file.extension().is_some_and(|it| it == "py") => self.add_module(name, &file),
@@ -213,7 +221,7 @@ impl Collector {
     fn add_script(&mut self, file: &Path, stdlib: &Path) {
         self.read(MAIN, file);
         let folder = file.canonicalize().ok().and_then(|file| file.parent().map(Path::to_owned));
-        if let Some(folder) = folder.filter(|it| !is_installed(it, stdlib)) {
+        if let Some(folder) = folder.filter(|it| !is_in_libraries(it, stdlib)) {
             self.add_root(folder);
         }
     }
@@ -267,8 +275,13 @@ impl Collector {
         for (path, data) in &named.files {
             extras.files.entry(path.clone()).or_insert_with(|| data.clone());
         }
+        let is_library = |name: &&String| !self.standard.contains(*name) && !modules.contains_key(*name);
+        let is_own_way = named.prepares_process || env.modules.keys().any(|name| libraries.contains(name));
+        let libraries = (!is_own_way).then(|| named.names.iter().filter(is_library).cloned().collect());
+        let needs = Needs { env: extras.env_vars.clone(), libraries };
         let bundle = Bundle { python, modules, extras };
-        let bytes = wire::encode_one(&bundle);
+        let mut bytes = wire::encode_one(&bundle);
+        needs.append_to(&mut bytes);
         if bytes.len() > MAX_CODE_BYTES {
             let largest = bundle.files().max_by_key(|(_, data)| data.map(|data| data.len()));
             return Err(too_large(largest.map_or(Path::new(MAIN), |(path, _)| path)));

@@ -21,7 +21,13 @@ impl Initializing {
         spec.getattr(intern!(py, "__dict__"))?
             .cast::<PyDict>()?
             .set_item(intern!(py, "_initializing"), value)?;
-        if value.is_truthy()? { Ok(()) } else { ended(spec) }
+        match (Worker::get(), value.is_truthy()?) {
+            (Some(worker), true) => worker.note_import_began(spec)?,
+            (Some(worker), false) => worker.note_import_ended(),
+            (None, true) => {}
+            (None, false) => ended(spec)?,
+        }
+        Ok(())
     }
 
     /// What a spec without the flag gives.

@@ -9,11 +9,14 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use hopstep_protocol::Blob;
 use hopstep_ring::FILES_VARIABLE;
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use rustc_hash::FxHashMap;
 
+use super::bytecode::Entry;
 use super::{Bundle, MAIN, is_word, mirror, python_version};
+use crate::imported;
 
 static INSTALLED: OnceLock<Py<Installed>> = OnceLock::new();
 
@@ -25,6 +28,7 @@ pub struct Installed {
     /// Where its files go, if any code needs them on disk.
     folder: PathBuf,
     written: OnceLock<File>,
+    bytecode: PathBuf,
 }
 
 /// Makes `code` this worker's bundle, or says why its tasks cannot run here.
@@ -39,9 +43,11 @@ pub fn install(py: Python<'_>, code: &Blob, node: &str) -> Result<(), String> {
     }
     let all = std::env::var_os(FILES_VARIABLE).ok_or("the node has named no folder for shipped files")?;
     let contents = bundle.files().filter_map(|(path, data)| Some((path.to_owned(), data?.clone()))).collect();
-    let folder = Path::new(&all).join(code.id.to_string());
+    let (folder, bytecode) =
+        (Path::new(&all).join(format!("bundles/{}", code.id)), Path::new(&all).join("bytecode"));
     let enter = || {
-        let installed = Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new() })?;
+        let installed =
+            Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new(), bytecode })?;
         py.import("hopstep._importer")?
             .call_method1("enter", (INSTALLED.get_or_init(|| installed),))
             .map(drop)
@@ -53,6 +59,10 @@ pub fn install(py: Python<'_>, code: &Blob, node: &str) -> Result<(), String> {
 #[pyfunction]
 pub fn installed_bundle() -> Option<&'static Py<Installed>> {
     INSTALLED.get()
+}
+
+pub fn is_bundled(module: &str) -> bool {
+    INSTALLED.get().is_some_and(|installed| installed.get().bundle.modules.contains_key(module))
 }
 
 #[pymethods]
@@ -95,17 +105,43 @@ impl Installed {
         self.contents.contains_key(&path)
     }
 
-    /// Whether a module's text has this word, in any case.
-    fn mentions(&self, word: &str, in_script_too: bool) -> bool {
-        let modules = self.bundle.modules.iter().filter(|(name, _)| in_script_too || *name != MAIN);
-        modules.filter_map(|(_, source)| source.text.as_ref()).any(|text| {
-            String::from_utf8_lossy(text).split(|it| !is_word(it)).any(|it| it.eq_ignore_ascii_case(word))
+    /// Whether a module's text has this name, as it is or in lower case.
+    fn mentions(&self, name: &str, in_script_too: bool) -> bool {
+        let modules = self.bundle.modules.iter().filter(|(module, _)| in_script_too || *module != MAIN);
+        let mut texts =
+            modules.filter_map(|(_, source)| Some(String::from_utf8_lossy(source.text.as_ref()?)));
+        let names = [name, &name.to_lowercase()];
+        texts.any(|text| {
+            names
+                .iter()
+                .any(|name| text.contains(name) && text.split(|it| !is_word(it)).any(|it| it == *name))
         })
     }
 
     /// The contents of the file at this path on the client.
     fn read<'py>(&self, py: Python<'py>, path: PathBuf) -> Option<Bound<'py, PyBytes>> {
         self.contents.get(&path).map(|data| PyBytes::new(py, data))
+    }
+
+    /// The code of the module at this path on the client. `compile` is called only if the node has not seen it.
+    fn code<'py>(&self, path: PathBuf, compile: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        let py = compile.py();
+        let Some(text) = self.contents.get(&path) else { return compile.call0() };
+        let optimize: u8 = imported!(py, "sys", "flags")?.getattr(intern!(py, "optimize"))?.extract()?;
+        let compiler = [Python::version_str().as_bytes(), &[optimize]].concat();
+        let entry = Entry::new(&self.bytecode, &compiler, &path, text);
+        if let Some(compiled) = entry.read() {
+            return imported!(py, "marshal", "loads")?.call1((PyBytes::new(py, &compiled),));
+        }
+        let code = compile.call0()?;
+        entry.write(imported!(py, "marshal", "dumps")?.call1((&code,))?.extract()?);
+        Ok(code)
+    }
+
+    /// Its top-level modules, less the folders that give way to an installed package.
+    fn top_levels(&self) -> Vec<&String> {
+        let modules = self.bundle.modules.iter().filter(|(_, source)| source.text.is_some());
+        modules.map(|(name, _)| name).filter(|name| !name.contains('.') && *name != MAIN).collect()
     }
 
     fn is_asked_for(&self, path: PathBuf) -> bool {

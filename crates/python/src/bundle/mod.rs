@@ -1,5 +1,6 @@
 //! The code bundle: the source text and files that a client ships, and that its workers import from.
 
+mod bytecode;
 mod collect;
 mod hooks;
 mod installed;
@@ -12,10 +13,12 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-pub use collect::{configure, current, is_shipped, name_imports, notice_definition, read_ahead};
+pub use collect::{
+    configure, current, is_installed, is_shipped, name_imports, notice_definition, read_ahead,
+};
 pub use hooks::watch_imports;
 use hopstep_protocol::wire;
-pub use installed::{Installed, install, installed_bundle};
+pub use installed::{Installed, install, installed_bundle, is_bundled};
 use pyo3::prelude::*;
 pub use runtime_env::RuntimeEnv;
 use serde::{Deserialize, Serialize};

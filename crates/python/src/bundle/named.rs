@@ -33,7 +33,9 @@ pub struct Named {
     /// The other files of the packages.
     pub files: Files,
     bytes: usize,
-    names: BTreeSet<String>,
+    pub names: BTreeSet<String>,
+    /// Some code that workers run sets variables or patches modules, which libraries may read as they are imported.
+    pub prepares_process: bool,
     /// The quoted words of the modules that read a package's resources.
     resources: FxHashSet<String>,
     /// The modules whose text has been searched.
@@ -91,6 +93,9 @@ impl Named {
             };
             let text = String::from_utf8_lossy(text);
             self.names.extend(imported_names(&text).map(str::to_owned));
+            // Workers never run the script's own statements.
+            let mut lines = text.lines().filter(|line| name != MAIN || line.starts_with([' ', '\t']));
+            self.prepares_process |= lines.any(prepares_process);
             if text.contains("get_data(") || text.contains("importlib") && text.contains("resources") {
                 let quoted = text.split(['"', '\'']).filter_map(|it| it.rsplit('/').next());
                 self.resources.extend(quoted.filter(|it| !it.contains('\n')).map(str::to_owned));
@@ -166,6 +171,18 @@ fn listing(folder: &Path, most: usize) -> BTreeSet<String> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten().take(most);
     let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
     names.filter(|name| !name.starts_with('.') && name != "__pycache__" && name != "__init__.py").collect()
+}
+
+fn prepares_process(line: &str) -> bool {
+    const CALLS: [&str; 6] =
+        ["environ.setdefault(", "environ.update(", "putenv(", "load_dotenv(", "patch_all(", "monkey_patch("];
+    let after_key = line
+        .trim_start()
+        .trim_start_matches("os.")
+        .strip_prefix("environ[")
+        .and_then(|it| it.split_once(']'));
+    after_key.is_some_and(|(_, rest)| rest.trim_start().starts_with('='))
+        || CALLS.iter().any(|it| line.contains(it))
 }
 
 /// The top-level names in `import` statements, and the constants that `import_module` and `__import__` are given.

@@ -312,6 +312,10 @@ impl Part {
         }
     }
 
+    pub fn references(&self) -> impl Iterator<Item = &Py<PyAny>> {
+        self.keys.iter().chain(&self.values).chain([&self.store])
+    }
+
     /// Whether this copy and a later one of the same object hold the same.
     pub fn equals(&self, later: &Self) -> bool {
         let same =

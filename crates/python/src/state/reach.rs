@@ -84,6 +84,7 @@ pub fn note_pickled(object: &Bound<'_, PyAny>) -> PyResult<()> {
     }
     let mut more = Reach::default();
     if let Some(name) = module_name(object) {
+        bundle::name_imports(std::slice::from_ref(&name));
         more.modules.insert(name);
     } else if let Some((module, path)) = importable_as(object) {
         if !bundle::is_shipped(&module) {
@@ -204,7 +205,8 @@ pub fn watch_by_value(root: &Bound<'_, PyAny>) -> PyResult<Watch> {
         let parts = parts(&object)?;
         stack.extend(parts.iter().chain(&globals).flat_map(|it| &it.values).map(|it| it.bind(py).clone()));
         used.extend(globals);
-        copies.extend(parts);
+        // A remote function never changes, and holding it would keep it until the next collection.
+        copies.extend(parts.into_iter().filter(|_| !object.is_instance_of::<RemoteFunction>()));
     }
     Ok(Watch::new(used, copies))
 }

@@ -31,6 +31,11 @@ impl Watch {
         Self { used, small, large, budget: Budget::default() }
     }
 
+    /// For Python's collector.
+    pub fn references(&self) -> impl Iterator<Item = &Py<PyAny>> {
+        self.used.iter().chain(&self.small).chain(&self.large).flat_map(Part::references)
+    }
+
     pub fn has_changed(&self, py: Python<'_>) -> bool {
         let differ = |parts: &[Part], is_exact| !parts.iter().all(|part| part.is_current(py, is_exact));
         differ(&self.used, false)

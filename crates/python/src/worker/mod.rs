@@ -8,6 +8,8 @@ pub mod attempts;
 mod context;
 mod ending;
 mod habit;
+mod imports;
+mod interpreter;
 pub mod leash;
 pub mod output;
 mod pace;
@@ -35,10 +37,10 @@ use task::Functions;
 #[cfg(feature = "debugger")]
 pub use task::Loaded;
 
+use crate::bundle;
 use crate::courier::Courier;
 use crate::inbox::Inbox;
 use crate::link::{Link, Port, Slot, granted};
-use crate::{bundle, imported};
 
 /// The same as a main thread's, so that code recurses as deeply in a task as in a script.
 const STACK_BYTES: usize = 8 << 20;
@@ -82,9 +84,7 @@ struct Incoming {
 /// Runs the fork server. Each worker that it forks calls `prepare`, and then runs tasks until it ends.
 #[pyfunction]
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
-    let fork = || Ok::<i32, io::Error>(imported!(py, "os", "fork")?.call0()?.extract()?);
-    let on_signal = || py.check_signals().unwrap_or_else(|error| error.write_unraisable(py, None));
-    let WorkerEnd { sender, mut receiver, signals } = hopstep_ring::serve(fork, on_signal)?;
+    let WorkerEnd { sender, mut receiver, signals } = hopstep_ring::serve(interpreter::Interpreter::new(py))?;
     let first = loop {
         let seen = signals.rings();
         match receiver.try_recv().map_err(io::Error::other)? {

@@ -1,0 +1,302 @@
+//! The node's fork servers. Each environment has a plain one, and one for each set of libraries that work imports.
+//!
+//! A server imports only while it has no workers, and forks only while it imports nothing. So no worker ever
+//! waits for an import that it does not need, or is lost to one that fails.
+
+mod preloads;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::task::Context;
+use std::task::Poll::Ready;
+
+use hopstep_protocol::worker::Profile;
+use hopstep_protocol::{BlobId, Import, Needs, WorkerId};
+use hopstep_ring::{Descriptors, FILES_VARIABLE, ForkServer, Report};
+use rustc_hash::FxHashMap;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tracing::{debug, info, warn};
+
+use self::preloads::{Lessons, Preload};
+
+/// Numerical libraries size their pools by these, once, as they are imported.
+const THREAD_COUNTS: [&str; 6] = [
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "NUMEXPR_NUM_THREADS",
+    "POLARS_MAX_THREADS",
+    "RAYON_NUM_THREADS",
+];
+/// Importing pyarrow, as pandas does, would otherwise start a thread that no fork has.
+const ARROW_ALLOCATOR: (&str, &str) = ("JE_ARROW_MALLOC_CONF", "background_thread:false");
+/// With more servers than this, the least recently used that has no workers is ended.
+const KEPT_SERVERS: usize = 8;
+/// With this many, no more libraries are preloaded.
+const MAX_SERVERS: usize = 24;
+const MAX_IMPORTING_SERVERS: usize = 2;
+
+#[derive(Clone, PartialEq, Eq)]
+struct Environment {
+    threads: u32,
+    variables: BTreeMap<String, String>,
+}
+
+struct Server {
+    environment: Environment,
+    /// Empty for a plain server.
+    preload: Preload,
+    /// How many of its imports it has finished.
+    imported: usize,
+    /// It forks no more: another has all that it has, or its libraries have changed on disk.
+    is_outdated: bool,
+    has_forked: bool,
+    last_use: u64,
+    process: AsyncFd<ForkServer>,
+    workers: FxHashMap<WorkerId, Forked>,
+}
+
+impl Server {
+    fn is_importing(&self) -> bool {
+        self.imported < self.preload.imports.len()
+    }
+
+    fn is_plain(&self) -> bool {
+        self.preload.imports.is_empty()
+    }
+
+    fn import(&mut self, more: &Preload) {
+        for import in more.imports.iter().filter(|import| self.preload.add(import)) {
+            self.process.get_mut().import(import.module.clone());
+        }
+    }
+}
+
+struct Forked {
+    code: BlobId,
+    /// As in `Needs`.
+    named: Option<BTreeSet<String>>,
+    /// What it has imported for itself.
+    imports: Preload,
+}
+
+/// Dropping this kills every worker.
+pub struct ForkServers {
+    python: PathBuf,
+    /// Where workers put their clients' files.
+    files: PathBuf,
+    all: Vec<Server>,
+    lessons: Lessons,
+    uses: u64,
+}
+
+impl ForkServers {
+    /// Starts the server for default options, which warms up while the node joins.
+    pub fn new(python: PathBuf, data_dir: &Path) -> io::Result<Self> {
+        let files = data_dir.join("files");
+        // They are never synced, so those of an earlier life may be damaged.
+        let _ = std::fs::remove_dir_all(&files);
+        let mut servers = Self { python, files, all: Vec::new(), lessons: Lessons::default(), uses: 0 };
+        servers.spawn(Environment { threads: 1, variables: BTreeMap::new() })?;
+        Ok(servers)
+    }
+
+    fn spawn(&mut self, environment: Environment) -> io::Result<&mut Server> {
+        // The first is the plain server for default options.
+        let unused =
+            self.all.iter().enumerate().skip(1).filter(|(_, it)| it.workers.is_empty() && !it.is_importing());
+        let oldest = unused.min_by_key(|(_, it)| it.last_use).map(|(index, _)| index);
+        if let Some(index) = oldest.filter(|_| self.all.len() >= KEPT_SERVERS) {
+            end(self.all.remove(index));
+        }
+        let mut command = Command::new(&self.python);
+        // Without -P, files in the node's working folder would shadow a client's modules.
+        command.args(["-P", "-m", "hopstep._worker"]).stdout(io::stderr());
+        let threads = environment.threads.to_string();
+        let defaults =
+            THREAD_COUNTS.map(|name| (name, threads.as_str())).into_iter().chain([ARROW_ALLOCATOR]);
+        command.envs(defaults.filter(|(name, _)| std::env::var_os(name).is_none()));
+        command.envs(&environment.variables).env(FILES_VARIABLE, &self.files);
+        let process = watch(ForkServer::spawn(command)?)?;
+        let (preload, imported, is_outdated, has_forked, workers) = Default::default();
+        let last_use = self.uses;
+        Ok(self.all.push_mut(Server {
+            environment,
+            preload,
+            imported,
+            is_outdated,
+            has_forked,
+            last_use,
+            process,
+            workers,
+        }))
+    }
+
+    pub fn start(
+        &mut self,
+        worker: WorkerId,
+        profile: &Profile,
+        needs: Needs,
+        descriptors: Descriptors,
+    ) -> io::Result<()> {
+        let (code, Needs { env: mut variables, libraries: named }) = (profile.code, needs);
+        variables.extend(profile.env.clone());
+        let environment = Environment { threads: profile.threads, variables };
+        let is_allowed =
+            |it: &Server| named.as_ref().is_some_and(|named| self.lessons.allows(code, named, &it.preload));
+        let ready = self.all.iter().enumerate().filter(|(_, it)| !it.is_importing() && !it.is_outdated);
+        let fit = ready.filter(|(_, it)| it.environment == environment && (it.is_plain() || is_allowed(it)));
+        let warmest =
+            fit.max_by_key(|(_, it)| (it.preload.libraries.len(), it.imported)).map(|(index, _)| index);
+        self.uses += 1;
+        let uses = self.uses;
+        let server = match warmest {
+            Some(index) => &mut self.all[index],
+            None => self.spawn(environment)?,
+        };
+        (server.has_forked, server.last_use) = (true, uses);
+        server.workers.insert(worker, Forked { code, named, imports: Preload::default() });
+        server.process.get_mut().start(worker, descriptors);
+        Ok(())
+    }
+
+    pub fn kill(&mut self, worker: WorkerId) {
+        if let Some(server) = self.all.iter_mut().find(|server| server.workers.contains_key(&worker)) {
+            server.process.get_mut().kill(worker);
+        }
+    }
+
+    /// A worker has begun these imports. A server makes them too, so that later workers need not.
+    pub fn note_imports(&mut self, worker: WorkerId, imports: &[Import]) {
+        let Some(parent) = self.all.iter_mut().find(|server| server.workers.contains_key(&worker)) else {
+            return;
+        };
+        let Some(forked @ Forked { named: Some(_), .. }) = parent.workers.get_mut(&worker) else { return };
+        imports.iter().for_each(|import| _ = forked.imports.add(import));
+        let mut wanted = parent.preload.clone();
+        forked.imports.imports.iter().for_each(|import| _ = wanted.add(import));
+        let (environment, code, named) = (parent.environment.clone(), forked.code, forked.named.clone());
+        self.lessons.note_imports(code, &wanted);
+        let (wanted, named) = (self.lessons.safe_part(&wanted), named.unwrap_or_default());
+        let serves = |it: &Server| {
+            it.environment == environment && !it.is_outdated && self.lessons.allows(code, &named, &it.preload)
+        };
+        if !self.all.iter().any(|it| serves(it) && it.preload.covers(&wanted)) {
+            self.preload(environment, wanted);
+        }
+    }
+
+    fn preload(&mut self, environment: Environment, mut wanted: Preload) {
+        let alike = |it: &Server| it.environment == environment && !it.is_plain() && !it.is_outdated;
+        // Libraries that two sets have in common are worth a server of their own, for a third.
+        let is_common = |part: &Preload| {
+            let has_more = |it: &Server| it.preload.libraries.len() > part.libraries.len();
+            self.all
+                .iter()
+                .any(|it| alike(it) && has_more(it) && it.preload.libraries.is_superset(&part.libraries))
+        };
+        let can_grow = |it: &Server| {
+            let libraries = &it.preload.libraries;
+            let is_kept = !libraries.is_empty() && is_common(&it.preload);
+            alike(it)
+                && it.workers.is_empty()
+                && (*libraries == wanted.libraries
+                    || !it.has_forked && !is_kept && wanted.libraries.is_superset(libraries))
+        };
+        if let Some(index) = self.all.iter().position(can_grow) {
+            return self.all[index].import(&wanted);
+        }
+        let importing = self.all.iter().filter(|it| it.is_importing()).count();
+        if wanted.imports.is_empty() || importing >= MAX_IMPORTING_SERVERS || self.all.len() >= MAX_SERVERS {
+            return;
+        }
+        if let Some(earlier) =
+            self.all.iter().rfind(|it| alike(it) && it.preload.libraries == wanted.libraries)
+        {
+            earlier.preload.imports.iter().for_each(|import| _ = wanted.add(import));
+        }
+        debug!("a fork server imports {:?}", wanted.libraries);
+        match self.spawn(environment) {
+            Ok(server) => server.import(&wanted),
+            Err(error) => warn!("could not start a fork server: {error}"),
+        }
+    }
+
+    /// Every worker that was started gets one `Exited`. The task is woken when there is more.
+    pub fn read_reports(&mut self, context: &mut Context, mut take: impl FnMut(Report)) {
+        let mut index = 0;
+        while index < self.all.len() {
+            match self.read_server(index, context, &mut take) {
+                Ok(()) if self.all[index].is_outdated && self.all[index].workers.is_empty() => {
+                    end(self.all.remove(index))
+                }
+                Ok(()) => index += 1,
+                Err(why) => self.lose(index, &why, &mut take),
+            }
+        }
+    }
+
+    /// An error says why the server is of no more use.
+    fn read_server(
+        &mut self,
+        index: usize,
+        context: &mut Context,
+        take: &mut impl FnMut(Report),
+    ) -> Result<(), String> {
+        while let Ready(Ok(mut ready)) = self.all[index].process.poll_read_ready_mut(context) {
+            let Ok(report) = ready.try_io(|process| process.get_mut().next_report()) else { continue };
+            let server = &mut self.all[index];
+            match report.map_err(|_| format!("its fork server ended: {}", server.process.get_mut().stop()))? {
+                Report::Imported(Err(why)) => return Err(why),
+                Report::Imported(Ok(())) => {
+                    server.imported += 1;
+                    self.outdate_by(index);
+                }
+                Report::Outdated => server.is_outdated = true,
+                Report::Exited { worker, how } => {
+                    server.workers.remove(&worker);
+                    take(Report::Exited { worker, how });
+                }
+                started => take(started),
+            }
+        }
+        Ok(())
+    }
+
+    fn outdate_by(&mut self, index: usize) {
+        let (earlier, later) = self.all.split_at_mut(index);
+        let Some(new) = later.first().filter(|new| !new.is_importing()) else { return };
+        for old in earlier.iter_mut().filter(|old| old.environment == new.environment && !old.is_plain()) {
+            old.is_outdated |=
+                old.preload.libraries == new.preload.libraries && new.preload.covers(&old.preload);
+        }
+    }
+
+    fn lose(&mut self, index: usize, why: &str, take: &mut impl FnMut(Report)) {
+        let mut server = self.all.remove(index);
+        if let Some(culprit) = server.preload.imports.get(server.imported) {
+            info!("each worker will import {} for itself, as {why}", culprit.module);
+            self.lessons.note_unsafe(culprit.module.clone());
+            self.preload(server.environment.clone(), self.lessons.safe_part(&server.preload));
+        } else {
+            warn!("{} workers are lost, as {why}", server.workers.len());
+        }
+        server.workers.drain().for_each(|(worker, _)| take(Report::Exited { worker, how: why.to_owned() }));
+        end(server);
+    }
+}
+
+/// On another thread, as it waits for the process.
+fn end(server: Server) {
+    let process = server.process.into_inner();
+    drop(std::thread::Builder::new().spawn(move || drop(process)));
+}
+
+pub fn watch<T: AsRawFd>(source: T) -> io::Result<AsyncFd<T>> {
+    // SAFETY: a `Doorbell` and a `ForkServer` each own their descriptor, which stays open until they are dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(source, Interest::READABLE) }?)
+}

@@ -1,0 +1,86 @@
+//! What a fork server has imported, and what a node has learned of the imports that work needs.
+//!
+//! A worker only ever starts with libraries that its own code imports. See journal/125-warm-starts.md.
+
+use std::collections::BTreeSet;
+
+use hopstep_protocol::{BlobId, Import};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+const MAX_MODULES: usize = 2048;
+const MAX_NAME_BYTES: usize = 200;
+/// Past this many, what has been learned of versions, or of unsafe modules, is learned again.
+const MAX_REMEMBERED: usize = 4096;
+
+#[derive(Clone, Default)]
+pub struct Preload {
+    /// The top-level names that clients' code asked for.
+    pub libraries: BTreeSet<String>,
+    /// In the order of their import, with those that the libraries asked for later, and the standard library's.
+    pub imports: Vec<Import>,
+}
+
+impl Preload {
+    pub fn add(&mut self, import: &Import) -> bool {
+        let is_new = self.imports.len() < MAX_MODULES && !self.has(import);
+        if import.is_chosen && (is_new || self.has(import)) {
+            self.libraries.insert(top_level(&import.module).to_owned());
+        }
+        self.imports.extend(is_new.then(|| import.clone()));
+        is_new
+    }
+
+    pub fn has(&self, import: &Import) -> bool {
+        self.imports.iter().any(|it| it.module == import.module)
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        other.imports.iter().all(|import| self.has(import))
+    }
+}
+
+#[derive(Default)]
+pub struct Lessons {
+    /// The libraries that a version's workers have imported. Its arguments can need some that its code does not name.
+    imported_by: FxHashMap<BlobId, BTreeSet<String>>,
+    unsafe_modules: FxHashSet<String>,
+}
+
+impl Lessons {
+    pub fn note_imports(&mut self, code: BlobId, preload: &Preload) {
+        if self.imported_by.len() >= MAX_REMEMBERED {
+            self.imported_by.clear();
+        }
+        self.imported_by.entry(code).or_default().extend(preload.libraries.iter().cloned());
+    }
+
+    pub fn note_unsafe(&mut self, module: String) {
+        if self.unsafe_modules.len() >= MAX_REMEMBERED {
+            self.unsafe_modules.clear();
+        }
+        self.unsafe_modules.insert(module);
+    }
+
+    /// Whether a version that names these libraries may start with `preload`.
+    pub fn allows(&self, code: BlobId, named: &BTreeSet<String>, preload: &Preload) -> bool {
+        let was_imported = |name| self.imported_by.get(&code).is_some_and(|all| all.contains(name));
+        preload.libraries.iter().all(|name| named.contains(name) || was_imported(name))
+    }
+
+    /// `preload`, less each module that is unsafe or is in a package that is.
+    pub fn safe_part(&self, preload: &Preload) -> Preload {
+        let mut safe = Preload::default();
+        for import in preload.imports.iter().filter(|it| it.module.len() <= MAX_NAME_BYTES) {
+            let name = &import.module;
+            let mut packages = name.match_indices('.').map(|(end, _)| &name[..end]).chain([name.as_str()]);
+            if !packages.any(|it| self.unsafe_modules.contains(it)) {
+                safe.add(import);
+            }
+        }
+        safe
+    }
+}
+
+fn top_level(module: &str) -> &str {
+    module.split('.').next().unwrap_or_default()
+}
