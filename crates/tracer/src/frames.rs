@@ -94,12 +94,13 @@ impl<'py> Code<'py> {
         Ok(constants.iter().filter(|constant| constant.get_type().is(self.0.get_type())).map(Self).collect())
     }
 
-    pub fn parameters(&self) -> PyResult<Parameters> {
-        let names: Vec<String> = self.0.getattr("co_varnames")?.extract()?;
-        let mut names = names.into_iter();
+    pub fn parameters(&self) -> PyResult<Parameters<'py>> {
+        let py = self.0.py();
+        let mut names = self.0.getattr(intern!(py, "co_varnames"))?.cast_into::<PyTuple>()?.into_iter();
+        let count = |attribute| self.0.getattr(attribute)?.extract::<usize>();
         Ok(Parameters {
-            positional: names.by_ref().take(self.number("co_argcount")? as usize).collect(),
-            keyword: names.by_ref().take(self.number("co_kwonlyargcount")? as usize).collect(),
+            positional: names.by_ref().take(count(intern!(py, "co_argcount"))?).collect(),
+            keyword: names.by_ref().take(count(intern!(py, "co_kwonlyargcount"))?).collect(),
             star: if self.has_flag(CO_VARARGS)? { names.next() } else { None },
             double_star: if self.has_flag(CO_VARKEYWORDS)? { names.next() } else { None },
         })
@@ -128,17 +129,19 @@ fn is_loader(file: &str) -> bool {
     file.starts_with("<frozen importlib") || file.contains("/cloudpickle/")
 }
 
-pub(crate) struct Parameters {
-    pub positional: Vec<String>,
-    pub keyword: Vec<String>,
-    pub star: Option<String>,
-    pub double_star: Option<String>,
+pub(crate) struct Parameters<'py> {
+    pub positional: Vec<Bound<'py, PyAny>>,
+    pub keyword: Vec<Bound<'py, PyAny>>,
+    pub star: Option<Bound<'py, PyAny>>,
+    pub double_star: Option<Bound<'py, PyAny>>,
 }
 
 /// The innermost plain function along `__wrapped__`.
 pub(crate) fn unwrapped<'py>(function: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
     const MOST_DECORATORS: usize = 32;
-    let inner = |outer: &Bound<'py, PyAny>| instance_dict(outer)?.get_item("__wrapped__").ok()?;
+    let inner = |outer: &Bound<'py, PyAny>| {
+        instance_dict(outer)?.get_item(intern!(outer.py(), "__wrapped__")).ok()?
+    };
     std::iter::successors(Some(function.clone()), inner)
         .take(MOST_DECORATORS)
         .filter(|layer| layer.get_type().name().is_ok_and(|name| name == "function"))

@@ -45,7 +45,7 @@ pub(crate) fn is_named(code: &Code<'_>, globals: &Bound<'_, PyDict>, wanted: &st
 
 /// The same for a function, beneath its decorators. What has no code is known only by its bare name.
 pub(crate) fn is_function_named(function: &Bound<'_, PyAny>, wanted: &str) -> PyResult<bool> {
-    match unwrapped(function).zip(Code::of_function(function)).filter(|_| wanted.contains('.')) {
+    match wanted.contains('.').then(|| unwrapped(function).zip(Code::of_function(function))).flatten() {
         Some((inner, code)) => is_named(&code, &inner.getattr("__globals__")?.cast_into()?, wanted),
         None => Ok(true),
     }

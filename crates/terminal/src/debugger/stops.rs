@@ -112,12 +112,11 @@ impl Debugger {
 
     /// Selects the user's own frame, as most exceptions are raised inside a library.
     fn show_failure(&mut self, stop: &Stop) {
-        const NOTES: &str = "print(*getattr(__exception__, '__notes__', ()), sep='\\n', end='')";
-        // A task's error carries its remote traceback as a note.
-        let notes =
-            in_script(&stop.node).then(|| answer(self.session.eval(stop.key, 0, NOTES)).ok()).flatten();
-        if let Some(notes) = notes.filter(|notes| !notes.printed.trim().is_empty()) {
-            self.screen.show(Text::new(FAINT, notes.printed.trim()));
+        const REMOTE: &str = "print(getattr(__exception__, 'traceback_str', ''))";
+        let remote =
+            in_script(&stop.node).then(|| answer(self.session.eval(stop.key, 0, REMOTE)).ok()).flatten();
+        if let Some(remote) = remote.filter(|remote| !remote.printed.trim().is_empty()) {
+            self.screen.show(Text::new(FAINT, remote.printed.trim()));
         }
         let own = stop.backtrace().iter().position(|frame| frame.hops == 0 && !is_library(&frame.file));
         if own.filter(|index| *index > 0).is_none_or(|index| self.select(index).is_err()) {

@@ -41,11 +41,7 @@ pub fn test_catches(
     let mut catches = catches.iter().filter(|(_, catch)| !catch.raises).peekable();
     catches.peek()?;
     let test = || {
-        let globals = match unwrapped(function) {
-            Some(inner) => inner.getattr(intern!(py, "__globals__"))?.cast_into()?,
-            None => PyDict::new(py),
-        };
-        let scope = Scope { locals: bind(function, args, kwargs)?.unbind(), globals: globals.unbind() };
+        let scope = bind(function, args, kwargs)?;
         for (session, catch) in catches {
             if is_function_named(function, &catch.function)? && holds(py, *session, catch, &scope) {
                 return Ok(Some((*session, catch.id)));
@@ -112,25 +108,28 @@ fn parsed(py: Python<'_>, text: &str) -> Arc<Expression> {
     expression
 }
 
-/// Gives each of the function's parameters its value, as the call would.
+/// Gives each of the function's parameters its value, as the call would. Every task of the function pays for this.
 fn bind<'py>(
     function: &Bound<'py, PyAny>,
     args: &Bound<'py, PyTuple>,
     kwargs: Option<&Bound<'py, PyDict>>,
-) -> PyResult<Bound<'py, PyDict>> {
+) -> PyResult<Scope> {
     let py = function.py();
     let kwargs = kwargs.map_or_else(|| PyDict::new(py), Bound::clone);
-    let (Some(function), Some(code)) = (unwrapped(function), Code::of_function(function)) else {
-        return Ok(kwargs);
+    let Some(function) = unwrapped(function) else {
+        return Ok(Scope { locals: kwargs.unbind(), globals: PyDict::new(py).unbind() });
     };
-    let names = code.parameters()?;
-    let bound = PyDict::new(py);
-    let defaults: Option<Vec<Bound<'_, PyAny>>> = function.getattr("__defaults__")?.extract()?;
-    let defaults = names.positional.iter().rev().zip(defaults.unwrap_or_default().into_iter().rev());
-    for (name, value) in defaults.chain(names.positional.iter().zip(args)) {
-        bound.set_item(name, value)?;
+    let (names, bound) = (Code(function.getattr(intern!(py, "__code__"))?).parameters()?, PyDict::new(py));
+    if let Ok(defaults) = function.getattr(intern!(py, "__defaults__"))?.cast::<PyTuple>() {
+        names
+            .positional
+            .iter()
+            .rev()
+            .zip(defaults.iter().rev())
+            .try_for_each(|(name, value)| bound.set_item(name, value))?;
     }
-    if let Ok(defaults) = function.getattr("__kwdefaults__")?.cast::<PyDict>() {
+    names.positional.iter().zip(args).try_for_each(|(name, value)| bound.set_item(name, value))?;
+    if let Ok(defaults) = function.getattr(intern!(py, "__kwdefaults__"))?.cast::<PyDict>() {
         bound.update(defaults.as_mapping())?;
     }
     bound.update(kwargs.as_mapping())?;
@@ -140,5 +139,6 @@ fn bind<'py>(
     if let Some(name) = names.double_star {
         bound.set_item(name, kwargs)?;
     }
-    Ok(bound)
+    let globals = function.getattr(intern!(py, "__globals__"))?.cast_into()?;
+    Ok(Scope { locals: bound.unbind(), globals: globals.unbind() })
 }

@@ -53,6 +53,6 @@ pub(crate) fn parameters(py: Python<'_>, view: &View) -> PyResult<String> {
     let names = names.positional.into_iter().chain(names.star).chain(names.keyword).chain(names.double_star);
     Ok(display::arguments(names.filter_map(|name| {
         let value = locals.get_item(&name).ok()??;
-        Some((Some(name), value))
+        Some((Some(name.to_string()), value))
     })))
 }
