@@ -51,9 +51,16 @@ def seconds_a_pass(order: Order, weight: Any) -> float:
     return (time.perf_counter() - began) / PASSES
 
 
+class Unpickled:
+    """Arrives as the time at which it was unpickled."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return time.perf_counter, ()
+
+
 @hopstep.remote
-def worker_seconds(order: Order, weight: Any, number: int) -> float:
-    return time.thread_time()
+def seconds_to_start(order: Order, weight: Any, number: int, unpickled: float) -> float:
+    return time.perf_counter() - unpickled
 
 
 def at_breakpoint(values: tuple[Order, Any], **point: Any) -> float:
@@ -64,12 +71,12 @@ def at_breakpoint(values: tuple[Order, Any], **point: Any) -> float:
 
 
 def in_catch(values: tuple[Order, Any], condition: str | None) -> float:
-    """The worker's CPU time from one task to the next."""
+    """The time from a task's last argument to its first line, in which a catch is tested."""
     with Session() as session:
         if condition:
-            session.catch("worker_seconds", condition)
-        times = hopstep.get([worker_seconds.remote(*values, number) for number in range(3000)])
-    return float(statistics.median(numpy.diff(sorted(times))))
+            session.catch("seconds_to_start", condition)
+        refs = [seconds_to_start.remote(*values, number, Unpickled()) for number in range(PASSES)]
+        return float(statistics.median(hopstep.get(refs)))
 
 
 def main() -> None:

@@ -210,3 +210,10 @@ def test_an_operator_sees_a_session_and_releases_it(terminal, shared_cluster):
     debugger.expect("The script exited with code 0")
     debugger.sendline("")
     debugger.exits_with(0)
+
+
+def test_python_goes_on_over_several_lines(terminal):
+    debugger = terminal(ROUTES)
+    assert re.search(r"^42\r$", debugger.run("(40 +\r2)"), re.MULTILINE)
+    assert "LANE X" in debugger.run("for lane in 'xy':\r    print('lane'.upper(), lane.upper())\r")
+    assert "SyntaxError" in debugger.run("p (1 +\r")
