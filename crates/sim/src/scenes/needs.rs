@@ -5,6 +5,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::limits::SUSPECT_AFTER;
 use hopstep_protocol::peer::{Dep, Estate, Loan, Message, Resolved, Run, Standing, Verdict};
+use hopstep_protocol::saved::{Assigned, JobRequest};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId};
 
@@ -123,7 +124,7 @@ fn a_step_needs_a_silent_arbiter_of_its_targets_other_argument() {
 }
 
 #[test]
-fn a_marked_result_goes_to_the_store_only_once_its_arbiter_has_answered() {
+fn a_saved_jobs_argument_keeps_its_arbiter() {
     let (mut scene, object) = (Scene::new(), Mint::new(OTHER, WorkerId(1)).task(1).result(0));
     let (worker, stop) = scene.pause_a_task();
     let task = Mint::new(NODE, worker).task(1);
@@ -141,7 +142,15 @@ fn a_marked_result_goes_to_the_store_only_once_its_arbiter_has_answered() {
     scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
     let (value, estate) = (Resolved { outcome: value(), arbiter: Some(OTHER) }, Estate::default());
     scene.hear_from(OTHER, Message::Value { object, value, estate });
-    assert!(scene.node.host.asked.is_empty());
-    scene.agent_says(OTHER, AgentMessage::Claimed { claim: scene.claim(), object, token: None });
-    assert_eq!(scene.node.host.asked.len(), 1);
+    let Some(JobRequest::Save(mut job)) = scene.node.host.asked.pop() else { panic!("it is not saved") };
+    job.call.options.node = Some("other".into());
+    scene.node.on_job_assigned(Assigned { job: *job, takeovers: 0 });
+    scene.node.settle();
+    let Some(Dep::Inline(argument)) = scene.node.host.sent.iter().find_map(|(_, message)| match message {
+        Message::Run(run) => run.deps.first(),
+        _ => None,
+    }) else {
+        panic!("the job has not started")
+    };
+    assert_eq!(argument.arbiter, Some(OTHER));
 }
