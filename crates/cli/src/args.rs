@@ -10,6 +10,7 @@ use hopstep_net::NodeAddress;
 use hopstep_protocol::Member;
 
 use crate::cancel::CancelArgs;
+use crate::drain::DrainArgs;
 use crate::failures::FailuresArgs;
 use crate::top::TopArgs;
 
@@ -44,6 +45,8 @@ pub enum Command {
     Cancel(CancelArgs),
     /// Run one node, on a real machine
     Node(Box<NodeArgs>),
+    /// Let a node finish its work and leave, and wait for that
+    Drain(DrainArgs),
     /// Create a cluster's credentials, and issue or revoke an engineer's
     #[command(subcommand)]
     Credentials(CredentialsAction),
@@ -132,6 +135,9 @@ pub struct NodeArgs {
     /// Serve Prometheus metrics at http://ADDRESS/metrics
     #[arg(long, value_name = "ADDRESS")]
     pub metrics: Option<SocketAddr>,
+    /// How long SIGTERM lets this node's tasks finish
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    pub drain_for: humantime::Duration,
     /// How long a saved job's result is kept
     #[arg(long, value_name = "TIME", default_value_t = hopstep_node::DEFAULT_RETENTION.into())]
     pub retention: humantime::Duration,

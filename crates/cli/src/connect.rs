@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use hopstep_net::{Cluster, Credential, Net};
 use hopstep_protocol::GuestKind;
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(20);
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(20);
 
 pub fn cluster_file(named: Option<&Path>) -> Result<&Path> {
     named.context("no cluster is named: give --cluster FILE or set HOPSTEP_CLUSTER")

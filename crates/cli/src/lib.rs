@@ -4,6 +4,7 @@ mod args;
 mod cancel;
 mod connect;
 mod credentials;
+mod drain;
 mod failures;
 mod folder;
 mod local;
@@ -52,6 +53,7 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Failures(failures) => failures::failures(failures, cluster)?,
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
+        Command::Drain(drain) => block_on(drain::drain(drain, cluster))?,
         Command::Credentials(action) => block_on(credentials::credentials(action, cluster))?,
         Command::Demo(rest) => return kestrel("demo", &rest.args, cluster, python),
         Command::Bench(rest) => return kestrel("bench", &rest.args, cluster, python),

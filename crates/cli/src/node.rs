@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -33,17 +34,17 @@ pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: 
 }
 
 async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Ending> {
-    let detached = args.detached;
+    let (detached, drain_for) = (args.detached, args.drain_for.into());
     let config = configure(args, cluster, python)?;
     let log = logging::start(&config.data_dir, !detached)?;
-    let stop = on_signal()?;
+    let (drain, stop) = on_signals(drain_for)?;
     let node = Node::open(config)?;
     if detached {
         say(LISTENING);
         rustix::stdio::dup2_stdout(&log)?;
         rustix::stdio::dup2_stderr(&log)?;
     }
-    node.run(stop, || {}).await
+    node.run(drain, stop, || {}).await
 }
 
 async fn embedded(args: NodeArgs, python: &Path) -> Result<Ending> {
@@ -62,12 +63,12 @@ async fn embedded(args: NodeArgs, python: &Path) -> Result<Ending> {
         let args = NodeArgs { name: Some(name), data_dir, found: true, ..args };
         let config = configure(args, Some(&file), python)?;
         logging::start(&config.data_dir, false)?;
-        let (signalled, orphaned) = (on_signal()?, on_end_of_input());
+        let ((_, signalled), orphaned) = (on_signals(Duration::ZERO)?, on_end_of_input());
         let stop = async {
             tokio::select! { _ = signalled => {}, _ = orphaned => {} }
             Ending::Abandoned
         };
-        Node::open(config)?.run(stop, || say(file.display())).await
+        Node::open(config)?.run(std::future::pending::<()>(), stop, || say(file.display())).await
     };
     let ending = life.await;
     if !matches!(ending, Ok(Ending::Evicted)) {
@@ -110,12 +111,20 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
     })
 }
 
-fn on_signal() -> io::Result<impl Future<Output = Ending>> {
+/// `SIGTERM` begins a drain. A second one ends it, and so do Ctrl-C and the time limit.
+fn on_signals(drain_for: Duration) -> io::Result<(impl Future, impl Future<Output = Ending>)> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    Ok(async move {
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+    let (begin, drain) = oneshot::channel();
+    let terminated = async move {
+        terminate.recv().await;
+        let _ = begin.send(());
+        let _ = tokio::time::timeout(drain_for, terminate.recv()).await;
+    };
+    let stop = async move {
+        tokio::select! { () = terminated => {}, _ = interrupt.recv() => {} }
         Ending::Left
-    })
+    };
+    Ok((drain, stop))
 }
 
 fn on_end_of_input() -> impl Future {

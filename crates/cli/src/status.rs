@@ -36,6 +36,7 @@ struct Row {
     workers: u32,
     incarnation: u64,
     voter: bool,
+    draining: bool,
 }
 
 pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
@@ -57,6 +58,7 @@ async fn gather(net: &mut Net) -> Result<Status> {
         data_dir: member.data_dir.clone(),
         workers: member.slots,
         incarnation: member.incarnation,
+        draining: member.is_draining(),
         voter: standing.voters.contains(&member.name),
     };
     let mut nodes: Vec<_> = net.members().map(row).collect();
@@ -85,7 +87,8 @@ fn text(status: &Status) -> String {
     let rows = status.nodes.iter().map(|node| {
         let leads = status.leader.as_ref() == Some(&node.name);
         let part = [(leads, "leader"), (node.voter, "voter")].into_iter().find(|(plays, _)| *plays);
-        let (slots, pid) = (node.workers.to_string(), node.pid.to_string());
+        let (slots, pid) =
+            (if node.draining { "draining".into() } else { node.workers.to_string() }, node.pid.to_string());
         let part = part.map_or("-", |(_, part)| part);
         [&node.name, node.state, &node.address, &slots, part, &pid, &node.data_dir].map(String::from).into()
     });

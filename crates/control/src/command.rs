@@ -63,6 +63,7 @@ pub enum Command {
     /// Sets the group's clock going, unless it is.
     StartClock,
     Lapse(Vec<Lapse>),
+    Drain(PeerId),
 }
 
 impl fmt::Display for Command {

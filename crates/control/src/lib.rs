@@ -24,7 +24,7 @@ use std::time::Duration;
 pub use api::*;
 use hopstep_net::Incoming;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::{Guest, Silence};
+use hopstep_protocol::{Guest, PeerId, Silence};
 use life::Life;
 pub use member::boot_time;
 use store::Store;
@@ -38,6 +38,7 @@ const STORE: &str = "store";
 /// The most addresses of the join list that are tried.
 const MAX_JOIN_ADDRESSES: usize = 8;
 const LEAVE_WITHIN: Duration = Duration::from_millis(300);
+const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 const REVOKE_WITHIN: Duration = Duration::from_secs(10);
 
 pub type Events = mpsc::UnboundedReceiver<Event>;
@@ -107,6 +108,21 @@ impl Control {
     /// Adds a user name or a credential's fingerprint to the revoked set. Ends once a majority has synced it.
     pub fn revoke(&self, name: String) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         self.order(REVOKE_WITHIN, move || Order::Revoke(name.clone()))
+    }
+
+    /// Marks a node as draining, for the rest of its life. Ends once a majority has synced that.
+    pub fn drain(&self, node: PeerId) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        self.order(DRAIN_WITHIN, move || Order::Drain(node))
+    }
+
+    /// Whether this node is a voter, and another can still take over its seat or its leadership.
+    pub fn awaits_successor(&self) -> bool {
+        let roster = self.life.roster.borrow();
+        let votes = |seat| roster.seating.voter_ids().any(|voter| voter == seat);
+        let leads = self.life.leader_seat() == Some(self.life.seat);
+        let mut staying = roster.live().filter(|record| !record.member.is_draining());
+        let can_succeed = |record: &roster::Record| leads || !votes(command::seat_of(&record.member.name));
+        self.has_lease() && votes(self.life.seat) && staying.any(can_succeed)
     }
 
     pub fn group(&self) -> Group {

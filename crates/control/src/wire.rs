@@ -136,6 +136,7 @@ pub enum Order {
     },
     Revoke(String),
     Leave(PeerId),
+    Drain(PeerId),
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -291,6 +291,7 @@ impl Adapter {
             | EventKind::Orphaned
             | EventKind::Relaunched
             | EventKind::PauseLimit
+            | EventKind::MachineDraining
             | EventKind::Released => "important",
             _ => "console",
         };

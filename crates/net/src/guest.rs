@@ -129,7 +129,8 @@ impl Guest {
     pub fn spare_gateway(&mut self, shared: &mut Shared) -> bool {
         let (now, gateway, members) = (shared.links.now, shared.peers.here.node, &shared.members);
         let named = self.named.as_ref().and_then(|name| members.named(name));
-        let is_unwanted = members.is_spared(gateway) && named.is_none_or(|it| it.peer != gateway);
+        let is_unwanted =
+            members.is_spared(gateway) && named.is_none_or(|it| it.peer != gateway || it.is_draining());
         if !is_unwanted || self.is_searching() || now < self.next_sparing {
             return false;
         }
@@ -200,6 +201,9 @@ impl Guest {
         shared.update_member(member, |shared, news| shared.peers.emit(Event::Member(news.clone())));
         if self.link.is_some() && shared.peers.is_gone(shared.peers.here.node) {
             self.leave(shared);
+        } else if member.is_draining() && member.peer == shared.peers.here.node {
+            (self.next_sparing, self.sparing_pause) = (Duration::ZERO, SPARING_PAUSE.0);
+            self.spare_gateway(shared);
         }
     }
 

@@ -12,6 +12,7 @@ pub(crate) struct Members {
     addresses: FxHashMap<PeerId, String>,
     /// The voters of a large cluster. They are relays and gateways only when no other node will do.
     pub spared: Vec<PeerId>,
+    draining: Vec<PeerId>,
 }
 
 impl Members {
@@ -27,8 +28,13 @@ impl Members {
         self.addresses.get(&node).map(String::as_str)
     }
 
+    /// A node that is draining is spared too.
     pub fn is_spared(&self, node: PeerId) -> bool {
-        self.spared.contains(&node)
+        self.spared.contains(&node) || self.is_draining(node)
+    }
+
+    pub fn is_draining(&self, node: PeerId) -> bool {
+        self.draining.contains(&node)
     }
 
     /// Returns what is news. A name's new life ends its old one, and old news changes nothing.
@@ -43,6 +49,8 @@ impl Members {
         news.push(member.clone());
         self.by_name.insert(member.name.clone(), member.clone());
         for member in &news {
+            self.draining.retain(|node| *node != member.peer);
+            self.draining.extend(member.is_draining().then_some(member.peer));
             if member.up {
                 self.addresses.insert(member.peer, member.address.clone());
             } else {

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use hopstep_control::{Control, Group};
 use hopstep_net::Net;
-use hopstep_protocol::{Identity, Role, wire};
+use hopstep_protocol::{Identity, PeerId, Role, wire};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::info;
@@ -18,6 +18,7 @@ const MAX_REVOKED_BYTES: usize = 64;
 enum Request {
     Standing,
     Revoke(String),
+    Drain(PeerId),
 }
 
 /// The control group, as one node sees it.
@@ -39,6 +40,11 @@ pub async fn standing(net: &mut Net) -> Result<Standing> {
 /// Revokes a user or one credential's fingerprint, and ends once a majority has synced that.
 pub async fn revoke(net: &mut Net, name: &str) -> Result<()> {
     ask(net, &Request::Revoke(name.to_owned())).await
+}
+
+/// Ends once a majority has synced that the node is to drain.
+pub async fn drain(net: &mut Net, node: PeerId) -> Result<()> {
+    ask(net, &Request::Drain(node)).await
 }
 
 async fn ask<T: DeserializeOwned>(net: &mut Net, request: &Request) -> Result<T> {
@@ -73,6 +79,12 @@ pub(crate) fn answer(
             info!("{:?} revokes {name:?}", asker.user);
             let revoking = control.revoke(name);
             return Box::pin(async move { encode(&revoking.await.map_err(|error| error.to_string())) });
+        }
+        Ok(Request::Drain(_)) if asker.role < Role::Operator => refusal("only an operator can drain a node"),
+        Ok(Request::Drain(node)) => {
+            info!("{:?} drains {node}", asker.user);
+            let draining = control.drain(node);
+            return Box::pin(async move { encode(&draining.await.map_err(|error| error.to_string())) });
         }
         Err(_) => refusal("the request is malformed"),
     };

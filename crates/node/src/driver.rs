@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
 use tracing::debug;
 
+use crate::drain::{self, Drain};
 use crate::host::NodeHost;
 use crate::lull::Lull;
 use crate::metrics::{self, Scrape};
@@ -46,6 +47,7 @@ pub struct Driver {
     has_lease: bool,
     born: Instant,
     lull: Lull,
+    drain: Option<Drain>,
     alarm: Pin<Box<Sleep>>,
 }
 
@@ -68,6 +70,7 @@ impl Driver {
             has_lease: true,
             born: Instant::now(),
             lull: Lull::new(Instant::now()),
+            drain: None,
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
         }
     }
@@ -83,6 +86,9 @@ impl Driver {
         self.drain_net(context);
         self.drain_workers(context);
         self.serve_tools(context);
+        if self.drain.as_mut().is_some_and(|drain| drain.is_over(&mut self.runtime, now)) {
+            return Ready(Ok(Ending::Left));
+        }
         self.runtime.settle();
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
@@ -138,6 +144,9 @@ impl Driver {
                 debug!("{:?} is {}", member.name, if member.up { "up" } else { "lost" });
                 self.runtime.host.net.set_member(&member);
                 self.runtime.on_member(&member);
+                if member.is_draining() && member.peer == self.runtime.host.net.me() {
+                    self.begin_drain();
+                }
             }
             control::Event::Spared(nodes) => {
                 self.runtime.host.net.set_spared(&nodes);
@@ -149,6 +158,14 @@ impl Driver {
             control::Event::Revoked(names) => self.runtime.host.net.set_revoked(names),
             control::Event::Joined | control::Event::Evicted | control::Event::Failed(_) => {}
         }
+    }
+
+    pub fn begin_drain(&mut self) {
+        self.drain.get_or_insert_with(|| Drain::begin(&self.runtime));
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drain.is_some()
     }
 
     /// Does one round of IO and handles what it brought. False if that was nothing.
@@ -220,7 +237,8 @@ impl Driver {
     /// Moving a timer is dearer than waking early once, so the alarm is never put back before it rings.
     fn set_alarm(&mut self, context: &mut Context, now: Instant) -> Poll<()> {
         let wanted = self.runtime.next_wake().and_then(|wake| self.born.checked_add(wake));
-        let due = wanted.into_iter().fold(now + LONGEST_SLEEP, Instant::min);
+        let longest = if self.is_draining() { drain::LOOK_EVERY } else { LONGEST_SLEEP };
+        let due = wanted.into_iter().fold(now + longest, Instant::min);
         if due <= now {
             return Ready(());
         }

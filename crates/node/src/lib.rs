@@ -4,6 +4,7 @@
 //! tokio runtime and on the process's main thread.
 
 pub mod admin;
+mod drain;
 mod driver;
 mod fork_servers;
 mod host;

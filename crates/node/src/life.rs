@@ -102,10 +102,17 @@ impl Node {
         Ok(Self { config, me, listener, incoming, metrics: metrics.transpose()?, _lock: lock })
     }
 
-    /// Joins, calls `on_serving`, and serves until it is evicted or `stop` says how to end.
-    pub async fn run(self, stop: impl Future<Output = Ending>, on_serving: impl FnOnce()) -> Result<Ending> {
+    /// Joins, calls `on_serving`, and serves until it is evicted or has drained, or `stop` says how to end.
+    ///
+    /// It begins to drain when `drain` is ready, or when an operator says so.
+    pub async fn run(
+        self,
+        drain: impl Future,
+        stop: impl Future<Output = Ending>,
+        on_serving: impl FnOnce(),
+    ) -> Result<Ending> {
         let Self { config, me, listener, incoming, metrics, _lock } = self;
-        let mut stop = pin!(stop);
+        let (mut drain, mut stop) = (pin!(drain), pin!(stop));
         info!("{} is listening on {}, as pid {}", me.name, listener.local_addr(), me.pid);
         let workers =
             Workers::new(config.python.clone(), &config.data_dir).context("cannot start the fork server")?;
@@ -114,6 +121,7 @@ impl Node {
         let ended = tokio::select! {
             ended = join(&config, &mut events, &mut known) => ended?,
             ending = &mut stop => Some(ending),
+            _ = &mut drain => Some(Ending::Left),
         };
         if let Some(ending) = ended {
             return Ok(ending);
@@ -138,11 +146,35 @@ impl Node {
 
         let ending = tokio::select! {
             biased;
-            ending = stop => ending,
-            ending = poll_fn(|context| driver.turn(context)) => ending?,
+            ending = &mut stop => Some(ending),
+            _ = drain => None,
+            ending = poll_fn(|context| driver.turn(context)) => Some(ending?),
         };
+        let ending = match ending {
+            Some(ending) => ending,
+            None => {
+                // With no leader to tell the others, it still leaves once it is idle.
+                tokio::spawn(driver.runtime.host.control.drain(me.peer));
+                driver.begin_drain();
+                tokio::select! {
+                    biased;
+                    ending = stop => ending,
+                    ending = poll_fn(|context| driver.turn(context)) => ending?,
+                }
+            }
+        };
+        // It was to stop, so it must not join again.
+        let ending =
+            if ending == Ending::Evicted && driver.is_draining() { Ending::Abandoned } else { ending };
+        let has_drained = driver.is_draining() && !driver.runtime.has_work();
         let NodeHost { workers, control, .. } = driver.runtime.host;
         match ending {
+            // Whoever waits for the news may start it again at once, so that comes last.
+            Ending::Left if has_drained => {
+                info!("{} has drained, and is leaving the cluster", me.name);
+                workers.close().await;
+                control.leave().await;
+            }
             Ending::Left => {
                 info!("{} is leaving the cluster", me.name);
                 tokio::join!(workers.close(), control.leave());

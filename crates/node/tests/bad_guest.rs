@@ -52,6 +52,9 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
         misbehave(guest().await, guest().await).await;
         Ending::Left
     };
-    let life = tokio::time::timeout(Duration::from_secs(60), node.unwrap().run(guests, || {}));
+    let life = tokio::time::timeout(
+        Duration::from_secs(60),
+        node.unwrap().run(std::future::pending::<()>(), guests, || {}),
+    );
     assert_eq!(life.await.unwrap().unwrap(), Ending::Left);
 }

@@ -12,6 +12,7 @@ pub struct Member {
     /// Counts this name's lives, from 1.
     pub incarnation: u64,
     pub address: String,
+    /// 0 once it is draining.
     pub slots: u32,
     pub pid: u32,
     pub data_dir: String,
@@ -21,6 +22,11 @@ pub struct Member {
 
 impl Member {
     pub const MAX_SLOTS: u32 = 1024;
+
+    /// It takes no more work, and leaves when it has done what it has.
+    pub fn is_draining(&self) -> bool {
+        self.up && self.slots == 0
+    }
 }
 
 /// Whose credential a connection presented.

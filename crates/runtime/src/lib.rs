@@ -13,6 +13,7 @@ mod backlog;
 mod balance;
 mod blobs;
 mod cancel;
+mod drain;
 mod estate;
 mod executor;
 mod failures;

@@ -17,6 +17,7 @@ pub struct Node {
     pub name: String,
     pub slots: u32,
     pub quiet: bool,
+    pub is_draining: bool,
 }
 
 #[derive(Default)]
@@ -72,7 +73,7 @@ impl Peers {
             return;
         }
         let answering =
-            self.live.iter().filter(|(_, node)| !node.quiet && node.slots > 0).map(|(peer, _)| *peer);
+            self.live.iter().filter(|(_, node)| !node.quiet && !node.is_draining).map(|(peer, _)| *peer);
         let mut all: Vec<_> = answering.map(|peer| (self.rank(me, peer), peer)).collect();
         if all.len() > most_neighbours(me) {
             all.select_nth_unstable(most_neighbours(me));
@@ -80,6 +81,10 @@ impl Peers {
         }
         all.sort_unstable();
         self.neighbours.extend(all.into_iter().map(|(_, peer)| peer));
+        // The last node to drain still has to run its tasks' children.
+        if self.neighbours.is_empty() && self.live.contains_key(&me) {
+            self.neighbours.push(me);
+        }
     }
 
     /// Choosing looks at every node, so it is done again only for news that can change the choice.
@@ -102,8 +107,9 @@ impl<H: Host> Runtime<H> {
         let life = peers.names.entry(member.name.clone()).or_default();
         if member.up {
             *life = Some(member.peer);
-            let node = Node { name: member.name.clone(), slots: member.slots, quiet: false };
-            peers.live.entry(member.peer).or_insert(node);
+            let node =
+                Node { name: member.name.clone(), slots: member.slots, quiet: false, is_draining: false };
+            peers.live.entry(member.peer).or_insert(node).is_draining = member.is_draining();
         } else if member.peer != self.me {
             life.take_if(|life| *life == member.peer);
             peers.gone.insert(member.peer, member.name.clone());
@@ -142,7 +148,9 @@ mod tests {
         for _ in 0..4000 {
             let peer = PeerId::node(rng.random_range(1..2000));
             if peers.live.remove(&peer).is_none() {
-                peers.live.insert(peer, Node { name: String::new(), slots: 1, quiet: false });
+                peers
+                    .live
+                    .insert(peer, Node { name: String::new(), slots: 1, quiet: false, is_draining: false });
             }
             peers.note_change(me, peer);
             choices += usize::from(peers.neighbours.is_empty());

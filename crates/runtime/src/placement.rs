@@ -116,7 +116,10 @@ impl<H: Host> Runtime<H> {
     fn node_in_place_of(&mut self, idle: PeerId, task: TaskId) -> Option<PeerId> {
         let owned = self.owned.get(&task)?;
         let (state, depth, client) = (owned.state, owned.spec.depth, owned.spec.call.options.tenant.client);
-        self.peers.live.get(&idle).filter(|node| !node.quiet && !self.peers.spared.contains(&idle))?;
+        self.peers
+            .live
+            .get(&idle)
+            .filter(|node| !node.quiet && !node.is_draining && !self.peers.spared.contains(&idle))?;
         self.peers.choose_neighbours(self.me);
         let neighbours = &self.peers.neighbours;
         let idle = Some(idle).filter(|idle| self.has_room(*idle, client, depth));
@@ -141,6 +144,7 @@ impl<H: Host> Runtime<H> {
         if let Some(name) = &options.node {
             match self.peers.named(name) {
                 None => return Choice::Impossible(format!("the cluster has no node named {name:?}")),
+                Some(Some(node)) if self.peers.live[&node].is_draining => {}
                 Some(Some(node)) if fits(self.peers.live[&node].slots) => return Choice::Node(node),
                 Some(Some(_)) => {
                     return Choice::Impossible(format!("node {name} has fewer than {cpus} slots"));
@@ -159,8 +163,9 @@ impl<H: Host> Runtime<H> {
         }
         let large = self.peers.live.iter().filter(|(_, node)| fits(node.slots));
         let is_spared = |peer| self.peers.spared.contains(peer);
-        let best =
-            large.min_by_key(|(peer, node)| (node.quiet, is_spared(*peer), self.pressure(**peer, client)));
+        let best = large.min_by_key(|(peer, node)| {
+            (node.quiet, node.is_draining, is_spared(*peer), self.pressure(**peer, client))
+        });
         best.map_or_else(
             || Choice::Impossible(format!("the task needs num_cpus={cpus}, and no node has that many slots")),
             |(peer, _)| Choice::Node(*peer),

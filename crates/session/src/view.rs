@@ -53,6 +53,8 @@ pub enum EventKind {
     MachineLost,
     /// A machine that was reported lost answers again, and its stops are announced again.
     MachineBack,
+    /// A machine that holds a paused task or one of its ancestors waits for the resume, so that it can stop.
+    MachineDraining,
     Retrying,
     BreakpointsKept,
     BreakpointsDropped,
@@ -86,6 +88,7 @@ impl EventKind {
         match self {
             Self::MachineLost => "machine_lost",
             Self::MachineBack => "machine_back",
+            Self::MachineDraining => "machine_draining",
             Self::Retrying => "retrying",
             Self::BreakpointsKept => "breakpoints_kept",
             Self::BreakpointsDropped => "breakpoints_dropped",

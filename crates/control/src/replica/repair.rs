@@ -59,6 +59,17 @@ impl Survey<'_> {
             .then(|| Change::ReplaceAllVoters(seats.collect()))
     }
 
+    /// A leader that is draining hands over, so that its end costs no election timeout.
+    fn next_leader(&self, leader: SeatId) -> Option<SeatId> {
+        let name = &self.seating.get_node(&leader)?.name;
+        self.roster.living(name).filter(|record| record.member.is_draining())?;
+        let is_ready = |seat: &SeatId| {
+            let life = self.seating.get_node(seat).and_then(|seat| self.roster.living(&seat.name));
+            !self.unfit.contains(seat) && life.is_some_and(|it| self.roster.ready.contains(&it.member.peer))
+        };
+        self.seating.voter_ids().filter(is_ready).max_by_key(|seat| self.matched.get(seat))
+    }
+
     /// The longest-lived nodes without a seat, on other hosts than the seated where there is a choice.
     fn spares(&self, count: usize) -> BTreeMap<SeatId, Seat> {
         let mut chosen = BTreeMap::new();
@@ -126,6 +137,7 @@ impl Troubles {
             }
         }
         unfit.extend(self.resting_until.keys());
+        unfit.extend(roster.live().filter(|it| it.member.is_draining()).map(|it| seat_of(&it.member.name)));
         unfit
     }
 }
@@ -144,6 +156,9 @@ impl Replica {
                 == Some(self.metrics(|it| it.vote.leader_id));
             let outcome = match survey.next_change() {
                 _ if !is_current => Ok(()),
+                _ if let Some(heir) = survey.next_leader(self.life.seat) => {
+                    self.raft.trigger().transfer_leader(heir).await.map_err(io::Error::other)
+                }
                 Some(change) => {
                     self.raft.change_membership(change, false).await.map(drop).map_err(io::Error::other)
                 }

@@ -8,8 +8,8 @@ use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{RaftNetworkFactory, RaftNetworkV2, Snapshot};
@@ -35,6 +35,7 @@ enum Call {
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
     /// Chunks follow, and then an empty one.
     Snapshot(Vote, SnapshotMetaOf<Types>),
 }
@@ -71,6 +72,11 @@ impl Replica {
                 }
                 Call::Vote(request) => {
                     connection.send(self.raft.vote(request).await.map_err(io::Error::other)?).await?;
+                }
+                Call::Transfer(_) if !self.has_caught_up() => return Ok(()),
+                Call::Transfer(request) => {
+                    let answer = self.raft.handle_transfer_leader(request).await;
+                    connection.send(answer.map_err(io::Error::other)?).await?;
                 }
                 Call::Snapshot(vote, meta) => {
                     let snapshot = Snapshot { meta, snapshot: self.receive_image(&mut connection).await? };
@@ -186,6 +192,14 @@ impl RaftNetworkV2<Types> for Caller {
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.call(Call::Vote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        self.call(Call::Transfer(request)).await
     }
 
     async fn full_snapshot(

@@ -189,6 +189,9 @@ impl Step<'_> {
                 self.end(&peers)?;
                 self.find_owners()?;
             }
+            Command::Drain(peer) => {
+                Arc::make_mut(self.roster).change(&[peer], self.id.index, |record| record.member.slots = 0)
+            }
             Command::Leave(peer) => self.end(&[peer])?,
             Command::Ready(peers) => self.edit().ready = peers,
             Command::Lapse(lapses) => {
@@ -232,7 +235,9 @@ impl Step<'_> {
     }
 
     fn find_owners(&mut self) -> Fallible<()> {
-        let mut live: Vec<_> = self.roster.live().map(|record| record.member.peer).collect();
+        let all_drain = self.roster.live().all(|record| record.member.is_draining());
+        let heirs = self.roster.live().filter(|record| all_drain || !record.member.is_draining());
+        let mut live: Vec<_> = heirs.map(|record| record.member.peer).collect();
         while !live.is_empty()
             && let Some(owner) = self.departed.pop()
         {

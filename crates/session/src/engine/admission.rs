@@ -167,6 +167,7 @@ impl Engine {
         if self.stops.lost.contains_key(&key) {
             return;
         }
+        self.report_drains(&stop, None);
         self.update(Update::Stopped(stop.clone()));
         match landing {
             Some(landing) => self.deliver(landing.step, landing.outcome(stop)),

@@ -8,7 +8,7 @@ use hopstep_protocol::{CLIENT_NAME, Member, PeerId};
 
 use super::Engine;
 use crate::limits::ACK_WITHIN;
-use crate::{EventKind, Output};
+use crate::{EventKind, Output, Stop};
 
 pub(super) struct Peers {
     pub gateway: PeerId,
@@ -18,6 +18,7 @@ pub(super) struct Peers {
     pub resting: BTreeSet<PeerId>,
     names: BTreeMap<PeerId, String>,
     evicted: BTreeSet<PeerId>,
+    draining: BTreeSet<PeerId>,
     quiet: BTreeSet<PeerId>,
     /// The gateway has said that they were released, and their own word of it has yet to come.
     released: BTreeSet<PeerId>,
@@ -38,6 +39,7 @@ impl Peers {
             resting: BTreeSet::new(),
             names: BTreeMap::new(),
             evicted: BTreeSet::new(),
+            draining: BTreeSet::new(),
             quiet: BTreeSet::new(),
             released: BTreeSet::new(),
             watched: BTreeSet::new(),
@@ -84,10 +86,29 @@ impl Engine {
     /// A node has joined, or its life is over.
     pub fn on_member(&mut self, member: &Member) {
         let is_new = self.peers.names.insert(member.peer, member.name.clone()).is_none();
+        if member.is_draining() && self.peers.draining.insert(member.peer) {
+            self.stops().iter().for_each(|stop| self.report_drains(stop, Some(member.peer)));
+        }
         if member.up && is_new {
             self.send_catches_to_newcomer(member.peer);
         } else if !member.up {
             self.on_evicted(member.peer);
+        }
+    }
+
+    /// Says which machines wait for this stop, or whether `only` does.
+    pub(super) fn report_drains(&mut self, stop: &Stop, only: Option<PeerId>) {
+        let waits = |node: &PeerId| {
+            only.is_none_or(|it| it == *node)
+                && self.peers.draining.contains(node)
+                && !self.peers.is_evicted(*node)
+        };
+        let chain = self.retries.fates.chain(stop.chain());
+        let nodes: BTreeSet<_> = chain.iter().map(|who| who.at.peer).filter(waits).collect();
+        for node in nodes {
+            let detail =
+                format!("{} is being stopped, and waits for {stop} to resume", self.peers.title(node));
+            self.event(EventKind::MachineDraining, Some(stop.task), Some(self.peers.name(node)), detail);
         }
     }
 

@@ -1,0 +1,156 @@
+"""A node that is asked to stop fails no task and reruns none."""
+
+import os
+import signal
+import subprocess
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+
+import hopstep
+from support import HOPSTEP, PATIENCE, environment, eventually, is_running, run_hopstep, stop_in
+
+
+def note(log, word):
+    with open(log, "a") as file:
+        file.write(f"{word}\n")
+
+
+@hopstep.remote(max_retries=0)
+def gated(folder, name):
+    note(folder / name, "began")
+    while not (folder / "gate").exists():
+        time.sleep(0.01)
+    return hopstep.current().node
+
+
+@hopstep.remote(max_retries=0)
+def where():
+    return hopstep.current().node
+
+
+@hopstep.remote(max_retries=0)
+def gated_parent(folder):
+    hopstep.get(gated.options(node="n0").remote(folder, "child"))
+    return hopstep.get(where.remote())
+
+
+def begin_drain(cluster, name):
+    command = subprocess.Popen([*HOPSTEP, "drain", name], env=environment(cluster), stdout=-1)
+    assert b"takes no more work" in command.stdout.readline()
+    return command
+
+
+def test_running_tasks_finish_and_the_others_go_elsewhere(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, node="n2")
+    running = gated.options(node="n2").remote(tmp_path, "running")
+    parent = gated_parent.options(node="n2").remote(tmp_path)
+    eventually(lambda: (tmp_path / "running").exists() and (tmp_path / "child").exists())
+    with begin_drain(cluster, "n2") as command:
+        eventually(lambda: hopstep.get(where.options(node="n2").remote()) != "n2")
+        assert "draining" in run_hopstep("status", cluster=cluster).stdout
+        with pytest.raises(subprocess.TimeoutExpired):
+            command.wait(3)
+        (tmp_path / "gate").touch()
+        assert command.wait(PATIENCE) == 0
+    assert hopstep.get(running) == "n2" != hopstep.get(parent)
+    assert cluster.status()["n2"].state == "lost"
+    eventually(lambda: not cluster.processes("n2"))
+
+
+def test_sigterm_drains_and_a_second_one_does_not_wait(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, node="n0")
+    kept = gated.options(node="n1").remote(tmp_path, "kept")
+    cut = gated.options(node="n2", max_retries=1).remote(tmp_path, "cut")
+    eventually(lambda: (tmp_path / "kept").exists() and (tmp_path / "cut").exists())
+    for name in ("n1", "n2"):
+        os.kill(cluster.pid(name), signal.SIGTERM)
+    eventually(lambda: run_hopstep("status", cluster=cluster).stdout.count("draining") == 2)
+    os.kill(cluster.pid("n2"), signal.SIGTERM)
+    cluster.wait_for_state("n2", "lost")
+    (tmp_path / "gate").touch()
+    assert hopstep.get([kept, cut], timeout=PATIENCE) == ["n1", "n0"]
+    eventually(lambda: not is_running(cluster.pid("n1")))
+
+
+def test_the_only_node_still_runs_its_tasks_children(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    parent = gated_parent.remote(tmp_path)
+    eventually((tmp_path / "child").exists)
+    with begin_drain(cluster, "n0") as command:
+        (tmp_path / "gate").touch()
+        assert hopstep.get(parent, timeout=PATIENCE) == "n0"
+        assert command.wait(PATIENCE) == 0
+
+
+def test_the_only_voter_hands_on_the_store(make_cluster):
+    cluster = make_cluster(nodes=2, node="n1")
+    job = hopstep.submit(where.options(node="n0"))
+    assert job.result(PATIENCE) == "n0"
+    run_hopstep("drain", "n0", cluster=cluster)
+    assert hopstep.job(job.id).result(PATIENCE) == "n0"
+    assert hopstep.submit(where).result(PATIENCE) == "n1"
+
+
+@pytest.mark.debugger
+def test_a_paused_task_is_waited_for(make_cluster):
+    from hopstep.debug import Session
+
+    cluster = make_cluster(nodes=3, node="n2")
+    with Session() as s:
+        ref, stop = stop_in(s, "where", where.options(node="n2"))
+        with begin_drain(cluster, "n2") as command:
+            eventually(s.events)
+            time.sleep(3)
+            assert [(each.kind, each.node) for each in s.events()] == [("machine_draining", "n2")]
+            assert (stop.eval("1 + 1"), command.poll()) == ("2", None)
+            stop.resume()
+            assert command.wait(PATIENCE) == 0
+        assert hopstep.get(ref) == "n2"
+
+
+def test_an_unknown_node_is_an_error(cluster):
+    done = run_hopstep("drain", "n99", cluster=cluster, check=False)
+    assert done.returncode == 1 and 'no node named "n99"' in done.stderr
+
+
+@hopstep.remote(max_retries=0, scheduling_strategy="SPREAD")
+def tree(log, name, depth):
+    note(log, name)
+    time.sleep(0.005)
+    if depth == 0:
+        return 1
+    children = [tree.remote(log, f"{name}.{index}", depth - 1) for index in range(3)]
+    # One child's ref is returned unread, so that its owner changes.
+    return children[0] if depth == 1 else sum(hopstep.get(hopstep.get(children)))
+
+
+def test_restarting_every_node_under_load_reruns_nothing(make_cluster, tmp_path):
+    cluster, log, done = make_cluster(nodes=4, node="n0"), tmp_path / "log", Event()
+
+    def traffic(client):
+        count = 0
+        while not done.is_set():
+            count += 1
+            call = (log, f"{client}-{count}", 2)
+            if client % 2:
+                assert hopstep.submit(tree, *call).result(PATIENCE) == 3
+            else:
+                assert hopstep.get(tree.remote(*call), timeout=PATIENCE) == 3
+        return count
+
+    with ThreadPoolExecutor(4) as pool:
+        counts = pool.map(traffic, range(4))
+        try:
+            for name in cluster.names:
+                run_hopstep("drain", name, cluster=cluster)
+                cluster.up()
+        finally:
+            done.set()
+        jobs = sum(counts)
+    eventually(lambda: len(log.read_text().split()) >= 13 * jobs)
+    runs = Counter(log.read_text().split())
+    assert (len(runs), set(runs.values())) == (13 * jobs, {1})
