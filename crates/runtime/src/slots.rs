@@ -35,6 +35,8 @@ const DEADLOCK_PATIENCE: Duration = Duration::from_secs(1);
 struct Usage {
     /// Those that count against the slots.
     busy: u32,
+    /// Those of them that have not blocked. Any number of the others may have woken at once.
+    leaves: u32,
     milli_cpus: u64,
     /// The part of that which will not be over in a moment.
     lasting_milli_cpus: u64,
@@ -174,6 +176,7 @@ impl<H: Host> Runtime<H> {
                 continue;
             }
             usage.busy += 1;
+            usage.leaves += u32::from(!worker.may_block);
             usage.milli_cpus += u64::from(worker.milli_cpus);
             if is_long || !worker.may_block {
                 usage.lasting_milli_cpus += u64::from(worker.milli_cpus);
@@ -202,7 +205,7 @@ impl<H: Host> Runtime<H> {
         is_within_share
             && !share.is_low
             && !share.has_all(self.slots)
-            && usage.busy < 2 * self.slots + 2
+            && usage.leaves < 2 * self.slots + 2
             && (share.is_light() || !usage.has_long_tasks && !share.must_yield)
     }
 
