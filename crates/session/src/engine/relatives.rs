@@ -14,7 +14,10 @@ impl Engine {
     pub(super) fn paused_relative(&self, question: &Question) -> Option<(Arc<Stop>, Option<Duration>)> {
         let mut stops = self.stops_in_play();
         let (stop, until) = stops.find(|(stop, _)| {
-            if stop.job == question.job {
+            let mut ancestors = question.chain.iter().chain(question.submitters.iter().flatten());
+            if ancestors.any(|who| who.at == stop.at()) {
+                false
+            } else if stop.job == question.job {
                 self.may_be_its_stray(stop, question)
             } else {
                 self.may_be_in_twin_job(stop, question)
