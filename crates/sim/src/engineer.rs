@@ -3,16 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{
-    Command, Debug, Location, Motion, Notice, Paused, Reason, SessionRoute, StopId, Target,
-};
+use hopstep_protocol::debug::{Command, Debug, Location, Motion, Reason, SessionRoute, Target};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, JobId, PeerId};
 use hopstep_session::{CallId, CatchSpec, Engine, Error, Output, PointSpec, Request, Stop, StopKey, Update};
 
 use crate::context::{Context, Event};
 use crate::host::identity;
-use crate::oracle::RunId;
 use crate::plan::FUNCTIONS;
 use crate::world::Input;
 
@@ -29,8 +26,6 @@ pub struct Engineer {
     pub engine: Engine,
     me: PeerId,
     outputs: Vec<Output>,
-    /// Pauses at breakpoints that were set when word of them came, and that have not been shown.
-    hits: BTreeMap<(PeerId, StopId), RunId>,
     calls: u64,
     attaching: BTreeMap<CallId, JobId>,
     resuming: BTreeMap<CallId, StopKey>,
@@ -68,7 +63,6 @@ impl Engineer {
             engine: Engine::new(route.session, identity(), route.via),
             me: route.session,
             outputs: Vec::new(),
-            hits: BTreeMap::new(),
             calls: 0,
             attaching: BTreeMap::new(),
             resuming: BTreeMap::new(),
@@ -101,26 +95,13 @@ impl Engineer {
         self.outputs.extend(std::iter::from_fn(|| self.engine.poll_output()));
         self.outputs.retain(|output| !matches!(output, Output::Send(to, _) if Some(*to) == ended));
         match input {
-            Input::Message(from, message) => {
-                self.note_hit(from, &message);
-                self.engine.on_message(from, None, *message);
-            }
+            Input::Message(from, message) => self.engine.on_message(from, None, *message),
             Input::Lost(peer) => self.engine.on_peer_lost(peer),
             Input::Quiet(peer, quiet) => self.engine.on_peer_quiet(peer, quiet),
             Input::Member(member) => self.engine.on_member(&member),
             // It stands for the gateway's answer when the session next connects.
             Input::Lapse(_) => self.engine.check_lease(),
             Input::Assigned(_) | Input::Status(..) => {}
-        }
-    }
-
-    fn note_hit(&mut self, from: PeerId, message: &Message) {
-        if let Message::Debug(debug) = message
-            && let Debug::Notice(Notice::Paused(stopped)) = &**debug
-            && let Paused { stop, reason: Reason::Breakpoint(ids), args, step: None, .. } = &stopped.paused
-            && self.engine.points().iter().any(|point| ids.contains(&point.id))
-        {
-            self.hits.extend(args.parse().map(|run| ((from, *stop), run)));
         }
     }
 
@@ -162,14 +143,8 @@ impl Engineer {
                 }
                 Output::Update(update) => self.see(&update, turn, cx),
                 Output::Send(to, Message::Debug(ref debug)) => {
-                    if let Debug::Command(Command::Move { stop, step, by, .. }) = **debug {
-                        if by.is_none() {
-                            cx.oracle.note_release(self.me, to, step);
-                        }
-                        self.hits
-                            .remove(&(to, stop))
-                            .into_iter()
-                            .for_each(|run| cx.oracle.note_let_go(self.me, run));
+                    if let Debug::Command(Command::Move { step, by: None, .. }) = **debug {
+                        cx.oracle.note_release(self.me, to, step);
                     }
                     turn.outputs.push(output);
                 }
@@ -181,7 +156,6 @@ impl Engineer {
     fn see(&mut self, update: &Update, turn: &mut SessionTurn, cx: &mut Context) {
         match update {
             Update::Stopped(stop) => {
-                self.hits.retain(|(_, id), run| (*id, run.to_string()) != (stop.id(), stop.args.clone()));
                 trace!(cx, "{} SHOWS run {}: {:?} {:?}", self.me, stop.args, stop.reason, stop.step)
             }
             Update::Event(event) => trace!(cx, "{} EVENT {:?}: {}", self.me, event.kind, event.detail),

@@ -120,7 +120,7 @@ impl World {
         let kinds = if self.faults.is_storm && self.cx.chance(0.5) { 0..3 } else { 0..14 };
         let clients: Vec<_> = guests.iter().filter(|it| !self.peers[it].is_session()).collect();
         match (self.cx.choose(kinds).unwrap_or_default(), other) {
-            _ if self.cx.plan.is_untidy && self.cx.chance(0.08) => {
+            _ if self.cx.chance(0.08) => {
                 self.cx.choose(clients).into_iter().for_each(|client| self.suspend(*client))
             }
             (0..=1, _) => self.crash_worker(node, worker),

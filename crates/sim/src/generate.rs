@@ -70,10 +70,9 @@ struct Draft {
     jobs: Vec<Var>,
 }
 
-pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize, is_storm: bool, is_untidy: bool) -> Plan {
+pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize, is_storm: bool) -> Plan {
     let features = rng.random::<u32>() & if rng.random() { rng.random() } else { u32::MAX };
-    let features = if is_untidy { features } else { features & ((1 << Feature::Noise as u32) - 1) };
-    let plan = Plan { is_untidy, ..Plan::default() };
+    let plan = Plan::default();
     let mut generator = Generator { rng, plan, features, nodes, sessions, is_storm, budget: 0 };
     let size = *[3, 5, 8, 14, 24].choose(generator.rng).unwrap_or(&1);
     let mut clients = vec![vec![generator.client_thread(size, sessions > 0)]];
@@ -219,12 +218,13 @@ impl Generator<'_> {
     fn launches(&mut self, draft: &mut Draft) {
         let (mut line, first) = (Vec::new(), draft.live.len());
         for _ in 0..*[1, 1, 2, 3].choose(self.rng).unwrap_or(&1) {
-            let saved = draft.depth == 0 && self.maybe(Feature::Saved, 0.5);
-            if saved && self.plan.is_untidy || draft.depth > 0 && self.maybe(Feature::TasksSubmit, 0.2) {
+            let (feature, chance) =
+                if draft.depth == 0 { (Feature::Saved, 0.5) } else { (Feature::TasksSubmit, 0.2) };
+            if self.maybe(feature, chance) {
                 line.push(self.submit(draft));
                 continue;
             }
-            let (op, results) = self.launch(draft, saved, true);
+            let (op, results) = self.launch(draft, false, true);
             line.push(op);
             self.bind(draft, results);
         }

@@ -2,7 +2,7 @@
 //!
 //! Everything around them is a small model: channels (`net`), the control group (`control`), Python
 //! processes and their tracers (`worker`), and the people who debug (`engineer`). A seed makes a `plan` of
-//! jobs whose every value is known beforehand, and the `oracle` holds what happens against the promises.
+//! jobs whose every value can be checked, and the `oracle` holds what happens against the promises.
 
 /// Prints a line of the trace, if one was asked for.
 macro_rules! trace {

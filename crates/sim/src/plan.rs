@@ -1,4 +1,4 @@
-//! Programs whose every value is known before they run.
+//! Programs whose every value can be checked, though their runs differ.
 //!
 //! Each script is launched by one operation of one other script, so it names a task across all retries of its
 //! ancestors. Each thing names a result or a `put` in the same way.
@@ -32,8 +32,6 @@ pub struct Plan {
     pub things: Vec<Thing>,
     /// The threads of each client.
     pub clients: Vec<Vec<ScriptId>>,
-    /// Its tasks need not do the same thing twice.
-    pub is_untidy: bool,
 }
 
 #[derive(Debug)]

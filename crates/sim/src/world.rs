@@ -110,13 +110,7 @@ impl World {
         let (nodes, sessions) = (rng.random_range(2..=5), [0, 1, 1, 1, 1, 1, 2][rng.random_range(0..7)]);
         let is_storm = seed >= crate::FIRST_STORM;
         let sessions = if is_storm { rng.random_range(1..=2) } else { sessions };
-        let plan = crate::generate::generate(
-            &mut rng,
-            nodes,
-            sessions,
-            is_storm,
-            seed % crate::FIRST_STORM >= 500_000_000,
-        );
+        let plan = crate::generate::generate(&mut rng, nodes, sessions, is_storm);
         if tracing {
             plan.print();
         }

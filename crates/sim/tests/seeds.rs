@@ -21,6 +21,9 @@ fn the_promises_hold() {
         "timeouts that fired",
         "tasks caught",
         "attaches",
+        "launches that waited for a twin",
+        "deadlines over a paused task: judged",
+        "faults: client suspended",
     ] {
         assert!(report.counts.get(what) >= Some(&20), "too few {what}: {:#?}", report.counts);
     }

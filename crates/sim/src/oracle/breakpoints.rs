@@ -1,4 +1,4 @@
-//! All of a debugged job is traced, and a breakpoint is passed only in work that is done in vain.
+//! All of a debugged job is traced. Also which work an answer rests on, and which was done in vain.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,24 +11,14 @@ use crate::value::Value;
 
 #[derive(Default)]
 pub struct Breakpoints {
-    /// Runs that came to a breakpoint, and were told to run on unseen.
-    let_go: BTreeSet<(RunId, PeerId)>,
     /// The runs whose results each run has read, and the things that it has waited for or that name no run.
     used_runs: BTreeMap<RunId, BTreeSet<RunId>>,
     used_things: BTreeMap<RunId, BTreeSet<ThingId>>,
     /// The jobs of which a session was told that another has a part.
     pub split: BTreeSet<TaskId>,
-    /// The sessions that have reported a peer to have lost touch with them.
-    pub dropped: BTreeSet<PeerId>,
-    /// The tasks of which a session has said that they run on, as an ancestor is out of reach.
-    pub given_back: BTreeSet<TaskId>,
 }
 
 impl Oracle {
-    pub fn note_let_go(&mut self, session: PeerId, run: RunId) {
-        self.breakpoints.let_go.insert((run, session));
-    }
-
     /// The run that made a thing which does not name it. That is known only if just one run of its script has ended.
     fn only_maker(&self, id: ThingId) -> Option<RunId> {
         let thing = &self.plan.things[id];
@@ -78,27 +68,6 @@ impl Oracle {
         let script = self.runs[run].script;
         self.was_harmed(&self.reliance_of_line(script))
             || self.line_of(script).any(|script| self.flaked.contains(&script))
-    }
-
-    /// Whether the session has said that the run is not debugged, and had a reason to.
-    fn is_rightly_given_up(&self, run: RunId, session: PeerId) -> bool {
-        let Breakpoints { split, dropped, given_back, .. } = &self.breakpoints;
-        let Some((_, task)) = self.runs[run].task else { return false };
-        let line = self.hosts(self.line_of(self.runs[run].script)).and([session]);
-        let mut nodes = self.ancestry(run).map(|launch| self.runs[launch.by].peer);
-        split.contains(&task)
-            || given_back.contains(&task) && self.was_harmed(&line)
-            || dropped.contains(&session) && nodes.any(|it| self.lost_touch(session, it).is_some())
-    }
-
-    pub(super) fn check_passed_stops(&mut self) {
-        let (counting, is_untidy) = (self.runs_that_count(), self.plan.is_untidy);
-        for (run, session) in self.breakpoints.let_go.clone().into_iter().filter(|_| !is_untidy) {
-            let is_in_vain = !counting.contains(&run) && self.may_be_replaced(run);
-            if !excuse!(self, "passed breakpoints", is_in_vain || self.is_rightly_given_up(run, session)) {
-                self.broken("no breakpoint is passed in work that counts", self.name(run));
-            }
-        }
     }
 
     pub(super) fn check_tracing(&mut self) {

@@ -402,7 +402,6 @@ impl Oracle {
     }
 
     pub fn check_completions(&mut self) {
-        self.check_passed_stops();
         self.check_passes();
         self.check_mistimed();
         for (id, script) in self.plan.clone().scripts.iter().enumerate() {

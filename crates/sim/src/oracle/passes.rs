@@ -129,9 +129,6 @@ impl Oracle {
     }
 
     pub(super) fn check_passes(&mut self) {
-        if !self.plan.is_untidy {
-            return;
-        }
         let counting = self.runs_that_count();
         for ((id, session), at) in self.passes.passed.clone() {
             let Run { task, started, peer, .. } = self.runs[id];

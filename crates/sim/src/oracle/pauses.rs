@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, TaskId};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId};
 use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 
 use super::{DEADLINE, Harm, Launch, Oracle, Run, RunId};
@@ -27,11 +27,8 @@ pub struct Pauses {
     pub paused_at: BTreeMap<RunId, Duration>,
     /// The pauses that are over.
     spans: Vec<(RunId, Range<Duration>)>,
-    /// When each session's attach reached each job, asked for or not, and when a session has heard of a retry.
-    reached: BTreeMap<(TaskId, PeerId), Duration>,
+    /// When a session has heard of a retry.
     retries: Vec<Duration>,
-    /// Every node that each saved job has been assigned to.
-    owners: BTreeSet<(JobId, PeerId)>,
     /// When the channel between each two peers was last lost, under both orders of the two.
     lost_channels: BTreeMap<(PeerId, PeerId), Duration>,
     pub attached: BTreeMap<JobId, (PeerId, Duration)>,
@@ -79,7 +76,7 @@ impl Oracle {
     pub fn note_paused(&mut self, id: RunId, refs: &[ObjectId]) {
         let run = &mut self.runs[id];
         // A saved job's result is no ref that a variable could hold.
-        let is_ref = |id: &ObjectId| !self.plan.is_untidy || JobId::with_result(*id).is_none();
+        let is_ref = |id: &ObjectId| JobId::with_result(*id).is_none();
         run.refs = refs.iter().copied().filter(is_ref).collect();
         self.pauses.touched.insert(run.script, Duration::MAX);
         self.pauses.paused.insert(id);
@@ -160,19 +157,11 @@ impl Oracle {
                 }
                 EventKind::Adopted => self.count("paused tasks adopted"),
                 EventKind::BreakpointsKept => self.pauses.retries.push(self.now),
-                EventKind::Attached => {
-                    self.pauses.reached.extend(event.task.map(|job| ((job, session), self.now)))
-                }
                 // Nobody settles whose a job is once its top task has ended, so two sessions can each have a part.
                 EventKind::BreakpointsDropped if event.detail.contains("is being debugged by") => {
                     self.breakpoints.split.extend(event.task)
                 }
-                EventKind::BreakpointsDropped if event.detail.contains("lost touch with the session") => {
-                    self.breakpoints.dropped.insert(session);
-                }
-                EventKind::BreakpointsDropped if event.detail.ends_with("so it runs on") => {
-                    self.breakpoints.given_back.extend(event.task)
-                }
+                EventKind::Relaunched => self.count("launches that waited for a twin"),
                 EventKind::Caught => self.count("tasks caught"),
                 _ => {}
             },
@@ -182,7 +171,6 @@ impl Oracle {
 
     pub fn note_owner(&mut self, job: JobId, node: PeerId) {
         self.script_of(job.0).into_iter().for_each(|script| self.note_host(script, node));
-        self.pauses.owners.insert((job, node));
     }
 
     pub fn note_lost_channel(&mut self, one: PeerId, other: PeerId) {
@@ -210,9 +198,7 @@ impl Oracle {
         let Some(&paused) = copies.iter().find(|run| self.is_in_safe_hands(**run)) else {
             return;
         };
-        let is_rival = |run: &&RunId| {
-            self.replaces(**run, paused) && (self.plan.is_untidy || self.has_a_known_place(paused, **run))
-        };
+        let is_rival = |run: &&RunId| self.replaces(**run, paused);
         if let Some(&copy) = copies.iter().find(is_rival) {
             if excuse!(self, "copies in another saved job", self.has_unknown_submitter(paused, copy))
                 || excuse!(self, "copies that precede an attach", self.was_replaced_unseen(paused, copy))
@@ -296,31 +282,14 @@ impl Oracle {
             .chain(above.into_iter().filter(may_own))
     }
 
-    /// An attach knows nothing of ancestors that have ended. Those above the retried task do not matter.
-    fn has_a_known_place(&self, run: RunId, copy: RunId) -> bool {
-        let is_from_the_start = self.ancestry(run).all(|launch| launch.marked_by == self.runs[run].seen_by);
-        let Run { task, seen_by, started, .. } = self.runs[run];
-        let reached = task.zip(seen_by).and_then(|((job, _), it)| self.pauses.reached.get(&(job.0, it)));
-        let is_retried = |launch: &Launch| self.ancestry(copy).any(|it| std::ptr::eq(it, launch));
-        let mut below = self.ancestry(run).take_while(|launch| !is_retried(launch));
-        let is_reachable =
-            |at: &Duration| below.all(|it| self.runs[it.by].ended.is_none_or(|end| end > started.max(*at)));
-        is_from_the_start || reached.is_some_and(is_reachable)
-    }
-
     /// What is left of an older attempt, or runs on a machine that has been cut off, replaces nothing.
     fn replaces(&self, copy: RunId, paused: RunId) -> bool {
         let line = |run| self.line_of_runs(run);
         let is_zombie =
             |run: &RunId| self.evicted.contains(&self.runs[*run].peer) && !line(paused).contains(run);
-        // A peer that has given up on the session runs its work as if undebugged, retries and all.
-        let Run { task, seen_by, .. } = self.runs[paused];
-        let owners = self.pauses.owners.iter().filter(|(job, _)| task.is_some_and(|it| it.0 == *job));
-        let launched = |run: RunId| self.ancestry(run).next().map_or(Duration::ZERO, |launch| launch.at);
-        let runs = [copy, paused].into_iter().flat_map(line).map(|run| (self.runs[run].peer, launched(run)));
-        let has_given_up = |(peer, since)| seen_by.and_then(|it| self.lost_touch(it, peer)) >= Some(since);
-        let is_claimed = self.plan.is_untidy && self.runs[paused].shown.is_some();
-        if !is_claimed && runs.chain(owners.map(|it| (it.1, Duration::ZERO))).any(has_given_up) {
+        // A session that has reported a machine as lost has no stop there.
+        let Run { seen_by, shown, peer, .. } = self.runs[paused];
+        if shown.is_none() && seen_by.is_some_and(|it| self.lost_touch(it, peer).is_some()) {
             return false;
         }
         // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.

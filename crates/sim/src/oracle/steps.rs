@@ -141,10 +141,9 @@ impl Oracle {
         let Some(Goal::Reader { objects, .. }) = self.steps.get(&step).map(|step| &step.goal) else {
             return false;
         };
-        let is_saved = |task: TaskId| JobId(task).client().is_none();
-        objects
-            .iter()
-            .any(|it| JobId::with_result(*it).is_some() || self.producer_of(*it).is_some_and(is_saved))
+        let is_saved = |script: ScriptId| self.line_of(script).any(|it| self.plan.scripts[it].is_saved);
+        let makers = objects.iter().filter_map(|it| self.script_of(self.producer_of(*it)?));
+        makers.into_iter().any(is_saved)
     }
 
     pub fn note_reader(&mut self, step: StepId, run: RunId) {
@@ -184,8 +183,9 @@ impl Oracle {
             // A saved job's result is its top task's.
             let is_saved = JobId::with_result(object).is_some_and(|job| objects.contains(&job.0.result(0)));
             // An adopted task has its adopter's ref under the old name, whether it follows or reads.
-            let is_followed = objects.iter().any(|it| *it == object || twins.contains(it));
-            if landing == Some(*id) && (is_followed || is_saved || task.is_some_and(is_own)) {
+            let is_renamed = has_adopted && task.is_none() || objects.iter().any(|it| twins.contains(it));
+            step.has_reader |= landing == Some(*id) && is_renamed;
+            if landing == Some(*id) && (objects.contains(&object) || is_saved || task.is_some_and(is_own)) {
                 step.has_reader = true;
                 // Two reads that are under way at once may come in either order.
                 late =
