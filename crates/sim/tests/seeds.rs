@@ -21,7 +21,6 @@ fn the_promises_hold() {
         "timeouts that fired",
         "tasks caught",
         "attaches",
-        "launches that waited for a twin",
         "deadlines over a paused task: judged",
         "faults: client suspended",
     ] {
@@ -34,6 +33,7 @@ fn the_promises_hold_in_storms() {
     let report = hopstep_sim::run_all(FIRST_STORM..FIRST_STORM + STORMS);
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     assert!(report.counts.get("paused tasks adopted") >= Some(&200), "{:#?}", report.counts);
+    assert!(report.counts.get("launches that waited for a twin") >= Some(&20), "{:#?}", report.counts);
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! sends. That is sound because each pair has equal values, or else the attempt has neither read the old ref nor
 //! passed it on. No ref ever gets a second value.
 
+use std::time::Duration;
+
 use aho_corasick::AhoCorasick;
 use hopstep_protocol::debug::{FromTracer, Pace, Renames};
 use hopstep_protocol::peer::Verdict;
@@ -12,13 +14,14 @@ use hopstep_protocol::{ObjectId, Payload, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::Alarm;
+use super::adoption::ADOPTION_PATIENCE;
 use super::holds::Timed;
 use crate::objects::{Waiter, is_lost};
 use crate::requests::Goal;
 use crate::{Host, Runtime};
 
 /// How often a read of a lost ref looks whether an adoption can still come.
-const LOOK_AGAIN: std::time::Duration = std::time::Duration::from_secs(1);
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Use {
@@ -34,6 +37,8 @@ pub struct GivenRefs {
     /// From the ids that its worker has.
     renamed: Renames,
     used: FxHashMap<ObjectId, Use>,
+    /// Since when it has waited for a lost ref to be replaced, with no pause or adoption.
+    stuck_since: Option<Duration>,
 }
 
 impl GivenRefs {
@@ -54,6 +59,7 @@ impl GivenRefs {
     }
 
     fn rename(&mut self, renames: &Renames) {
+        self.stuck_since = None;
         self.renamed.values_mut().for_each(|id| *id = renames.get(id).copied().unwrap_or(*id));
         for (old, new) in renames.iter().filter(|(old, new)| old != new) {
             self.renamed.entry(*old).or_insert(*new);
@@ -240,12 +246,21 @@ impl<H: Host> Runtime<H> {
             let is_unused = self.given_refs(by).is_some_and(|given| given.use_of(*id).is_none());
             is_unused && self.objects[id].maker != Some(by) && self.may_be_adopted(by)
         };
-        if !lost.any(|id| self.attempts[&by].debug.is_paused() || may_be_replaced(id)) {
+        if !lost.any(|id| self.attempts[&by].debug.is_paused() || may_be_replaced(id)) || self.is_stuck(by) {
             return false;
         }
         self.set_alarm(Alarm::LostReads(by), LOOK_AGAIN);
         self.set_put_off(key, true);
         true
+    }
+
+    /// A step keeps an orphan alive and its twin waiting. Without this limit, a step into such a read would never end.
+    fn is_stuck(&mut self, ticket: Ticket) -> bool {
+        let (now, Some(attempt)) = (self.now, self.attempts.get_mut(&ticket)) else { return false };
+        let is_paused = attempt.debug.is_paused();
+        let Some(refs) = attempt.debug.0.as_mut().map(|state| &mut state.refs) else { return false };
+        refs.stuck_since = refs.stuck_since.or(Some(now)).filter(|_| !is_paused);
+        refs.stuck_since.is_some_and(|since| now >= since + ADOPTION_PATIENCE)
     }
 
     fn set_put_off(&mut self, key: u64, is_put_off: bool) {

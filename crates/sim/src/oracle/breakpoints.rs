@@ -6,7 +6,7 @@ use hopstep_protocol::{Outcome, PeerId, TaskId};
 
 use super::pauses::HEARD_WITHIN;
 use super::{Oracle, RunId};
-use crate::plan::{Audience, Fate, Op, ThingId};
+use crate::plan::{Audience, Fate, Op, ScriptId, ThingId};
 use crate::value::Value;
 
 #[derive(Default)]
@@ -63,9 +63,8 @@ impl Oracle {
         found
     }
 
-    /// Whether anything can have replaced an attempt above the run.
-    pub(super) fn may_be_replaced(&self, run: RunId) -> bool {
-        let script = self.runs[run].script;
+    /// Whether anything can have replaced an attempt of the script, or of one above it.
+    pub(super) fn may_be_retried(&self, script: ScriptId) -> bool {
         self.was_harmed(&self.reliance_of_line(script))
             || self.line_of(script).any(|script| self.flaked.contains(&script))
     }

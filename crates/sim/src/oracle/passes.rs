@@ -135,7 +135,7 @@ impl Oracle {
             let kept = task.and_then(|(_, task)| self.passes.kept.get(&(session, task)));
             // What a replaced attempt has left running may get a little further, as it may with no debugger.
             let is_in_vain = !counting.contains(&id)
-                && self.may_be_replaced(id)
+                && self.may_be_retried(self.runs[id].script)
                 && self.is_replaced(id)
                 && (kept.is_none_or(|at| *at > started) || self.evicted.contains(&peer));
             if !excuse!(self, "passed breakpoints", is_in_vain || self.was_told(id, session, at)) {

@@ -143,7 +143,7 @@ impl Oracle {
         };
         let is_saved = |script: ScriptId| self.line_of(script).any(|it| self.plan.scripts[it].is_saved);
         let makers = objects.iter().filter_map(|it| self.script_of(self.producer_of(*it)?));
-        makers.into_iter().any(is_saved)
+        makers.chain(self.steps[&step].through.iter().map(|run| self.runs[*run].script)).any(is_saved)
     }
 
     pub fn note_reader(&mut self, step: StepId, run: RunId) {

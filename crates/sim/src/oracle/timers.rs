@@ -16,6 +16,9 @@ pub(super) const LATENESS: Duration = Duration::from_secs(1);
 /// For how long a lost session's word may still move a thread, which its retry waits out.
 const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
 
+/// A launch that waits for a paused task does so for this long after the resume.
+const TWIN_PATIENCE: Duration = Duration::from_secs(5);
+
 /// A run's latest `get` or `wait`.
 #[derive(Default)]
 pub struct Wait {
@@ -86,6 +89,18 @@ impl Oracle {
         self.sessions.keys().nth(index).copied()
     }
 
+    /// Below a retry, a launch may wait for any paused task of its function, and its callers wait with it.
+    fn held_for_twin(&self, script: ScriptId) -> Option<Duration> {
+        let scripts = &self.plan.scripts;
+        let runs_of = |script| self.runs.iter().filter(move |it| it.script == script);
+        let alike =
+            self.pauses.touched.iter().filter(|(it, _)| scripts[**it].function == scripts[script].function);
+        let until = alike.map(|(_, at)| at.saturating_add(TWIN_PATIENCE)).max();
+        let launched = self.launches.values().filter(|it| it.script == script).map(|it| it.at).max()?;
+        let started = runs_of(script).map(|it| it.started).find(|at| *at >= launched).unwrap_or(self.now);
+        until.filter(|_| self.may_be_retried(script)).map(|until| until.min(started))
+    }
+
     /// When a timer on a script was last stopped by a pause of it, or kept from firing by a fault.
     fn last_held(&self, run: RunId, script: ScriptId) -> Duration {
         let silent = self.last_silent.get(&self.runs[run].peer);
@@ -100,7 +115,8 @@ impl Oracle {
         };
         let unheard = paused.filter(was_harmed_around).and_then(|_| self.last_harm(&hosts));
         let own_pause = self.pauses.touched.get(&self.runs[run].script);
-        let mut times = vec![silent.copied(), paused, unheard, own_pause.copied()];
+        let mut times =
+            vec![silent.copied(), paused, unheard, own_pause.copied(), self.held_for_twin(script)];
         // Setting up for a session that has gone silent counts as the debugger's time, and so does its last word.
         let launched = self.launches.values().filter_map(|it| Some((it.script, it.marked_by?)));
         // An attach marks a task that is still with its owner, as it traces the task's parent.

@@ -67,6 +67,10 @@ impl Scene {
     /// Starts a marked task, which pauses at once.
     pub fn pause_a_task(&mut self) -> (WorkerId, StopId) {
         self.send_a_marked_task();
+        self.pause_what_was_sent()
+    }
+
+    fn pause_what_was_sent(&mut self) -> (WorkerId, StopId) {
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
         let (worker, ticket) = self.offered();
         self.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
@@ -415,6 +419,45 @@ fn a_child_that_loses_a_ref_twice_has_its_parent_retried() {
     }
     let last = scene.node.host.sent.iter().rfind(|(_, message)| matches!(message, Message::Done { .. }));
     assert!(matches!(last, Some((_, Message::Done { verdict: Verdict::LostRef, .. }))), "{last:?}");
+}
+
+#[test]
+fn a_step_into_the_read_of_a_lost_ref_waits_a_minute_for_an_adoption_and_no_longer() {
+    let mut scene = Scene::new();
+    let (lender, task) = (PeerId::node(2), scene.tasks.task(1));
+    let object = Mint::new(lender, WorkerId(1)).object();
+    let member = Member { name: "lender".into(), peer: lender, ..the_node() };
+    scene.node.on_member(&member);
+    let call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(task) };
+    let (spec, marker) = (
+        Spec { call, job: JobId(task), depth: 1 },
+        Marker::new(SessionRoute { session: SESSION, via: NODE }),
+    );
+    let (loans, marker) =
+        (vec![Loan { object, owner: lender, standing: Standing::Title }], Some(Box::new(marker)));
+    scene.node.on_message(
+        lender,
+        Message::Run(Run { spec: spec.into(), attempt: 1, solo: false, deps: Vec::new(), loans, marker }),
+    );
+    let (worker, stop) = scene.pause_what_was_sent();
+    scene.node.on_member(&Member { up: false, ..member });
+
+    scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1), by: None });
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    let waiting = Waiting {
+        by: stop.ticket,
+        request: 1,
+        objects: vec![object],
+        timeout: None,
+        aside: false,
+        marking: false,
+    };
+    scene.worker_says(worker, FromWorker::Get(waiting));
+    let is_ended_at = |second: &u32| {
+        scene.pass(*second * SECOND);
+        scene.orders().iter().any(|order| matches!(order, ToWorker::Interrupt(_)))
+    };
+    assert_eq!((1..200).find(is_ended_at), Some(60));
 }
 
 #[test]
