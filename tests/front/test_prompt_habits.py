@@ -1,4 +1,4 @@
-"""What people type all day: Python of several lines, their own names, `until`, `finish` and `save`."""
+"""Daily habits: Python of several lines, names of your own, `until`, `finish` and `save`."""
 
 import pickle
 
@@ -72,7 +72,8 @@ with contextlib.suppress(ZeroDivisionError):
 
 
 def test_catch_waits_for_a_task_that_raises(shared_cluster, write_script):
-    command = f"import subprocess, sys\nsubprocess.run([sys.executable, {str(write_script(FAILS_LATER))!r}])"
+    production = str(write_script(FAILS_LATER))
+    command = f"import subprocess, sys\nsubprocess.run([sys.executable, {production!r}])"
     assert_in_order(
         debug(
             shared_cluster,

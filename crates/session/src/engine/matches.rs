@@ -79,6 +79,7 @@ impl Matches {
 
 impl Engine {
     pub(super) fn on_matched(&mut self, at: AttemptAt, catch: u32, job: JobId, task: TaskId) {
+        self.catches.note_seen(catch);
         let may_replace =
             self.matches.waiting.len() < MAX_PAUSED && self.matches.reserved(catch).any(|it| it == job);
         if !self.catch_has_room(catch) && !may_replace {

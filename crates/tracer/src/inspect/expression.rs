@@ -52,7 +52,7 @@ impl Expression {
 
     /// Whether some values would let it be evaluated in place.
     pub fn is_simple(&self, py: Python<'_>) -> PyResult<bool> {
-        self.tree.as_ref().map(|tree| tree.is_simple(py)).map_err(|error| error.clone_ref(py))
+        self.tree.as_ref().map(Node::is_simple).map_err(|error| error.clone_ref(py))
     }
 
     /// Runs whatever the expression says. Only for the sandbox.

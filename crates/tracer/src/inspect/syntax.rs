@@ -57,37 +57,33 @@ impl Node {
     }
 
     /// Whether some values would let it be evaluated in place.
-    pub fn is_simple(&self, py: Python<'_>) -> bool {
-        let all = |nodes: &[Self]| nodes.iter().all(|node| node.is_simple(py));
+    pub fn is_simple(&self) -> bool {
+        let all = |nodes: &[Self]| nodes.iter().all(Self::is_simple);
         match self {
             Self::Constant(_) | Self::Name(_) => true,
-            Self::Attribute(inner, _) => inner.is_simple(py),
-            Self::Unary(operator, inner) => {
-                matches!(operator.as_str(), "Not" | "USub") && inner.is_simple(py)
-            }
-            Self::Subscript(left, right) => left.is_simple(py) && right.is_simple(py),
+            Self::Attribute(inner, _) => inner.is_simple(),
+            Self::Unary(operator, inner) => matches!(operator.as_str(), "Not" | "USub") && inner.is_simple(),
+            Self::Subscript(left, right) => left.is_simple() && right.is_simple(),
             Self::Binary(left, operator, right) => {
-                arithmetic(operator).is_some() && left.is_simple(py) && right.is_simple(py)
+                arithmetic(operator).is_some() && left.is_simple() && right.is_simple()
             }
             Self::Slice(nodes) | Self::Collection(_, nodes) | Self::Boolean { operands: nodes, .. } => {
                 all(nodes)
             }
             Self::Choice(nodes) => all(&nodes[..]),
-            Self::Compare(first, rest) => {
-                first.is_simple(py) && rest.iter().all(|(_, node)| node.is_simple(py))
-            }
+            Self::Compare(first, rest) => first.is_simple() && rest.iter().all(|(_, node)| node.is_simple()),
             Self::Call(call) => {
                 let is_pure = match &call.function {
                     Self::Name(name) => is_pure_function(&name.to_string()),
                     Self::Attribute(owner, name) => {
                         let name = name.to_string();
-                        (is_pure_function(&name) || is_pure_method(&name)) && owner.is_simple(py)
+                        (is_pure_function(&name) || is_pure_method(&name)) && owner.is_simple()
                     }
                     _ => false,
                 };
-                is_pure && all(&call.arguments) && call.keywords.iter().all(|(_, node)| node.is_simple(py))
+                is_pure && all(&call.arguments) && call.keywords.iter().all(|(_, node)| node.is_simple())
             }
-            Self::Comprehension(it) => it.element.is_simple(py) && it.source.is_simple(py) && all(&it.tests),
+            Self::Comprehension(it) => it.element.is_simple() && it.source.is_simple() && all(&it.tests),
             Self::Other => false,
         }
     }
