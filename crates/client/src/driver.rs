@@ -47,6 +47,10 @@ impl Host for ClientHost {
         self.net.route_hint(guest, via);
     }
 
+    fn expect_answers(&mut self, nodes: Vec<PeerId>) {
+        self.net.expect_answers(nodes);
+    }
+
     fn hold_open(&mut self, session: PeerId, on: bool) {
         self.net.hold_open(session, on);
     }

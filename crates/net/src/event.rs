@@ -9,7 +9,7 @@ pub enum Event {
     Batch { from: PeerId, bytes: Bytes },
     /// The channel has ended. What is sent from now on starts a new one.
     Lost(PeerId),
-    /// A node has left data unanswered for a second, or a guest whose channel is held open has been silent for
+    /// A node has left data or a ping unanswered for 0.4 to 1 s, or a guest whose channel is held open has been silent for
     /// the grace time. Or either answers again.
     Quiet(PeerId, bool),
     /// A watched peer is silent on every route, or its process is gone.

@@ -23,6 +23,8 @@ use crate::shortcuts::Shortcuts;
 
 /// A gateway that leaves a frame unanswered for this long is no longer relied on to judge other peers.
 const DOUBT_AFTER: Duration = Duration::from_millis(500);
+/// Longer than the tick that a receipt may wait for.
+const STALLED_AFTER: Duration = Duration::from_millis(200);
 const LEAVE_AFTER: Duration = Duration::from_secs(1);
 /// The next candidate is dialled this long after the last, which goes on trying. The first to answer wins.
 const STAGGER: Duration = Duration::from_millis(240);
@@ -346,6 +348,12 @@ impl Guest {
         if waited.is_none_or(|waited| waited >= DOUBT_AFTER) {
             (self.steady_since, self.doubted) = (now, now);
         }
+        if waited.is_none_or(|waited| waited >= STALLED_AFTER) {
+            shared.peers.gateway_stalled = now;
+        }
+        // All of a client's work waits for its gateway.
+        let leave_after =
+            if self.kind == GuestKind::Client && !is_full { shared.peers.patience() } else { LEAVE_AFTER };
         // One that has just taken over may need a detour before it reaches a node.
         let is_reliable = now - self.steady_since >= DOUBT_AFTER && now - self.doubted >= STAY_FOR;
         let findings = shared.peers.on_tick(is_reliable);
@@ -354,7 +362,7 @@ impl Guest {
         }
         self.shortcuts.on_tick(shared);
         match waited {
-            Some(waited) if waited >= LEAVE_AFTER => self.begin_search(false, shared),
+            Some(waited) if waited >= leave_after => self.begin_search(false, shared),
             Some(_) if self.search.as_ref().is_some_and(|search| !search.optional) => {
                 self.end_search(shared);
                 if std::mem::take(&mut self.unreachable) {

@@ -242,6 +242,14 @@ impl Net {
         self.shared.peers.set_idle(guest, idle);
     }
 
+    /// Replaces the sorted set of nodes that are pinged often, so that `Quiet` comes though they owe no answer.
+    pub fn expect_answers(&mut self, nodes: Vec<PeerId>) {
+        if !nodes.is_empty() && self.tick > TICK {
+            self.set_tick(TICK);
+        }
+        self.shared.peers.expected = nodes;
+    }
+
     /// While this is on, silence does not end the channel to this guest, and `Quiet` comes in place of `Lost`.
     ///
     /// A session holds all of its own channels open.

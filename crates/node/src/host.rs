@@ -54,6 +54,10 @@ impl Host for NodeHost {
         self.net.set_idle(peer, idle);
     }
 
+    fn expect_answers(&mut self, nodes: Vec<PeerId>) {
+        self.net.expect_answers(nodes);
+    }
+
     fn hold_open(&mut self, session: PeerId, on: bool) {
         self.net.hold_open(session, on);
     }

@@ -85,6 +85,7 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
         ("tasks_finished", "Tasks that have finished", stats.tasks_finished),
         ("tasks_failed", "Attempts that raised, timed out or lost their worker", totals.failed),
         ("tasks_retried", "Attempts after a task's first", stats.tasks_retried),
+        ("tasks_backed_up", "Backups of tasks whose nodes were silent", stats.tasks_backed_up),
         ("messages_sent", "Messages sent to other peers", traffic.messages_sent),
         ("batches_sent", "Batches of messages sent", traffic.batches_sent),
         ("batches_received", "Batches of messages received", traffic.batches_received),

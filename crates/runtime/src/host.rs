@@ -31,6 +31,9 @@ pub trait Host {
     /// Whether nothing here depends on this peer, so that its silence need not be noticed soon.
     fn set_idle(&mut self, _peer: PeerId, _idle: bool) {}
 
+    /// Replaces the set of nodes whose silence is to bring `on_peer_quiet` soon, though they owe no answer.
+    fn expect_answers(&mut self, _nodes: Vec<PeerId>) {}
+
     /// While this is on, the session's silence brings `on_peer_quiet` and does not end its channel.
     fn hold_open(&mut self, _session: PeerId, _on: bool) {}
 

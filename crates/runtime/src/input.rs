@@ -108,6 +108,7 @@ impl<H: Host> Runtime<H> {
         self.balance.note_input();
         self.debugger_lost_peer(peer);
         self.abandon_attempts_of(peer);
+        self.backups_lost_peer(peer);
         self.retry_tasks_on(peer);
         self.keep_heirlooms_of(peer);
         self.settle_loans_with(peer);

@@ -7,7 +7,7 @@ impl<H: Host> Runtime<H> {
     pub fn leftovers(&self) -> Vec<&'static str> {
         let stats = self.stats();
         let tables = [
-            ("tasks", stats.tasks_owned == 0 && self.owned_bytes == 0),
+            ("tasks", stats.tasks_owned == 0 && self.owned_bytes == 0 && self.backups.is_empty()),
             ("room", self.room.is_empty() && self.admission.is_empty()),
             ("attempts", stats.tasks_alive == 0 && self.tickets.is_empty()),
             ("objects", stats.objects == 0 && self.unread.is_empty()),

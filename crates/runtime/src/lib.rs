@@ -10,6 +10,7 @@ mod admission;
 #[cfg_attr(not(feature = "debugger"), path = "no_agent.rs")]
 mod agent;
 mod backlog;
+mod backups;
 mod balance;
 mod blobs;
 mod cancel;
@@ -77,6 +78,7 @@ pub struct Settings {
 pub struct Stats {
     pub tasks_finished: u64,
     pub tasks_retried: u64,
+    pub tasks_backed_up: u64,
     pub tasks_owned: u64,
     pub tasks_queued: u64,
     pub tasks_alive: u64,
@@ -115,6 +117,7 @@ pub struct Runtime<H> {
 
     owned: FxHashMap<TaskId, Box<owner::Owned>>,
     owned_bytes: usize,
+    backups: backups::Backups,
     room: room::Room,
     /// Owned tasks that have just become free to go.
     unblocked: VecDeque<TaskId>,
@@ -163,6 +166,7 @@ impl<H: Host> Runtime<H> {
             saved: Default::default(),
             owned: Default::default(),
             owned_bytes: 0,
+            backups: Default::default(),
             room: Default::default(),
             unblocked: VecDeque::new(),
             backlog: Default::default(),
@@ -233,6 +237,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Release(object) => self.release(object),
             Alarm::Unclaimed(heir) => self.release_heirlooms_of(heir),
             Alarm::Unplaceable(task) => self.place_for_the_last_time(task),
+            Alarm::Executors => self.look_at_executors(),
             Alarm::Room => self.wake_launchers(),
             Alarm::Jobs => self.ask_again_for_jobs(),
             Alarm::Survey(id) => self.end_survey(id),

@@ -53,6 +53,7 @@ impl ObjectDebug {
 impl OwnedDebug {
     absent! {
         is_held() -> bool;
+        is_touched() -> bool;
         note_launch(std::time::Duration);
     }
 }

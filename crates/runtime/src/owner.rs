@@ -162,6 +162,9 @@ impl<H: Host> Runtime<H> {
         // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
         self.release_all(owned.spec.call.refs());
         self.release_results(&owned.early);
+        if !self.backups.is_empty() {
+            self.abandon_original(task);
+        }
         if !self.agent.is_dormant() {
             self.debugger_disowned(&owned);
         }
@@ -216,6 +219,9 @@ impl<H: Host> Runtime<H> {
         verdict: Verdict,
         estate: Estate,
     ) {
+        if !self.backups.is_empty() {
+            self.withdraw_backup_if_beaten(from, task, attempt);
+        }
         let current =
             |owned: &&mut Box<Owned>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
         let Some(owned) = self.owned.get_mut(&task).filter(current) else {
@@ -336,7 +342,7 @@ impl<H: Host> Runtime<H> {
         self.debugger_mishap(task, mishap, &error, retry);
         let Some(owned) = self.owned.get_mut(&task).filter(|_| retry) else { return self.fail(task, error) };
         owned.retries_used += u32::from(!free && max_retries != u32::MAX);
-        owned.attempt = owned.attempt.saturating_add(1);
+        owned.attempt = self.backups.last_attempt(task, owned.attempt).saturating_add(1);
         owned.solo |= matches!(mishap, Mishap::Crashed | Mishap::Bystander);
         if owned.is_inherited() {
             owned.line.clear();

@@ -124,12 +124,13 @@ impl<H: Host> Runtime<H> {
         self.peers.neighbours.clear();
     }
 
-    /// Whether a peer has stopped answering. Such a node gets no new work.
+    /// Whether a peer has stopped answering. Such a node gets no new work, and its tasks get backups.
     pub fn on_peer_quiet(&mut self, peer: PeerId, quiet: bool) {
         self.debugger_found_quiet(peer, quiet);
         if let Some(node) = self.peers.live.get_mut(&peer) {
             node.quiet = quiet;
             self.peers.note_change(self.me, peer);
+            if quiet { self.start_backups(peer) } else { self.withdraw_backups(peer) }
         }
     }
 }

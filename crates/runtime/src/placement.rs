@@ -121,6 +121,7 @@ impl<H: Host> Runtime<H> {
             .get(&idle)
             .filter(|node| !node.quiet && !node.is_draining && !self.peers.spared.contains(&idle))?;
         self.peers.choose_neighbours(self.me);
+        self.refresh_own_load();
         let neighbours = &self.peers.neighbours;
         let idle = Some(idle).filter(|idle| self.has_room(*idle, client, depth));
         if idle.is_some_and(|idle| neighbours.contains(&idle)) {
@@ -224,6 +225,7 @@ impl<H: Host> Runtime<H> {
             }
         }
         run.loans = lent.into_iter().map(|id| self.lend(node, id)).collect();
+        self.watch_executors();
         self.balance.note_sent(node, self.now);
         #[cfg(feature = "debugger")]
         if run.marker.is_some() {

@@ -20,6 +20,7 @@ pub enum Alarm {
     Release(ObjectId),
     Unclaimed(PeerId),
     Unplaceable(TaskId),
+    Executors,
     Room,
     Jobs,
     Survey(u64),

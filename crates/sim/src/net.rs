@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use crate::context::Event;
 use crate::world::{Input, TICK, World};
 
-const QUIET_AFTER: Duration = Duration::from_secs(1);
+const QUIET_AFTER: Duration = Duration::from_millis(375);
 /// A process that has gone refuses connections, which is noticed sooner than silence.
 const REFUSED_AFTER: Duration = Duration::from_millis(400);
 

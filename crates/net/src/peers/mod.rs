@@ -63,6 +63,12 @@ pub(crate) struct Peers {
     /// A session watches the nodes that it depends on, and leaves the hundreds of others alone. No silence ends
     /// its channels.
     pub is_session: bool,
+    /// The nodes that run this peer's tasks, in order.
+    pub expected: Vec<PeerId>,
+    /// A moving average of how long nodes take to answer.
+    usual_wait: Duration,
+    /// When a guest's gateway was last slow or missing, which makes every node seem silent.
+    pub gateway_stalled: Duration,
     /// When this peer last had reason to think that it is itself cut off.
     doubted_self: Duration,
     pub batches_sent: u64,
@@ -90,6 +96,9 @@ impl Peers {
             moves: 0,
             has_majority: true,
             is_session: false,
+            expected: Vec::new(),
+            usual_wait: Duration::ZERO,
+            gateway_stalled: Duration::ZERO,
             doubted_self: Duration::ZERO,
             batches_sent: 0,
             batches_received: 0,
@@ -220,12 +229,15 @@ impl Peers {
                 (peer.via, peer.moves) = (Some(packet.from.node), packet.moves);
             }
         }
-        let answered = peer.channel.answered;
+        let (answered, waited) = (peer.channel.answered, peer.channel.waited(now));
         let Ok(batch) = peer.channel.on_segment(segment, chunk, now) else {
             tracing::warn!("ending the channel to {id}, which broke its rules");
             return self.reset(id);
         };
         if peer.channel.answered > answered {
+            if let Some(waited) = waited.filter(|_| !id.is_guest()) {
+                self.usual_wait = self.usual_wait - self.usual_wait / 8 + waited.min(timers::QUIET_AFTER) / 8;
+            }
             peer.recover(id, &mut self.events);
         }
         if let Some(bytes) = batch {

@@ -18,7 +18,11 @@ const SLOW_PROBE_EVERY: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
 /// Two nodes stop pinging after this long without data, so that their link can close. Eviction covers them.
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
-const QUIET_AFTER: Duration = Duration::from_secs(1);
+pub(super) const QUIET_AFTER: Duration = Duration::from_secs(1);
+/// Where answers are prompt, a node from which nothing at all has come is quiet this soon. It is three ticks.
+const SOONEST_QUIET: Duration = Duration::from_millis(370);
+/// An expected node is pinged at the first tick that comes this long after it was last heard.
+const EXPECTED_WITHIN: Duration = Duration::from_millis(120);
 /// Added to `SUSPECT_AFTER` while the silence may be our own gateway's. A session waits 4 s for a verdict.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(750);
 const HINT_LIFE: Duration = Duration::from_secs(600);
@@ -46,7 +50,9 @@ impl Peers {
             self.doubted_self = now;
         }
         let ping_nodes_for = self.ping_nodes_for();
-        let mut findings = Findings::default();
+        let patience = self.patience();
+        let is_gateway_sound = now - self.gateway_stalled >= PROBE_EVERY;
+        let mut findings = Findings { busy: !self.expected.is_empty(), ..Findings::default() };
         let (mut lost, mut strayed) = (Vec::new(), Vec::new());
         let (mut heard, mut silent, mut is_news) = (0, 0, false);
         for (&id, peer) in &mut self.table {
@@ -69,7 +75,10 @@ impl Peers {
             if is_absent && is_overdue && now - peer.channel.pinged < DORMANT_AFTER {
                 continue;
             }
-            if peer.is_ping_due(id, ping_nodes_for, now) {
+            let (is_expected, unheard) = (self.expected.binary_search(&id).is_ok(), now - peer.channel.heard);
+            if peer.is_ping_due(id, ping_nodes_for, now)
+                || is_expected && waited.is_none() && unheard >= EXPECTED_WITHIN
+            {
                 peer.channel.ping();
                 strayed.extend((id.is_guest() && waited >= Some(DOUBT_ROUTE_AFTER)).then_some(id));
             }
@@ -97,10 +106,12 @@ impl Peers {
                 // A move costs less than a false report of this node's loss.
                 findings.try_elsewhere |= peer.watched_since.is_some();
             }
-            if waited >= QUIET_AFTER
-                && peer.channel.has_unacked()
-                && !std::mem::replace(&mut peer.quiet, true)
-            {
+            let has_unacked = peer.channel.has_unacked();
+            let is_late = has_unacked && waited >= patience
+                || is_expected && !has_unacked && waited + EXPECTED_WITHIN >= patience;
+            let is_quiet =
+                has_unacked && waited >= QUIET_AFTER || is_late && unheard >= patience && is_gateway_sound;
+            if is_quiet && !std::mem::replace(&mut peer.quiet, true) {
                 self.events.push_back(Event::Quiet(id, true));
             }
         }
@@ -115,6 +126,11 @@ impl Peers {
         }
         self.hints.retain(|_, (_, heard)| now - *heard < HINT_LIFE);
         findings
+    }
+
+    /// How long a silence must last to mean something. It is longer on slow links and on busy machines.
+    pub fn patience(&self) -> Duration {
+        (PROBE_EVERY + 2 * self.usual_wait).clamp(SOONEST_QUIET, QUIET_AFTER)
     }
 
     /// Notes when a node's shortcut last answered. True if that should be asked again, as the gateway brings no word.

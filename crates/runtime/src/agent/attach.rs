@@ -46,6 +46,7 @@ impl<H: Host> Runtime<H> {
 
     /// Marks an owned task with its parent's marker, and gives the report that is to follow, if it has been sent.
     pub(super) fn mark_running_task(&mut self, task: TaskId, mut marker: Marker) -> Option<Due> {
+        self.withdraw_backup(task);
         let owned = self.owned.get(&task)?;
         let (job, state) = (owned.spec.job, owned.state);
         let old = owned.debug.marker().cloned();

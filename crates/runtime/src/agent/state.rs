@@ -131,6 +131,11 @@ impl OwnedDebug {
         self.state.as_ref()?.marker.as_ref()
     }
 
+    /// It is or was marked, or something below it has been held.
+    pub fn is_touched(&self) -> bool {
+        self.state.is_some()
+    }
+
     pub fn is_held(&self) -> bool {
         self.state.as_ref().is_some_and(|state| state.share.is_some())
     }

@@ -1,6 +1,7 @@
 //! Rare orders of events that a seed once found, played to one runtime by hand, as seeds drift with the code.
 
 mod attaching;
+mod backups;
 mod bounces;
 mod children;
 mod executor;

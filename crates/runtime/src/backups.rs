@@ -1,0 +1,158 @@
+//! Backup attempts: a task whose node has fallen silent is also sent to another, long before any eviction.
+//!
+//! The backup becomes the task's current attempt, and the original is only remembered here. If the original's node
+//! speaks first, the two change places. Either way the owner takes one verdict, so the ref has one value.
+//!
+//! Work that the debugger has touched gets no backup, and marking a task withdraws one. An attach marks every
+//! ancestor of a stop at its owner before that stop is shown, so no shown stop has a backup above it.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::{PeerId, TaskId};
+use rustc_hash::FxHashMap;
+
+use crate::owner::{Owned, OwnedState};
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A look visits every owned task. An owner of very many has traffic enough to notice a silence without it.
+const LOOK_LATER_PER_TASK: Duration = Duration::from_micros(10);
+/// A task that has run for longer gains little from a backup, and is not worth the pings.
+const WATCH_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Backups {
+    originals: FxHashMap<TaskId, Original>,
+    /// The number of each task's withdrawn backup, which no retry may use again.
+    withdrawn: FxHashMap<TaskId, u32>,
+    /// When a task was last placed, while the looks go on.
+    placed_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Original {
+    node: PeerId,
+    attempt: u32,
+}
+
+impl Backups {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.originals.is_empty() && self.withdrawn.is_empty()
+    }
+
+    /// The highest number that an attempt of the task has had.
+    pub fn last_attempt(&self, task: TaskId, current: u32) -> u32 {
+        self.withdrawn.get(&task).map_or(current, |number| current.max(*number))
+    }
+
+    fn with_original_on(&self, node: PeerId) -> Vec<TaskId> {
+        let mut tasks: Vec<_> =
+            self.originals.iter().filter(|(_, it)| it.node == node).map(|(task, _)| *task).collect();
+        tasks.sort_unstable();
+        tasks
+    }
+}
+
+impl Owned {
+    /// The node that runs it, if it may have a backup. A task of several slots may fit nowhere else.
+    fn node_to_back_up(&self) -> Option<PeerId> {
+        let (OwnedState::Sent(node), options) = (self.state, &self.spec.call.options) else { return None };
+        let is_free = options.node.is_none() && options.milli_cpus <= 1000 && !self.debug.is_touched();
+        (is_free && !self.cancelled && self.retries_used < options.max_retries).then_some(node)
+    }
+}
+
+impl<H: Host> Runtime<H> {
+    /// For a turn that places tasks.
+    #[inline]
+    pub(crate) fn watch_executors(&mut self) {
+        if self.backups.placed_at.replace(self.now).is_none() {
+            self.timers.set(Alarm::Executors, self.now + LOOK_EVERY);
+        }
+    }
+
+    /// A node that has acknowledged a task owes no answer until that ends, so it has to be asked if it lives.
+    pub(crate) fn look_at_executors(&mut self) {
+        let mut nodes = Vec::new();
+        if self.backups.placed_at.is_some_and(|at| self.now < at + WATCH_FOR) {
+            nodes.extend(
+                self.owned.values().filter_map(|it| it.node_to_back_up()).filter(|it| *it != self.me),
+            );
+            nodes.sort_unstable();
+            nodes.dedup();
+        }
+        if nodes.is_empty() {
+            self.backups.placed_at = None;
+        } else {
+            let wait = LOOK_EVERY.max(LOOK_LATER_PER_TASK * self.owned.len() as u32);
+            self.timers.set(Alarm::Executors, self.now + wait);
+        }
+        self.host.expect_answers(nodes);
+    }
+
+    pub(crate) fn start_backups(&mut self, node: PeerId) {
+        let its = self.owned.iter().filter(|(_, owned)| owned.node_to_back_up() == Some(node));
+        let mut tasks: Vec<_> =
+            its.map(|(task, _)| *task).filter(|it| !self.backups.originals.contains_key(it)).collect();
+        tasks.sort_unstable();
+        for task in tasks {
+            let Some(owned) = self.owned.get_mut(&task) else { continue };
+            self.backups.originals.insert(task, Original { node, attempt: owned.attempt });
+            owned.attempt = self.backups.last_attempt(task, owned.attempt).saturating_add(1);
+            self.counters.tasks_backed_up += 1;
+            self.await_arguments(task);
+        }
+    }
+
+    /// The node answers again, and its attempts are further on than their backups.
+    pub(crate) fn withdraw_backups(&mut self, node: PeerId) {
+        self.backups.with_original_on(node).into_iter().for_each(|task| self.withdraw_backup(task));
+    }
+
+    /// Makes the original the current attempt again, if the task has a backup.
+    pub(crate) fn withdraw_backup(&mut self, task: TaskId) {
+        let (Some(original), Some(owned)) = (self.backups.originals.remove(&task), self.owned.get_mut(&task))
+        else {
+            return;
+        };
+        let (backup, is_cancelled) = (owned.peer(), owned.cancelled);
+        debug_assert_ne!(backup, Some(original.node), "a silent node gets no backup");
+        self.backups.withdrawn.insert(task, owned.attempt);
+        (owned.state, owned.attempt) = (OwnedState::Sent(original.node), original.attempt);
+        backup.into_iter().for_each(|node| self.send(node, Message::Abort { task, why: Abort::Abandoned }));
+        if is_cancelled {
+            self.abort_task(task, Abort::Cancelled);
+        }
+    }
+
+    /// A verdict can come from a node that still seems silent, as when it does not hear.
+    #[cold]
+    pub(crate) fn withdraw_backup_if_beaten(&mut self, from: PeerId, task: TaskId, attempt: u32) {
+        if self.backups.originals.get(&task).is_some_and(|it| (it.node, it.attempt) == (from, attempt)) {
+            self.withdraw_backup(task);
+        }
+    }
+
+    /// For a task that has ended.
+    #[cold]
+    pub(crate) fn abandon_original(&mut self, task: TaskId) {
+        self.backups.withdrawn.remove(&task);
+        if let Some(Original { node, .. }) = self.backups.originals.remove(&task) {
+            self.send(node, Message::Abort { task, why: Abort::Abandoned });
+        }
+    }
+
+    /// Each backup of an attempt that was lost has become its retry.
+    pub(crate) fn backups_lost_peer(&mut self, node: PeerId) {
+        for task in self.backups.with_original_on(node) {
+            self.backups.originals.remove(&task);
+            let Some(owned) = self.owned.get_mut(&task) else { continue };
+            let most = owned.spec.call.options.max_retries;
+            owned.retries_used += u32::from(owned.retries_used < most && most != u32::MAX);
+            self.counters.tasks_retried += 1;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The owner of a job whose node falls silent, and the races between its two attempts and an attach.
+
+use hopstep_protocol::debug::{AgentMessage, Command, Debug};
+use hopstep_protocol::peer::{Estate, Message, Verdict};
+use hopstep_protocol::worker::{FromWorker, Launch};
+use hopstep_protocol::{Failure, JobId, Member, Mint, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_runtime::{Runtime, Settings};
+
+use super::{CLIENT, NODE, SESSION, call, the_node};
+use crate::host::SimHost;
+
+#[derive(Debug, PartialEq)]
+enum Sent {
+    Run(PeerId, u32),
+    Abort(PeerId),
+    Mark(PeerId),
+}
+
+struct Scene {
+    client: Runtime<SimHost>,
+    task: TaskId,
+    first: PeerId,
+    other: PeerId,
+}
+
+impl Scene {
+    fn new(max_retries: u32) -> Self {
+        let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+        let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+        let nodes = [1, 2].map(PeerId::node);
+        for peer in nodes {
+            client.on_member(&Member { name: peer.to_string(), peer, ..the_node() });
+        }
+        let task = Mint::new(CLIENT, WorkerId::CLIENT).task(1);
+        let mut launch = Launch { by: Ticket::CLIENT, call: call(task), debug: None };
+        launch.call.options.max_retries = max_retries;
+        client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
+        let mut scene = Self { client, task, first: nodes[0], other: nodes[1] };
+        if scene.sent() != [Sent::Run(scene.first, 1)] {
+            std::mem::swap(&mut scene.first, &mut scene.other);
+        }
+        scene
+    }
+
+    fn backed_up() -> Self {
+        let mut scene = Self::new(3);
+        assert_eq!(scene.quiet(true), [Sent::Run(scene.other, 2)]);
+        scene
+    }
+
+    fn sent(&mut self) -> Vec<Sent> {
+        self.client.settle();
+        let sent = self.client.host.sent.drain(..).filter_map(|(to, message)| match message {
+            Message::Run(run) => Some(Sent::Run(to, run.attempt)),
+            Message::Abort { .. } => Some(Sent::Abort(to)),
+            Message::Debug(it) if matches!(*it, Debug::Agent(AgentMessage::Mark { .. })) => {
+                Some(Sent::Mark(to))
+            }
+            _ => None,
+        });
+        sent.collect()
+    }
+
+    fn quiet(&mut self, quiet: bool) -> Vec<Sent> {
+        self.client.on_peer_quiet(self.first, quiet);
+        self.sent()
+    }
+
+    fn done(&mut self, from: PeerId, attempt: u32, verdict: Verdict) -> Vec<Sent> {
+        let estate = Estate::default();
+        self.client.on_message(from, Message::Done { task: self.task, attempt, verdict, estate });
+        self.sent()
+    }
+
+    fn attach(&mut self) -> Vec<Sent> {
+        let job = JobId(self.task);
+        for command in [Command::Attach { job, passive: false }, Command::Confirm { job, is_wanted: true }] {
+            self.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
+        }
+        self.sent()
+    }
+}
+
+fn final_verdict() -> Verdict {
+    Verdict::Failed(Failure::Cancelled, String::new())
+}
+
+#[test]
+fn a_task_without_retries_gets_no_backup() {
+    assert_eq!(Scene::new(0).quiet(true), []);
+}
+
+#[test]
+fn a_marked_task_gets_no_backup() {
+    let mut scene = Scene::new(3);
+    assert_eq!(scene.attach(), [Sent::Mark(scene.first)]);
+    assert_eq!(scene.quiet(true), []);
+}
+
+#[test]
+fn an_attach_withdraws_the_backup_and_marks_the_original() {
+    let mut scene = Scene::backed_up();
+    assert_eq!(scene.attach(), [Sent::Abort(scene.other), Sent::Mark(scene.first)]);
+    assert_eq!(scene.done(scene.other, 2, final_verdict()), []);
+    assert_eq!(scene.client.stats().tasks_owned, 1);
+}
+
+#[test]
+fn the_first_verdict_ends_the_other_attempt() {
+    let mut scene = Scene::backed_up();
+    assert_eq!(scene.done(scene.other, 2, final_verdict()), [Sent::Abort(scene.first)]);
+    assert_eq!(scene.client.stats().tasks_owned, 0);
+
+    let mut scene = Scene::backed_up();
+    assert_eq!(scene.done(scene.first, 1, final_verdict()), [Sent::Abort(scene.other)]);
+    assert_eq!(scene.client.stats().tasks_owned, 0);
+}
+
+#[test]
+fn a_withdrawn_backup_keeps_its_number() {
+    let mut scene = Scene::backed_up();
+    assert_eq!(scene.quiet(false), [Sent::Abort(scene.other)]);
+    assert!(matches!(scene.done(scene.first, 1, Verdict::Bystander)[..], [Sent::Run(_, 3)]));
+}
+
+#[test]
+fn the_loss_of_the_silent_node_starts_no_third_attempt() {
+    let mut scene = Scene::backed_up();
+    scene.client.on_peer_lost(scene.first);
+    assert_eq!(scene.sent(), []);
+}
