@@ -66,6 +66,10 @@ impl Fates {
     /// A saved job's next owner counts only its takeovers. So it does not know of earlier retries, and if it runs the
     /// job unmarked, it can use a number again. No owner leads an attach to an attempt that it has replaced.
     pub fn note_top(&mut self, top: &Who) {
+        // It only stands in for a task that has ended, and says nothing of that task's attempts.
+        if top.at.ticket == Ticket::CLIENT {
+            return;
+        }
         let report = self.failures.range((top.task, top.attempt)..=(top.task, u32::MAX)).next();
         let is_of_another = |((_, attempt), it): (&Name, &Failure)| {
             it.is_before_attach || *attempt == top.attempt && it.on.is_some_and(|on| on != top.at.peer)

@@ -86,7 +86,6 @@ pub(super) fn may_be_twin(
     let has_had_its_turn = || {
         let turn = own.fingerprint.turn;
         (1..=launch.fingerprint.turn).contains(&turn)
-            && knows_each_depth(old, new)
             && pairs(old, parents).all(|(old, new)| is_in_turn(old, new))
     };
     match likeness(old, new) {
