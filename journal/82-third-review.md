@@ -114,7 +114,7 @@ reading: no seed was replayed. Commits that only add tests, or remove one with i
 | a3cce5a | An engine test acknowledges an edit before it expects its stop | Sound. It expects the same stop. |
 | e7c27a5 | The test of the reserve uses spread tasks | Sound. It asserts the same, and `test_spares.py` covers tasks that stay. |
 
-The first two in bold [are mended](56-what-a-fault-excuses.md#the-same-in-the-simulation), and 8bd1a0a tests the full disk at once again. [The promises](../docs/promises.md#slow-and-lossy-links) state both allowances on bad links: 8 s beside a flaky machine, and 2 s for news of a pause.
+The first two in bold [are mended](56-what-a-fault-excuses.md#the-same-in-the-simulation), and 8bd1a0a tests the full disk at once again. [The promises](../tests/promises/README.md#slow-and-lossy-links) state both allowances on bad links: 8 s beside a flaky machine, and 2 s for news of a pause.
 
 ### Clocks on 800 machines
 

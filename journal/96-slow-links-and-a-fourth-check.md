@@ -15,7 +15,7 @@ No run had ever delayed or lost a packet on a link that works. The host's kernel
 | A TUN device in the run's router, and a relay in Python | Chosen. It carries about 2 million packets in a run, and was at most 0.09 s late at load averages of up to 197 |
 
 Delay and reordering needed no change of rule. Loss did. At 2% and a round trip of 100 ms, one link stood still for 1.5 s with no fault.
-Whatever must be *right* is judged as before. What must be *prompt* gets the allowances in [the manual](../docs/promises.md#slow-and-lossy-links).
+Whatever must be *right* is judged as before. What must be *prompt* gets the allowances in [the manual](../tests/promises/README.md#slow-and-lossy-links).
 
 A *flaky* machine loses 30% of its packets. It has no one moment of failure, and its links stay silent for up to 5 s after the loss has ended.
 So that fault ends when `/proc/net/tcp` shows no connection backing off, and the report prints how long that took.

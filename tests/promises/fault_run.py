@@ -1,7 +1,7 @@
 """Harms a real cluster while it is used and debugged, then holds the record against the promises.
 
     python tests/promises/fault_run.py --seeds 1 2 3 --episodes 17
-    python tests/promises/fault_run.py --judge FOLDER
+    python tests/promises/fault_run.py --judge FOLDER [--show LABEL]
     python tests/promises/fault_run.py --cluster cluster.json --seconds 120 --dir FOLDER
     python tests/promises/fault_run.py --judge FOLDER --faults faults.json
 
@@ -10,54 +10,19 @@ kind of fault. A seed fixes the faults and the jobs, but not their timing.
 """
 
 import argparse
-import os
 import subprocess
 import sys
 import tempfile
-from collections import Counter
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from faultrun import outside, record, schedule, verdict
+from faultrun import outside, schedule
 from faultrun.conductor import Conductor
-from faultrun.history import History
 from faultrun.machines import Machines, can_make_namespaces
 from faultrun.relay import Links
+from faultrun.report import report, timeline
 from faultrun.users import LIGHT, SATURATING
-
-SHOWN_OF_A_RULE = 5
-
-
-def report(folder: Path, faults: Path | None = None) -> bool:
-    """Prints what a run did and what it broke, and returns whether it kept every promise."""
-    rows = record.read(folder) + (outside.faults(faults) if faults else [])
-    history, broken = History(rows), verdict.judge(rows)
-    loads = history.rows["load"]
-    print(f"{folder}: {rows[-1].at - rows[0].at:.0f} s, {len(history.rows['task'])} task rows")
-    print(f"  load average up to {max(row.load for row in loads):.0f} on {os.cpu_count()} cores;")
-    print(f"  a sleeping thread woke at most {max(row.late for row in loads):.2f} s late")
-    for device, last in {row.device: row for row in history.rows["relay"] if row.packets}.items():
-        late = max(row.late for row in history.rows["relay"] if row.device == device)
-        print(
-            f"  relay {device}: {last.packets} packets, {last.lost or 0} lost,"
-            f" {last.reordered or 0} reordered, at most {late:.2f} s late"
-        )
-    if tails := [fault.at - fault.undone for fault in history.faults if fault.how == "flaky"]:
-        print(f"  flaky machines took up to {max(tails):.1f} s to recover")
-    print("  faults:", dict(Counter(fault.how for fault in history.faults)))
-    print("  calls:", dict(Counter(call.op for call in history.calls)))
-    print("  errors:", dict(Counter(call.error for call in history.calls if call.error)))
-    print("  events:", dict(Counter(row.event for row in history.rows["event"])))
-    print(f"  pauses: {len(history.pauses)}, of which {len(list(verdict.losses(history)))} lost")
-    harmed = {name for fault in history.faults if fault.whom != "engineer" for name in fault.names}
-    if missing := harmed - {part.stem for part in folder.rglob("*.jsonl")}:
-        print("  harmed nodes whose part of the record is missing:", *sorted(missing))
-    for name, cases in broken.items():
-        print(f"  BROKEN {len(cases)} times: {name}")
-        for case in cases[:SHOWN_OF_A_RULE]:
-            print("    ", case)
-    return not broken
 
 
 def parse() -> argparse.Namespace:
@@ -68,12 +33,17 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--episodes", type=int, default=17)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--engineers", type=int, default=8)
+    parser.add_argument(
+        "--neighbours", type=int, default=0, help="clients with a batch and a table"
+    )
     parser.add_argument("--saturate", action="store_true", help="keep every slot busy")
     parser.add_argument("--leader", action="store_true", help="harm the leader with every fault")
     parser.add_argument("--crashes", action="store_true", help="kill workers between faults")
+    parser.add_argument("--drains", action="store_true", help="drain nodes between faults")
     parser.add_argument("--loopback", action="store_true", help="use no namespaces, even as root")
     parser.add_argument("--dir", type=Path, help="where each seed's record and logs are kept")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge an earlier run")
+    parser.add_argument("--show", metavar="LABEL", help="for --judge: one job's timeline")
     parser.add_argument("--play", type=Path, help=argparse.SUPPRESS)
     links = parser.add_argument_group("slow and lossy links between all machines, as root")
     links.add_argument("--delay", type=float, default=0, metavar="MS", help="each way")
@@ -95,6 +65,9 @@ def parse() -> argparse.Namespace:
 
 def main() -> bool:
     options = parse()
+    if options.judge and options.show:
+        timeline(options.judge, options.show)
+        return True
     if options.judge:
         return report(options.judge, options.faults)
     if options.cluster:
@@ -122,8 +95,10 @@ def main() -> bool:
             episodes = schedule.with_crashes(seed, episodes, machines.names)
         if options.resets:
             episodes = schedule.with_resets(seed, episodes, machines.names)
+        if options.drains:
+            episodes = schedule.with_drains(seed, episodes, machines.names)
         load = SATURATING if options.saturate else LIGHT
-        Conductor(machines, seed).play(episodes, options.engineers, load)
+        Conductor(machines, seed).play(episodes, options.engineers, options.neighbours, load)
         return True
     kept = True
     for seed in options.seeds:

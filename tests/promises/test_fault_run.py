@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from faultrun import record
+from faultrun import outside, record, verdict
 from faultrun.history import History
+from faultrun.known import known_break
 
 from support import eventually, run_script
 
@@ -16,12 +17,21 @@ SCRIPT = Path(__file__).with_name("fault_run.py")
 SHORT = "--seeds 16 --episodes 3 --nodes 5 --engineers 4"
 
 
+def check(done, rows):
+    """The run came to its end, and broke nothing but what docs/promises.md lists as known."""
+    history, broken = History(rows), verdict.judge(rows)
+    assert (done.returncode, done.stderr) == (bool(broken), ""), done.stdout
+    for rule, cases in broken.items():
+        assert all(known_break(history, rule, case) for case in cases), done.stdout
+    return history
+
+
 @pytest.mark.debugger
 @pytest.mark.timeout(280)
-def test_a_short_fault_run_keeps_every_promise(tmp_path):
-    run_script(SCRIPT, *SHORT.split(), "--dir", tmp_path, timeout=270)
+def test_a_short_fault_run_finds_no_new_break(tmp_path):
+    done = run_script(SCRIPT, *SHORT.split(), "--dir", tmp_path, timeout=270, check=False)
     (folder,) = tmp_path.iterdir()
-    history = History(record.read(folder))
+    history = check(done, record.read(folder))
     assert history.pauses
     assert {"get", "result", "audit"} <= {call.op for call in history.calls if call.got}
 
@@ -44,7 +54,8 @@ def test_faults_from_outside_are_judged_by_the_list_that_is_given(make_cluster, 
         run.result()
     assert {part.stem for part in (folder / "gathered").iterdir()} == {"n0", "n2", "n3", "n4"}
     faults.write_text(json.dumps([fault]))
-    run_script(SCRIPT, "--judge", folder, "--faults", faults)
+    told = run_script(SCRIPT, "--judge", folder, "--faults", faults, check=False)
+    check(told, record.read(folder) + outside.faults(faults))
     untold = run_script(SCRIPT, "--judge", folder, check=False)
     assert untold.returncode == 1
     assert "only_harmed_nodes_are_lost" in untold.stdout

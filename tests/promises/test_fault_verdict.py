@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from faultrun import record, verdict
 from faultrun.history import History
+from faultrun.known import known_break
 from faultrun.record import Row
 
 
@@ -301,6 +302,62 @@ def lose_a_race_that_began_after_the_fault(d):
     d.task_row(d.during + 2.2, label="a race", role="slow", mark="line", task="slow", node="n1")
 
 
+def lose_a_race_after_a_pause(d, how, **when):
+    """The fast task is paused for the first three seconds, and then ends."""
+    lose_a_race(d, how, "n2", **when)
+    begun, race = d.pause.begun, {"label": "a race"}
+    fast = {"task": "fast", "attempt": 1, "node": "n2"}
+    want = {"role": "fast", "function": None, "line": None}
+    d.task_row(begun, role="fast", mark="start", **fast, **race)
+    d.add("sent", begun, op="wait", call="stop", want=want, **race)
+    d.add("back", begun + 0.01, call="stop", got=fast | want)
+    d.add("sent", begun + 3, op="detach", call="leave", **race)
+    d.add("back", begun + 3, call="leave")
+    d.task_row(begun + 3.1, role="fast", mark="line", **fast, **race)
+
+
+def meet_a_deadline(d, *fault):
+    lose_a_race(d, *fault)
+    d.find(op="open", label="a race").story = "overdue"
+
+
+def pass_a_breakpoint(d, task=None, used=False):
+    """A run goes by the breakpoint before the session's first step."""
+    d.find(op="break").marker = "priced"
+    at = d.find(op="remove").at - 0.001
+    d.task_row(at, role="rate1", mark="line", task=task or d.pause.task, attempt=2)
+    if used:
+        get = d.find(op="get", label=d.pause.label)
+        d.find(kind="back", call=get.call).got.append([task, 2])
+
+
+def restart_after_a_mishap(d, role, before=0.1):
+    d.add("mishap", d.during - before, role=role)
+    d.task_row(d.during, role="route", mark="start", task="the retry")
+
+
+def retry_long_after_a_failure(d, attempt):
+    d.add("mishap", d.during - 6, role="route", task="the top", attempt=1)
+    d.task_row(d.during, role="route", mark="start", task="the top", attempt=attempt)
+
+
+def time_out_above_untidy_tasks(d, *waiting):
+    d.find(op="open", label=d.pause.label).habits = {"wait": "get"}
+    for role in waiting:
+        d.add("waits", d.pause.begun, task=d.find(kind="task", role=role).task, attempt=1)
+    d.add("timeout", d.during, role="client")
+
+
+def leave_a_pinned_node(d, lasts):
+    d.fault("freeze", "n3", lasts=lasts)
+    d.task_row(d.during, role="tree", task="a backup", pinned="n3")
+
+
+def copy_after_a_mishap(d, role):
+    d.add("mishap", d.during - 0.1, role=role)
+    d.task_row(d.during, task="a copy", mark="start")
+
+
 DOCTORINGS = {
     "every_answer_is_right": [
         lambda d: replace(d.back("get"), 0, -1),
@@ -316,12 +373,19 @@ DOCTORINGS = {
         lose_a_race_that_began_after_the_fault,
         lambda d: lose_a_race(d, "stall", "n2"),
         lambda d: lose_a_race(d, "link", "n2", "n1"),
+        lambda d: lose_a_race_after_a_pause(d, "freeze", after=0.5, lasts=2),
+        lambda d: lose_a_race_after_a_pause(d, "freeze", after=5.5),
+        meet_a_deadline,
+        lambda d: meet_a_deadline(d, "freeze", "n1"),
     ],
     "a_ref_never_changes": [
         lambda d: replace(d.back("get"), 1, "made again"),
         lambda d: d.add("reads", d.during, values=[[1, "made"], [1, "made again"]]),
     ],
-    "a_saved_result_never_changes": [lambda d: replace(d.back("audit"), 1, "made again")],
+    "a_saved_result_never_changes": [
+        lambda d: replace(d.back("audit"), 1, "made again"),
+        lambda d: d.fail("audit", "TaskCancelledError"),
+    ],
     "a_key_names_one_job": [lambda d: vars(d.back("submit")).update(got="another job")],
     "every_saved_job_is_read_through_every_node": [lambda d: d.rows.remove(d.find(op="audit"))],
     "nothing_hangs": [
@@ -344,6 +408,10 @@ DOCTORINGS = {
         lambda d: wait_after(d, after=-15),
         lambda d: miss_after_attaching(d, by=0.05),
         lambda d: let_matches_go(d, ["a match"]),
+    ],
+    "no_breakpoint_is_passed": [
+        pass_a_breakpoint,
+        lambda d: pass_a_breakpoint(d, "another task", used=True),
     ],
     "a_failed_command_moves_nothing_later": [
         lambda d: fail_to_resume(d, "freeze", runs=3.2),
@@ -372,6 +440,7 @@ DOCTORINGS = {
         drop_breakpoints,
         lambda d: lose_a_link(d, cut="n0"),
         lambda d: (d.fault("reset", d.pause.node), d.report_loss(d.pause.node)),
+        lambda d: (d.fault("drain", d.pause.node), d.report_loss(d.pause.node)),
     ],
     "a_paused_task_stands_still_and_is_not_copied": [
         lambda d: d.task_row(d.during, mark="line"),
@@ -390,6 +459,8 @@ DOCTORINGS = {
         lambda d: copy_after_a_short_outage(d, evicted=False),
         lambda d: (d.fault("cut", d.pause.node), d.task_row(d.during, mark="line")),
         lambda d: retry_after_a_crash(d, after=-0.2),
+        lambda d: copy_after_a_mishap(d, "route"),
+        lambda d: copy_after_a_mishap(d, "client"),
     ],
     "callers_of_a_paused_task_wait": [
         lambda d: d.add("timeout", d.during, role="client"),
@@ -401,6 +472,10 @@ DOCTORINGS = {
         lambda d: restart_after(d, "kill", "n0", after=-15),
         lambda d: restart_after(d, "freeze", d.pause.actor, whom="engineer"),
         lambda d: restart_a_saved_job(d, "crash"),
+        lambda d: restart_after_a_mishap(d, "leg"),
+        lambda d: restart_after_a_mishap(d, "route", before=6),
+        lambda d: retry_long_after_a_failure(d, attempt=3),
+        lambda d: time_out_above_untidy_tasks(d, "route", "leg"),
         lambda d: time_out_below_attempt(d, 1, how=None),
         lambda d: time_out_below_attempt(d, 3),
         lambda d: time_out_on_links(d, 2.1),
@@ -453,6 +528,24 @@ DOCTORINGS = {
         lambda d: d.add("leftovers", d.during, held={"tasks_paused on n0": 1})
     ],
     "production_shares_no_process_with_marked_work": [share_a_process],
+    "no_other_task_changes_a_tasks_process": [lambda d: d.add("state", d.during, changed=["seed"])],
+    "a_process_serves_one_client": [lambda d: d.task_row(d.pause.ended + 1, client="another")],
+    "pinned_tasks_and_those_with_no_retries_get_no_backup": [
+        lambda d: leave_a_pinned_node(d, lasts=2),
+        lambda d: [d.task_row(d.during + later, role="once", task="once") for later in (0, 1)],
+    ],
+    "a_drain_ends_and_runs_nothing_twice": [
+        lambda d: d.add("drained", d.during, error="timed out"),
+        lambda d: (
+            d.fault("drain", "n3"),
+            [
+                d.task_row(
+                    d.during + t, role="tree", mark="start", task="t", node="n3", label="plain"
+                )
+                for t in (0, 1)
+            ],
+        ),
+    ],
     "the_benchmark_gets_no_wrong_answer": [
         lambda d: d.find(kind="bench").checks.update(wrong_answers=1)
     ],
@@ -466,6 +559,17 @@ ALLOWED = [
     lambda d: lose_a_race(d, "kill", "n2"),
     lambda d: lose_a_race(d, "freeze", "n0"),
     lambda d: lose_a_race(d, "link", "n2", "n0"),
+    lambda d: lose_a_race_after_a_pause(d, "freeze", after=2.5, lasts=2),
+    lambda d: meet_a_deadline(d, "freeze", "n0"),
+    lambda d: restart_after_a_mishap(d, "route"),
+    lambda d: restart_after_a_mishap(d, "client"),
+    lambda d: retry_long_after_a_failure(d, attempt=2),
+    lambda d: leave_a_pinned_node(d, lasts=5),
+    lambda d: time_out_above_untidy_tasks(d, "route"),
+    lambda d: (
+        time_out_above_untidy_tasks(d, "route", "leg"),
+        d.add("event", d.during - 0.1, event="retrying", task=d.pause.task),
+    ),
     lambda d: (d.fault("kill", "n0"), d.fail("detach", "MachineLost", "machine n0 is lost")),
     lambda d: (d.fault("cut", d.pause.actor, whom="engineer"), drop_breakpoints(d)),
     lambda d: let_matches_go(d, ["a match", "the next match"]),
@@ -510,3 +614,16 @@ def test_a_doctored_record_is_caught(rule):
         doctor = Doctor()
         doctoring(doctor)
         assert rule in doctor.verdict(), index
+
+
+@pytest.mark.parametrize("mode", ["marked", "caught"])
+@pytest.mark.parametrize("launch", ["remote", "submit"])
+def test_a_copy_from_a_retry_in_the_pause_is_known_only_for_a_caught_job_with_no_key(mode, launch):
+    d = Doctor()
+    vars(d.find(op="open", label=d.pause.label)).update(mode=mode, habits={"launch": launch})
+    restart_after_a_mishap(d, "route")
+    d.task_row(d.during + 0.1, task="a copy", mark="start")
+    rule = "a_paused_task_stands_still_and_is_not_copied"
+    (case,) = d.verdict()[rule]
+    known = known_break(History(sorted(d.rows, key=lambda row: row.at)), rule, case)
+    assert bool(known) == ((mode, launch) == ("caught", "submit"))

@@ -28,7 +28,7 @@ class Conductor:
         enter = machines.network.enter
         self.users = Users(self.folder, machines.file, machines.names, self.draw, enter)
 
-    def play(self, episodes: list[Episode], engineers: int, load: str) -> None:
+    def play(self, episodes: list[Episode], engineers: int, neighbours: int, load: str) -> None:
         machines, users = self.machines, self.users
         try:
             for name in machines.names:
@@ -38,7 +38,7 @@ class Conductor:
                 machines.signal([name], signal.SIGSTOP)
                 machines.back_up(name)
                 machines.signal([name], signal.SIGCONT)
-            users.arrive(engineers)
+            users.arrive(engineers, neighbours)
             for episode in episodes:
                 users.keep_benchmark_running(load)
                 time.sleep(CALM)
@@ -100,6 +100,9 @@ class Conductor:
         if fault.how == "crash":
             machines.kill_workers(name)
             return lambda: None
+        if fault.how == "drain":
+            record.write(self.folder, "drained", node=name, error=machines.drain(name, LINGER))
+            return lambda: self._restart(name, fault.disk)
         if fault.how in ("freeze", "stall"):
             group = [(machines.processes | self.users.actors)[name] for name in names]
             for process in group:

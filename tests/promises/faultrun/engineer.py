@@ -1,17 +1,16 @@
 """An engineer, who debugs one job after another and detaches at a point that the seed picks."""
 
-import contextlib
+import dataclasses
 import os
 import random
-import threading
 import time
 
 import hopstep
-from hopstep.debug import AmbiguousTarget, MachineLost, Session, StillWaiting
-from hopstep.exceptions import GetTimeoutError
-from support import line_of, location_of
+from hopstep.debug import AmbiguousTarget, MachineLost
 
 from . import record, workload
+from .untidy_visit import UntidyVisit
+from .visit import Visit
 from .workload import Job
 
 SIDE_EFFECTS = {
@@ -20,128 +19,23 @@ SIDE_EFFECTS = {
     "noisy": "Noisy",
     "items.clear() or items": "[]",
 }
-LONGEST_GATE = 12
-"""Seconds that a job waits for an attach, in case the word to go on never reaches its machine."""
-LONGEST_WAIT = 40
-"""Seconds to wait for a stop, which is more than two outages in a row."""
-STORIES = (
-    *("steps", "steps", "steps", "candidates", "sit", "sit", "race", "race"),
-    *("armed", "uncollected", "catch", "catch", "cancel", "share", "share"),
-)
 
 
-class Visit:
-    """One session on one job."""
+class TidyVisit(Visit):
+    """Every attempt of these jobs makes the same calls, so each step has one right landing."""
 
-    def __init__(self, caller: record.Caller, draw: random.Random, job: Job) -> None:
-        self.caller, self.draw, self.job = caller, draw, job
-        self.waiter = None
-        self.events_seen = 0
+    STORIES = (
+        *("steps", "steps", "steps", "candidates", "sit", "sit", "race", "race"),
+        *("armed", "uncollected", "catch", "catch", "cancel", "share", "share"),
+    )
 
-    def call(self, op, action, show=lambda got: None, **sent):
-        return self.caller.call(op, action, show, label=self.job.label, **sent)
-
-    def play(self, story: str, saved: bool) -> None:
-        # Whatever went wrong is in the record, where the verdict finds it.
-        with contextlib.suppress(Exception):
-            self.session = self.call(
-                "open", Session, story=story, nodes=self.job.nodes, saved=saved
-            )
-            try:
-                self.saved = saved
-                getattr(self, story)()
-            except MachineLost:
-                # A detach would hide it if the failed command arrived after all.
-                self.hold(5)
-            finally:
-                self.note_events()
-                self.call("detach", lambda: self.session.__exit__(None, None, None))
-        self.open_gate()
-        if self.waiter:
-            self.waiter.join()
-
-    def open_gate(self):
-        if self.job.gate_opens:
-            self.opener = workload.open_gate.options(node=self.job.nodes[1]).remote(self.job)
-
-    def break_at(self, marker, condition=None):
-        place = location_of(workload, marker)
-        self.point = self.call("break", lambda: self.session.break_at(place, condition))
-
-    def launch(self, function=workload.route, answer=workload.ROUTE_ANSWER):
-        job, session = self.job, self.session
-        timeout = workload.TASK_TIMEOUT if function is not workload.race else None
-        timed = function.options(node=job.nodes[0], timeout=timeout)
-        with session.marking() if job.mode == "marked" else contextlib.nullcontext():
-            if self.saved:
-                handle = self.call(
-                    "submit", lambda: hopstep.submit(timed, job), lambda got: got.id, answer=answer
-                )
-            else:
-                self.ref = timed.remote(job)
-
-        def read():
-            while True:
-                try:
-                    if self.saved:
-                        return handle.result(timeout=workload.GET_TIMEOUT)
-                    return hopstep.get(self.ref, timeout=workload.GET_TIMEOUT)
-                except GetTimeoutError:
-                    self.caller.write("timeout", label=job.label, role="client")
-
-        sent = {"job": handle.id} if self.saved else {"ref": job.label}
-        op = "result" if self.saved else "get"
-
-        def wait():
-            with contextlib.suppress(Exception):
-                self.call(op, read, lambda got: got, answer=answer, **sent)
-
-        self.waiter = threading.Thread(target=wait)
-        self.waiter.start()
-        if job.mode == "attached":
-            self.call("attach", lambda: session.attach(handle.id), by=job.gate_opens)
-            self.open_gate()
-
-    def land(self, op, action, function, marker, role):
-        """Runs a command that should end at that place, and waits on while its job runs."""
-        want = {"function": function, "line": line_of(workload, marker), "role": role}
-
-        def show(stop):
-            where = {"function": stop.function, "line": stop.line, "node": stop.node}
-            return where | {"task": stop.task_id, "attempt": stop.attempt}
-
-        give_up = time.monotonic() + LONGEST_WAIT
-        while True:
-            running = self.waiter.is_alive()
-            try:
-                stop = self.call(op, action, show, want=want)
-                break
-            except StillWaiting:
-                if not running or time.monotonic() > give_up:
-                    self.caller.write("missed", label=self.job.label, running=running)
-                    raise
-                op, action = "wait", self.session.wait
-        self.look(stop, "job.label", repr(self.job.label))
-        return stop
-
-    def look(self, stop, expression, shows):
-        self.call("eval", lambda: stop.eval(expression), str, expression=expression, shows=shows)
-
-    def hold(self, seconds):
-        end = time.monotonic() + seconds
-        while time.monotonic() < end:
-            time.sleep(0.05)
-            self.note_events()
-
-    def dwell(self):
-        """Now and then, outlasts every timeout of the job."""
-        self.hold(self.draw.choice((0, 0, 3, 6)))
-
-    def note_events(self):
-        for event in self.session.events()[self.events_seen :]:
-            self.events_seen += 1
-            seen = {"event": event.kind, "node": event.node, "task": event.task_id}
-            self.caller.write("event", label=self.job.label, detail=event.detail, **seen)
+    def prepare(self, story):
+        attached = story not in ("race", "catch", "cancel", "share") and self.draw.random() < 0.2
+        mode = "attached" if attached else "caught" if story == "catch" else "marked"
+        reader = self.draw.choice(("get", "argument"))
+        self.job = dataclasses.replace(self.job, mode=mode, reader=reader)
+        self.choose_entry(may_be_saved=True)
+        return {"mode": mode}
 
     def reach_leg(self):
         self.break_at("launch")
@@ -187,7 +81,10 @@ class Visit:
         self.launch()
         stop = self.land("wait", self.session.wait, "route", "route", "route")
         self.dwell()
-        self.call("cancel", lambda: hopstep.cancel(self.ref))
+        if self.saved:
+            self.call("cancel", self.handle.cancel, job=self.handle.id)
+        else:
+            self.call("cancel", lambda: hopstep.cancel(self.handle))
         self.hold(6)
         self.look(stop, "job.label", repr(self.job.label))
         self.call("resume", stop.resume)
@@ -235,6 +132,7 @@ class Visit:
 
     def race(self):
         self.break_at("run", "seconds < 1")
+        self.timeout = None
         self.launch(workload.race, 0.05)
         self.land("wait", self.session.wait, "runner", "run", "fast")
         self.hold(3)
@@ -244,16 +142,8 @@ def engineer(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...])
     number = 0
     while caller.running():
         number += 1
-        story = draw.choice(STORIES)
-        attached = story not in ("race", "catch", "cancel", "share") and draw.random() < 0.2
-        job = Job(
-            str(caller.folder),
-            f"{caller.actor}-{os.getpid()}-{number}",
-            tuple(draw.choices(nodes, k=6)),
-            "attached" if attached else "caught" if story == "catch" else "marked",
-            draw.choice(("get", "argument")),
-            time.time() + LONGEST_GATE if attached else 0,
-        )
-        saved = attached or (story != "cancel" and draw.random() < 0.3)
-        Visit(caller, draw, job).play(story, saved)
+        label = f"{caller.actor}-{os.getpid()}-{number}"
+        job = Job(str(caller.folder), label, tuple(draw.choices(nodes, k=6)))
+        kind = draw.choice((TidyVisit, UntidyVisit))
+        kind(caller, draw, job).play(draw.choice(kind.STORIES))
         time.sleep(0.1)

@@ -7,12 +7,14 @@ from dataclasses import dataclass
 
 from .record import Row
 
+HARMLESS = ("stall", "reset", "drain")
 LANDINGS = ("wait", "into", "follow")
 MOVES = ("into", "follow", "candidates", "arm", "resume", "detach")
 PLACES = {"route": 0, "leg": 1, "rate0": 2, "rate1": 3, "rate2": 4, "add": 5}
-PLACES |= {"race": 0, "slow": 1, "fast": 2}
+PLACES |= {"race": 0, "slow": 1, "fast": 2, "broker": 5}
 """The index in a job's `nodes` of each role's machine."""
 ROLES = {"race": ("race", "slow", "fast"), "share": ("route", "leg", "rate0")}
+ROLES |= dict.fromkeys(("contest", "overdue"), ROLES["race"])
 """The stories whose jobs use only some of those machines."""
 
 
@@ -73,7 +75,7 @@ class History:
     def harms(self, begun: float, ended: float, nodes: Collection[str] | None = None) -> list[Row]:
         """Faults of these nodes, or of any, from their start until the cluster was whole again.
 
-        A stall is no harm, and nor is a reset of connections.
+        A stall is no harm, and nor is a drain or a reset of connections.
         """
         return [
             fault
@@ -81,6 +83,10 @@ class History:
             if fault.whom != "engineer"
             and (nodes is None or not set(nodes).isdisjoint(fault.names))
         ]
+
+    def drains(self, begun: float, ended: float, node: str) -> list[Row]:
+        drains = (fault for fault in self.faults if fault.how == "drain" and node in fault.names)
+        return [fault for fault in drains if fault.begun <= ended and begun <= fault.at]
 
     def absences(self, begun: float, ended: float, actor: str) -> list[Row]:
         """Faults that took an engineer out of reach. They all share one machine."""
@@ -91,18 +97,31 @@ class History:
         ]
 
     def _overlapping(self, begun: float, ended: float) -> list[Row]:
-        faults = (fault for fault in self.faults if fault.how not in ("stall", "reset"))
+        faults = (fault for fault in self.faults if fault.how not in HARMLESS)
         return [fault for fault in faults if fault.begun <= ended and begun <= fault.at]
 
     def visit(self, label: str) -> Row:
         """The call that opened the session of a debugged job."""
         return self.of("sent", label)[0]
 
+    def habit(self, label: str, name: str) -> object:
+        return (self.visit(label).habits or {}).get(name)
+
+    def mishaps(self, label: str, begun: float, ended: float, *roles: str) -> list[Row]:
+        """What went wrong in a job on healthy machines: a task failed, or its client froze."""
+        return [
+            row
+            for row in self.of("mishap", label)
+            if (row.begun or row.at) <= ended and begun <= row.at
+            if not roles or row.role in (*roles, "client")
+        ]
+
     def gateways(self, label: str, until: float) -> set[str]:
         """The nodes that a job's engineer has been connected to since the session opened."""
         visit = self.visit(label)
         rows = [row for row in self.rows["gateways"] if row.pid == visit.pid and row.at < until]
         rows = rows[max(0, sum(row.at < visit.at for row in rows) - 1) :]
+        rows += [row for row in self.of("gateways", label) if row.at < until]
         names = self.rows["names"][0].names
         return {names.get(address) for row in rows for address in row.addresses}
 
@@ -116,11 +135,14 @@ class History:
         visit = self.visit(label)
         roles = roles or ROLES.get(visit.story, PLACES)
         used = self.machines(label, *roles) | self.gateways(label, ended)
+        if self.habit(label, "pinned") is False:  # It may have been queued anywhere.
+            used |= set(self.rows["names"][0].names.values())
         # A saved job also depends on the voters, but not on their workers.
+        saved = visit.saved or self.habit(label, "launch") == "submit"
         return [
             fault
             for fault in self.harms(max(begun, visit.at), ended)
-            if not used.isdisjoint(fault.names) or (visit.saved and fault.how != "crash")
+            if not used.isdisjoint(fault.names) or (saved and fault.how != "crash")
         ]
 
     def troubles(self, label: str, until: float, since: float = 0) -> list[Row]:

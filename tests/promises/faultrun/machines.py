@@ -193,6 +193,16 @@ class Machines:
         for name in names:
             send(self.processes[name], number)
 
+    def drain(self, name: str, patience: float) -> str | None:
+        """Gives what went wrong, if anything did. The node is gone either way."""
+        try:
+            run_hopstep("drain", name, cluster=self.file, timeout=patience)
+            self.processes[name].wait(10)
+        except (AssertionError, subprocess.TimeoutExpired) as error:
+            self.signal([name], signal.SIGKILL)
+            return str(error)
+        return None
+
     def kill_workers(self, name: str) -> None:
         for process in psutil.Process(self.processes[name].pid).children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):

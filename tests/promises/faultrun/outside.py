@@ -68,7 +68,7 @@ def _gather(folder: Path, nodes: list[str]) -> None:
 
 
 def faults(file: Path) -> list[Row]:
-    """The rows for a JSON list of faults. docs/promises.md has its fields."""
+    """The rows for a JSON list of faults. The README has its fields."""
     rows = []
     for fault in json.loads(file.read_text()):
         if fault["how"] not in ("kill", "freeze", "stall", "cut", "mute", "deaf"):

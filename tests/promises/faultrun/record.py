@@ -8,6 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
+
 _serial = itertools.count()
 
 
@@ -50,6 +52,17 @@ class Caller:
 
     def running(self) -> bool:
         return not (self.folder / "stop").exists()
+
+    def watch_gateways(self, label: str | None = None) -> None:
+        """Records where this process is connected, which no call tells."""
+        before = None
+        while True:
+            ends = (it.raddr for it in psutil.Process().net_connections("tcp4") if it.raddr)
+            now = sorted({f"{end.ip}:{end.port}" for end in ends})
+            if now != before:
+                self.write("gateways", part="gateways", addresses=now, label=label)
+            before = now
+            time.sleep(0.2)
 
     def call(self, op: str, action: Callable, show: Callable = lambda got: got, **sent: object):
         call = f"{self.actor}/{os.getpid()}/{next(_serial)}"

@@ -80,6 +80,17 @@ def with_resets(seed: int, episodes: list[Episode], nodes: list[str]) -> list[Ep
     return [episode for pair in zip(resets, episodes, strict=True) for episode in pair]
 
 
+def with_drains(seed: int, episodes: list[Episode], nodes: list[str]) -> list[Episode]:
+    """Before every third episode, drains a node and starts it again."""
+    draw, played = random.Random(seed), []
+    for index, episode in enumerate(episodes):
+        if index % 3 == 0:
+            whom = draw.choice([*nodes, "leader", "leader", "gateway"])
+            played.append(Episode((Fault("drain", whom, draw.choice(("same", "empty"))),), 0))
+        played.append(episode)
+    return played
+
+
 def with_flaky_machines(seed: int, episodes: list[Episode], nodes: list[str]) -> list[Episode]:
     """In every other episode, one machine loses many of its packets in place of the fault."""
     draw = random.Random(seed)

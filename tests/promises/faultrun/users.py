@@ -1,6 +1,7 @@
 """The processes that use the cluster: clients, engineers and the benchmark."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -20,6 +21,8 @@ from .machines import DESK, OFFICE, send, spawn
 PROMISES = Path(__file__).parents[1]
 PATIENCE = 60
 """Seconds that the cluster has to heal, and its users to finish once it has."""
+AWAKE, FREEZES = 10, (20, 4, 40)
+"""Seconds for which the drowsy client runs, and is then frozen."""
 BENCH = "--size short --sessions 0 --generators 1 --warmup 0 --duration 10 --json"
 LIGHT, SATURATING = "--rate 200", "--closed --depth 48"
 
@@ -42,15 +45,17 @@ class Users:
         """Of the nodes, by address."""
         self.bench: subprocess.Popen | None = None
 
-    def arrive(self, engineers: int) -> None:
+    def arrive(self, engineers: int, neighbours: int = 0) -> None:
         status = json.loads(run_hopstep("status", "--json", cluster=self.cluster).stdout)
         self.names = {node["address"]: node["name"] for node in status["nodes"]}
         record.write(self.folder, "names", names=self.names)
         threading.Thread(target=self._watch_load, daemon=True).start()
-        for part, count in ("plain", 2), ("saved", 3), ("engineer", engineers):
+        crowd = {"plain": 2, "drowsy": 1, "saved": 3, "engineer": engineers}
+        for part, count in (crowd | {"neighbour": neighbours}).items():
             for index in range(count):
                 self.start(f"{part}{index}")
         self.start("watch0", self.nodes[-1])
+        threading.Thread(target=self._freeze_by_turns, args=["drowsy0"], daemon=True).start()
 
     def start(self, name: str, gateway: str | None = None) -> None:
         part = name.rstrip("0123456789")
@@ -92,6 +97,22 @@ class Users:
 
     def _processes(self) -> list[subprocess.Popen]:
         return list(filter(None, [*self.actors.values(), self.bench]))
+
+    def _freeze_by_turns(self, name: str) -> None:
+        """Freezes a client that holds refs and has jobs under way. That excuses nothing."""
+
+        def wait(seconds: float) -> bool:
+            end = time.monotonic() + seconds
+            while not (over := (self.folder / "stop").exists()) and time.monotonic() < end:
+                time.sleep(0.2)
+            return not over
+
+        for seconds in itertools.cycle(FREEZES):
+            if not wait(AWAKE):
+                return
+            send(self.actors[name], signal.SIGSTOP)
+            wait(seconds)
+            send(self.actors[name], signal.SIGCONT)
 
     def _watch_load(self) -> None:
         """Records how late this thread wakes, so that starvation can be told from a fault."""

@@ -31,6 +31,8 @@ READS = ("get", "result", "audit", "bequeath")
 KILLS = ("kill", "crash")
 ABOVE = {"route": (), "leg": ("route",), "race": (), "slow": ("race",), "fast": ("race",)}
 """The ancestors of each role but the leaves of a leg."""
+UNTIDY = ("roam", "stranger", "contest", "overdue")
+"""The stories whose jobs import real libraries."""
 CAUGHT = ("caught", "rate1")
 """The mode and role of the tasks that a catch matches."""
 NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering(?: machine ([\w.-]*\w))?)")
@@ -55,6 +57,10 @@ def _disagreements(pairs) -> Iterator[object]:
     for key, value in pairs:
         seen[key].add(json.dumps(value))
     return ((key, values) for key, values in seen.items() if len(values) > 1)
+
+
+def _has_a_result(call: Row) -> bool:
+    return bool(call.got) or call.error == "TaskCancelledError"
 
 
 def _commands(history: History) -> list[Row]:
@@ -97,46 +103,75 @@ def _safe_until(history: History, pause: Pause) -> float:
     return min([_held_until(history, pause), *lost])
 
 
+def _cost_the_fast_task_nothing(history: History, label: str, fault: Row) -> bool:
+    """Whether the fault was over within a pause that it left alone, or came after the result."""
+    rows = [row for row in history.of("task", label) if row.role == "fast"]
+    if len({(row.task, row.attempt) for row in rows}) != 1:
+        return False
+    over = fault.undone + (0 if fault.how == "freeze" else RESEND)
+    pauses = (pause for pause in history.pauses if pause.label == label)
+    inside = any(
+        it.begun < fault.begun and over < it.ended and not _is_a_loss(history, fault, it.node)
+        for it in pauses
+    )
+    return inside or any(row.mark == "line" and row.at + RESEND < fault.begun for row in rows)
+
+
 def _is_decided_by_a_fault(history: History, label: str, decided: float) -> bool:
     """Whether a fault delayed the fast task or its news, as it would have done undebugged."""
     last = {(row.role, row.mark): row for row in history.of("task", label) if row.at < decided}
     race, start, slow_end = map(last.get, [("race", "start"), ("fast", "start"), ("slow", "line")])
     # If it started in good time, only what came after that counts.
     prompt = start and slow_end and start.at + IN_FLIGHT < slow_end.at
+    visit = history.visit(label)
     judge = history.machines(label, "race")
+    if visit.mode == "caught":  # The client judges this one.
+        race, judge = visit, history.gateways(label, decided)
+        if history.absences(visit.at, visit.at + RACE, visit.actor):
+            return True
     fast = {start.node} if prompt else history.machines(label, "fast")
-    for fault in history.harms(history.visit(label).at, decided, judge | fast):
+    for fault in history.harms(visit.at, decided, judge | fast):
         if prompt and fault.undone + (0 if fault.how == "freeze" else RESEND) < start.at:
             continue
         hits_judge, hits_fast = judge.intersection(fault.names), fast.intersection(fault.names)
+        if hits_fast and _cost_the_fast_task_nothing(history, label, fault):
+            hits_fast = set()
         # Killing the judge only starts the race again, and a later fault finds it over.
         in_time = fault.how not in KILLS and (not race or fault.begun < race.at + RACE)
         if fault.how == "link":
             if hits_judge and hits_fast and in_time:
                 return True
-        elif hits_fast or in_time:
+        elif hits_fast or (hits_judge and in_time):
             return True
     return False
+
+
+def _deadline_is_blurred(history: History, label: str, decided: float) -> bool:
+    """Whether the machine that keeps the time stood still, and woke to find both tasks done."""
+    harms = history.harms(history.visit(label).at, decided, history.machines(label, "race"))
+    return any(fault.how == "freeze" for fault in harms)
 
 
 def _disturbed_races(history: History) -> Iterator[str]:
     """The refs and saved jobs of races that either task may win."""
     reads = [call for call in history.calls if call.op in READS]
+    excuses = dict.fromkeys(("race", "contest"), _is_decided_by_a_fault)
+    excuses["overdue"] = _deadline_is_blurred
     for call in reads:
-        if call.label and history.visit(call.label).story == "race":
+        if call.label and (excuse := excuses.get(history.visit(call.label).story)):
             # The race is over by the first read that returns, whoever makes it.
             decided = min(it.ended for it in reads if (it.job or it.ref) == (call.job or call.ref))
-            if _is_decided_by_a_fault(history, call.label, decided):
+            if excuse(history, call.label, decided):
                 yield call.job or call.ref
 
 
 @rule
 def every_answer_is_right(history):
     disturbed = set(_disturbed_races(history))
-    cancelled = {call.label: call.at for call in history.calls if call.op == "cancel"}
+    cancelled = {call.job or call.label: call.at for call in history.calls if call.op == "cancel"}
     for call in history.calls:
         if call.op in READS:
-            asked = cancelled.get(call.label, math.inf) < call.ended
+            asked = cancelled.get(call.job or call.label, math.inf) < call.ended
             failed = call.error and not (asked and call.error == "TaskCancelledError")
             wrong = call.got and call.answer not in (None, call.got[0])
             if failed or (wrong and (call.job or call.ref) not in disturbed):
@@ -151,7 +186,8 @@ def a_ref_never_changes(history):
 
 @rule
 def a_saved_result_never_changes(history):
-    return _disagreements((call.job, call.got) for call in history.calls if call.job and call.got)
+    reads = (call for call in history.calls if call.job and _has_a_result(call))
+    return _disagreements((call.job, call.got) for call in reads)
 
 
 @rule
@@ -162,7 +198,11 @@ def a_key_names_one_job(history):
 @rule
 def every_saved_job_is_read_through_every_node(history):
     auditors = {row.actor for row in history.rows["actor"] if row.actor.startswith("audit")}
-    read = {(call.actor, call.job) for call in history.calls if call.op == "audit" and call.got}
+    read = {
+        (call.actor, call.job)
+        for call in history.calls
+        if call.op == "audit" and _has_a_result(call)
+    }
     for job in {call.got for call in history.calls if call.op == "submit" and call.got}:
         if not auditors or any((auditor, job) not in read for auditor in auditors):
             yield job
@@ -198,10 +238,13 @@ def landings_are_exact(history):
         if call.want and call.got:
             landed, want = call.got, call.want
             own = [row for row in history.of("task", call.label) if row.task == landed["task"]]
+            # After a power cut, a saved job can use an attempt's number again.
+            same = (row for row in own if row.attempt == landed["attempt"])
+            nearest = min(same, key=lambda row: abs(row.at - call.ended), default=None)
             if (
-                (landed["function"], landed["line"]) != (want["function"], want["line"])
+                any(want[key] not in (None, landed[key]) for key in ("function", "line"))
                 or any(row.role != want["role"] for row in own)
-                or any(r.node != landed["node"] for r in own if r.attempt == landed["attempt"])
+                or (nearest and nearest.node != landed["node"])
             ):
                 yield call
         elif call.shows not in (None, call.got) and not call.error and call.ended < math.inf:
@@ -210,12 +253,14 @@ def landings_are_exact(history):
 
 @rule
 def no_stop_is_missed(history):
-    """The workload's own code never keeps a stop waiting, so only a fault can."""
+    """The workload's own code keeps only an untidy job's first stop waiting, with its imports."""
     for call in _commands(history):
         waiting = call.error == "StillWaiting" and call.op != "arm"
         # A stop that never comes is judged below.
         since = 0 if history.of("missed", call.label) else call.at - RESEND
-        if waiting and not history.troubles(call.label, call.ended, since):
+        first = not any(it.label == call.label and it.begun < call.at for it in history.pauses)
+        importing = first and history.visit(call.label).story in UNTIDY
+        if waiting and not importing and not history.troubles(call.label, call.ended, since):
             yield call
     for row in history.rows["missed"]:
         events = history.of("event", row.label)
@@ -230,6 +275,25 @@ def no_stop_is_missed(history):
         late = any(c.by and c.by < c.ended for c in history.of("call", row.label))
         if not (told or ran_on or late) and not _expired(history, row.label, row.at):
             yield row
+
+
+@rule
+def no_breakpoint_is_passed(history):
+    """By the retry of a paused task, or by the run that the job's answer came from."""
+    for point in (call for call in history.calls if call.op == "break" and call.marker == "priced"):
+        label, calls = point.label, history.of("call", point.label)
+        if any(call.op == "attach" and (call.error or call.by < call.ended) for call in calls):
+            continue
+        ends = [call.at for call in calls if call.op in (*MOVES, "remove")]
+        until = min(ends, default=history.killed.get(point.pid, math.inf)) - history.skew
+        paused = {pause.task for pause in history.pauses if pause.label == label}
+        used = [call.got[2:] for call in calls if call.op in READS and call.got]
+        dropped = any(row.event == "breakpoints_dropped" for row in history.of("event", label))
+        for row in history.of("task", label):
+            passed = (row.role, row.mark) == ("rate1", "line") and row.at < until
+            matters = row.task in paused or [[row.task, row.attempt]] in used
+            if passed and matters and not dropped and not _expired(history, label, row.at):
+                yield row
 
 
 @rule
@@ -262,7 +326,7 @@ def _has_a_cause(history: History, label: str, at: float, text: str) -> bool:
     visit = history.visit(label)
     named = [name for names in NAMED.findall(text) for name in names if name]
     if not named:
-        return bool(history.troubles(label, at))
+        return bool(history.troubles(label, at) or history.mishaps(label, 0, at))
     # A machine whose workers have died still answers.
     harms = [fault for fault in history.harms(visit.at, at, named) if fault.how != "crash"]
     # To a debugger that is cut off no machine answers. Its own freeze is no silence of theirs.
@@ -314,9 +378,8 @@ def _is_older_work(history: History, pause: Pause, row: Row) -> bool:
     paused = history.lineage(pause.label, pause.task, pause.attempt)
     own = history.lineage(pause.label, row.task, row.attempt)
     older = any(attempt < paused.get(task, 0) for task, attempt in own.items())
-    return older and bool(
-        history.job_harms(pause.label, history.visit(pause.label).at, pause.begun)
-    )
+    before = pause.label, history.visit(pause.label).at, pause.begun
+    return older and bool(history.job_harms(*before) or history.mishaps(*before))
 
 
 def _was_on_its_way(history: History, pause: Pause, row: Row) -> bool:
@@ -400,6 +463,40 @@ def _awaits_arguments(history: History, pause: Pause, timeout: Row) -> bool:
     return not adopted and bool(history.harms(timeout.at - RESEND, timeout.at, rates))
 
 
+def _waits_on_something_else(history: History, pause: Pause, timeout: Row) -> bool:
+    """Whether a task between the caller and the pause had yet to wait, as an untidy one may.
+
+    So has the retry of one that has ended, and a child that is new and has not been held back.
+    """
+    label, at = pause.label, timeout.at
+    if not history.visit(label).habits or timeout.role == "leg":
+        return False
+    starts = [row for row in history.of("task", label) if row.mark == "start" and row.at < at]
+    latest, events = {row.role: row for row in starts}, history.of("event", label)
+
+    def is_waiting(start: Row | None) -> bool:
+        attempt = start and (start.task, start.attempt)
+        waits = (r.at for r in history.of("waits", label) if (r.task, r.attempt) == attempt)
+        begun = min(waits, default=math.inf)
+        ends = (e.at for e in events if e.event == "retrying" and start and e.task == start.task)
+        heard = begun + (RESEND if history.lossy else IN_FLIGHT) < at
+        return heard and not any(begun < end < at + IN_FLIGHT for end in ends)
+
+    route, leg = latest.get("route"), latest.get("leg")
+    if not is_waiting(leg) or (timeout.role == "client" and not is_waiting(route)):
+        return True
+    matches = (event.at for event in events if event.event in ("adopted", "relaunched"))
+    return leg.at < route.at and not any(route.at < match < at - IN_FLIGHT for match in matches)
+
+
+def _follows_a_failure(history: History, start: Row) -> bool:
+    """Whether it is the one retry of an attempt that failed by itself, or that retry's new work."""
+    line = history.lineage(start.label, start.task, start.attempt)
+    retry = next(((task, attempt) for task, attempt in line.items() if attempt > 1), None)
+    failures = (row for row in history.of("mishap", start.label) if row.task)
+    return any((row.task, row.attempt + 1) == retry for row in failures)
+
+
 @rule
 def callers_of_a_paused_task_wait(history):
     # A lost packet holds up news of a pause as it would the result, and the stop is shown without
@@ -409,13 +506,16 @@ def callers_of_a_paused_task_wait(history):
         until = _safe_until(history, pause)
         for row in history.of("timeout", pause.label) + history.of("task", pause.label):
             fired = "timeout" in (row.kind, row.mark) and begun < row.at < until
-            excuses = _way_blocked, _is_older_work, _awaits_arguments
+            excuses = _way_blocked, _is_older_work, _awaits_arguments, _waits_on_something_else
             if fired and not any(excuse(history, pause, row) for excuse in excuses):
                 yield pause, row
         for row in history.restarts(pause.label):
             above = ABOVE.get(row.role, ("route", "leg"))
-            harms = history.job_harms(pause.label, row.at - BOUND, row.at, row.role, *above)
-            if begun < row.at < until and not harms:
+            if row.role.startswith("rate") and history.habit(pause.label, "launch") == "returned":
+                above += ("broker",)
+            lately = pause.label, row.at - BOUND, row.at, row.role, *above
+            harms = history.job_harms(*lately) or history.mishaps(*lately)
+            if begun < row.at < until and not harms and not _follows_a_failure(history, row):
                 yield pause, row
         # A retry that starts only after the pause shows its timeout in no other way.
         line = history.lineage(pause.label, pause.task, pause.attempt)
@@ -465,7 +565,8 @@ def only_harmed_nodes_are_lost(history):
     for row in history.rows["lost"]:
         # The watching client hears late if its own gateway is silent.
         harms = history.harms(row.at - 2 * BOUND, row.at, [row.node])
-        if all(fault.how in ("crash", "link") for fault in harms):
+        drained = history.drains(row.at - 2 * BOUND, row.at, row.node)
+        if all(fault.how in ("crash", "link") for fault in harms) and not drained:
             yield row
 
 
@@ -508,6 +609,42 @@ def production_shares_no_process_with_marked_work(history):
             ended = min(detached, default=history.killed.get(sent[0].pid, math.inf))
             if row.at + history.skew < ended and not _expired(history, row.label, row.at):
                 yield row
+
+
+@rule
+def no_other_task_changes_a_tasks_process(history):
+    return iter(history.rows["state"])
+
+
+@rule
+def a_process_serves_one_client(history):
+    return _disagreements((row.process, row.client) for row in history.rows["task"])
+
+
+@rule
+def pinned_tasks_and_those_with_no_retries_get_no_backup(history):
+    for row in history.rows["task"]:
+        if row.pinned not in (None, row.node):
+            # It may have been sent elsewhere some time before it started.
+            harms = history.harms(row.at - 2 * BOUND, row.at, [row.pinned])
+            lost = any(f.how != "crash" and _is_a_loss(history, f, row.pinned) for f in harms)
+            if not lost and not history.drains(row.at - 2 * BOUND, row.at, row.pinned):
+                yield row
+    once = (row for row in history.rows["task"] if row.role == "once")
+    yield from _disagreements((row.task, row.at) for row in once)
+
+
+@rule
+def a_drain_ends_and_runs_nothing_twice(history):
+    yield from (row for row in history.rows["drained"] if row.error)
+    first = {}
+    for row in history.rows["task"]:
+        # A frozen client's tasks may be retried with no drain.
+        if (row.role, row.mark) == ("tree", "start") and not row.label.startswith("drowsy"):
+            earlier = first.setdefault(row.task, row)
+            drained = earlier is not row and history.drains(earlier.at, row.at, earlier.node)
+            if drained and not history.harms(earlier.at - BOUND, row.at):
+                yield earlier, row
 
 
 @rule

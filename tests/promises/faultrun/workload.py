@@ -1,10 +1,12 @@
 """The jobs of a fault run. Each task writes its progress to its own node's part of the record."""
 
+import contextlib
+import functools
 import os
 import random
 import time
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import hopstep
@@ -14,8 +16,9 @@ from . import record
 
 TASK_TIMEOUT = 2.0
 GET_TIMEOUT = 1.5
-SHAPES = ("get", "argument", "nested", "returned", "put", "flaky", "raises", "wait", "stuck")
-IMPORTED = uuid.uuid4().hex[:8]
+SHAPES = ("get", "argument", "nested", "returned", "put", "flaky", "raises", "wait")
+SHAPES += ("unpinned", "unpinned", "once", "stuck")
+SETTINGS = {}
 
 # With no limit on retries, a fault can never excuse a failed job.
 task = hopstep.remote(max_retries=-1)
@@ -30,6 +33,13 @@ class Job:
     reader: str = "get"
     gate_opens: float = 0
     """When the job stops waiting for its engineer, at the latest."""
+    habits: object = None
+    client: int = field(default_factory=os.getpid)
+
+
+def this_process() -> str:
+    """With its start time, as a pid is used again."""
+    return f"{os.getpid()}-{Path('/proc/self/stat').read_text().rpartition(')')[2].split()[19]}"
 
 
 def note(job: Job, role: str, mark: str, kind: str = "task", **more: object) -> None:
@@ -46,9 +56,30 @@ def note(job: Job, role: str, mark: str, kind: str = "task", **more: object) -> 
         task=me.task_id,
         attempt=me.attempt,
         node=me.node,
-        process=f"{os.getpid()}-{IMPORTED}",
+        process=f"{me.node}-{this_process()}",
+        client=job.client,
         **more,
     )
+
+
+@contextlib.contextmanager
+def own_state(job: Job, role: str):
+    """Sets process-wide state, and records whatever of it has changed by the end of the block."""
+    token = uuid.uuid4().hex
+    folder = f"{job.folder}/rooms/{token[0]}"
+    os.makedirs(folder, exist_ok=True)
+    os.chdir(folder)
+    random.seed(token)
+    os.environ["TARIFF"] = SETTINGS["tariff"] = token
+    yield
+    kept = {
+        "working folder": os.path.samefile(".", folder),
+        "seed": random.random() == random.Random(token).random(),
+        "environment": os.environ["TARIFF"] == token,
+        "module global": SETTINGS["tariff"] == token,
+    }
+    if changed := [name for name, same in kept.items() if not same]:
+        note(job, role, "changed", "state", changed=changed)
 
 
 def name_of(ref: hopstep.ObjectRef) -> str:
@@ -87,16 +118,23 @@ def serial(job: Job, path: str = "") -> int:
 
 
 @task
-def tree(job, path=""):
-    note(job, "tree", "start")
+def tree(job, path="", pinned=None):
+    note(job, "tree", "start", pinned=pinned)
     own, children = plan(job, path)
-    time.sleep(0.02)
-    return stamped(own + sum(3 * solve(job, *child)[0] for child in children))
+    with own_state(job, "tree"):
+        time.sleep(0.02)
+        return stamped(own + sum(3 * solve(job, *child)[0] for child in children))
 
 
 def solve(job, shape, path, node):
-    launch = tree.options(node=node).remote
+    launch = functools.partial(tree.options(node=node).remote, pinned=node)
     match shape:
+        case "unpinned":  # These may get backups, and two readers must still agree.
+            ref = tree.options(scheduling_strategy="SPREAD").remote(job, path)
+            return compare(job, "tree", ref, hopstep.get(unbox.options(node=node).remote([ref])))
+        case "once":
+            with contextlib.suppress(WorkerCrashedError):
+                hopstep.get(once.remote(job))
         case "argument":
             return hopstep.get(same.remote(launch(job, path)))
         case "nested":
@@ -161,6 +199,12 @@ def flaky(value):
 @task
 def fail(value):
     raise LookupError(value)
+
+
+@hopstep.remote(max_retries=0, scheduling_strategy="SPREAD")
+def once(job):
+    note(job, "once", "start")
+    time.sleep(0.05)
 
 
 @task
@@ -268,7 +312,7 @@ def borrow(job, box):
 
 @task
 def runner(job, role, seconds):
-    note(job, role, "start")
+    note(job, role, "start")  # @runner
     time.sleep(seconds)  # @run
     note(job, role, "line")
     return seconds
