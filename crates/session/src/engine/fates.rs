@@ -67,7 +67,7 @@ impl Fates {
     /// job unmarked, it can use a number again. No owner leads an attach to an attempt that it has replaced.
     pub fn note_top(&mut self, top: &Who) {
         // It only stands in for a task that has ended, and says nothing of that task's attempts.
-        if top.at.ticket == Ticket::CLIENT {
+        if top.at.ticket == Ticket::NONE {
             return;
         }
         let report = self.failures.range((top.task, top.attempt)..=(top.task, u32::MAX)).next();

@@ -168,7 +168,9 @@ impl Engine {
         let Some(Promise { chain, .. }) = orphans.all.get_mut(&at).and_then(|it| it.promised.take()) else {
             return;
         };
-        let above: Vec<_> = orphans.all[&at].chain(at, fates).iter().map(|who| who.at).collect();
+        let kept: BTreeSet<_> = fates.chain(&chain).iter().map(|who| who.at).collect();
+        let above = orphans.all[&at].chain(at, fates).into_iter().map(|who| who.at);
+        let above: Vec<_> = above.filter(|at| !kept.contains(at)).collect();
         let (mut inside, mut shown) = (Vec::new(), Vec::new());
         for (&own, orphan) in &orphans.all {
             let mut between = orphan.chain(own, fates).into_iter().skip_while(|who| who.at != at);

@@ -13,12 +13,12 @@ impl Engine {
     /// Gives the stop, and when the wait ends if that has resumed.
     pub(super) fn paused_relative(&self, question: &Question) -> Option<(Arc<Stop>, Option<Duration>)> {
         let mut stops = self.stops_in_play();
-        let (stop, until) = stops.find(|(stop, _)| {
+        let (stop, until) = stops.find(|(stop, until)| {
             let mut ancestors = question.chain.iter().chain(question.submitters.iter().flatten());
             if ancestors.any(|who| who.at == stop.at()) {
                 false
             } else if stop.job == question.job {
-                self.may_be_its_stray(stop, question)
+                self.may_be_its_stray(stop, until.is_none(), question)
             } else {
                 self.may_be_in_twin_job(stop, question)
             }
@@ -26,17 +26,18 @@ impl Engine {
         Some((stop.clone(), until))
     }
 
-    /// Some of the stop's ancestors ended before an attach, so any retry in its job may have replaced one of them.
-    fn may_be_its_stray(&self, stop: &Stop, question: &Question) -> bool {
+    /// The stop can no longer be adopted, or some of its ancestors ended before an attach, so that any retry in its job
+    /// may have replaced one of them.
+    fn may_be_its_stray(&self, stop: &Stop, is_paused: bool, question: &Question) -> bool {
         let (fates, own) = (&self.retries.fates, &stop.raw.who);
-        let is_alike =
-            |new: &Who| (own.depth, &own.function) == (new.depth, &new.function) && own.task != new.task;
-        question.chain.last().is_some_and(is_alike) && {
-            let (old, new) = (fates.chain(stop.chain()), fates.chain(&question.chain));
-            // Then the table has decided.
-            let is_its_orphan = fates.is_retry_of(&old, &new);
-            old.len() <= own.depth as usize && !is_its_orphan && new.iter().any(|who| who.attempt > 1)
+        let is_alike = |new: &Who| (own.depth, &own.function) == (new.depth, &new.function);
+        let Some(launch) = question.chain.last().filter(|it| is_alike(it)) else { return false };
+        let (old, new) = (fates.chain(stop.chain()), fates.chain(&question.chain));
+        if fates.is_retry_of(&old, &new) {
+            let is_closed = !self.retries.orphans.all.contains_key(&stop.at());
+            return is_paused && is_closed && twins::likeness(&old, &new) > Likeness::Sibling;
         }
+        own.task != launch.task && old.len() <= own.depth as usize && new.iter().any(|who| who.attempt > 1)
     }
 
     /// The stop is in a saved job that an earlier attempt submitted, and the launch's job may be that one over again.
