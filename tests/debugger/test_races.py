@@ -3,11 +3,11 @@
 import time
 
 import pytest
-from debuggees import nap
+from debuggees import await_file, nap
 from debugging import at, result
 
 import hopstep
-from support import PATIENCE, launch
+from support import PATIENCE, eventually, launch
 
 FREEZE = 2.0
 
@@ -24,6 +24,51 @@ def on(node):
 def winner(*refs):
     (first,), _ = hopstep.wait(list(refs), num_returns=1)
     return hopstep.get(first)
+
+
+def load_slowly(loading, gate):
+    loading.touch()
+    await_file(gate)
+    return "slow"
+
+
+class SlowToLoad:
+    def __init__(self, *files):
+        self.files = files
+
+    def __reduce__(self):
+        return load_slowly, self.files
+
+
+@hopstep.remote
+def races_through_a_freeze(loading, loaded, gate):
+    name = SlowToLoad(loading, loaded)
+
+    @hopstep.remote(node="n2", num_cpus=0)
+    def slow():
+        time.sleep(1.0)
+        return name
+
+    first = slow.remote()
+    await_file(gate)
+    return winner(first, on("n2").remote(0.05, "quick"))
+
+
+def test_a_freeze_during_set_up_is_no_head_start(s, cluster, gate, tmp_path):
+    s.break_at(at("nap"))
+    loading, loaded = tmp_path / "loading", tmp_path / "loaded"
+    ref = launch(s, races_through_a_freeze.options(node="n1"), loading, loaded, gate)
+    eventually(loading.exists)
+    cluster.freeze("n2")
+    gate.touch()
+    time.sleep(FREEZE)
+    # Not sooner: a signal takes a moment to stop every thread, and set-up must not end first.
+    loaded.touch()
+    cluster.thaw("n2")
+    stop = s.wait(PATIENCE)
+    time.sleep(2.0)
+    stop.resume()
+    assert result(ref) == "quick"
 
 
 @hopstep.remote

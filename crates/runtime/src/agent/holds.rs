@@ -39,6 +39,7 @@ impl<H: Host> Runtime<H> {
 
     #[cold]
     fn settle_paces(&mut self) {
+        self.beat_if_due();
         while let Some(timed) = self.agent.unsettled.pop_front() {
             match timed {
                 Timed::Attempt(ticket) => self.settle_attempt(ticket),
@@ -55,9 +56,10 @@ impl<H: Host> Runtime<H> {
         };
         let Some(state) = &mut attempt.debug.0 else { return };
         let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
-        let is_kept_back =
-            state.setting_up || state.replaying || state.caught_by.is_some() || state.cancelled;
-        let own = paused.max(pace_if(is_kept_back, Pace::Stopped)).max(state.tracing);
+        let is_kept_back = state.replaying || state.caught_by.is_some() || state.cancelled;
+        let held = paused.max(pace_if(is_kept_back, Pace::Stopped));
+        let work = pace_if(state.setting_up, Pace::Stopped).max(state.tracing);
+        let own = held.max(work);
         // A sleep goes on through a pause, so the result falls behind only once that is over.
         let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1 && !state.replaying;
         let awaited = state.waits.slowest().max(state.launching);
@@ -70,6 +72,7 @@ impl<H: Host> Runtime<H> {
         state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut self.timers, self.now);
         state.time.set_pace(own, hold.result, state.marker.is_some(), self.now);
         let is_owed = std::mem::take(&mut state.unreported);
+        self.note_work_on(ticket, work != Pace::Normal && held.max(awaited) == Pace::Normal);
         self.report_if_news(ticket, is_owed);
         self.clock_settled(ticket);
     }

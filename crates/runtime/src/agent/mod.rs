@@ -64,6 +64,7 @@ pub struct Agent {
     evictions: VecDeque<(std::time::Duration, PeerId)>,
     /// Whatever may have changed its pace.
     unsettled: VecDeque<holds::Timed>,
+    stalls: race::Stalls,
     /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
     probes: Vec<showing::Probe>,
@@ -103,6 +104,7 @@ pub enum Alarm {
     LastWord(TaskId),
     Clock(PeerId),
     Order(u64),
+    Beat,
     Show(u64),
     Linger(Ticket),
     Cancel(Ticket),
@@ -247,6 +249,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Show(id) => self.show(id),
             Alarm::Linger(ticket) => self.end_lingering(ticket),
             Alarm::Order(request) => _ = self.try_finish(request),
+            Alarm::Beat => self.beat_if_due(),
             Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
             Alarm::Orphan(ticket) => self.end_orphan(ticket),
             Alarm::Kept(ticket) => self.drop_kept(ticket),

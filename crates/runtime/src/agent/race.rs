@@ -6,6 +6,7 @@
 mod clock;
 mod deadlines;
 mod futures;
+mod stalls;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ pub use clock::AttemptTime;
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::{Reply, Waiting};
+pub use stalls::Stalls;
 
 use self::deadlines::TOLERANCE;
 use self::futures::is_future;
