@@ -56,10 +56,10 @@ _REDUCERS = {**cloudpickle.Pickler.dispatch_table.maps[0], CodeType: _reduce_cod
 
 
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: object, protocol: int) -> None:
+    def __init__(self, file: object, protocol: int, buffers: object = None) -> None:
         # It is asked about every object, and cloudpickle's own ChainMap answers in Python.
         self.dispatch_table = copyreg.dispatch_table | _REDUCERS
-        super().__init__(file, protocol)
+        super().__init__(file, protocol, buffers)
 
     def reducer_override(self, value: object) -> object:
         if type(value) is _CACHED and value.__module__ == "__main__":

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use hopstep_net::{Event, Net};
+use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::{FromWorker, RequestId, ToWorker};
 use hopstep_protocol::{CLIENT_NAME, Identity, PeerId, WorkerId, wire};
+use hopstep_ring::Files;
 use hopstep_runtime::{Host, Runtime, Settings};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -25,10 +28,14 @@ const LINGER: Duration = Duration::from_millis(10);
 const BUSY_GAP: Duration = Duration::from_millis(1);
 
 struct ClientHost {
+    files: Files,
     net: Net,
     told: Vec<ToWorker>,
     born: Instant,
 }
+
+/// Past this, large values that a client holds go to its temporary folder.
+const VALUE_BUDGET_BYTES: u64 = 1 << 30;
 
 impl Host for ClientHost {
     fn send(&mut self, to: PeerId, message: Message) {
@@ -37,6 +44,10 @@ impl Host for ClientHost {
 
     fn tell(&mut self, _worker: WorkerId, message: ToWorker) {
         self.told.push(message);
+    }
+
+    fn keep_value(&mut self, id: ObjectId, value: Bytes) -> Bytes {
+        self.files.keep(id, value)
     }
 
     fn gateway(&self) -> PeerId {
@@ -129,7 +140,15 @@ impl Driver {
         mailbox.set_reader(thread.clone());
         let born = Instant::now();
         Self {
-            runtime: Runtime::new(settings, ClientHost { net, told: Vec::new(), born }),
+            runtime: Runtime::new(
+                settings,
+                ClientHost {
+                    files: Files::new(std::env::temp_dir(), VALUE_BUDGET_BYTES, false),
+                    net,
+                    told: Vec::new(),
+                    born,
+                },
+            ),
             mailbox,
             deliver,
             thread,
@@ -157,6 +176,9 @@ impl Driver {
         self.runtime.set_time(now - self.born);
         let has_news = self.drain_net(now);
         self.read_mailbox(now);
+        for moved in self.runtime.host.files.written(&self.thread) {
+            self.runtime.on_value_moved(moved.id, &moved.from, moved.to);
+        }
         self.mailbox.set_overloaded(self.runtime.is_overloaded());
         let is_answer = |told: &_| matches!(told, ToWorker::Reply { request, .. } if Some(*request) == asked);
         // The alarm is set, and this caller has more to do, which may well be to launch.

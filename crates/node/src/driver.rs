@@ -209,8 +209,14 @@ impl Driver {
 
     fn drain_workers(&mut self, context: &mut Context) {
         while let Ready(Some(memory)) = self.memory.poll_recv(context) {
+            // Values get up to half of the memory, and never the last of it.
+            let files = &mut self.runtime.host.files;
+            files.budget = (memory.limit / 2).min(files.in_memory() + memory.left / 2);
             self.runtime.on_memory(memory);
             self.runtime.host.workers.look_at_all();
+        }
+        for moved in self.runtime.host.files.written(context.waker()) {
+            self.runtime.on_value_moved(moved.id, &moved.from, moved.to);
         }
         let exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
         for (worker, message) in self.from_workers.drain(..) {

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use hopstep_control::{Control, boot_time};
 use hopstep_net::Net;
+use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::worker::{Profile, Seat, ToWorker};
 use hopstep_protocol::{Identity, PeerId, PrintGate, Silence, Ticket, WorkerId};
+use hopstep_ring::Files;
 use hopstep_runtime::Host;
 use rustc_hash::FxHashMap;
 
@@ -19,6 +23,7 @@ const BEHIND_BYTES: usize = 4 << 20;
 pub struct NodeHost {
     /// First, so that workers die before anyone is told that this life is over.
     pub workers: Workers,
+    pub files: Files,
     pub net: Net,
     pub control: Control,
     /// For the peers that have fallen behind.
@@ -38,8 +43,15 @@ impl Host for NodeHost {
         self.net.queue(to, &message);
     }
 
-    fn tell(&mut self, worker: WorkerId, message: ToWorker) {
+    fn tell(&mut self, worker: WorkerId, mut message: ToWorker) {
+        for value in message.values_mut().filter(|value| value.bytes.len() >= SHARED_BYTES) {
+            self.files.name_for(&value.bytes).into_iter().for_each(|name| value.bytes = name);
+        }
         self.workers.tell(worker, message);
+    }
+
+    fn keep_value(&mut self, id: ObjectId, value: Bytes) -> Bytes {
+        self.files.keep(id, value)
     }
 
     fn gateway(&self) -> PeerId {

@@ -137,8 +137,13 @@ impl Node {
         let user = config.credential.identity().user.clone();
         let settings =
             Settings { me: me.peer, name: me.name.clone(), slots: me.slots, user, seed: rand::random() };
-        let host =
-            NodeHost { workers, net: Net::node(me.peer, listener), control, print_gates: Default::default() };
+        let host = NodeHost {
+            workers,
+            files: hopstep_ring::Files::new(config.data_dir.clone(), 0, true),
+            net: Net::node(me.peer, listener),
+            control,
+            print_gates: Default::default(),
+        };
         let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes, memory);
         known.into_iter().for_each(|event| driver.on_control(event));
         info!("{} is serving at {}, with {} task slots", me.name, me.address, me.slots);

@@ -1,5 +1,6 @@
 //! Ids, messages, the marker and limits: what every other crate agrees on.
 
+pub mod copies;
 #[cfg(feature = "debugger")]
 pub mod debug;
 mod ids;

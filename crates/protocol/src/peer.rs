@@ -38,6 +38,7 @@ pub enum Message {
     /// The task that needed it has ended meanwhile.
     NoBlob(BlobId),
     Fetch(ObjectId),
+    Copies(Box<crate::copies::CopyMessage>),
     /// To an earlier owner of a pending heirloom, after a lost channel. Answered by `Value`.
     Inherit(ObjectId),
     Value {

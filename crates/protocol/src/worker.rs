@@ -92,8 +92,6 @@ pub enum ToWorker {
     Exit,
     /// One task has run for long: wake the tasks whose replies have come, though the slot is taken.
     Nudge,
-    /// The node has let go of the large values that it sent last. Only the ring reads this.
-    DropValues,
     /// For a client only.
     Print(Printed),
     /// Only straight after `Setup`: import these modules before any task starts, or else exit.
@@ -104,6 +102,20 @@ pub enum ToWorker {
 }
 
 impl ToWorker {
+    /// The values of refs that it carries.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Payload> {
+        let (deps, outcomes) = match self {
+            Self::Run(offer) => (Some(&mut offer.deps), None),
+            Self::Reply { reply, .. } => (None, reply.outcomes_mut()),
+            _ => (None, None),
+        };
+        let read = outcomes.into_iter().flatten().filter_map(|outcome| match outcome {
+            Outcome::Value(payload) => Some(payload),
+            _ => None,
+        });
+        deps.into_iter().flatten().chain(read)
+    }
+
     /// Whether the worker must see this at once, even while it runs a task.
     pub fn is_urgent(&self) -> bool {
         match self {

@@ -1,5 +1,6 @@
 //! The Python extension: task API and worker loop.
 
+mod buffers;
 mod bundle;
 mod client;
 mod courier;
@@ -7,6 +8,7 @@ mod courier;
 mod debug;
 mod decorated;
 mod errors;
+mod flat;
 mod function;
 mod group;
 mod inbox;

@@ -14,7 +14,7 @@ pub struct Sink(pub Vec<u8>);
 
 #[pymethods]
 impl Sink {
-    fn write(&mut self, data: &Bound<'_, PyAny>) -> PyResult<()> {
+    pub fn write(&mut self, data: &Bound<'_, PyAny>) -> PyResult<()> {
         if let Ok(bytes) = data.cast::<PyBytes>() {
             self.0.extend_from_slice(bytes.as_bytes());
             return Ok(());

@@ -7,16 +7,19 @@ use bytes::Bytes;
 use hopstep_plain::{LONG_BYTES, PROTOCOL};
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::{ObjectId, Payload, TaskId};
+use hopstep_ring::FileName;
+use memmap2::MmapMut;
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{IntoPyDict, PyBytes};
 use rustc_hash::FxHashMap;
 
-use crate::imported;
+use crate::buffers::{self, Buffers};
 use crate::link::Link;
 use crate::pickle_files::{Sink, Source};
 use crate::refs::ObjectRef;
+use crate::{flat, imported};
 
 enum Loading {
     /// A payload, whose refs have been granted.
@@ -48,9 +51,18 @@ pub fn ids(refs: &[Py<ObjectRef>]) -> impl Iterator<Item = ObjectId> + '_ {
 
 /// Pickles `value`. Errors call it `what`.
 pub fn dump(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pickled> {
+    dump_as(value, false, what)
+}
+
+/// `dump` for what a ref will resolve to. Its large buffers lie beside the pickle.
+pub fn dump_value(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pickled> {
+    dump_as(value, true, what)
+}
+
+fn dump_as(value: &Bound<'_, PyAny>, has_buffers: bool, what: impl Fn() -> String) -> PyResult<Pickled> {
     let pickled = match dump_plain(value) {
         Some(pickled) => pickled,
-        None => dump_any(value).map_err(|error| explain(value.py(), error, &what()))?,
+        None => dump_any(value, has_buffers).map_err(|error| explain(value.py(), error, &what()))?,
     };
     if pickled.bytes.len() > MAX_VALUE_BYTES {
         let (size, limit) = (pickled.bytes.len() >> 20, MAX_VALUE_BYTES >> 20);
@@ -72,19 +84,25 @@ fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
     Some(Pickled { bytes, refs })
 }
 
-fn dump_any(value: &Bound<'_, PyAny>) -> PyResult<Pickled> {
+fn dump_any(value: &Bound<'_, PyAny>, has_buffers: bool) -> PyResult<Pickled> {
     let outer = DUMPING.replace(Some(Vec::new()));
-    let bytes = pickle(value);
+    let bytes = pickle(value, has_buffers);
     let refs = DUMPING.replace(outer).unwrap_or_default();
     Ok(Pickled { bytes: bytes?, refs })
 }
 
-fn pickle(value: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+fn pickle(value: &Bound<'_, PyAny>, has_buffers: bool) -> PyResult<Bytes> {
     let py = value.py();
     let sink = Bound::new(py, Sink::default())?;
-    let pickler = imported!(py, "hopstep._pickler", "Pickler")?.call1((&sink, PROTOCOL))?;
+    let buffers = has_buffers.then(|| Bound::new(py, Buffers::default())).transpose()?;
+    let pickler = imported!(py, "hopstep._pickler", "Pickler")?.call1((&sink, PROTOCOL, &buffers))?;
     pickler.call_method1(intern!(py, "dump"), (value,))?;
-    Ok(std::mem::take(&mut sink.borrow_mut().0).into_boxed_slice().into())
+    let pickle = std::mem::take(&mut sink.borrow_mut().0);
+    let whole = match buffers {
+        Some(buffers) => buffers.borrow().join(py, pickle)?,
+        None => pickle,
+    };
+    Ok(whole.into_boxed_slice().into())
 }
 
 fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {
@@ -129,12 +147,35 @@ impl Received {
     /// Unpickles it. This works once.
     pub fn load<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let bytes = std::mem::take(&mut self.bytes);
+        if let Some(name) = FileName::in_place_of(&bytes) {
+            return flat::load(py, name, || match py.detach(|| name.map())? {
+                pages if buffers::has_buffers(&pages) => self.load_pages(py, pages),
+                pages => self.load_pickle(py, Bytes::from_owner(pages), Vec::new()),
+            });
+        }
+        if buffers::has_buffers(&bytes) {
+            return self.load_pages(py, buffers::copy_to_pages(&bytes)?);
+        }
+        self.load_pickle(py, bytes, Vec::new())
+    }
+
+    fn load_pages<'py>(&mut self, py: Python<'py>, pages: MmapMut) -> PyResult<Bound<'py, PyAny>> {
+        let (pickle, buffers) = buffers::split(py, pages)?;
+        self.load_pickle(py, pickle, buffers)
+    }
+
+    fn load_pickle<'py>(
+        &mut self,
+        py: Python<'py>,
+        bytes: Bytes,
+        buffers: Views<'py>,
+    ) -> PyResult<Bound<'py, PyAny>> {
         let _uncollected = Uncollected::over(py, bytes.len());
         let granted = |id| Some(self.refs.get(&ObjectId(TaskId::from_bytes(id)))?.bind(py).as_any().clone());
         if let Some(value) = hopstep_plain::read(py, &bytes, granted) {
             return Ok(value);
         }
-        let (value, scope) = load_in(py, bytes, Loading::Payload(std::mem::take(&mut self.refs)));
+        let (value, scope) = load_in(py, bytes, buffers, Loading::Payload(std::mem::take(&mut self.refs)));
         if let Some(Loading::Payload(refs)) = scope {
             self.refs = refs;
         }
@@ -148,23 +189,31 @@ pub fn load_functions<'py>(
     link: &Arc<Link>,
     bytes: Bytes,
 ) -> PyResult<(Bound<'py, PyAny>, Vec<Py<ObjectRef>>)> {
-    match load_in(py, bytes, Loading::Functions(link.clone(), Vec::new())) {
+    match load_in(py, bytes, Vec::new(), Loading::Functions(link.clone(), Vec::new())) {
         (value, Some(Loading::Functions(_, refs))) => Ok((value?, refs)),
         _ => unreachable!("each load restores the scope that it found"),
     }
 }
 
-fn load_in(py: Python<'_>, bytes: Bytes, scope: Loading) -> (PyResult<Bound<'_, PyAny>>, Option<Loading>) {
+type Views<'py> = Vec<Bound<'py, PyAny>>;
+
+fn load_in<'py>(
+    py: Python<'py>,
+    bytes: Bytes,
+    buffers: Views<'py>,
+    scope: Loading,
+) -> (PyResult<Bound<'py, PyAny>>, Option<Loading>) {
     let outer = LOADING.replace(Some(scope));
-    let value = unpickle(py, bytes);
+    let value = unpickle(py, bytes, buffers);
     (value, LOADING.replace(outer))
 }
 
-fn unpickle(py: Python<'_>, bytes: Bytes) -> PyResult<Bound<'_, PyAny>> {
+fn unpickle<'py>(py: Python<'py>, bytes: Bytes, buffers: Views<'py>) -> PyResult<Bound<'py, PyAny>> {
+    let keywords = (!buffers.is_empty()).then(|| [("buffers", buffers)].into_py_dict(py)).transpose()?;
     if bytes.len() < LONG_BYTES {
-        imported!(py, "_pickle", "loads")?.call1((PyBytes::new(py, &bytes),))
+        imported!(py, "_pickle", "loads")?.call((PyBytes::new(py, &bytes),), keywords.as_ref())
     } else {
-        imported!(py, "_pickle", "load")?.call1((Source(bytes),))
+        imported!(py, "_pickle", "load")?.call((Source(bytes),), keywords.as_ref())
     }
 }
 

@@ -234,7 +234,7 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
     let caller = Caller::here(value.py())?;
     #[cfg(feature = "debugger")]
     let _unseen = hopstep_tracer::unseen();
-    let mut pickled = pickling::dump(value, || "the value given to put()".to_owned())?;
+    let mut pickled = pickling::dump_value(value, || "the value given to put()".to_owned())?;
     let object = caller.link.mint.lock().object();
     caller.link.note(FromWorker::Put {
         by: caller.live_ticket(value.py())?,

@@ -9,19 +9,20 @@
 
 mod cores;
 mod doorbell;
+mod files;
 mod fork_server;
 mod forking;
 mod frames;
 mod heap;
 mod mapping;
 mod node_end;
-mod recent;
 mod segment;
 mod stream;
 mod worker_end;
 
 pub use cores::Cores;
 pub use doorbell::{Doorbell, MAX_WORKERS, Urgency};
+pub use files::{FileName, Files, Moved};
 pub use fork_server::{ForkServer, Report};
 pub use forking::{Interpreter, serve};
 pub use frames::RingError;

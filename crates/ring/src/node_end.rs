@@ -10,7 +10,6 @@ use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
 
 use crate::frames::{Frames, Outgoing};
-use crate::recent::Recent;
 use crate::segment::{Direction, Segment};
 use crate::stream::{Reader, Writer};
 use crate::{Descriptors, Doorbell, RingError};
@@ -22,7 +21,6 @@ pub struct NodeEnd {
     reader: Reader,
     outgoing: Outgoing,
     incoming: Frames,
-    recent: Recent,
     urgent_bell: UnixStream,
     has_urgent: bool,
 }
@@ -41,7 +39,6 @@ impl NodeEnd {
             segment,
             outgoing: Outgoing::default(),
             incoming: Frames::default(),
-            recent: Recent::default(),
             urgent_bell,
             has_urgent: false,
         };
@@ -49,8 +46,7 @@ impl NodeEnd {
     }
 
     /// Queues a message until `flush`. An offer also fills its seat.
-    pub fn tell(&mut self, mut message: ToWorker) {
-        self.recent.shorten(&mut message);
+    pub fn tell(&mut self, message: ToWorker) {
         if let ToWorker::Run(offer) = &message {
             self.segment.header().seats[offer.seat.index()].store(offer.seat.0, Release);
         }
@@ -61,7 +57,6 @@ impl NodeEnd {
 
     /// Writes what fits and rings the worker. If some is left, the worker calls when there is room.
     pub fn flush(&mut self) -> Result<(), RingError> {
-        self.recent.expire().into_iter().for_each(|message| self.tell(message));
         if self.outgoing.is_empty() {
             return Ok(());
         }
@@ -87,7 +82,7 @@ impl NodeEnd {
 
     /// Whether a later `flush` has anything to do, even if nothing more is queued.
     pub fn needs_flush(&self) -> bool {
-        !self.outgoing.is_empty() || self.recent.is_in_use()
+        !self.outgoing.is_empty()
     }
 
     /// Takes in all that the worker has written, for `next_message`.

@@ -13,7 +13,6 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::frames::{Frames, Outgoing};
-use crate::recent::Recent;
 use crate::segment::{Direction, Segment};
 use crate::stream::{Reader, Writer};
 use crate::{Doorbell, RingError, Urgency};
@@ -38,12 +37,7 @@ impl WorkerEnd {
         let signals = Arc::new(Signals { segment, urgent_bell, node_bell, place });
         Ok(Self {
             sender: Sender { writer, outgoing: Outgoing::default(), signals: signals.clone() },
-            receiver: Receiver {
-                reader,
-                incoming: Frames::default(),
-                recent: Recent::default(),
-                signals: signals.clone(),
-            },
+            receiver: Receiver { reader, incoming: Frames::default(), signals: signals.clone() },
             signals,
         })
     }
@@ -85,7 +79,6 @@ impl Sender {
 pub struct Receiver {
     reader: Reader,
     incoming: Frames,
-    recent: Recent,
     signals: Arc<Signals>,
 }
 
@@ -93,8 +86,7 @@ impl Receiver {
     /// The next whole message. It never blocks. Call it until `None` before sleeping on either doorbell.
     pub fn try_recv(&mut self) -> Result<Option<ToWorker>, RingError> {
         loop {
-            if let Some(mut message) = self.incoming.pop(usize::MAX)? {
-                self.recent.restore(&mut message)?;
+            if let Some(message) = self.incoming.pop(usize::MAX)? {
                 return Ok(Some(message));
             }
             if !self.reader.read(self.incoming.tail())? {

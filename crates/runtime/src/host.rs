@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{Profile, Seat, ToWorker};
@@ -67,6 +69,12 @@ pub trait Host {
     /// The attempt that has the worker's slot, or had it when the worker died.
     fn running(&self, _worker: WorkerId) -> Option<Ticket> {
         None
+    }
+
+    /// Gives the same large value, in memory that workers can map or that is counted against a budget.
+    /// `on_value_moved` may follow.
+    fn keep_value(&mut self, _id: ObjectId, value: Bytes) -> Bytes {
+        value
     }
 
     /// Asks the control group. `on_job_status` follows.

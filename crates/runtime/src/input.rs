@@ -27,6 +27,7 @@ impl<H: Host> Runtime<H> {
             Message::Blob(blob) => self.store_blob(blob),
             Message::NoBlob(blob) => self.take_no_blob(from, blob),
             Message::Fetch(object) => self.serve_value(from, object),
+            Message::Copies(message) => self.on_copy_message(from, *message),
             Message::Inherit(object) => self.serve_heir(from, object),
             Message::AskReceipt(object) => self.take_ask_for_receipt(from, object),
             Message::Receipt { object, is_lost } => self.take_receipt(from, object, is_lost),
@@ -114,6 +115,7 @@ impl<H: Host> Runtime<H> {
         self.settle_loans_with(peer);
         self.reclaim_heirlooms_from(peer);
         self.blobs_lost_peer(peer);
+        self.copies_lost_peer(peer);
         self.jobs_lost_peer(peer);
         self.surveys_lost_peer(peer);
         self.balance.forget(peer);

@@ -10,7 +10,7 @@ impl<H: Host> Runtime<H> {
             ("tasks", stats.tasks_owned == 0 && self.owned_bytes == 0 && self.backups.is_empty()),
             ("room", self.room.is_empty() && self.admission.is_empty()),
             ("attempts", stats.tasks_alive == 0 && self.tickets.is_empty()),
-            ("objects", stats.objects == 0 && self.unread.is_empty()),
+            ("objects", stats.objects == 0 && self.copies.is_empty() && self.unread.is_empty()),
             ("loans", self.peers.loans.values().all(|loans| loans.is_empty())),
             ("workers", stats.workers == 0),
             ("requests", self.requests.is_empty()),

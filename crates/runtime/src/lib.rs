@@ -14,6 +14,7 @@ mod backups;
 mod balance;
 mod blobs;
 mod cancel;
+mod copies;
 mod drain;
 mod estate;
 mod executor;
@@ -105,6 +106,7 @@ pub struct Runtime<H> {
     balance: balance::Balance,
     tempo: tempo::Tempo,
     blobs: blobs::Blobs,
+    copies: copies::Copies,
 
     objects: FxHashMap<ObjectId, objects::Object>,
     /// Objects to free at the end of the turn, unless something holds them by then.
@@ -158,6 +160,7 @@ impl<H: Host> Runtime<H> {
             balance: Default::default(),
             tempo: Default::default(),
             blobs: Default::default(),
+            copies: Default::default(),
             objects: Default::default(),
             unheld: Vec::new(),
             unclaimed: Default::default(),
@@ -233,6 +236,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Stuck(worker) => self.check_stuck(worker),
             Alarm::Admission => self.admit_if_stalled(),
+            Alarm::Copies => self.check_copies(),
             Alarm::Reap => self.reap_workers(),
             Alarm::Release(object) => self.release(object),
             Alarm::Unclaimed(heir) => self.release_heirlooms_of(heir),

@@ -164,6 +164,7 @@ impl<H: Host> Runtime<H> {
                 continue;
             }
             let object = entry.remove();
+            self.drop_own_copy(id);
             self.debugger_freed(&object);
             self.report_if_unread(id, &object);
             if let Some(receipts) = &object.receipts {
@@ -234,12 +235,15 @@ impl<H: Host> Runtime<H> {
         if object.outcome.is_none() && object.asked.is_none() && object.owner != self.me {
             let source = holder.unwrap_or(object.owner);
             object.asked = Some(source);
-            self.send(source, Message::Fetch(id));
+            if !self.fetch_own_copy(id, source) {
+                self.send(source, Message::Fetch(id));
+            }
         }
     }
 
     /// Sets the outcome, unless there is one: a ref's value never changes.
-    pub(crate) fn resolve(&mut self, id: ObjectId, outcome: Outcome) {
+    pub(crate) fn resolve(&mut self, id: ObjectId, mut outcome: Outcome) {
+        self.keep_large(id, &mut outcome);
         let Some(object) = self.objects.get_mut(&id).filter(|object| object.outcome.is_none()) else {
             return;
         };
@@ -307,7 +311,9 @@ impl<H: Host> Runtime<H> {
             Estate::default()
         });
         self.debugger_sent_value(id, to);
-        self.send(to, Message::Value { object: id, value, estate });
+        if is_heir || !self.serve_copy(to, id, &value) {
+            self.send(to, Message::Value { object: id, value, estate });
+        }
     }
 
     pub(crate) fn take_value(&mut self, from: PeerId, id: ObjectId, value: Resolved, estate: Estate) {
@@ -323,6 +329,7 @@ impl<H: Host> Runtime<H> {
         let Some(value) = self.unless_early(from, id, value) else { return };
         if borrowed
             && value.outcome.size() > INLINE_BYTES
+            && !self.copies.has(id)
             && self.timers.set(Alarm::Release(id), self.now + LINGER)
         {
             self.hold(id);

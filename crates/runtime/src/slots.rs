@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::worker::{Offer, Readiness, ToWorker};
 use hopstep_protocol::{Outcome, Ticket, WorkerId};
 
@@ -391,6 +392,8 @@ fn reads_marked_result(attempt: &Attempt) -> bool {
 /// Such an attempt is not offered early, because every offer copies its inputs, and one that is taken back is
 /// copied again.
 fn has_large_inputs(attempt: &Attempt) -> bool {
-    let deps = attempt.deps.iter().flatten().map(|value| value.outcome.size());
+    // The largest are mapped, not copied.
+    let deps =
+        attempt.deps.iter().flatten().map(|value| value.outcome.size()).filter(|size| *size < SHARED_BYTES);
     attempt.spec.call.args.bytes.len() + deps.sum::<usize>() > crate::objects::INLINE_BYTES
 }

@@ -15,6 +15,7 @@ pub enum Alarm {
     Deadlock,
     Stuck(WorkerId),
     Admission,
+    Copies,
     Reap,
     /// Ends the hold on a large value or a polled result, which was kept in case it is wanted again.
     Release(ObjectId),

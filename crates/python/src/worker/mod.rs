@@ -99,8 +99,8 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
         rustix::process::nice(19).map_err(io::Error::from)?;
     }
     // SAFETY: it only reads the calling thread's id.
-    let main = (!profile.is_shared)
-        .then(|| MainThread { sleeper: Inbox::new(), id: unsafe { libc::pthread_self() } });
+    let id = unsafe { libc::pthread_self() };
+    let main = (!profile.is_shared).then(|| MainThread { sleeper: Inbox::new(), id });
     let worker = WORKER.get_or_init(|| Worker {
         unfit: bundle::install(py, &code, &node).err(),
         node,
@@ -380,7 +380,7 @@ impl Worker {
                 ToWorker::Import(modules) => self.schedule.lock().import_ahead(modules),
                 #[cfg(feature = "debugger")]
                 ToWorker::Debug(message) => Python::attach(|py| crate::debug::handle(py, self, *message)),
-                ToWorker::Setup { .. } | ToWorker::DropValues | ToWorker::Print(_) => {}
+                ToWorker::Setup { .. } | ToWorker::Print(_) => {}
             }
         }
     }

@@ -194,7 +194,8 @@ impl<'py> Task<'py> {
 
     fn pickle_results(&self, value: &Bound<'py, PyAny>) -> PyResult<Results> {
         let (name, returns) = (self.name(), self.options().returns as usize);
-        let dump = |value: &Bound<'py, PyAny>| pickling::dump(value, || format!("the result of {name}"));
+        let dump =
+            |value: &Bound<'py, PyAny>| pickling::dump_value(value, || format!("the result of {name}"));
         if returns <= 1 {
             return (0..returns).map(|_| dump(value)).collect();
         }

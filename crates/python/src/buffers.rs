@@ -1,0 +1,121 @@
+//! Values whose large buffers lie beside their pickle, so that arrays can be made over them with no copy.
+//!
+//! The layout is `MARK`, the pickle, each buffer at an aligned offset, and at the end
+//! the offset and length of each part and their count, as little-endian words. Saved jobs store it.
+
+use std::ffi::c_int;
+use std::ops::Range;
+
+use bytes::Bytes;
+use memmap2::MmapMut;
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::exceptions::PyValueError;
+use pyo3::ffi;
+use pyo3::prelude::*;
+use pyo3::types::{PyMemoryView, PySlice};
+
+use crate::pickle_files::Sink;
+
+/// No pickle begins with this.
+const MARK: u8 = 0xff;
+const ALIGNMENT: usize = 64;
+/// A smaller buffer stays inside the pickle.
+const APART_BYTES: usize = 16 << 10;
+const WORD: usize = size_of::<u64>();
+
+/// A pickler's `buffer_callback`.
+#[pyclass(module = "hopstep._core")]
+#[derive(Default)]
+pub struct Buffers(Vec<Py<PyAny>>);
+
+#[pymethods]
+impl Buffers {
+    /// True for a buffer that is to stay in the pickle.
+    fn __call__(&mut self, buffer: Bound<'_, PyAny>) -> PyResult<bool> {
+        let is_small = PyUntypedBuffer::get(&buffer)?.len_bytes() < APART_BYTES;
+        self.0.extend((!is_small).then(|| buffer.unbind()));
+        Ok(is_small)
+    }
+}
+
+impl Buffers {
+    pub fn join(&self, py: Python<'_>, pickle: Vec<u8>) -> PyResult<Vec<u8>> {
+        if self.0.is_empty() {
+            return Ok(pickle);
+        }
+        let sizes = self.0.iter().map(|buffer| Ok(PyUntypedBuffer::get(buffer.bind(py))?.len_bytes()));
+        let room =
+            sizes.sum::<PyResult<usize>>()? + pickle.len() + (self.0.len() + 2) * (ALIGNMENT + 2 * WORD);
+        let mut sink = Sink(Vec::with_capacity(room));
+        sink.0.push(MARK);
+        sink.0.extend_from_slice(&pickle);
+        let mut table = vec![1, pickle.len()];
+        for buffer in &self.0 {
+            let start = sink.0.len().next_multiple_of(ALIGNMENT);
+            sink.0.resize(start, 0);
+            sink.write(buffer.bind(py))?;
+            table.extend([start, sink.0.len() - start]);
+        }
+        table.push(table.len() / 2);
+        sink.0.extend(table.into_iter().flat_map(|word| (word as u64).to_le_bytes()));
+        Ok(sink.0)
+    }
+}
+
+pub fn has_buffers(value: &[u8]) -> bool {
+    value.first() == Some(&MARK)
+}
+
+fn parts(value: &[u8]) -> Option<Vec<Range<usize>>> {
+    let (rest, count) = value.split_last_chunk::<WORD>()?;
+    let table_bytes = usize::try_from(u64::from_le_bytes(*count)).ok()?.checked_mul(2 * WORD)?;
+    let (words, _) = rest[rest.len().checked_sub(table_bytes)?..].as_chunks::<WORD>();
+    let part = |[start, length]: &[[u8; WORD]; 2]| {
+        let start = u64::from_le_bytes(*start) as usize;
+        Some(
+            start
+                ..start.checked_add(u64::from_le_bytes(*length) as usize).filter(|end| *end <= rest.len())?,
+        )
+    };
+    words.as_chunks::<2>().0.iter().map(part).collect()
+}
+
+/// Private, writable pages, which last while any array over them does.
+#[pyclass(module = "hopstep._core")]
+struct Pages(MmapMut);
+
+#[pymethods]
+impl Pages {
+    unsafe fn __getbuffer__(slf: Bound<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
+        let (start, length) = {
+            let pages = &mut slf.borrow_mut().0;
+            (pages.as_mut_ptr(), pages.len())
+        };
+        // SAFETY: Python gave `view`, which now holds a reference to the owner of these bytes.
+        match unsafe { ffi::PyBuffer_FillInfo(view, slf.as_ptr(), start.cast(), length as isize, 0, flags) } {
+            0 => Ok(()),
+            _ => Err(PyErr::fetch(slf.py())),
+        }
+    }
+}
+
+/// Pages of this process's own, for a value that came as itself.
+pub fn copy_to_pages(value: &[u8]) -> PyResult<MmapMut> {
+    let mut pages = MmapMut::map_anon(value.len())?;
+    if value.len() >= crate::memory::LARGE_BYTES {
+        crate::memory::use_huge_pages(pages.as_mut_ptr(), value.len());
+    }
+    pages.copy_from_slice(value);
+    Ok(pages)
+}
+
+/// The pickle, and a view of each of its buffers.
+pub fn split(py: Python<'_>, value: MmapMut) -> PyResult<(Bytes, Vec<Bound<'_, PyAny>>)> {
+    let parts = parts(&value).filter(|parts| !parts.is_empty());
+    let parts = parts.ok_or_else(|| PyValueError::new_err("a value's table of buffers is damaged"))?;
+    let pickle = Bytes::copy_from_slice(&value[parts[0].clone()]);
+    let whole = PyMemoryView::from(Bound::new(py, Pages(value))?.as_any())?;
+    let view =
+        |part: &Range<usize>| whole.get_item(PySlice::new(py, part.start as isize, part.end as isize, 1));
+    Ok((pickle, parts[1..].iter().map(view).collect::<PyResult<_>>()?))
+}

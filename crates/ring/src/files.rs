@@ -1,0 +1,219 @@
+//! Large values in files, which every worker of a node maps. So a value is in memory once, and is read with no copy.
+//!
+//! A message names the file in place of the value. The node keeps the file open for as long as it has the value,
+//! which is as long as any task may read it.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::task::Waker;
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::{ObjectId, wire};
+use memmap2::{MmapMut, MmapOptions};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+use serde::{Deserialize, Serialize};
+
+/// No pickle begins with this.
+const NAMES_FILE: u8 = 0xfe;
+const WRITE_POLL: Duration = Duration::from_micros(100);
+
+/// How another process finds a value's file.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileName {
+    pid: u32,
+    descriptor: i32,
+    inode: u64,
+    length: u64,
+    /// No two values of one process have the same.
+    serial: u64,
+}
+
+impl FileName {
+    /// `None` for a value that came as itself.
+    pub fn in_place_of(value: &[u8]) -> Option<Self> {
+        wire::decode_one(value.strip_prefix(&[NAMES_FILE])?).ok()
+    }
+
+    /// The pages are writable, and a write is seen by this mapping alone. It waits until the file is complete.
+    pub fn map(&self) -> io::Result<MmapMut> {
+        let file = File::open(format!("/proc/{}/fd/{}", self.pid, self.descriptor))?;
+        loop {
+            let found = file.metadata()?;
+            if found.ino() != self.inode || found.len() > self.length {
+                return Err(io::Error::other("the node could not keep this value: its disk may be full"));
+            }
+            if found.len() == self.length {
+                // SAFETY: nothing writes to the file once it is complete.
+                return unsafe {
+                    MmapOptions::new().len(self.length as usize).no_reserve_swap().map_copy(&file)
+                };
+            }
+            thread::sleep(WRITE_POLL);
+        }
+    }
+}
+
+/// A value that is now mapped from its file. `to` takes the place of `from`, which frees that.
+pub struct Moved {
+    pub id: ObjectId,
+    pub from: Bytes,
+    pub to: Bytes,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// By the address of each live copy of a value.
+    names: Mutex<FxHashMap<usize, FileName>>,
+    in_memory: AtomicU64,
+    written: Mutex<(Vec<Moved>, Option<Waker>)>,
+}
+
+/// What all copies of one value have in common.
+struct Stored {
+    file: Option<(File, FileName)>,
+    memory: u64,
+    shared: Arc<Shared>,
+}
+
+impl Drop for Stored {
+    fn drop(&mut self) {
+        self.shared.in_memory.fetch_sub(self.memory, Relaxed);
+    }
+}
+
+/// The value as it came, or else as it is mapped.
+struct Copy<T: AsRef<[u8]>>(T, Arc<Stored>);
+
+impl<T: AsRef<[u8]> + Send + 'static> Copy<T> {
+    fn into_bytes(self) -> Bytes {
+        if let Some((_, name)) = self.1.file {
+            self.1.shared.names.lock().insert(self.as_ref().as_ptr().addr(), name);
+        }
+        Bytes::from_owner(self)
+    }
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for Copy<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_ref()
+    }
+}
+
+impl<T: AsRef<[u8]>> Drop for Copy<T> {
+    fn drop(&mut self) {
+        self.1.shared.names.lock().remove(&self.0.as_ref().as_ptr().addr());
+    }
+}
+
+pub struct Files {
+    /// Past this many bytes in memory, values go to `folder`.
+    pub budget: u64,
+    folder: PathBuf,
+    has_workers: bool,
+    serial: u64,
+    shared: Arc<Shared>,
+    writer: Option<mpsc::Sender<(ObjectId, Bytes, Arc<Stored>)>>,
+}
+
+impl Files {
+    /// Without workers, a value within the budget stays where it is.
+    pub fn new(folder: PathBuf, budget: u64, has_workers: bool) -> Self {
+        Self { budget, folder, has_workers, serial: 0, shared: Arc::default(), writer: None }
+    }
+
+    pub fn in_memory(&self) -> u64 {
+        self.shared.in_memory.load(Relaxed)
+    }
+
+    /// Gives the same value, which `name_for` now knows. Another thread writes it, and then it comes from `written`.
+    pub fn keep(&mut self, id: ObjectId, value: Bytes) -> Bytes {
+        if self.name_of(&value).is_some() {
+            return value;
+        }
+        let length = value.len() as u64;
+        let fits = self.in_memory() + length <= self.budget;
+        // With no file, the value is only copied to each reader.
+        let file = (self.has_workers || !fits).then(|| self.create(fits, length).ok()).flatten();
+        let memory = if fits || file.is_none() { length } else { 0 };
+        self.shared.in_memory.fetch_add(memory, Relaxed);
+        let stored = Arc::new(Stored { file, memory, shared: self.shared.clone() });
+        let value = Copy(value, stored.clone()).into_bytes();
+        if stored.file.is_some() {
+            let writer = self.writer.get_or_insert_with(|| {
+                let (writer, values) = mpsc::channel();
+                thread::spawn(move || values.into_iter().for_each(write));
+                writer
+            });
+            writer.send((id, value.clone(), stored)).expect("the thread outlives its sender");
+        }
+        value
+    }
+
+    fn create(&mut self, is_in_memory: bool, length: u64) -> io::Result<(File, FileName)> {
+        let file = if is_in_memory {
+            File::from(memfd_create("hopstep-value", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?)
+        } else {
+            let file = tempfile::tempfile_in(&self.folder)?;
+            // A full disk shows here, before any reader has the name.
+            rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, length)?;
+            file
+        };
+        self.serial += 1;
+        let (pid, descriptor, inode) = (std::process::id(), file.as_raw_fd(), file.metadata()?.ino());
+        Ok((file, FileName { pid, descriptor, inode, length, serial: self.serial }))
+    }
+
+    fn name_of(&self, value: &[u8]) -> Option<FileName> {
+        let name = self.shared.names.lock().get(&value.as_ptr().addr()).copied();
+        name.filter(|name| name.length == value.len() as u64)
+    }
+
+    /// What to send a worker in place of this value.
+    pub fn name_for(&self, value: &[u8]) -> Option<Bytes> {
+        let mut message = vec![NAMES_FILE];
+        wire::encode(&self.name_of(value)?, &mut message);
+        Some(message.into())
+    }
+
+    /// The waker is woken when there are more.
+    pub fn written(&mut self, waker: &Waker) -> Vec<Moved> {
+        let (values, waiting) = &mut *self.shared.written.lock();
+        waiting.get_or_insert_with(|| waker.clone());
+        std::mem::take(values)
+    }
+}
+
+fn write((id, value, stored): (ObjectId, Bytes, Arc<Stored>)) {
+    let Some((file, name)) = &stored.file else { return };
+    let mapped = (&*file).write_all(&value).and_then(|()| {
+        // A file on disk takes no seals.
+        let _ = fcntl_add_seals(file, SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW);
+        // SAFETY: nothing writes to the file any more.
+        unsafe { MmapOptions::new().len(value.len()).map_copy_read_only(file) }
+    });
+    match mapped {
+        Ok(pages) => {
+            let old = value.clone();
+            let value = Copy(pages, stored.clone()).into_bytes();
+            let (values, waiting) = &mut *stored.shared.written.lock();
+            values.push(Moved { id, from: old, to: value });
+            waiting.iter().for_each(Waker::wake_by_ref);
+        }
+        Err(_) if file.metadata().is_ok_and(|found| found.len() == name.length) => {}
+        Err(_) => {
+            // This fails those that wait for the file. Later readers get the value itself.
+            stored.shared.names.lock().remove(&value.as_ptr().addr());
+            let _ = file.set_len(name.length + 1);
+        }
+    }
+}

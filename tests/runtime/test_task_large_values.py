@@ -1,0 +1,136 @@
+"""Large values: one copy on a node, private to each reader, and passed from node to node."""
+
+import os
+from pathlib import Path
+
+import numpy
+import pandas
+import pyarrow
+import pytest
+from runtime_tasks import echo
+
+import hopstep
+from support import eventually
+
+ROWS = 1_000_000
+
+
+def value_files(pid):
+    """The files of values that a node has open, in memory and on disk."""
+    found = []
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        try:
+            target = os.readlink(descriptor)
+        except FileNotFoundError:
+            continue
+        if "hopstep-value" in target or (target.endswith("(deleted)") and "memfd" not in target):
+            found.append(target)
+    return found
+
+
+def is_mapped(address):
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        start, end = (int(it, 16) for it in line.split()[0].split("-"))
+        if start <= address < end:
+            return "hopstep-value" in line
+
+
+TABLES = {
+    "numpy": (lambda: numpy.arange(ROWS), lambda it: it),
+    "fortran": (lambda: numpy.arange(ROWS).reshape(1000, -1).T, lambda it: it.T.reshape(-1)),
+    "pandas": (lambda: pandas.DataFrame({"km": numpy.arange(ROWS)}), lambda it: it["km"].values),
+    "arrow": (lambda: pyarrow.table({"km": range(ROWS)}), lambda it: it["km"].chunk(0).to_numpy()),
+}
+
+
+@pytest.mark.parametrize("kind", TABLES)
+def test_a_table_is_read_with_no_copy(cluster, kind):
+    make, column = TABLES[kind]
+
+    def look(table):
+        found = column(table)
+        return int(found.sum()), is_mapped(found.ctypes.data), found.ctypes.data % 64
+
+    as_argument = hopstep.remote(look).options(scheduling_strategy="SPREAD")
+    by_get = hopstep.remote(lambda boxed: look(hopstep.get(boxed[0])))
+    for ref in hopstep.put(make()), hopstep.remote(make).remote():
+        seen = hopstep.get([*(as_argument.remote(ref) for _ in range(8)), by_get.remote([ref])])
+        assert seen == [(ROWS * (ROWS - 1) // 2, True, 0)] * 9
+        assert (column(hopstep.get(ref)) == numpy.arange(ROWS)).all()
+
+
+SPOILT = {
+    "array": lambda: numpy.zeros(ROWS),
+    "list": lambda: [0] * ROWS,
+    "dict": lambda: dict.fromkeys(range(ROWS // 10), 0),
+    "nested": lambda: [[0] for _ in range(ROWS // 10)],
+}
+
+
+@pytest.mark.parametrize("kind", SPOILT)
+def test_a_reader_may_write_and_no_other_sees_it(make_cluster, kind):
+    make_cluster(1, 1)
+
+    @hopstep.remote
+    def spoil(table, boxed):
+        cells = [it[7] if kind == "nested" else it for it in (table, hopstep.get(boxed[0]))]
+        before = cells[0][0]
+        cells[0][0] = 1
+        return before, cells[0][0], cells[1][0]
+
+    ref = hopstep.put(SPOILT[kind]())
+    assert hopstep.get([spoil.remote(ref, [ref]) for _ in range(6)]) == [(0, 1, 0)] * 6
+
+
+def test_a_read_only_array_and_one_beside_a_ref_come_back_as_they_went(cluster):
+    frozen = numpy.arange(ROWS)
+    frozen.flags.writeable = False
+    back, [ref], small = hopstep.get(
+        echo.remote(hopstep.put((frozen, [echo.remote(3)], frozen[:2])))
+    )
+    assert not back.flags.writeable and (back == frozen).all() and [*small] == [0, 1]
+    assert hopstep.get(ref) == 3
+    saved = hopstep.submit(echo, hopstep.put(numpy.arange(ROWS))).result()
+    assert saved.flags.writeable and (saved == frozen).all()
+
+
+def test_each_node_keeps_one_copy_until_the_ref_is_dropped(make_cluster):
+    cluster = make_cluster(5, 1)
+    table = hopstep.put(numpy.arange(ROWS))
+
+    @hopstep.remote
+    def inode(table):
+        line = next(it for it in open("/proc/self/maps") if "hopstep-value" in it)  # noqa: SIM115
+        return int(table[-1]), line.split()[4]
+
+    def read_everywhere():
+        return hopstep.get([inode.options(node=name).remote(table) for name in cluster.names])
+
+    first = read_everywhere()
+    assert {last for last, _ in first} == {ROWS - 1}
+    assert hopstep.wait([echo.options(num_cpus=0).remote(0)], timeout=20)[0]
+    assert read_everywhere() == first
+    assert [len(value_files(cluster.pid(name))) for name in cluster.names] == [1] * 5
+    del table
+    eventually(lambda: not any(value_files(cluster.pid(name)) for name in cluster.names))
+
+
+@pytest.mark.parametrize("harm", ["kill", "freeze"])
+def test_a_value_arrives_though_the_nodes_that_have_it_are_lost(make_cluster, harm):
+    cluster = make_cluster(6, 1, node="n0")
+    table = hopstep.put(numpy.arange(ROWS))
+    last = hopstep.remote(lambda table: int(table[-1]))
+    hopstep.get([last.options(node=name).remote(table) for name in ("n4", "n5")])
+    getattr(cluster, harm)("n4", "n5")
+    refs = [last.options(node=name).remote(table) for name in cluster.names[:4]]
+    assert hopstep.get(refs, timeout=60) == [ROWS - 1] * 4
+
+
+def test_values_past_the_budget_go_to_disk(make_cluster):
+    cluster = make_cluster(1, 1, memory="400MB")
+    tables = [hopstep.put(numpy.full(5 * ROWS, n)) for n in range(10)]
+    last = hopstep.remote(lambda table: int(table[-1]))
+    for _ in range(2):
+        assert [hopstep.get(last.remote(table)) for table in tables] == [*range(10)]
+    files = value_files(cluster.pid("n0"))
+    assert len(files) == 10 and sum("hopstep-value" in file for file in files) <= 5
