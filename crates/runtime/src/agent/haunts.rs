@@ -10,14 +10,12 @@ use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rand::RngExt;
 
 use super::Alarm;
-use crate::balance::{FULL, LIGHT_CLIENT};
+use crate::balance::LIGHT_CLIENT;
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
 /// A wider fan-out goes by load alone.
 const MOST_HAUNTS: usize = 8;
-/// With this much of production's work on it, a warm node is no quicker than a cold one.
-const TOO_BUSY: u64 = 4 * FULL;
 /// Tasks that may stop renew the wish for a spare this often. Each stop does too.
 const RENEW_AFTER: Duration = Duration::from_secs(10);
 /// A stop is shown, and its locals are read, before a fork competes for the core.
@@ -81,8 +79,9 @@ impl<H: Host> Runtime<H> {
         last.is_none_or(|owned| owned.state != OwnedState::Sent(haunt.node))
     }
 
+    /// Marked work has slots of its own, so a warm node is quicker than a cold one however long production's queue is.
     fn is_open(&self, node: PeerId, depth: u32) -> bool {
-        self.pressure(node, LIGHT_CLIENT) < TOO_BUSY && self.has_room(node, LIGHT_CLIENT, depth)
+        self.has_room(node, LIGHT_CLIENT, depth)
     }
 
     fn forget_lost_haunts(&mut self, session: PeerId) {
