@@ -52,7 +52,7 @@ queued behind another node's leaves. Pinning each node and its workers to a core
 So the parts cannot be told apart at this noise, and together they win back between a third and two thirds of the loss. As one node of 8 slots, A gave 0.75 to 0.93.
 
 Following never leaves a process tied: it moves to the core before it sleeps, and takes its whole mask back. So no task or subprocess can see it, and the five patched `posix` calls are
-needed only in shared workers. It is off while the machine has an idle core. Following the node's core, and not the leaves', gained nothing in three runs, as the node itself wanders.
+needed only in shared workers. It is off while the machine has an idle core. Following the node's core, and not the leaves', gained from nothing to 9% in three runs.
 
 With dozens of processes, a node that read every ring in every turn would pay for each that only waits. One shared page now says which have written. That was not timed apart.
 

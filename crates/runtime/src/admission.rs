@@ -4,7 +4,7 @@
 //! here already: a call of the same function at the same depth of the same job, or as another job's top. So work
 //! goes on depth first, and a task that anything but its parent waits for starts regardless.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Message, Verdict};
@@ -24,6 +24,12 @@ const THREAD: u32 = 1;
 const PROCESS: u32 = 8;
 /// The node is crowded with this much waiting.
 const CROWD: u32 = 512 * PROCESS;
+/// With this many peers waiting for each slot, the next process for one of them is forked only so often. Thousands
+/// that wait for one thing would otherwise take the machine's CPU, and gain nothing by it.
+const PEERS_PER_SLOT: u32 = 16;
+const FORK_GAP: Duration = Duration::from_millis(40);
+/// So many of one kind are queued again at a time.
+const READMITTED: usize = 32;
 /// One job may have this many processes on a node.
 const MAX_PROCESSES: usize = 4096;
 /// With nothing running and nothing ended for this long, one more task starts. It may be the one that all wait for.
@@ -68,11 +74,12 @@ pub struct Admission {
     waiting: u32,
     by_client: FxHashMap<u64, u32>,
     by_peers: FxHashMap<Peers, u32>,
-    deferred: BTreeMap<Peers, VecDeque<Ticket>>,
+    deferred: BTreeMap<Peers, BTreeSet<Ticket>>,
     deferred_count: usize,
     /// Whether something has ended since the deferred were last looked at, and when that last happened.
     has_changed: bool,
     changed_at: Duration,
+    next_paced_fork: Duration,
     /// The sum of `memory=` over the attempts that have a worker.
     reserved: u64,
     /// The most that may be reserved. `None` until the node has measured.
@@ -146,8 +153,7 @@ impl Admission {
     pub fn withdraw(&mut self, spec: &Spec, ticket: Ticket) {
         let peers = Peers::of(spec);
         let Some(queue) = self.deferred.get_mut(&peers) else { return };
-        self.deferred_count -=
-            queue.iter().position(|it| *it == ticket).and_then(|at| queue.remove(at)).iter().count();
+        self.deferred_count -= usize::from(queue.remove(&ticket));
         if queue.is_empty() {
             self.deferred.remove(&peers);
         }
@@ -164,7 +170,8 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn admit(&mut self, lane: LaneId, ticket: Ticket, habit: Habit) -> bool {
         let (attempt, admission) = (&self.attempts[&ticket], &self.admission);
         let spec = &attempt.spec;
-        if !admission.is_crowded() && admission.has_memory(spec) {
+        let is_paced = habit.may_block() && self.is_paced(lane, ticket);
+        if !admission.is_crowded() && admission.has_memory(spec) && !is_paced {
             return true;
         }
         if let Some(why) = self.refusal(ticket) {
@@ -172,7 +179,8 @@ impl<H: Host> Runtime<H> {
             return false;
         }
         let peers = Peers::of(spec);
-        let has_turn = attempt.need >= Need::Awaited || !habit.may_block() || admission.has_turn(&peers);
+        let has_turn =
+            attempt.need >= Need::Awaited || !habit.may_block() || admission.has_turn(&peers) && !is_paced;
         if has_turn && admission.has_memory(spec)
             || attempt.need == Need::Overdue
             || attempt.debug.is_awaited()
@@ -181,10 +189,25 @@ impl<H: Host> Runtime<H> {
         }
         self.lanes.remove(lane, ticket);
         self.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Deferred);
-        self.admission.deferred.entry(peers).or_default().push_back(ticket);
+        self.admission.deferred.entry(peers).or_default().insert(ticket);
         self.admission.deferred_count += 1;
-        self.timers.set(Alarm::Admission, self.now + PATIENCE);
+        self.timers.set(Alarm::Admission, self.now + FORK_GAP);
         false
+    }
+
+    fn is_paced(&self, lane: LaneId, ticket: Ticket) -> bool {
+        let (spec, admission) = (&self.attempts[&ticket].spec, &self.admission);
+        let most = PEERS_PER_SLOT * self.slots + admission.held_waits;
+        self.now < admission.next_paced_fork
+            && admission.by_peers.get(&Peers::of(spec)).is_some_and(|waiting| *waiting >= most)
+            && !spec.call.options.process().shared
+            && self.lanes.idle(lane).next().is_none()
+    }
+
+    pub(crate) fn note_fork(&mut self, ticket: Ticket) {
+        if self.admission.by_peers.contains_key(&Peers::of(&self.attempts[&ticket].spec)) {
+            self.admission.next_paced_fork = self.now + FORK_GAP;
+        }
     }
 
     /// Why the attempt could never start here, whatever else ended.
@@ -219,7 +242,7 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let admission = &self.admission;
-        let room = (admission.allowance().saturating_sub(admission.waiting) / PROCESS).max(1) as usize;
+        let room = (admission.allowance().saturating_sub(admission.waiting) as usize).clamp(1, READMITTED);
         let open = admission.deferred.iter().filter(|(peers, _)| admission.has_turn(peers));
         let due = open.flat_map(|(_, queue)| {
             queue.iter().take(room).take_while(|ticket| admission.has_memory(&self.attempts[ticket].spec))
@@ -231,12 +254,13 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn admit_if_stalled(&mut self) {
-        let deepest = self.admission.deferred.last_key_value().and_then(|(_, queue)| queue.front());
+        let deepest = self.admission.deferred.last_key_value().and_then(|(_, queue)| queue.first());
         let Some(&ticket) = deepest else { return };
-        self.timers.set(Alarm::Admission, self.now + PATIENCE);
+        self.timers.set(Alarm::Admission, self.now + FORK_GAP);
         self.admission.has_changed = true;
         let is_stalled = self.lanes.busy().is_empty() && self.now >= self.admission.changed_at + PATIENCE;
         if is_stalled && self.workers.len() < MAX_PROCESSES && !self.admission.is_full() {
+            self.admission.changed_at = self.now;
             self.attempts.entry(ticket).and_modify(|attempt| attempt.need = Need::Overdue);
             self.unschedule(ticket);
             self.enqueue(ticket, true);

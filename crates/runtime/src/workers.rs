@@ -25,6 +25,7 @@ impl<H: Host> Runtime<H> {
 
     /// One more worker in this lane, for this attempt.
     pub(crate) fn start_worker(&mut self, lane: LaneId, ticket: Ticket) -> WorkerId {
+        self.note_fork(ticket);
         let attempt = &self.attempts[&ticket];
         self.fork_worker(lane, Profile::of(&attempt.spec.call, self.is_shared(attempt)))
     }
