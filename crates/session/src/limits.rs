@@ -49,7 +49,7 @@ pub(crate) const MAX_UNCOLLECTED_ERRORS: usize = 100;
 pub(crate) const ATTACH_BEFORE_SHOWING: Duration = Duration::from_secs(3);
 /// How long a launch waits for a resumed orphan that may be its twin to end, or for the values that would tell.
 pub(crate) const TWIN_PATIENCE: Duration = Duration::from_secs(5);
-/// How long a launch waits for a relative whose step waits for other tasks, of which the launch may be one.
-pub(crate) const BLOCKED_STEP_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a launch waits for a relative that is in a step, which may itself wait for the launch.
+pub(crate) const STEPPING_TWIN_PATIENCE: Duration = Duration::from_secs(30);
 /// A launch that has waited this long for a paused orphan is reported.
 pub(crate) const REPORT_TWIN_AFTER: Duration = Duration::from_millis(300);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use hopstep_protocol::debug::{AttemptAt, Fate, Who};
 use hopstep_protocol::limits::MAX_DEPTH;
-use hopstep_protocol::{PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 type Name = (TaskId, u32);
 
@@ -74,7 +74,7 @@ impl Fates {
         let is_of_another = |((_, attempt), it): (&Name, &Failure)| {
             it.is_before_attach || *attempt == top.attempt && it.on.is_some_and(|on| on != top.at.peer)
         };
-        if report.is_some_and(is_of_another) {
+        if JobId(top.task).client().is_none() && report.is_some_and(is_of_another) {
             self.failures.retain(|(task, attempt), _| *task != top.task || *attempt < top.attempt);
         }
         if top.attempt > 1 && self.last_failed(top.task).is_none() {

@@ -224,7 +224,8 @@ impl Engine {
     }
 
     fn leave_unless_wanted(&mut self, job: JobId) {
-        if !self.wants(job) {
+        // A step may have landed in the job meanwhile, and then its retries must go on asking.
+        if !self.wants(job) && self.stops_in_hand().all(|stop| stop.job != job) {
             let peers: BTreeSet<_> = self.peers.live_nodes().chain(job.client()).collect();
             peers.into_iter().for_each(|peer| self.command(peer, Command::Leave(job)));
         }

@@ -13,12 +13,12 @@ impl Engine {
     /// Gives the stop, and when the wait ends if that has resumed.
     pub(super) fn paused_relative(&self, question: &Question) -> Option<(Arc<Stop>, Option<Duration>)> {
         let mut stops = self.stops_in_play();
-        let (stop, until) = stops.find(|(stop, until)| {
+        let (stop, until) = stops.find(|(stop, _)| {
             let mut ancestors = question.chain.iter().chain(question.submitters.iter().flatten());
             if ancestors.any(|who| who.at == stop.at()) {
                 false
             } else if stop.job == question.job {
-                self.may_be_its_stray(stop, until.is_none(), question)
+                self.may_be_its_stray(stop, question)
             } else {
                 self.may_be_in_twin_job(stop, question)
             }
@@ -28,14 +28,15 @@ impl Engine {
 
     /// The stop can no longer be adopted, or some of its ancestors ended before an attach, so that any retry in its job
     /// may have replaced one of them.
-    fn may_be_its_stray(&self, stop: &Stop, is_paused: bool, question: &Question) -> bool {
+    fn may_be_its_stray(&self, stop: &Stop, question: &Question) -> bool {
         let (fates, own) = (&self.retries.fates, &stop.raw.who);
         let is_alike = |new: &Who| (own.depth, &own.function) == (new.depth, &new.function);
         let Some(launch) = question.chain.last().filter(|it| is_alike(it)) else { return false };
         let (old, new) = (fates.chain(stop.chain()), fates.chain(&question.chain));
         if fates.is_retry_of(&old, &new) {
             let is_closed = !self.retries.orphans.all.contains_key(&stop.at());
-            return is_paused && is_closed && twins::likeness(&old, &new) > Likeness::Sibling;
+            let is_in_hand = self.stops_in_hand().any(|it| it.key == stop.key);
+            return is_in_hand && is_closed && twins::likeness(&old, &new) > Likeness::Sibling;
         }
         own.task != launch.task && old.len() <= own.depth as usize && new.iter().any(|who| who.attempt > 1)
     }

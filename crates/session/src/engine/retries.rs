@@ -12,7 +12,7 @@ use super::fates::Fates;
 use super::launches::Launches;
 use super::orphans::Orphans;
 use super::steps::Step;
-use crate::limits::{BLOCKED_STEP_PATIENCE, LATELY_PAUSED, MAX_LATELY_PAUSED, MAX_PAUSED, TWIN_PATIENCE};
+use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
 use crate::{EventKind, Stop};
 
 /// An attempt that is over, as its owner reports it.
@@ -74,8 +74,8 @@ impl Engine {
     pub(super) fn stops_in_play(&self) -> impl Iterator<Item = (&Arc<Stop>, Option<Duration>)> {
         let stepping = self.steps.values().filter(|step| !step.is_following());
         let stepping = stepping
-            .filter_map(|step| Some((step.origin()?, step.blocked_at.map(|at| at + BLOCKED_STEP_PATIENCE))))
-            .filter(|(_, until)| until.is_none_or(|until| self.now < until));
+            .filter_map(|step| Some((step.origin()?, Some(step.began + STEPPING_TWIN_PATIENCE))))
+            .filter(|(_, until)| Some(self.now) < *until);
         let lately = self.retries.lately.iter().rev().map(|(at, stop)| (stop, Some(*at + TWIN_PATIENCE)));
         let lately = lately.take_while(|(_, until)| Some(self.now) < *until);
         self.stops.held().map(|stop| (stop, None)).chain(stepping).chain(lately)

@@ -21,9 +21,7 @@ pub(super) struct Step {
     /// The peers whose loss ends the step.
     pub depends: BTreeSet<PeerId>,
     pub waiting_for: String,
-    began: Duration,
-    /// When it was first found waiting for other tasks.
-    pub blocked_at: Option<Duration>,
+    pub began: Duration,
     pub urge_at: Duration,
     /// `None` for a `pause`.
     from: Option<(Arc<Stop>, Motion)>,
@@ -63,7 +61,6 @@ impl Step {
             depends,
             waiting_for,
             began,
-            blocked_at: None,
             urge_at,
             from,
             task,
@@ -235,8 +232,7 @@ impl Engine {
         match progress {
             Progress::Waiting { on, what } => {
                 step.waiting_for = what;
-                step.blocked_at.get_or_insert(self.now);
-                self.retries.note_change();
+
                 // Late word from the step's own node must not undo `Produced`.
                 let sender = Some(from).filter(|_| step.origin().is_none_or(|stop| stop.at().peer != from));
                 return self.depend_on(id, on.into_iter().chain(sender));

@@ -1,5 +1,7 @@
-use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::*;
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::{JobId, PeerId};
 use hopstep_session::{Error, EventKind, Request};
 
 use crate::bench::*;
@@ -51,14 +53,15 @@ fn a_new_owner_replaces_the_attempt_that_an_attach_found() {
 
 #[test]
 fn an_attach_shows_stops_in_an_attempt_whose_number_the_session_had_only_guessed() {
-    let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
-    let top = Who { task: JOB.0, ..who(1, N1) };
+    let (mut bench, job) = (Bench::new(), JobId::saved(b"key"));
+    let top = Who { task: job.0, ..who(1, N1) };
     bench.tell(N3, ended(&top));
     let (task, why) = (top.task, String::new());
     bench
         .tell(N2, Notice::Retrying { passive: false, task, failed: 1, on: None, fate: Fate::Ownerless, why });
-    bench.tell(client, Notice::Subscribe);
-    bench.ask(Request::Attach(JOB));
+    bench.ask(Request::Attach(job));
+    bench.engine.on_message(N1, None, Message::JobStatus(job, JobStatus::Running { owner: N2 }));
+    bench.settle();
     let unmarked = Who { attempt: 2, at: who(2, N2).at, ..top };
     bench.tell(N2, Notice::Top(unmarked.clone()));
     bench.stop_at(&[unmarked]);
@@ -66,7 +69,7 @@ fn an_attach_shows_stops_in_an_attempt_whose_number_the_session_had_only_guessed
 
 #[test]
 fn an_attach_shows_stops_in_a_job_whose_new_owner_used_a_number_again() {
-    let (mut bench, top) = (Bench::new(), who(1, N1));
+    let (mut bench, top) = (Bench::new(), Who { task: JobId::saved(b"key").0, ..who(1, N1) });
     for attempt in 1..=3 {
         bench.tell(N3, ended(&Who { attempt, ..top.clone() }));
     }
