@@ -6,13 +6,14 @@ import importlib
 import os
 import random
 import sys
+import tempfile
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
 import hopstep
 
-# The generators that imports have seeded from the system.
-_generators: list[random.Random] = []
+# The generators that imports have seeded from the system, each with its state then.
+_generators: dict[random.Random, object] = {}
 # What draws random bytes as it is imported, but is seeded again after a fork.
 _RESEEDED = ("numpy.random.", "random.")
 
@@ -48,11 +49,10 @@ def _watching(drawers: list[str]) -> Iterator[None]:
         return urandom(size)
 
     def note_seed(self: random.Random, a: Any = None, version: int = 2) -> None:
-        if a is None:
-            _generators.append(self)
-        elif self in _generators:
-            _generators.remove(self)
         seed(self, a, version)
+        _generators.pop(self, None)
+        if a is None:
+            _generators[self] = self.getstate()
 
     def patch(draw: object, seed: object, connecting: object) -> None:
         vars(os)["urandom"] = vars(random)["_urandom"] = draw
@@ -69,7 +69,10 @@ def _watching(drawers: list[str]) -> Iterator[None]:
 
 def load(name: str) -> str | None:
     """In the fork server. Says why it must not fork any more, if so."""
-    before, drawers = _resources(), list[str]()
+    # It draws names to try the folder, which would count against the library.
+    tempfile.gettempdir()
+    vars(tempfile)["_name_sequence"] = None
+    before, drawers, first_state = _resources(), list[str](), random.getstate()
     try:
         with _watching(drawers):
             importlib.import_module(name)
@@ -82,6 +85,9 @@ def load(name: str) -> str | None:
     gc.freeze()
     if drawers:
         return f"{drawers[0]:.100} draws random bytes"
+    has_drawn = any(generator.getstate() != state for generator, state in _generators.items())
+    if has_drawn or random.getstate() != first_state:
+        return "it draws random numbers"
     if _resources() != before:
         return "it leaves a thread, a process or an open file"
     return None

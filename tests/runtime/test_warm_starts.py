@@ -75,10 +75,11 @@ def test_each_worker_draws_its_own_numbers(run, libraries):
         "import threading\nthreading.Thread(target=time.sleep, args=[99], daemon=True).start()",
         "FILE = open(__file__)",
         "import uuid\nID = uuid.uuid4()",
+        "import tempfile\nSCRATCH = tempfile.TemporaryDirectory()",
         "import hopstep\nhopstep.init()",
         "import hopstep, os\nhopstep.is_initialized() or os._exit(1)",
     ],
-    ids=["thread", "file", "identity", "cluster", "crash"],
+    ids=["thread", "file", "identity", "folder", "cluster", "crash"],
 )
 def test_a_library_that_a_fork_would_spoil_is_left_to_each_worker(run, libraries, source):
     (libraries / "unsafe.py").write_text(SLOW + source)

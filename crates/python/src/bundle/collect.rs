@@ -61,8 +61,10 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     COLLECTOR.lock().build(python_version(py), folders)
 }
 
-/// Reads the files now, as they may be edited before the first launch. That raises any error.
+/// Reads the files now, as they may be edited before the first launch, and imports what that will need.
+/// It is left to the launch to raise any error.
 pub fn read_ahead(py: Python<'_>) {
+    let _ = py.import("hopstep._state");
     let _ = current(py);
 }
 

@@ -49,7 +49,11 @@ pub struct Part {
     /// One for each value, if the kind has keys.
     pub keys: Vec<Py<PyAny>>,
     pub values: Vec<Py<PyAny>>,
+    /// Where each global was in its dict, which is quicker to look at than a name.
+    positions: Vec<ffi::Py_ssize_t>,
     digest: Option<Arc<Digest>>,
+    /// It is of a function, and those seldom change.
+    pub is_seldom_changed: bool,
 }
 
 /// Whether it holds nothing, and never changes.
@@ -113,6 +117,7 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
         // A library's function may be a decorator's wrapper.
         parts.push(fields(&["__closure__", "__defaults__", "__kwdefaults__"])?);
         parts.extend(Part::vars(object).filter(|_| is_own(object)));
+        parts.iter_mut().for_each(|part| part.is_seldom_changed = true);
     } else if is_a(imported!(py, "types", "CellType")?) {
         parts.push(fields(&["cell_contents"])?);
     } else if is_a(imported!(py, "types", "MethodType")?) {
@@ -185,7 +190,16 @@ impl Part {
         entries: impl Iterator<Item = (Bound<'py, PyAny>, Bound<'py, PyAny>)>,
     ) -> Self {
         let (keys, values): (Vec<_>, _) = entries.map(|(key, value)| (key.unbind(), value.unbind())).unzip();
-        Self { kind, store: store.clone().unbind(), length: keys.len(), keys, values, digest: None }
+        Self {
+            kind,
+            store: store.clone().unbind(),
+            length: keys.len(),
+            keys,
+            values,
+            positions: Vec::new(),
+            digest: None,
+            is_seldom_changed: false,
+        }
     }
 
     fn keyless<'py>(
@@ -200,7 +214,9 @@ impl Part {
             length: values.len(),
             keys: Vec::new(),
             values,
+            positions: Vec::new(),
             digest: None,
+            is_seldom_changed: false,
         }
     }
 
@@ -216,7 +232,17 @@ impl Part {
     /// The entries of `dict` that are `wanted`.
     pub fn globals(dict: &Bound<'_, PyDict>, wanted: impl Fn(&str) -> bool) -> Self {
         let entries = dict.iter().filter(|(name, _)| name.extract().is_ok_and(&wanted));
-        Self { length: dict.len(), ..Self::new(Kind::Globals, dict, entries) }
+        let mut part = Self { length: dict.len(), ..Self::new(Kind::Globals, dict, entries) };
+        let (mut before, mut position, mut key) = (0, 0, null_mut());
+        // SAFETY: it is a dict, and the borrowed key is only compared.
+        while unsafe { ffi::PyDict_Next(dict.as_ptr(), &mut position, &mut key, null_mut()) } != 0 {
+            if part.keys.get(part.positions.len()).is_some_and(|wanted| wanted.as_ptr() == key) {
+                part.positions.push(before);
+            }
+            before = position;
+        }
+        part.positions.resize(part.keys.len(), 0);
+        part
     }
 
     fn fields<'py>(
@@ -263,8 +289,7 @@ impl Part {
     pub fn cost(&self) -> usize {
         match self.kind {
             Kind::Fixed => 0,
-            Kind::Items | Kind::Vars | Kind::Sequence => 2 + self.values.len(),
-            Kind::Globals => 1 + 2 * self.values.len(),
+            Kind::Items | Kind::Vars | Kind::Globals | Kind::Sequence => 2 + self.values.len(),
             Kind::Fields => 4 * self.values.len(),
             Kind::Set => 10 + 2 * self.values.len(),
             // It has a budget of its own.
@@ -290,8 +315,13 @@ impl Part {
                 }
                 Kind::Globals => {
                     (!is_exact || ffi::PyDict_Size(store.as_ptr()) as usize == self.length)
-                        && entries.all(|(key, old)| {
-                            ffi::PyDict_GetItem(store.as_ptr(), key.as_ptr()) == old.as_ptr()
+                        && entries.zip(&self.positions).all(|((name, old), &(mut position))| {
+                            let (mut key, mut value) = (null_mut(), null_mut());
+                            ffi::PyDict_Next(store.as_ptr(), &mut position, &mut key, &mut value);
+                            if key != name.as_ptr() {
+                                value = ffi::PyDict_GetItem(store.as_ptr(), name.as_ptr());
+                            }
+                            value == old.as_ptr()
                         })
                 }
                 Kind::Fields => entries.all(|(name, old)| match field(store, name) {

@@ -6,7 +6,7 @@ use super::budget::Budget;
 use super::part::{Kind, Part};
 
 /// How much is compared at every launch whatever the budget, beside globals, in `Part::cost`.
-const ALWAYS: usize = 100;
+const ALWAYS: usize = 200;
 
 #[derive(Default)]
 pub struct Watch {
@@ -20,13 +20,14 @@ pub struct Watch {
 impl Watch {
     pub fn new(used: Vec<Part>, mut parts: Vec<Part>) -> Self {
         parts.retain(|part| part.cost() > 0);
-        parts.sort_by_key(|part| (part.kind != Kind::Globals, part.kind == Kind::Fields, part.cost()));
+        parts.sort_by_key(|part| part.cost());
         let mut total = 0_usize;
         let (small, large) = parts.into_iter().partition(|part| {
-            part.kind == Kind::Globals || {
-                total = total.saturating_add(part.cost());
-                total <= ALWAYS
-            }
+            part.kind == Kind::Globals
+                || !part.is_seldom_changed && {
+                    total = total.saturating_add(part.cost());
+                    total <= ALWAYS
+                }
         });
         Self { used, small, large, budget: Budget::default() }
     }
