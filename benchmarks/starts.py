@@ -28,7 +28,8 @@ def first():
     import app
     cpu = time.process_time()
     lines = open("/proc/self/smaps_rollup").read().splitlines()
-    return cpu, sum(int(it.split()[1]) for it in lines if it.startswith("Private")) / 1024, {version}
+    private = sum(int(it.split()[1]) for it in lines if it.startswith("Private"))
+    return cpu, private / 1024, {version}
 
 hopstep.init({cluster!r})
 hopstep.nodes()
@@ -87,8 +88,8 @@ def main() -> None:
                 floor = json.loads(run("-W", "ignore", "-c", FLOOR.format(imports=imports)))
                 middle = [statistics.median(it) for it in (times, cpu, private, floor)]
                 print(
-                    f"| {kind} | {cold[0]:.0f} | {min(times):.1f}, {middle[0]:.1f}, {max(times):.1f} "
-                    f"| {middle[1]:.1f} | {middle[2]:.1f} | {middle[3]:.1f} |"
+                    f"| {kind} | {cold[0]:.0f} | {min(times):.1f}, {middle[0]:.1f}, "
+                    f"{max(times):.1f} | {middle[1]:.1f} | {middle[2]:.1f} | {middle[3]:.1f} |"
                 )
         finally:
             run("-m", "hopstep", "down", "--dir", cluster)

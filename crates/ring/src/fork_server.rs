@@ -61,8 +61,7 @@ pub struct ForkServer {
 impl ForkServer {
     /// Runs `command`, which must call [`serve`](crate::serve). Requests can be made at once.
     pub fn spawn(mut command: Command) -> io::Result<Self> {
-        let (socket, theirs) =
-            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let (socket, theirs) = socket_pair()?;
         Ok(Self { process: command.stdin(theirs).spawn()?, socket, backlog: VecDeque::new() })
     }
 
@@ -105,14 +104,8 @@ impl ForkServer {
 
     fn send_backlog(&mut self) {
         while let Some((request, descriptors)) = self.backlog.front() {
-            let packet = wire::encode_one(request);
-            let passed: Vec<_> = descriptors.iter().flat_map(|all| &all.0).map(AsFd::as_fd).collect();
-            let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
-            let mut ancillary = SendAncillaryBuffer::new(&mut space);
-            ancillary.push(SendAncillaryMessage::ScmRights(&passed));
-            let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-            match sendmsg(&self.socket, &[IoSlice::new(&packet)], &mut ancillary, flags) {
-                Ok(_) => drop(self.backlog.pop_front()),
+            match send_request(&self.socket, request, descriptors.as_ref().map_or(&[], |all| &all.0)) {
+                Ok(()) => drop(self.backlog.pop_front()),
                 Err(Errno::AGAIN) => return,
                 // The request is lost, so end the fork server: that accounts for every worker.
                 Err(_) => return drop(self.process.kill()),
@@ -131,6 +124,19 @@ impl Drop for ForkServer {
     fn drop(&mut self) {
         self.stop();
     }
+}
+
+pub(crate) fn socket_pair() -> Result<(OwnedFd, OwnedFd), Errno> {
+    socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
+}
+
+pub(crate) fn send_request(socket: &OwnedFd, request: &Request, passed: &[OwnedFd]) -> Result<(), Errno> {
+    let (packet, passed) = (wire::encode_one(request), Vec::from_iter(passed.iter().map(AsFd::as_fd)));
+    let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+    let mut ancillary = SendAncillaryBuffer::new(&mut space);
+    ancillary.push(SendAncillaryMessage::ScmRights(&passed));
+    sendmsg(socket, &[IoSlice::new(&packet)], &mut ancillary, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
+        .map(drop)
 }
 
 pub(crate) fn describe(status: ExitStatus) -> String {

@@ -9,7 +9,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 use hopstep_protocol::{WorkerId, wire};
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, recvmsg, send};
 use rustix::process::{
@@ -17,7 +17,7 @@ use rustix::process::{
     set_parent_process_death_signal, waitpid,
 };
 
-use crate::fork_server::{ANCILLARY_BYTES, PACKET_BYTES, Request, describe};
+use crate::fork_server::{ANCILLARY_BYTES, PACKET_BYTES, Request, describe, send_request, socket_pair};
 use crate::{Descriptors, Report, WorkerEnd};
 
 /// A worker that has not been reaped, so its pid is still its own.
@@ -26,6 +26,42 @@ struct Child {
     pid: Pid,
     /// Readable once it has ended.
     pidfd: OwnedFd,
+}
+
+/// A worker that is forked before it is wanted, as a fork with large libraries takes several milliseconds.
+struct Standby {
+    pid: Pid,
+    socket: OwnedFd,
+}
+
+enum Forked {
+    Server(Standby),
+    Child(OwnedFd),
+}
+
+impl Standby {
+    fn fork(interpreter: &mut impl Interpreter) -> io::Result<Forked> {
+        let (socket, theirs) = socket_pair()?;
+        Ok(match Pid::from_raw(interpreter.fork()?) {
+            Some(pid) => Forked::Server(Self { pid, socket }),
+            None => Forked::Child(theirs),
+        })
+    }
+
+    /// `None` if it has died meanwhile.
+    fn start(self, worker: WorkerId, passed: &[OwnedFd]) -> Option<Pid> {
+        let sent = send_request(&self.socket, &Request::Start(worker), passed);
+        sent.inspect_err(|_| end(self.pid)).ok().map(|()| self.pid)
+    }
+}
+
+fn is_quiet(socket: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
+}
+
+fn end(pid: Pid) {
+    let _ = kill_process(pid, Signal::KILL);
+    reap(pid);
 }
 
 /// What a fork server forks.
@@ -52,11 +88,22 @@ pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
     let server = getpid();
     set_child_subreaper(Some(server))?;
     let mut children: Vec<Child> = Vec::new();
+    let (mut standby, mut wants_standby, mut has_imports) = (None::<Standby>, false, false);
     loop {
+        if wants_standby && is_quiet(&socket) {
+            wants_standby = false;
+            match Standby::fork(&mut interpreter) {
+                Ok(Forked::Server(forked)) => standby = Some(forked),
+                Ok(Forked::Child(socket)) => return become_worker(server, || next_request(&socket).1),
+                Err(_) => {}
+            }
+        }
         if let Some(ended) = wait_for_event(&socket, &children)? {
             let Child { worker, pid, .. } = children.swap_remove(ended);
             let how = reap(pid);
-            kill_children_but(&children);
+            kill_children_but(
+                children.iter().map(|child| child.pid).chain(standby.as_ref().map(|it| it.pid)),
+            );
             report(&socket, &Report::Exited { worker, how });
             continue;
         }
@@ -66,13 +113,21 @@ pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
                     kill_process(child.pid, Signal::KILL)?;
                 }
             }
-            (Request::Import(module), _) => report(&socket, &Report::Imported(interpreter.import(&module))),
+            (Request::Import(module), _) => {
+                standby.take().into_iter().for_each(|standby| end(standby.pid));
+                let imported = interpreter.import(&module);
+                (wants_standby, has_imports) = (imported.is_ok(), true);
+                report(&socket, &Report::Imported(imported));
+            }
             (Request::Start(worker), passed) => {
-                let descriptors = passed.try_into().map_err(|_| io::Error::other("too many open files"));
-                let started = match descriptors.and_then(|all| Ok((Pid::from_raw(interpreter.fork()?), all)))
-                {
-                    Ok((None, all)) => return become_worker(server, Descriptors(all)),
-                    Ok((Some(pid), _)) => watch(worker, pid),
+                wants_standby = has_imports;
+                let forked = match standby.take().and_then(|standby| standby.start(worker, &passed)) {
+                    Some(pid) => Ok(Some(pid)),
+                    None => interpreter.fork().map(Pid::from_raw),
+                };
+                let started = match forked {
+                    Ok(None) => return become_worker(server, || passed),
+                    Ok(Some(pid)) => watch(worker, pid),
                     Err(error) => Err(error),
                 };
                 let news = match &started {
@@ -105,7 +160,7 @@ fn next_request(socket: &OwnedFd) -> (Request, Vec<OwnedFd>) {
         recvmsg(socket, &mut [IoSliceMut::new(&mut packet)], &mut ancillary, RecvFlags::CMSG_CLOEXEC);
     let request = received.ok().and_then(|received| wire::decode(&packet[..received.bytes]).next()?.ok());
     let Some(request) = request else {
-        kill_children_but(&[]);
+        kill_children_but([].into_iter());
         signal_hook::low_level::exit(0)
     };
     let passed = ancillary.drain().filter_map(|message| match message {
@@ -123,10 +178,7 @@ fn report(socket: &OwnedFd, report: &Report) {
 }
 
 fn watch(worker: WorkerId, pid: Pid) -> io::Result<Child> {
-    let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
-        let _ = kill_process(pid, Signal::KILL);
-        reap(pid);
-    })?;
+    let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| end(pid))?;
     Ok(Child { worker, pid, pidfd })
 }
 
@@ -138,8 +190,8 @@ fn reap(pid: Pid) -> String {
 }
 
 /// What a dead worker leaves comes to this process, one generation at a time.
-fn kill_children_but(workers: &[Child]) {
-    let spared: HashSet<_> = workers.iter().map(|child| child.pid).collect();
+fn kill_children_but(spared: impl Iterator<Item = Pid>) {
+    let spared: HashSet<_> = spared.collect();
     loop {
         let listed = fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
         let children = listed.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
@@ -152,7 +204,7 @@ fn kill_children_but(workers: &[Child]) {
     }
 }
 
-fn become_worker(server: Pid, descriptors: Descriptors) -> io::Result<WorkerEnd> {
+fn become_worker(server: Pid, passed: impl FnOnce() -> Vec<OwnedFd>) -> io::Result<WorkerEnd> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // The signal does not come for a parent that died before it was asked for.
     if getppid() != Some(server) {
@@ -160,5 +212,5 @@ fn become_worker(server: Pid, descriptors: Descriptors) -> io::Result<WorkerEnd>
     }
     // Or a subprocess whose parent has ended would be taken for a dead worker's.
     set_child_subreaper(Some(getpid()))?;
-    WorkerEnd::open(descriptors)
+    WorkerEnd::open(Descriptors(passed().try_into().map_err(|_| io::Error::other("too many open files"))?))
 }

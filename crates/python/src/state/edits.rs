@@ -6,7 +6,7 @@ use std::iter::zip;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyList, PyModule, PyType};
 
-use super::baseline::{self, is_program_name};
+use super::baseline;
 use super::code::{is_from_script, is_function};
 use super::part::{Kind, Part, is_own, is_value, unset};
 use super::reach::Reached;
@@ -49,7 +49,7 @@ pub fn by_module<'py>(py: Python<'py>, reached: &Reached<'py>) -> PyResult<Bound
         let (initial, changes) = all.entry(known.module.clone()).or_insert_with(|| (new(), new()));
         for (old, new) in known.parts.iter().zip(copies) {
             if old.values.len() <= MAX_INITIAL_ENTRIES && !is_value(object) {
-                initial.copy_values(object, old, |key, value| matters(object, key, value))?;
+                initial.copy_values(object, old, |_, _| true)?;
             }
             if !old.equals(new) || new.values.iter().any(|value| is_beyond_imports(value.bind(py))) {
                 changes.compare(object, old, new)?;
@@ -62,11 +62,6 @@ pub fn by_module<'py>(py: Python<'py>, reached: &Reached<'py>) -> PyResult<Bound
 
 fn is_submodule(value: &Bound<'_, PyAny>, package: &str, name: &str) -> bool {
     value.cast::<PyModule>().is_ok_and(|it| it.name().is_ok_and(|it| it == *format!("{package}.{name}")))
-}
-
-/// False for what Python itself keeps in a class.
-fn matters(object: &Bound<'_, PyAny>, key: &Bound<'_, PyAny>, value: &Bound<'_, PyAny>) -> bool {
-    !object.is_instance_of::<PyType>() || key.extract().is_ok_and(is_program_name) || is_function(value)
 }
 
 impl<'py> Edits<'py> {
@@ -129,7 +124,7 @@ impl<'py> Edits<'py> {
             (Kind::Items, _) if !old.keys.iter().zip(&new.keys).all(|(old, new)| old.is(new)) => {
                 self.add("contents", object, py.None(), self.dict(new)?, false)
             }
-            _ => self.compare_entries(object, old, new, |key, value| matters(object, key, value)),
+            _ => self.compare_entries(object, old, new, |_, _| true),
         }
     }
 

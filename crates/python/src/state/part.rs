@@ -9,6 +9,7 @@ use pyo3::types::{
     PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyInt, PyList, PyModule, PySet, PyString, PyTuple, PyType,
 };
 
+use super::baseline::is_program_name;
 use super::code::{home, is_function};
 use super::digest::Digest;
 use crate::bundle::{self, MAIN};
@@ -52,7 +53,7 @@ pub struct Part {
     /// Where each global was in its dict, which is quicker to look at than a name.
     positions: Vec<ffi::Py_ssize_t>,
     digest: Option<Arc<Digest>>,
-    /// It is of a function, and those seldom change.
+    /// It is of a function or of a library's object, so it is compared only within a budget.
     pub is_seldom_changed: bool,
 }
 
@@ -109,7 +110,7 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
     } else if object.is_instance_of::<PyModule>() || is_library_value(object) {
     } else if object.is_instance_of::<PyType>() {
         if is_own(object) {
-            parts.extend(Part::vars(object));
+            parts.extend(dict_of(object).map(|dict| Part::class(&dict)));
             parts
                 .push(Part::links(object, object.cast::<PyType>()?.bases().iter().chain([class.into_any()])));
         }
@@ -137,7 +138,7 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
         parts.push(Part::fields(object, slots(&class)?.into_iter())?);
         parts.push(Part::links(object, [class.into_any()].into_iter()));
     } else {
-        parts.push(Part::whole(object)?);
+        parts.push(Part { is_seldom_changed: true, ..Part::whole(object)? });
     }
     Ok(parts)
 }
@@ -231,7 +232,17 @@ impl Part {
 
     /// The entries of `dict` that are `wanted`.
     pub fn globals(dict: &Bound<'_, PyDict>, wanted: impl Fn(&str) -> bool) -> Self {
-        let entries = dict.iter().filter(|(name, _)| name.extract().is_ok_and(&wanted));
+        Self::some_of(dict, |name, _| wanted(name))
+    }
+
+    /// A class's entries, less what Python and its libraries keep there.
+    fn class(dict: &Bound<'_, PyDict>) -> Self {
+        Self::some_of(dict, |name, value| is_program_name(name) && name != "_abc_impl" || is_function(value))
+    }
+
+    fn some_of(dict: &Bound<'_, PyDict>, wanted: impl Fn(&str, &Bound<'_, PyAny>) -> bool) -> Self {
+        let entries =
+            dict.iter().filter(|(name, value)| name.extract().is_ok_and(|name| wanted(name, value)));
         let mut part = Self { length: dict.len(), ..Self::new(Kind::Globals, dict, entries) };
         let (mut before, mut position, mut key) = (0, 0, null_mut());
         // SAFETY: it is a dict, and the borrowed key is only compared.
@@ -274,6 +285,12 @@ impl Part {
         let (digest, reading) = Digest::of(object)?;
         let code = reading.code.iter().map(|code| code.bind(object.py()).clone());
         Ok(Self { kind: Kind::Whole(reading.value), digest: Some(digest), ..Self::links(object, code) })
+    }
+
+    /// With a digest as the object is now.
+    pub fn renewed(self, object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let Kind::Whole(_) = self.kind else { return Ok(self) };
+        Ok(Self { is_seldom_changed: self.is_seldom_changed, ..Self::whole(object)? })
     }
 
     /// The key or index that leads to its value at `index`, in a worker too.

@@ -131,8 +131,7 @@ impl Reached<'_> {
         parts.extend(self.modules.into_values().map(|(_, globals)| globals));
         for (object, copies) in self.objects {
             // Pickling it may have filled its caches.
-            let again =
-                |part: Part| if let Kind::Whole(_) = part.kind { Part::whole(&object) } else { Ok(part) };
+            let again = |part: Part| part.renewed(&object);
             parts.extend(copies.into_iter().map(again).collect::<PyResult<Vec<_>>>()?);
         }
         let (marked, handlers): (Bound<PyDict>, Bound<PyAny>) =
