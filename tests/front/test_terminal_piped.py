@@ -272,8 +272,8 @@ def test_jobs_and_tasks_list_what_runs(shared_cluster, tmp_path):
     with gated_job(shared_cluster, tmp_path) as job:
         [task] = listed(shared_cluster, "tasks", job)
         assert (task["task_id"], task["node"], task["depth"]) == (job, "n1", 0)
-        for command in (["jobs"], ["tasks", job]):
+        for command, user in ((["jobs"], "operator +"), (["tasks", job], "")):
             table = run_hopstep(*command, cluster=shared_cluster).stdout
-            assert_in_order(table, "MACHINE +STATE +AGE", rf"^{job} +n1 +running .*gated\(")
+            assert_in_order(table, "MACHINE +STATE +AGE", rf"^{job} +{user}n1 +running .*gated\(")
     ended = run_hopstep("tasks", job, cluster=shared_cluster, check=False)
     assert (ended.returncode, job in ended.stderr) == (1, True)
