@@ -13,7 +13,7 @@ exports.activate = (context) => {
         // With no launch.json, F5 debugs the open file.
         const fallback = { type: "hopstep", request: "launch", name: "hopstep", program: "${file}" };
         const configuration = { cwd: folder?.uri.fsPath, ...(given.request ? {} : fallback), ...given };
-        if (configuration.request === "attach" && !configuration.job && !configuration.catch) {
+        if (configuration.request === "attach" && !configuration.job && !configuration.catch && !configuration.replay) {
           configuration.job = await vscode.window.showInputBox({ prompt: "The job's id, from `hopstep jobs`" });
           if (!configuration.job) return undefined;
         }

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from front_support import LEGS, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job
 
-from support import PATIENCE, eventually, examples, is_running, line_of, run_script
+from support import PATIENCE, eventually, examples, is_running, line_of, run_hopstep, run_script
 
 
 @pytest.fixture
@@ -128,6 +128,28 @@ def test_attach_can_catch_a_task_of_live_traffic(editor, shared_cluster):
         assert editor.evaluate(stop, "number") == "31"
         editor.ask("continue", threadId=stop["threadId"])
         assert "result 780" in traffic.result().stdout
+    editor.event("terminated")
+
+
+def test_attach_can_replay_a_failure(editor, shared_cluster):
+    run_script(TROUBLE, "failing", cluster=shared_cluster, check=False)
+    newest = json.loads(run_hopstep("failures", "--json", cluster=shared_cluster).stdout)[
+        "failures"
+    ][0]
+    editor.start("attach", replay=newest["task_id"])
+    editor.ask("configurationDone")
+    stop = editor.stopped("exception", TROUBLE)
+    assert stop["frames"][0]["name"].startswith(newest["function"])
+    editor.ask("continue", threadId=stop["threadId"])
+    ending = f"The replay raised {newest['error']}"
+    editor.take(lambda it: ending in it.get("body", {}).get("output", ""))
+    editor.event("terminated")
+
+
+def test_a_replay_of_no_failure_says_so_and_ends(editor):
+    editor.start("attach", replay="8000000000000001-1")
+    editor.ask("configurationDone")
+    editor.take(lambda it: "no failure of task" in it.get("body", {}).get("output", ""))
     editor.event("terminated")
 
 

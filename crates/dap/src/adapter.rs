@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hopstep_frontend::{Debuggee, Happening, Script, catch_spec};
-use hopstep_session::{Event, EventKind, Update};
+use hopstep_session::{Event, EventKind, TaskId, Update};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -37,6 +37,9 @@ enum Program {
         debugged: bool,
     },
     Running,
+    /// A failed task, whose replay starts when the editor has sent its breakpoints.
+    ToReplay(TaskId),
+    Replaying,
     Ended,
 }
 
@@ -191,11 +194,12 @@ impl Adapter {
     }
 
     fn attach(&mut self, request: &Request) -> Result<Value> {
-        let Attach { job, catch, cwd, cluster } = request.arguments()?;
+        let Attach { job, catch, replay, cwd, cluster } = request.arguments()?;
         let (job, catch) =
             (job.map(|job| job.trim().parse()).transpose()?, catch.as_deref().map(catch_spec).transpose()?);
-        if job.is_none() && catch.is_none() {
-            bail!("attach needs a \"job\" (see `hopstep jobs`) or a \"catch\"");
+        let replay = replay.map(|task| task.trim().parse()).transpose()?;
+        if job.is_none() && catch.is_none() && replay.is_none() {
+            bail!("attach needs a \"job\" (see `hopstep jobs`), a \"catch\" or a \"replay\"");
         }
         let debuggee = self.connect(cluster, cwd.as_deref(), None)?;
         if let Some(job) = job {
@@ -205,8 +209,9 @@ impl Adapter {
         catch.map(|catch| debuggee.session.catch(catch).wait()).transpose()?;
         self.sources.set_checkout(cwd);
         self.debuggee = Some(debuggee);
+        self.program = replay.map_or(Program::None, Program::ToReplay);
         self.set_early_breakpoints()?;
-        Ok(Value::Null)
+        self.start_if_ready()
     }
 
     fn configuration_done(&mut self) -> Result<Value> {
@@ -215,11 +220,20 @@ impl Adapter {
     }
 
     fn start_if_ready(&mut self) -> Result<Value> {
-        if let (Program::Ready { script, debugged }, Some(debuggee), true) =
-            (&self.program, &mut self.debuggee, self.configured)
-        {
-            debuggee.start(script, *debugged)?;
-            self.program = Program::Running;
+        match (&self.program, self.debuggee.as_mut().filter(|_| self.configured)) {
+            (Program::Ready { script, debugged }, Some(debuggee)) => {
+                debuggee.start(script, *debugged)?;
+                self.program = Program::Running;
+            }
+            (&Program::ToReplay(task), Some(debuggee)) => {
+                self.program = Program::Replaying;
+                // Editors do not show the error of `configurationDone`.
+                if let Err(why) = debuggee.replay(task) {
+                    self.editor.output("important", &format!("{why}\n"));
+                    self.end();
+                }
+            }
+            _ => {}
         }
         Ok(Value::Null)
     }
@@ -267,7 +281,14 @@ impl Adapter {
                 }
                 self.end_if_idle();
             }
-            Happening::JobEnded(_) | Happening::ReplayEnded(_) => {}
+            Happening::JobEnded(_) => {}
+            Happening::ReplayEnded(ending) => {
+                self.editor.output("console", &format!("The replay {ending}\n"));
+                if matches!(self.program, Program::Replaying) {
+                    self.program = Program::None;
+                    self.end_if_idle();
+                }
+            }
         }
     }
 

@@ -44,6 +44,7 @@ pub struct Launch {
 pub struct Attach {
     pub job: Option<String>,
     pub catch: Option<String>,
+    pub replay: Option<String>,
     pub cwd: Option<PathBuf>,
     pub cluster: Option<PathBuf>,
 }
@@ -150,12 +151,12 @@ pub fn capabilities() -> Value {
             "filter": crate::breakpoints::RAISED,
             "label": "Task raises",
             "description": "Stop in the failed frame when an exception is about to end a task",
+            "default": false,
         }, {
             "filter": crate::breakpoints::UNCAUGHT,
             "label": "Script raises",
             "description": "Stop in the failed frame when an exception ends the script",
             "default": true,
-            "default": false,
         }],
     })
 }
