@@ -54,8 +54,23 @@ def test_failures_outlast_their_client_and_are_listed_where_they_began(make_clus
     assert run_hopstep("failures", "--function", "leg", cluster=cluster).stdout.count("order-") == 3
     assert "return 120 / km" in run_hopstep("failures", rows[0]["task_id"], cluster=cluster).stdout
     assert listed(cluster, "--function", "route") == listed(cluster, "--since", "0s") == []
-    unknown = run_hopstep("failures", rows[0]["job_id"], cluster=cluster, check=False)
+    unknown = run_hopstep("failures", "8000000000000001-1", cluster=cluster, check=False)
     assert unknown.returncode == 1 and "no failure of task" in unknown.stderr
+
+
+def test_a_failure_names_the_call_that_began_its_job(make_cluster):
+    cluster = make_cluster(2, 1)
+
+    @hopstep.remote(node="n0")
+    def quote(customer):
+        return hopstep.get(route.remote("first leg", 0))
+
+    settle(quote.remote("acme"))
+    hopstep.shutdown()
+    [row] = listed(cluster)
+    text = run_hopstep("failures", row["task_id"], cluster=cluster).stdout
+    assert f"job {row['job_id']}: quote('acme')" in text
+    assert "oncall" not in run_hopstep("failures", cluster=cluster).stdout
 
 
 def test_crashes_and_timeouts_are_listed_once_with_their_cause(make_cluster):

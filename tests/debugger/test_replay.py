@@ -138,3 +138,24 @@ def test_a_replay_touches_neither_the_original_nor_other_marked_work(make_cluste
     assert hopstep.get(pending) == "real"
     with pytest.raises(FileNotFoundError):
         hopstep.get(original)
+
+
+def test_a_whole_job_replays_with_a_table_that_only_its_failed_child_had_read(make_cluster):
+    cluster = make_cluster(3, 1, node="n2")
+
+    @hopstep.remote(node="n1")
+    def leg(lane, table):
+        return 1 / table[lane]
+
+    @hopstep.remote(node="n0")
+    def quote(order, tables):
+        return hopstep.get(leg.remote(7, tables["rates"]))
+
+    quote.remote("A7", {"rates": hopstep.put(bytes(5_000_000))}).future().exception()
+    hopstep.shutdown()
+    (row,) = failures(cluster)
+    with Session(cluster.file) as s:
+        s.replay(row["job_id"])
+        stop = s.wait(PATIENCE)
+        assert (stop.function, stop.eval("len(table)")) == ("leg", "5000000")
+        assert stop.eval("order", frame=1) == "'A7'"

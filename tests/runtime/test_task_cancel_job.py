@@ -1,15 +1,17 @@
 """`job.cancel()` and `hopstep cancel` end any job, for good."""
 
 import contextlib
+import json
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from runtime_tasks import announce, echo, gated
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError
-from support import eventually, is_running, run_hopstep
+from support import eventually, is_running, run_hopstep, run_script
 
 
 @hopstep.remote
@@ -126,3 +128,81 @@ def test_only_the_oncall_role_cancels_another_users_job(cluster, tmp_path):
     for read in (saved.result, plain.future().result):
         with pytest.raises(TaskCancelledError, match="by eve"):
             read(timeout=30)
+
+
+FLOOD = """
+    import collections, pathlib, sys, time
+    import hopstep
+
+    @hopstep.remote
+    def backfill():
+        time.sleep(3600)
+
+    @hopstep.remote
+    def fan_out():
+        hopstep.get([backfill.remote() for _ in range(5)])
+
+    jobs = [hopstep.submit(fan_out) for _ in range(3)]
+    refs = [fan_out.remote()] + [backfill.remote() for _ in range(3000)]
+    pathlib.Path(sys.argv[1]).touch()
+    errors = collections.Counter()
+    for read in [job.result for job in jobs] + [ref.future().result for ref in refs]:
+        try:
+            read()
+        except Exception as error:
+            errors[type(error).__name__] += 1
+    print(dict(errors))
+"""
+
+
+@pytest.mark.parametrize("by", ["user", "client"])
+def test_one_command_ends_a_flood_and_nobody_elses_work(make_cluster, write_script, tmp_path, by):
+    cluster = make_cluster(3, 2)
+    for user in ("dan", "fay"):
+        run_hopstep("credentials", "issue", user, cluster=cluster, cwd=tmp_path)
+    bystander = gated.remote(tmp_path / "go", 7)
+
+    def load():
+        rows = json.loads(run_hopstep("top", "--json", cluster=cluster).stdout)["clients"]
+        return [
+            it
+            for it in rows
+            if it["user"] == "dan" and it["running"] + it["blocked"] + it["queued"]
+        ]
+
+    with ThreadPoolExecutor() as pool:
+        script, dan = write_script(FLOOD), tmp_path / "dan/cluster.json"
+        flood = pool.submit(run_script, script, tmp_path / "launched", cluster=dan)
+        eventually((tmp_path / "launched").exists)
+        [row] = load()
+        words = ("cancel", f"--{by}", row[by])
+        refused = run_hopstep(*words, cluster=tmp_path / "fay/cluster.json", check=False)
+        assert refused.returncode == 1 and "oncall" in refused.stderr and load()
+        assert "Cancelled 3004 jobs" in run_hopstep(*words, cluster=cluster).stdout
+        assert flood.result().stdout.strip() == "{'TaskCancelledError': 3004}"
+    eventually(lambda: not load())
+    (tmp_path / "go").touch()
+    assert hopstep.get(bystander) == 7
+    assert (
+        "no running job"
+        in run_hopstep("cancel", "--user", "dan", cluster=cluster, check=False).stderr
+    )
+
+
+def test_a_client_launches_again_some_seconds_after_all_its_jobs_were_cancelled(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(2, 1)
+    hung = hang.remote(tmp_path / "run")
+    started(tmp_path / "run")
+    run_hopstep("cancel", "--user", "operator", cluster=cluster)
+    assert isinstance(hung.future().exception(), TaskCancelledError)
+    eventually(lambda: echo.remote(1).future().exception() is None)
+
+
+def test_several_jobs_are_cancelled_though_one_has_ended(cluster, tmp_path):
+    refs = [hang.remote(tmp_path / name) for name in "ab"]
+    first, second = (started(tmp_path / name)[1] for name in "ab")
+    done = run_hopstep("cancel", first, "8000000000000001-1", second, cluster=cluster, check=False)
+    assert done.returncode == 1 and "8000000000000001-1 is not running" in done.stderr
+    assert all(isinstance(ref.future().exception(), TaskCancelledError) for ref in refs)

@@ -41,7 +41,7 @@ pub enum Command {
     Top(TopArgs),
     /// List recent failed tasks, where each error began
     Failures(FailuresArgs),
-    /// End a job and all its tasks, for good
+    /// End jobs and all their tasks, for good
     Cancel(CancelArgs),
     /// Run one node, on a real machine
     Node(Box<NodeArgs>),

@@ -2,24 +2,63 @@
 
 use std::path::Path;
 
-use anyhow::{Result, bail};
-use hopstep_client::{Cancellation, Surveyor, Tool};
-use hopstep_protocol::JobId;
+use anyhow::{Result, bail, ensure};
+use hopstep_client::{Cancellation, Surveyor, Sweep, Tool};
+use hopstep_protocol::survey::Whose;
+use hopstep_protocol::{JobId, PeerId, printable};
 
 use crate::connect::cluster_file;
 use crate::say;
 
 #[derive(clap::Args)]
+#[group(required = true, multiple = false)]
 pub struct CancelArgs {
-    /// The job's id
-    job: JobId,
+    /// The jobs' ids
+    #[arg(value_name = "JOB")]
+    jobs: Vec<JobId>,
+    /// Every job of this client, by its id in `hopstep top`
+    #[arg(long, value_name = "ID")]
+    client: Option<PeerId>,
+    /// Every job of this user
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
 }
 
-pub fn cancel(CancelArgs { job }: CancelArgs, cluster: Option<&Path>) -> Result<()> {
-    match Tool::connect(cluster_file(cluster)?)?.cancel_job(job)? {
-        Cancellation::Cancelled => say(format!("Cancelled job {job}.")),
-        Cancellation::NotRunning => bail!("job {job} is not running"),
-        Cancellation::Forbidden(why) => bail!(why),
+pub fn cancel(CancelArgs { jobs, client, user }: CancelArgs, cluster: Option<&Path>) -> Result<()> {
+    let tool = &mut Tool::connect(cluster_file(cluster)?)?;
+    match (client, user) {
+        (Some(client), _) => cancel_all(tool, &format!("client {client}"), Whose::Client(client)),
+        (_, Some(user)) => cancel_all(tool, &printable(&user), Whose::User(user.into())),
+        _ => cancel_each(tool, jobs),
     }
+}
+
+fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
+    let mut problems = Vec::new();
+    for job in jobs {
+        match tool.cancel_job(job)? {
+            Cancellation::Cancelled => say(format!("Cancelled job {job}.")),
+            Cancellation::NotRunning => problems.push(format!("job {job} is not running")),
+            Cancellation::Forbidden(why) => problems.push(why),
+        }
+    }
+    ensure!(problems.is_empty(), problems.join("\n"));
+    Ok(())
+}
+
+fn cancel_all(tool: &mut Tool, name: &str, whose: Whose) -> Result<()> {
+    let Sweep { jobs, had_tasks, silent, forbidden } = tool.cancel_all(whose)?;
+    if let Some(user) = forbidden {
+        bail!("that work is {user}'s: cancelling it needs the oncall role");
+    }
+    if !silent.is_empty() {
+        say(format!("No answer from {}.", Vec::from_iter(silent).join(", ")));
+    }
+    say(match jobs {
+        0 if had_tasks => format!("Cancelled the remaining tasks of {name}."),
+        0 => bail!("{name} has no running job"),
+        1 => format!("Cancelled 1 job of {name}."),
+        _ => format!("Cancelled {jobs} jobs of {name}."),
+    });
     Ok(())
 }

@@ -52,7 +52,8 @@ struct Listing {
 
 pub fn failures(args: FailuresArgs, cluster: Option<&Path>) -> Result<()> {
     let question = args.task.map_or(Question::Failures { bytes: MAX_ANSWER_BYTES }, Question::Failure);
-    let responses = Tool::connect(cluster_file(cluster)?)?.ask_nodes(question)?;
+    let mut tool = Tool::connect(cluster_file(cluster)?)?;
+    let responses = tool.ask_nodes(question)?;
     let mut listing = Listing::of(&responses);
     if let Some(task) = args.task.filter(|_| listing.rows.is_empty()) {
         bail!(NoSuchFailure::new(task, &responses));
@@ -69,7 +70,12 @@ pub fn failures(args: FailuresArgs, cluster: Option<&Path>) -> Result<()> {
     }
     say(match args {
         FailuresArgs { json: true, .. } => format!("{:#}", listing.json()),
-        FailuresArgs { task: Some(_), .. } => in_full(&listing.rows[0]),
+        FailuresArgs { task: Some(task), .. } => {
+            let job = listing.rows[0].1.job.0;
+            let top = (job != task).then(|| tool.ask_nodes(Question::Failure(job))).transpose()?;
+            let top = Listing::of(&top.unwrap_or_default()).rows;
+            in_full(&listing.rows[0], top.first().map(|(_, row)| row))
+        }
         _ => listing.text(args.function.is_none()),
     });
     Ok(())
@@ -158,16 +164,19 @@ impl Listing {
     }
 }
 
-fn in_full((node, row): &(String, FailureRow)) -> String {
+/// `top` is the failure of its job's top-level task.
+fn in_full((node, row): &(String, FailureRow), top: Option<&FailureRow>) -> String {
     let FailureRow { task, job, user, attempt, .. } = row;
     let retried = if row.is_retried { ", which was retried" } else { "" };
     let error = if row.traceback.is_empty() { error_of(row) } else { row.traceback.clone() };
     let (call, when) = (call_of(row), ago(row.age));
+    let request = top.map(|top| format!(": {}", call_of(top))).unwrap_or_default();
     let mut text = format!(
-        "{call}\ntask {task} of {user}'s job {job}\nattempt {attempt}{retried}, on {node}, {when}\n\n{error}"
+        "{call}\ntask {task} of {user}'s job {job}{request}\nattempt {attempt}{retried}, on {node}, {when}\n\n{error}"
     );
     if cfg!(feature = "debugger") {
         text += &format!("\n\n`hopstep debug --replay {task}` runs it again under the debugger.");
+        text.extend(top.map(|_| format!("\n`hopstep debug --replay {job}` runs its whole job.")));
     }
     printable(&text)
 }

@@ -21,7 +21,7 @@ use hopstep_protocol::worker::{FromWorker, ToWorker};
 use hopstep_protocol::{GuestKind, Identity, Mint, PeerId, WorkerId};
 use mailbox::{Due, Mailbox};
 use parking_lot::Mutex;
-pub use surveyor::{Cancellation, NoSuchFailure, Surveyor};
+pub use surveyor::{Cancellation, NoSuchFailure, Surveyor, Sweep};
 pub use tool::Tool;
 
 /// Set for a script whose cluster is its debugger's embedded one, and so ends with it.

@@ -1,6 +1,6 @@
 //! Making a new call out of one that a node has kept because it failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use aho_corasick::AhoCorasick;
 use bytes::Bytes;
@@ -30,7 +30,32 @@ pub fn failed_call<S: Surveyor>(
         Some(Answer::FailedCall(call)) => Some(*call),
         _ => None,
     });
-    Ok(calls.max_by_key(|call| call.attempt).ok_or(why))
+    let Some(mut failed) = calls.max_by_key(|call| call.attempt) else { return Ok(Err(why)) };
+    while fetch_missing_values(asker, &mut failed)? {}
+    Ok(Ok(failed))
+}
+
+/// A task that only hands a ref on has no value for it, but the failure of a child that read it has.
+/// True if any was found.
+fn fetch_missing_values<S: Surveyor>(asker: &mut S, failed: &mut FailedCall) -> Result<bool, S::Error> {
+    let inner = failed.objects.iter().flat_map(|(_, value)| value.refs().iter().copied());
+    let mut missing: BTreeSet<_> = failed.call.refs().chain(inner).collect();
+    failed.objects.iter().for_each(|(id, _)| _ = missing.remove(id));
+    let before = failed.objects.len();
+    if missing.is_empty() {
+        return Ok(false);
+    }
+    for response in asker.ask_nodes(Question::KeptRefs(missing.iter().copied().collect()))? {
+        let Some(Answer::Refs(mut refs)) = response.answer else { continue };
+        // Many nodes may have one large table, and only one should send it.
+        refs.retain(|id| missing.contains(id));
+        if !refs.is_empty()
+            && let Some(Answer::Values(values)) = asker.ask_peer(response.peer, Question::KeptValues(refs))?
+        {
+            failed.objects.extend(values.into_iter().filter(|(id, _)| missing.remove(id)));
+        }
+    }
+    Ok(failed.objects.len() > before)
 }
 
 impl Replay {
@@ -39,7 +64,7 @@ impl Replay {
         let names = Names::new(call.refs().chain(inner), mint);
         let mut values: BTreeMap<_, _> = objects.into_iter().collect();
         let objects = names.new_ids.iter().map(|(old, new)| {
-            let why = || format!("the value of ref {old} was not kept, as the failed task had not read it");
+            let why = || format!("the value of ref {old} was not kept, as no failed task had read it");
             let mut value = values.remove(old).unwrap_or_else(|| Outcome::Failed(Failure::Refused, why()));
             if let Outcome::Value(payload) | Outcome::Raised(payload) = &mut value {
                 names.rename(&mut payload.bytes, &mut payload.refs);

@@ -1,13 +1,16 @@
 //! What takes more than one survey. The command and the Python package both do it through here.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::limits::SUSPECT_AFTER;
-use hopstep_protocol::survey::{Answer, Question, Response, Survey};
+use hopstep_protocol::survey::{Answer, Question, Response, Survey, Whose};
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 /// A node that is silent for longer has been evicted.
 const ANSWER_WITHIN: Duration = SUSPECT_AFTER.saturating_add(Duration::from_secs(1));
+/// For an answer that can be hundreds of megabytes. A peer that is lost ends the wait sooner.
+const TRANSFER_WITHIN: Duration = Duration::from_secs(60);
 /// A saved job that is between owners is asked for again after this long.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -17,6 +20,19 @@ pub enum Cancellation {
     NotRunning,
     /// Why not.
     Forbidden(String),
+}
+
+/// What became of an order to cancel all of somebody's jobs.
+#[derive(Debug, Default)]
+pub struct Sweep {
+    /// The jobs whose results were still to come.
+    pub jobs: usize,
+    /// Whether any task was running or queued on a node.
+    pub had_tasks: bool,
+    /// The nodes and clients that did not answer, whose jobs may run on.
+    pub silent: BTreeSet<String>,
+    /// The user whose work the asker may not cancel.
+    pub forbidden: Option<String>,
 }
 
 /// Why no node has given a failed task's record.
@@ -58,6 +74,48 @@ pub trait Surveyor {
         self.survey(Survey { question, asks_nodes: true, clients: Vec::new(), within: ANSWER_WITHIN })
     }
 
+    fn ask_peer(&mut self, peer: PeerId, question: Question) -> Result<Option<Answer>, Self::Error> {
+        let survey = Survey { question, asks_nodes: false, clients: vec![peer], within: TRANSFER_WITHIN };
+        Ok(self.survey(survey)?.pop().and_then(|response| response.answer))
+    }
+
+    /// Ends every job of a client or a user, however many, in three surveys.
+    fn cancel_all(&mut self, whose: Whose) -> Result<Sweep, Self::Error> {
+        let mut clients = BTreeSet::new();
+        for response in self.ask_nodes(Question::Usage)? {
+            let Some(Answer::Usage(usage)) = response.answer else { continue };
+            let theirs = usage.clients.iter().filter(|it| whose.includes(it.client, &it.user));
+            let live = theirs.filter(|it| it.activity.weight().0 + it.activity.blocked > 0);
+            clients.extend(live.map(|it| PeerId(it.client)));
+        }
+        if let Whose::Client(client) = whose {
+            clients.insert(client);
+        }
+        let clients = clients.into_iter().filter(|peer| peer.is_guest()).collect();
+        let question = Question::CancelResultsOf(whose.clone());
+        let (mut sweep, mut jobs) = (Sweep::default(), Vec::new());
+        let mut responses =
+            self.survey(Survey { question, asks_nodes: true, clients, within: ANSWER_WITHIN })?;
+        responses.extend(self.ask_nodes(Question::CancelTasksOf(whose))?);
+        for Response { peer, name, answer } in responses {
+            match answer {
+                Some(Answer::Jobs(more)) => jobs.extend(more),
+                Some(Answer::Count(tasks)) => sweep.had_tasks |= tasks > 0,
+                Some(Answer::Forbidden(user)) => sweep.forbidden = Some(user.into()),
+                Some(_) => {}
+                None if peer.is_guest() => _ = sweep.silent.insert(format!("client {peer}")),
+                None => _ = sweep.silent.insert(name),
+            }
+        }
+        for &job in jobs.iter().filter(|job| job.client().is_none()) {
+            // Its owner may have been lost before the result was stored.
+            if !self.await_result(job, ASK_AGAIN_AFTER)? {
+                self.cancel_job(job)?;
+            }
+        }
+        Ok(Sweep { jobs: jobs.len(), ..sweep })
+    }
+
     /// For a saved job, it returns once the result is stored, and so waits while the voters have no leader.
     fn cancel_job(&mut self, job: JobId) -> Result<Cancellation, Self::Error> {
         let clients: Vec<PeerId> = job.client().filter(|peer| peer.is_guest()).into_iter().collect();
@@ -66,8 +124,8 @@ pub trait Surveyor {
             let is_first = matches!(question, Question::CancelResult(_));
             let (asks_nodes, clients) = (is_saved || !is_first, if is_first { &clients[..] } else { &[] });
             loop {
-                let survey =
-                    Survey { question, asks_nodes, clients: clients.to_vec(), within: ANSWER_WITHIN };
+                let (question, clients) = (question.clone(), clients.to_vec());
+                let survey = Survey { question, asks_nodes, clients, within: ANSWER_WITHIN };
                 for answer in self.survey(survey)?.into_iter().filter_map(|response| response.answer) {
                     match answer {
                         Answer::Count(count) => found |= count > 0,

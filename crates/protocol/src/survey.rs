@@ -18,7 +18,7 @@ pub struct Survey {
     pub within: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     Usage,
     /// The failures that the asker may see, in about this many bytes from all nodes together.
@@ -27,12 +27,34 @@ pub enum Question {
     },
     Failure(TaskId),
     FailedCall(TaskId),
+    /// Which of these refs' values are kept with some failure.
+    KeptRefs(Vec<ObjectId>),
+    KeptValues(Vec<ObjectId>),
     /// How many saved jobs, or tasks of them, have yet to end.
     SavedWork,
     /// To the job's owner: make its result `TaskCancelledError`.
     CancelResult(JobId),
     /// End every task of the job, and any that is launched in the next seconds.
     CancelTasks(JobId),
+    /// As `CancelResult` and `CancelTasks`, for every job of theirs.
+    CancelResultsOf(Whose),
+    CancelTasksOf(Whose),
+}
+
+/// Who began some work. A saved job is its submitter's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Whose {
+    Client(PeerId),
+    User(SmolStr),
+}
+
+impl Whose {
+    pub fn includes(&self, client: u64, user: &str) -> bool {
+        match self {
+            Self::Client(id) => id.0 == client,
+            Self::User(name) => name == user,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +63,9 @@ pub enum Answer {
     Failures(Failures),
     FailedCall(Box<FailedCall>),
     Count(u64),
+    Jobs(Vec<JobId>),
+    Refs(Vec<ObjectId>),
+    Values(Vec<(ObjectId, Outcome)>),
     /// The peer knows nothing of the task.
     Unknown,
     /// It is this user's, and the asker lacks the role.
@@ -80,7 +105,7 @@ pub struct Failures {
     pub hidden: u64,
 }
 
-/// An attempt in which an error began. Any text may hold control codes.
+/// An attempt in which an error began, or a job's top-level task that passed one on. Any text may hold control codes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailureRow {
     pub task: TaskId,
@@ -91,6 +116,8 @@ pub struct FailureRow {
     pub attempt: u32,
     /// The task had retries left for this error.
     pub is_retried: bool,
+    /// The error began in another task. Such a failure is found by its id, and is never listed.
+    pub is_passed_on: bool,
     pub age: Duration,
     /// The name of the exception's type.
     pub kind: String,

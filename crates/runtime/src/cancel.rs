@@ -1,12 +1,13 @@
-//! The keywords of `cancel`, and cancelling a whole job.
+//! The keywords of `cancel`, and cancelling a whole job or all of somebody's.
 //!
 //! A job's result is fixed first, so that no task can catch a child's cancellation and return.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Abort, Manner, Message};
-use hopstep_protocol::survey::Answer;
-use hopstep_protocol::{Failure, Identity, JobId, ObjectId, Outcome, PeerId, Spec, TaskId};
+use hopstep_protocol::survey::{Answer, Whose};
+use hopstep_protocol::{Failure, Identity, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Tenant, Ticket};
 use rustc_hash::FxHashMap;
 
 use crate::owner::OwnedState;
@@ -19,21 +20,36 @@ const REFUSES_LAUNCHES_FOR: Duration = Duration::from_secs(5);
 
 /// The jobs that were cancelled lately, and by whom. A node with none of a job's tasks cannot check the role until one comes.
 #[derive(Default)]
-pub struct CancelledJobs(FxHashMap<JobId, Vec<Identity>>);
+pub struct CancelledJobs {
+    jobs: FxHashMap<JobId, Vec<Identity>>,
+    /// Those whose jobs were all cancelled, by whom, and when they may launch again.
+    tenants: Vec<(Whose, Identity, Duration)>,
+}
 
 impl CancelledJobs {
     #[inline]
     pub fn covers(&self, job: JobId, user: &str) -> bool {
-        self.0.get(&job).is_some_and(|askers| askers.iter().any(|asker| permits(asker, user)))
+        self.jobs.get(&job).is_some_and(|askers| askers.iter().any(|asker| permits(asker, user)))
+    }
+
+    #[inline]
+    pub fn covers_tenant(&mut self, Tenant { client, user, .. }: &Tenant, now: Duration) -> bool {
+        self.tenants.retain(|(.., until)| now < *until);
+        self.tenants.iter().any(|(whose, asker, _)| whose.includes(*client, user) && permits(asker, user))
     }
 
     pub fn forget(&mut self, job: JobId) {
-        self.0.remove(&job);
+        self.jobs.remove(&job);
     }
 }
 
 fn cancelled_by(asker: &Identity, job: JobId) -> Outcome {
     Outcome::Failed(Failure::Cancelled, format!("job {job} was cancelled by {}", asker.user))
+}
+
+fn is_theirs(whose: &Whose, spec: &Spec) -> bool {
+    let Tenant { client, user, .. } = &spec.call.options.tenant;
+    whose.includes(*client, user)
 }
 
 fn forbids(asker: &Identity, spec: &Spec) -> Option<Answer> {
@@ -63,7 +79,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn cancel_result(&mut self, asker: &Identity, job: JobId) -> Answer {
         if job.client() == Some(self.me) {
-            let tasks = self.owned_of(job);
+            let tasks = self.owned_where(|spec| spec.job == job);
             if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &self.owned[task].spec)) {
                 return refusal;
             }
@@ -86,8 +102,54 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn cancel_tasks(&mut self, asker: &Identity, job: JobId) -> Answer {
-        let tasks = self.owned_of(job);
-        let attempts = self.tickets.iter().filter(|(_, ticket)| self.attempts[ticket].spec.job == job);
+        let answer = self.abort_where(asker, |spec| spec.job == job);
+        if let Answer::Count(count) = answer {
+            if count > 0 {
+                tracing::info!("{:?} cancels the tasks of job {job}", asker.user);
+            }
+            self.cancelled_jobs.jobs.entry(job).or_default().push(asker.clone());
+            self.timers.set(Alarm::CancelledJob(job), self.now + REFUSES_LAUNCHES_FOR);
+        }
+        answer
+    }
+
+    /// A client answers for its own jobs, and a node for the saved jobs that it owns.
+    pub(crate) fn cancel_results_of(&mut self, asker: &Identity, whose: Whose) -> Answer {
+        let tasks = self.owned_where(|spec| is_theirs(&whose, spec));
+        if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &self.owned[task].spec)) {
+            return refusal;
+        }
+        // A loop that was blocked by its own flood would otherwise start the next at once.
+        self.cancelled_jobs.tenants.push((whose, asker.clone(), self.now + REFUSES_LAUNCHES_FOR));
+        let tasks: Vec<_> = tasks.into_iter().map(|task| (task, self.owned[&task].spec.job)).collect();
+        let mut jobs = BTreeSet::new();
+        for (task, job) in tasks {
+            if job.client() == Some(self.me) {
+                jobs.insert(job);
+                self.abort_task(task, Abort::Cancelled);
+                self.fail(task, cancelled_by(asker, job));
+            } else if self.saved.running_mut(job).is_some_and(|running| !running.has_result()) {
+                jobs.insert(job);
+                self.cancel_result(asker, job);
+            }
+        }
+        Answer::Jobs(jobs.into_iter().collect())
+    }
+
+    pub(crate) fn cancel_tasks_of(&mut self, asker: &Identity, whose: Whose) -> Answer {
+        let answer = self.abort_where(asker, |spec| is_theirs(&whose, spec));
+        if let Answer::Count(count) = answer {
+            tracing::info!("{:?} cancels all work of {whose:?}: {count} tasks here", asker.user);
+            self.cancelled_jobs.tenants.push((whose, asker.clone(), self.now + REFUSES_LAUNCHES_FOR));
+        }
+        answer
+    }
+
+    /// Cancels the tasks that are owned or run here and pass the test. They are all one user's.
+    fn abort_where(&mut self, asker: &Identity, test: impl Fn(&Spec) -> bool) -> Answer {
+        let tasks = self.owned_where(&test);
+        let is_chosen = |ticket: &Ticket| *ticket != Ticket::CLIENT && test(&self.attempts[ticket].spec);
+        let attempts = self.tickets.iter().filter(|(_, ticket)| is_chosen(ticket));
         let mut attempts: Vec<_> = attempts.map(|(name, ticket)| (*ticket, *name)).collect();
         attempts.sort_unstable();
         let owned = tasks.iter().map(|task| &self.owned[task].spec);
@@ -96,11 +158,6 @@ impl<H: Host> Runtime<H> {
             return refusal;
         }
         let count = tasks.len() + attempts.len();
-        if count > 0 {
-            tracing::info!("{:?} cancels the tasks of job {job}", asker.user);
-        }
-        self.cancelled_jobs.0.entry(job).or_default().push(asker.clone());
-        self.timers.set(Alarm::CancelledJob(job), self.now + REFUSES_LAUNCHES_FOR);
         attempts.into_iter().for_each(|(_, (owner, task))| self.abort_attempt(owner, task, Abort::Cancelled));
         tasks.into_iter().for_each(|task| self.abort_task(task, Abort::Cancelled));
         Answer::Count(count as u64)
@@ -112,8 +169,8 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn owned_of(&self, job: JobId) -> Vec<TaskId> {
-        let owned = self.owned.iter().filter(|(_, owned)| owned.spec.job == job);
+    fn owned_where(&self, test: impl Fn(&Spec) -> bool) -> Vec<TaskId> {
+        let owned = self.owned.iter().filter(|(_, owned)| test(&owned.spec));
         let mut tasks: Vec<_> = owned.map(|(task, _)| *task).collect();
         tasks.sort_unstable();
         tasks

@@ -79,7 +79,9 @@ impl<H: Host> Runtime<H> {
     #[cold]
     fn keep_failure(&mut self, ticket: Ticket, error: &Outcome, can_retry: bool) {
         let Some(attempt) = self.attempts.get(&ticket) else { return };
-        let Some(error) = error_in(error).filter(|error| !error.is_passed_on) else { return };
+        // The top-level call says which request a failure deep in the job belongs to.
+        let is_top = attempt.spec.call.task == attempt.spec.job.0;
+        let Some(error) = error_in(error).filter(|error| is_top || !error.is_passed_on) else { return };
         let (call, pickle) = (&attempt.spec.call, &attempt.spec.call.args.bytes);
         let row = FailureRow {
             task: call.task,
@@ -93,6 +95,7 @@ impl<H: Host> Runtime<H> {
             attempt: attempt.number,
             // Some retries are free, so this can only err towards listing the failure as the last.
             is_retried: can_retry && attempt.number <= call.options.max_retries,
+            is_passed_on: error.is_passed_on,
             age: Duration::ZERO,
             kind: error.kind,
             message: error.message,

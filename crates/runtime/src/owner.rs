@@ -115,6 +115,7 @@ impl<H: Host> Runtime<H> {
         let turn = parent.as_mut().map_or(0, |parent| parent.count_launch());
         let is_cancelled = |job| self.cancelled_jobs.covers(job, &launch.call.options.tenant.user);
         let unwanted = parent.as_ref().is_some_and(|parent| parent.given_up || is_cancelled(parent.spec.job));
+        let unwanted = unwanted || self.cancelled_jobs.covers_tenant(&launch.call.options.tenant, self.now);
         let (job, depth) = parent.map_or((JobId(task), 0), |parent| (parent.spec.job, parent.spec.depth + 1));
         for id in launch.call.results() {
             self.add_result(id, task, Some(by));

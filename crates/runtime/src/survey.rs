@@ -35,7 +35,8 @@ impl<H: Host> Runtime<H> {
         let user =
             self.attempts.get(&by).map(|it| it.spec.call.options.tenant.user.clone()).unwrap_or_default();
         for &peer in &silent {
-            self.send_survey(peer, SurveyMessage::Ask { id, question: survey.question, user: user.clone() });
+            let question = survey.question.clone();
+            self.send_survey(peer, SurveyMessage::Ask { id, question, user: user.clone() });
         }
         let within = if silent.is_empty() { Default::default() } else { survey.within };
         self.timers.set(Alarm::Survey(id), self.now.saturating_add(within));
@@ -74,6 +75,12 @@ impl<H: Host> Runtime<H> {
             }
             Question::Failure(task) => self.failures.row(asker, task, self.now),
             Question::FailedCall(task) => self.failures.call(asker, task),
+            Question::KeptRefs(refs) => {
+                Answer::Refs(self.failures.values(asker, &refs).into_keys().collect())
+            }
+            Question::KeptValues(refs) => {
+                Answer::Values(self.failures.values(asker, &refs).into_iter().collect())
+            }
             Question::SavedWork => {
                 let tasks = self.owned.values().filter(|owned| owned.spec.job.client().is_none());
                 let jobs = tasks.map(|owned| owned.spec.job).chain(self.saved.unfinished());
@@ -81,6 +88,8 @@ impl<H: Host> Runtime<H> {
             }
             Question::CancelResult(job) => self.cancel_result(asker, job),
             Question::CancelTasks(job) => self.cancel_tasks(asker, job),
+            Question::CancelResultsOf(whose) => self.cancel_results_of(asker, whose),
+            Question::CancelTasksOf(whose) => self.cancel_tasks_of(asker, whose),
         }
     }
 

@@ -20,7 +20,7 @@ pub fn jobs(jobs: &[TaskInfo]) -> Text {
         return each_job(jobs);
     }
     job_groups(jobs)
-        .join("\n`hopstep jobs --all` lists each. `--user`, `--function` and `--state` narrow that.\n`hopstep top` counts a client's tasks past its first 10,000 too.".into())
+        .join("\n`hopstep jobs --all` lists each. `--user`, `--function` and `--state` narrow that.\n`hopstep top` shows each client's load, and `hopstep cancel --user NAME` ends all of a user's jobs.".into())
 }
 
 /// The jobs are oldest first.

@@ -98,9 +98,9 @@ fn usage_in(answer: Option<Answer>) -> Option<Usage> {
 
 impl Report {
     pub fn gather(tool: &mut Tool, within: Duration) -> Result<Self> {
-        let question = Question::Usage;
         let (mut nodes, mut clients, mut functions) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
-        let responses = tool.survey(Survey { question, asks_nodes: true, clients: Vec::new(), within })?;
+        let survey = Survey { question: Question::Usage, asks_nodes: true, clients: Vec::new(), within };
+        let responses = tool.survey(survey)?;
         for Response { name, answer, .. } in responses {
             let usage = usage_in(answer);
             nodes.push(NodeRow::new(name, usage.as_ref()));
@@ -109,7 +109,12 @@ impl Report {
         // Most of a flood waits in its client.
         let busy = clients.iter().filter(|(peer, sum)| peer.is_guest() && sum.activity.weight().0 > 0);
         let busy = busy.map(|(peer, _)| *peer).collect();
-        let survey = Survey { question, asks_nodes: false, clients: busy, within: CLIENTS_ANSWER_WITHIN };
+        let survey = Survey {
+            question: Question::Usage,
+            asks_nodes: false,
+            clients: busy,
+            within: CLIENTS_ANSWER_WITHIN,
+        };
         for Response { peer, answer, .. } in tool.survey(survey)? {
             let unsent = usage_in(answer).map_or(0, |usage| usage.unsent);
             clients.entry(peer).and_modify(|sum| sum.activity.queued += unsent);

@@ -29,7 +29,7 @@ pub fn summary(Report { nodes, clients, functions }: &Report) -> Vec<String> {
     {
         let (user, client, count) = (&worst.user, &worst.client, worst.counts.queued);
         lines.push(format!(
-            "Work queues: {count} tasks are {user}'s (client {client}), mostly {}",
+            "Work queues: {count} tasks are {user}'s, mostly {}: `hopstep cancel --client {client}` ends them",
             worst.function
         ));
     }

@@ -1,10 +1,10 @@
 //! Recent failures, within bounds. Room is made in the largest group, so a flood of one error displaces no other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::survey::{self, Answer, FailedCall, FailureRow};
-use hopstep_protocol::{Identity, TaskId};
+use hopstep_protocol::{Identity, ObjectId, Outcome, TaskId};
 use smol_str::SmolStr;
 
 use super::inputs::{Inputs, size_of};
@@ -19,8 +19,8 @@ const ROW_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Failures {
-    /// By user, function and type of error. None is empty.
-    groups: BTreeMap<(SmolStr, String, String), Group>,
+    /// By user, function, type of error, and whether it was passed on. None is empty.
+    groups: BTreeMap<(SmolStr, String, String, bool), Group>,
     count: usize,
     inputs: Inputs,
     /// No failure is older than `KEPT_FOR` before this time.
@@ -64,8 +64,8 @@ impl Group {
 impl Failures {
     pub fn keep(&mut self, row: FailureRow, call: Option<FailedCall>, now: Duration) {
         let mut call = call.filter(|call| size_of(call) <= MAX_INPUT_BYTES / 2).map(Box::new);
-        let group =
-            self.groups.entry((row.user.clone(), row.function.clone(), row.kind.clone())).or_default();
+        let key = (row.user.clone(), row.function.clone(), row.kind.clone(), row.is_passed_on);
+        let group = self.groups.entry(key).or_default();
         if let Some(call) = &mut call {
             self.inputs.add(call);
             group.bytes += size_of(call);
@@ -109,7 +109,9 @@ impl Failures {
 
     /// The newest of each group, then the next newest, and so on until `bytes` are used.
     pub fn list(&self, asker: &Identity, mut bytes: usize, now: Duration) -> survey::Failures {
-        let groups = self.groups.iter().filter(|((user, ..), _)| permits(asker, user));
+        let listed = self.groups.iter().filter(|((.., is_passed_on), _)| !is_passed_on);
+        let count: usize = listed.clone().map(|(_, group)| group.kept.len()).sum();
+        let groups = listed.filter(|((user, ..), _)| permits(asker, user));
         let mut visible: Vec<_> = groups.flat_map(|(_, group)| group.kept.iter().rev().enumerate()).collect();
         visible.sort_by_key(|(rank, kept)| (*rank, now - kept.at));
         let fitting = visible.iter().take_while(|(_, Kept { row, .. })| {
@@ -118,7 +120,7 @@ impl Failures {
             std::mem::replace(&mut bytes, left) > 0
         });
         let rows: Vec<_> = fitting.map(|(_, kept)| kept.row(now)).collect();
-        let (omitted, hidden) = (visible.len() - rows.len(), self.count - visible.len());
+        let (omitted, hidden) = (visible.len() - rows.len(), count - visible.len());
         survey::Failures { rows, omitted: omitted as u64, hidden: hidden as u64 }
     }
 
@@ -130,6 +132,14 @@ impl Failures {
     pub fn call(&self, asker: &Identity, task: TaskId) -> Answer {
         let call = |kept: &Kept| kept.call.clone().map_or(Answer::NotKept, Answer::FailedCall);
         self.find(asker, task).map_or_else(|refusal| refusal, call)
+    }
+
+    /// Those of the refs' values that are kept with a failure that the asker may see.
+    pub fn values(&self, asker: &Identity, refs: &[ObjectId]) -> BTreeMap<ObjectId, Outcome> {
+        let refs: BTreeSet<_> = refs.iter().collect();
+        let groups = self.groups.iter().filter(|((user, ..), _)| permits(asker, user));
+        let calls = groups.flat_map(|(_, group)| &group.kept).flat_map(|kept| &kept.call);
+        calls.flat_map(|call| &call.objects).filter(|(id, _)| refs.contains(id)).cloned().collect()
     }
 
     /// The task's last failure here.
@@ -144,7 +154,7 @@ impl Failures {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use hopstep_protocol::{BlobId, Call, Function, JobId, Options, Outcome, Payload, Role};
+    use hopstep_protocol::{BlobId, Call, Function, JobId, Options, Payload, Role};
 
     use super::*;
 
@@ -166,6 +176,7 @@ mod tests {
             args: String::new(),
             attempt: 1,
             is_retried: false,
+            is_passed_on: false,
             age: Duration::ZERO,
             kind: kind.into(),
             message: String::new(),
