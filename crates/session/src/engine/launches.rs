@@ -106,6 +106,7 @@ impl Engine {
     /// An orphan that was promised to one of them gets a new key, after which that launch cannot adopt it.
     pub(super) fn forget_launches(&mut self, is_gone: impl Fn(PeerId, TaskId) -> bool) {
         self.retries.launches.waiting.retain(|it| !is_gone(it.owner, it.task));
+        self.forget_closest();
         self.revoke_promises(|_, it| it.chain.last().is_some_and(|who| is_gone(it.owner, who.task)));
     }
 
@@ -198,6 +199,11 @@ impl Engine {
                 fates.is_retry_of(&it.chain, chain) && twins::likeness(&it.chain, chain) > Likeness::Sibling
             })
             .collect()
+    }
+
+    /// The launch that came closest may be gone, and then another is the twin after all.
+    fn forget_closest(&mut self) {
+        self.retries.orphans.all.values_mut().for_each(|orphan| orphan.closest = None);
     }
 
     fn note_closest(&mut self) {
@@ -306,6 +312,7 @@ impl Engine {
             Decision::Run => return Some(self.let_run(launch)),
             Decision::Abandon => {
                 self.close_chain(&launch.question.chain);
+                self.forget_closest();
                 return Some(Clearance::Abandon);
             }
             Decision::SendKey if !std::mem::replace(&mut launch.is_key_due, true) => {
