@@ -57,3 +57,29 @@ A hold need not outlive a detach, as was first planned: an adoption is complete 
   trip to the session for each marked launch below a retry.
 - "A wait ends when a stop changes." It also ends when a step from that stop fails, and seeds hung. The session now compares what it has in hand at each turn.
 - "Only a catch's match needs its retry to be debugged." So does any task in a caught job that a step has come to.
+- "A step is as good as a pause." A user can always end a pause, but a step may wait for the very launch that it holds up. That was 11 hangs in 30,000 seeds.
+  So each wait on a step has a limit: 30 seconds for a relative, and 60 for an orphan's read of a lost ref.
+- "An orphan that can no longer be adopted is of no concern." It may still be paused, so its twin waits all the same.
+
+## Measured
+
+Untidy programs, at d949308. The copies are beside the two kinds that the oracle counts apart, which are the first two below.
+
+| | seeds | wrong values | hangs | second copies | timeouts and `follow` |
+|---|---|---|---|---|---|
+| plain, from 530000000 | 40,000 | 0 | 0 | 1 | 2 |
+| storms, from 1520000000 | 40,000 | 0 | 0 | 4 | 12 |
+
+The storms are not fresh: an earlier run of them showed the last fault that was mended.
+
+The code did not shrink as was hoped. The redesign took out 161 lines of source, and the mends since have put back as many.
+
+## What still starts a second copy
+
+| case | why it stays |
+|---|---|
+| A keyless saved job whose submitter is not debugged, and is retried | The session would have to take the submitter's job, which nobody asked for, and which bars others from it. |
+| A retry that ran before the attach came | Its launches never asked. |
+| Two keyless jobs that were both let run before either paused, or a `follow` that lands in the old one later | A saved job is not the debugger's to end. |
+| After an attach, a launch that comes sooner than the paused call did, and differs in a small value | To hold it would stall every parent that waits for its children in turn. |
+| A stepped leftover launches what the retry already has paused | Only the later attempt's launches are compared with the earlier one's. |
