@@ -47,6 +47,19 @@ def test_functions_have_their_counts_and_their_own_times(make_cluster):
     assert all(0 < node["memory_used"] < node["memory_total"] for node in report["nodes"])
 
 
+def test_the_summary_names_the_function_in_which_errors_begin(make_cluster):
+    cluster = make_cluster(2, 1)
+
+    @hopstep.remote
+    def total(refs):
+        return sum(hopstep.get(refs))
+
+    shared = invert.remote(0)
+    for ref in [total.remote([shared]) for _ in range(3)]:
+        ref.future().exception()
+    assert "invert has failed once" in run_hopstep("top", cluster=cluster).stdout
+
+
 @pytest.fixture
 def flooded(make_cluster, tmp_path):
     cluster = make_cluster(2, 1, connect=False)

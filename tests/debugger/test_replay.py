@@ -159,3 +159,12 @@ def test_a_whole_job_replays_with_a_table_that_only_its_failed_child_had_read(ma
         stop = s.wait(PATIENCE)
         assert (stop.function, stop.eval("len(table)")) == ("leg", "5000000")
         assert stop.eval("order", frame=1) == "'A7'"
+
+
+def test_stepping_off_the_end_of_a_replay_is_no_error(failed):
+    cluster, task_id = failed
+    done = run_hopstep("debug", "--replay", task_id, cluster=cluster, input="follow\n")
+    assert (
+        "The replay raised ZeroDivisionError" in done.stdout
+        and "***" not in done.stdout + done.stderr
+    )

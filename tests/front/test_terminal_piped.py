@@ -277,3 +277,13 @@ def test_jobs_and_tasks_list_what_runs(shared_cluster, tmp_path):
             assert_in_order(table, "MACHINE +STATE +AGE", rf"^{job} +{user}n1 +running .*gated\(")
     ended = run_hopstep("tasks", job, cluster=shared_cluster, check=False)
     assert (ended.returncode, job in ended.stderr) == (1, True)
+
+
+def test_a_crowd_of_candidates_fits_on_a_screen(shared_cluster):
+    commands = "b crowd\nc\ninto\nbreak tiny if number == 33\nc\np number\n"
+    assert_in_order(
+        debug(shared_cluster, commands, "trouble.py", "crowd"),
+        "40 launches match",
+        r"^19 .*\n\.\.\. and 20 more.*break FUNCTION if COND",
+        "^33$",
+    )

@@ -52,6 +52,8 @@ pub struct Activity {
     /// With those that failed.
     pub finished: u64,
     pub failed: u64,
+    /// Of those, the ones that only passed on another task's error.
+    pub passed_on: u64,
     /// Over the last few seconds.
     pub per_second: f32,
 }
@@ -63,6 +65,7 @@ impl Activity {
         self.queued = self.queued.saturating_add(other.queued);
         self.finished = self.finished.saturating_add(other.finished);
         self.failed = self.failed.saturating_add(other.failed);
+        self.passed_on = self.passed_on.saturating_add(other.passed_on);
         self.per_second += other.per_second;
     }
 

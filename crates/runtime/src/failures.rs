@@ -52,20 +52,16 @@ impl<H: Host> Runtime<H> {
     /// Counts an attempt that is over, and keeps it if an error began in it. `ran` is by its worker's clock.
     #[inline]
     pub(crate) fn record_ending(&mut self, ticket: Ticket, verdict: &Verdict, ran: Option<Duration>) {
-        let has_failed = match verdict {
-            Verdict::Returned(_) => false,
-            Verdict::Raised { error, retry } => {
-                self.keep_failure(ticket, error, *retry);
-                true
-            }
+        let (has_failed, is_passed_on) = match verdict {
+            Verdict::Returned(_) => (false, false),
+            Verdict::Raised { error, retry } => (true, !self.keep_failure(ticket, error, *retry)),
             Verdict::Failed(Failure::Cancelled, _) => return,
             Verdict::Failed(failure, why) => {
                 if *failure != Failure::TimedOut {
                     tracing::warn!("{}", hopstep_protocol::printable(why));
                 }
                 let can_retry = !matches!(failure, Failure::Refused | Failure::Lost);
-                self.keep_failure(ticket, &Outcome::Failed(*failure, why.clone()), can_retry);
-                true
+                (true, !self.keep_failure(ticket, &Outcome::Failed(*failure, why.clone()), can_retry))
             }
             _ => return,
         };
@@ -73,15 +69,17 @@ impl<H: Host> Runtime<H> {
         let call = &attempt.spec.call;
         let times = ran.map(|ran| ((self.now - attempt.arrived).saturating_sub(ran), ran));
         let function = self.blobs.function_name(call);
-        self.tally.record(Sample { tenant: &call.options.tenant, function, has_failed, times }, self.now);
+        let tenant = &call.options.tenant;
+        self.tally.record(Sample { tenant, function, has_failed, is_passed_on, times }, self.now);
     }
 
+    /// True if the error began in this attempt.
     #[cold]
-    fn keep_failure(&mut self, ticket: Ticket, error: &Outcome, can_retry: bool) {
-        let Some(attempt) = self.attempts.get(&ticket) else { return };
+    fn keep_failure(&mut self, ticket: Ticket, error: &Outcome, can_retry: bool) -> bool {
+        let Some(attempt) = self.attempts.get(&ticket) else { return false };
         // The top-level call says which request a failure deep in the job belongs to.
         let is_top = attempt.spec.call.task == attempt.spec.job.0;
-        let Some(error) = error_in(error).filter(|error| is_top || !error.is_passed_on) else { return };
+        let Some(error) = error_in(error).filter(|error| is_top || !error.is_passed_on) else { return false };
         let (call, pickle) = (&attempt.spec.call, &attempt.spec.call.args.bytes);
         let row = FailureRow {
             task: call.task,
@@ -103,6 +101,7 @@ impl<H: Host> Runtime<H> {
         };
         let call = self.failed_call(attempt);
         self.failures.keep(row, call, self.now);
+        !error.is_passed_on
     }
 
     /// It takes only the values that are here, which are all that the attempt has read and still holds refs to.

@@ -74,13 +74,19 @@ pub struct Sample<'a> {
     pub tenant: &'a Tenant,
     pub function: &'a str,
     pub has_failed: bool,
+    /// Its error began in another task.
+    pub is_passed_on: bool,
     /// How long it queued and how long it ran, if its worker has said.
     pub times: Option<(Duration, Duration)>,
 }
 
 impl Tally {
     #[inline]
-    pub fn record(&mut self, Sample { tenant, function, has_failed, times }: Sample, now: Duration) {
+    pub fn record(
+        &mut self,
+        Sample { tenant, function, has_failed, is_passed_on, times }: Sample,
+        now: Duration,
+    ) {
         if self.periods.back().is_none_or(|period| now >= period.began + PERIOD) {
             self.begin_period(now);
         }
@@ -93,6 +99,7 @@ impl Tally {
         };
         row.activity.finished += 1;
         row.activity.failed += u64::from(has_failed);
+        row.activity.passed_on += u64::from(is_passed_on);
         if let Some((queued, ran)) = times {
             row.latency.queue.record(queued);
             row.latency.run.record(ran);

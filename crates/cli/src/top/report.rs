@@ -65,6 +65,9 @@ pub struct FunctionRow {
     pub function: String,
     #[serde(flatten)]
     pub counts: Counts,
+    /// The failures in which the error began.
+    #[serde(skip)]
+    pub errors: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub queue_p50_ms: Option<f64>,
@@ -80,7 +83,7 @@ struct ClientSum {
 }
 
 impl From<Activity> for Counts {
-    fn from(Activity { running, blocked, queued, finished, failed, per_second }: Activity) -> Self {
+    fn from(Activity { running, blocked, queued, finished, failed, per_second, .. }: Activity) -> Self {
         let per_second = (f64::from(per_second) * 10.0).round() / 10.0;
         Self { running, blocked, queued, finished: finished.saturating_sub(failed), failed, per_second }
     }
@@ -191,6 +194,7 @@ impl FunctionRow {
         Self {
             function: cell(&function),
             counts: activity.into(),
+            errors: activity.failed.saturating_sub(activity.passed_on),
             p50_ms: millis(&latency.run, 0.5),
             p99_ms: millis(&latency.run, 0.99),
             queue_p50_ms: millis(&latency.queue, 0.5),

@@ -33,10 +33,10 @@ pub fn summary(Report { nodes, clients, functions }: &Report) -> Vec<String> {
             worst.function
         ));
     }
-    if let Some(worst) = functions.iter().max_by_key(|it| it.counts.failed).filter(|it| it.counts.failed > 0)
-    {
-        let (function, count) = (&worst.function, worst.counts.failed);
-        lines.push(format!("{function} has failed {count} times in the last minute: see `hopstep failures`"));
+    if let Some(worst) = functions.iter().max_by_key(|it| it.errors).filter(|it| it.errors > 0) {
+        let times = if worst.errors == 1 { "once".into() } else { format!("{} times", worst.errors) };
+        let function = &worst.function;
+        lines.push(format!("{function} has failed {times} in the last minute: see `hopstep failures`"));
     }
     let mut name = |what: &str, test: fn(&NodeRow) -> bool| {
         let names: Vec<_> = nodes.iter().filter(|node| test(node)).map(|node| node.name.as_str()).collect();

@@ -238,6 +238,10 @@ impl Engine {
         task: Option<TaskId>,
         node: Option<String>,
     ) {
+        // A catch's report names no task, and can come after the catch has been withdrawn.
+        if task.is_none() && !self.catches.has(id) && !self.points.all.contains_key(&id) {
+            return;
+        }
         if self.points.errors.insert(id, error.clone()).as_ref() != Some(&error) {
             let what = if self.catches.has(id) { "catch" } else { "breakpoint" };
             let detail = format!("the condition of {what} {id} failed: {error}");

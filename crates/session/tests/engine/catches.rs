@@ -136,3 +136,13 @@ fn a_match_in_a_job_that_cannot_be_attached_runs_on_and_does_not_spend_the_catch
     assert_eq!((bench.engine.catches()[0].taken, bench.events()), (0, vec![EventKind::BreakpointsDropped]));
     assert!(bench.engine.events()[0].detail.contains("debugged by eve"));
 }
+
+#[test]
+fn a_bad_condition_is_reported_only_while_its_catch_is_set() {
+    let mut bench = matched_on(&[]);
+    let id = bench.engine.catches()[0].id;
+    bench.tell(N1, Notice::CatchFailed(id, "early".into()));
+    bench.ask(Request::RemovePoint(id));
+    bench.tell(N2, Notice::CatchFailed(id, "late".into()));
+    assert_eq!(bench.events(), [EventKind::BadCondition]);
+}

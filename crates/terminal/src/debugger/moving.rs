@@ -42,6 +42,7 @@ impl Debugger {
         let from = self.focus()?.stop.clone();
         self.begin_step()?;
         let is_finish = motion == Motion::Finish;
+        self.replays.note_step(from.task, &motion);
         self.debuggee.step(&from, motion);
         self.wait()?;
         if is_finish && self.focus().is_ok_and(|focus| focus.stop.from == Some(from.key)) {
@@ -185,6 +186,11 @@ impl Debugger {
                 self.go_to(stop);
             }
             Happening::StepEnded { outcome: Ok(_) | Err(Error::Cancelled), .. } => {}
+            Happening::StepEnded { from: Some(_), outcome: Err(Error::TaskFinished(_)) }
+                if self.replays.step_may_run_out =>
+            {
+                (self.stepping, self.ran_out) = (false, true)
+            }
             Happening::StepEnded { outcome: Err(error), .. } => {
                 self.stepping = false;
                 self.screen.error(error);

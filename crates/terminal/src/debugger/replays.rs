@@ -1,7 +1,7 @@
 //! `replay` and `--replay`.
 
 use anyhow::{Context, Result};
-use hopstep_session::TaskId;
+use hopstep_session::{Motion, TaskId};
 
 use super::Debugger;
 
@@ -9,6 +9,17 @@ use super::Debugger;
 pub(super) struct Replays {
     last: Option<TaskId>,
     pub running: usize,
+    /// The top-level task of each run.
+    tasks: Vec<TaskId>,
+    /// The step under way can end with a run's result, which has no reader to land in.
+    pub step_may_run_out: bool,
+}
+
+impl Replays {
+    pub fn note_step(&mut self, from: TaskId, motion: &Motion) {
+        let has_other_target = matches!(motion, Motion::Into(_) | Motion::Follow(Some(_)));
+        self.step_may_run_out = self.tasks.contains(&from) && !has_other_target;
+    }
 }
 
 impl Debugger {
@@ -18,6 +29,7 @@ impl Debugger {
         let task = task.context("name a task: see `hopstep failures`")?;
         let job = self.debuggee.replay(task)?;
         (self.last_job, self.replays.last, self.focus) = (Some(job), Some(task), None);
+        self.replays.tasks.push(job.0);
         let before = self.replays.running;
         self.replays.running += 1;
         self.wait_until(

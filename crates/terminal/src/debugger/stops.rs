@@ -18,7 +18,8 @@ use crate::source::position;
 const GATHER_FOR: Duration = Duration::from_millis(200);
 /// More tasks than this at one line share a row.
 const MAX_ROWS_A_LINE: usize = 5;
-const MAX_CANDIDATES_SHOWN: usize = 100;
+/// Few enough that the line which says what to do stays on the screen.
+const MAX_CANDIDATES_SHOWN: usize = 20;
 
 /// Stops that the user has not been at.
 #[derive(Default)]
@@ -139,7 +140,10 @@ impl Debugger {
             candidates.iter().take(MAX_CANDIDATES_SHOWN).map(row),
         ));
         if candidates.len() > MAX_CANDIDATES_SHOWN {
-            self.screen.show(format!("... and {} more", candidates.len() - MAX_CANDIDATES_SHOWN));
+            let more = candidates.len() - MAX_CANDIDATES_SHOWN;
+            self.screen.show(format!(
+                "... and {more} more. To find one by its values, use `break FUNCTION if COND` and `continue`."
+            ));
         }
     }
 
