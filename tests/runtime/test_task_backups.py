@@ -1,4 +1,4 @@
-"""A task whose machine falls silent gets a backup. Two nodes have no majority without both, so nothing is evicted."""
+"""A task on a silent machine gets a backup. One of two nodes is no majority, so none is evicted."""
 
 import time
 
