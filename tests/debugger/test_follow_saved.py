@@ -73,6 +73,18 @@ def passes_a_box_in_vain():
 
 
 @hopstep.remote
+def waits(gate):
+    await_file(gate)
+
+
+@hopstep.remote
+def forgets_its_job(gate):
+    job = hopstep.submit(producer)
+    await_file(gate)
+    return job
+
+
+@hopstep.remote
 def asks_late(gate):
     job = hopstep.submit(producer)
     await_file(gate)
@@ -130,6 +142,26 @@ def test_follow_waits_for_a_reader_that_asks_after_the_job_has_ended(s, gate):
     assert hopstep.get(ref, timeout=PATIENCE) == 2
 
 
+def test_follow_ends_with_the_last_task_that_could_ask_for_a_jobs_result(s, gate):
+    s.break_at("producer")
+    ref = launch(s, forgets_its_job, gate)
+    with pytest.raises(StillWaiting, match="ask for the result of saved job"):
+        s.wait(PATIENCE).follow(timeout=2)
+    gate.touch()
+    with pytest.raises(TaskFinished, match="no marked task is left"):
+        s.wait(PATIENCE)
+    assert hopstep.get(ref).result(PATIENCE) == 1
+
+
+def test_follow_ends_out_of_a_job_that_a_client_does_not_wait_for(s):
+    s.break_at("producer")
+    with s.marking():
+        job = hopstep.submit(producer)
+    with pytest.raises(TaskFinished, match="no marked task is left"):
+        s.wait(PATIENCE).follow(timeout=PATIENCE)
+    assert job.result(PATIENCE) == 1
+
+
 def test_a_job_that_never_reads_its_argument_ends_the_step(s):
     s.break_at("producer")
     ref = launch(s, passes_a_box_in_vain)
@@ -139,8 +171,10 @@ def test_a_job_that_never_reads_its_argument_ends_the_step(s):
 
 
 @pytest.mark.parametrize("ending", ["read", "cancel", "detach"])
-def test_a_client_gets_a_followed_jobs_result(s, ending):
+def test_a_client_gets_a_followed_jobs_result(s, gate, ending):
     s.break_at("producer")
+    # While this lives, it might ask for the result.
+    _other = launch(s, waits, gate)
     with s.marking():
         job = hopstep.submit(producer)
     with pytest.raises(StillWaiting):

@@ -299,7 +299,7 @@ impl Engineer {
             }
             return;
         }
-        let stuck = self.engine.armed_steps().into_iter().find(|it| !cx.oracle.follows_saved_result(it.id));
+        let stuck = self.engine.armed_steps().into_iter().next();
         if let Some(step) = stuck.filter(|_| self.farewell == Farewell::Tidy) {
             cx.oracle.broken("every step ends", format!("all jobs are over, and there is still {step:?}"));
         }

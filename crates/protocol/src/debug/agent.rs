@@ -209,6 +209,8 @@ pub enum AgentMessage {
     Claim {
         claim: u64,
         object: ObjectId,
+        /// It is only to be saved. If a step follows it, the sender becomes its arbiter.
+        is_for_store: bool,
     },
     Claimed {
         claim: u64,

@@ -122,6 +122,8 @@ pub enum Command {
         id: u64,
         job: Option<JobId>,
     },
+    /// Answered by `HasWork`: whether the peer owns or runs anything that the session has marked.
+    AnyWork(u64),
     /// To a peer that holds the ref. Answered by `Object`, maybe from its owner. This is not a read.
     Describe {
         id: u64,
@@ -214,6 +216,9 @@ pub enum Notice {
     /// This catch's condition raised, or could not be judged.
     CatchFailed(u32, String),
     Tasks(u64, Vec<TaskRow>),
+    HasWork(u64, bool),
+    /// The step follows this job's result, which nobody has asked for.
+    Unasked(StepId, JobId),
     Object(u64, Option<ObjectRow>),
 }
 

@@ -19,6 +19,13 @@ pub struct Claim {
     reader: Reader,
 }
 
+#[derive(Clone, Copy)]
+pub struct Claimant {
+    pub peer: PeerId,
+    pub claim: u64,
+    pub is_for_store: bool,
+}
+
 enum Reader {
     Get {
         request: u64,
@@ -27,6 +34,8 @@ enum Reader {
     Arguments(Ticket),
     /// The control group, which keeps it as part of a job's result.
     Store(JobId, ObjectId),
+    /// A peer that takes this one for the arbiter, as it was until the value went to the store.
+    Peer(Claimant, ObjectId),
     /// Anything here, unannounced, as the channel to the arbiter was lost.
     Unknown,
 }
@@ -82,20 +91,38 @@ impl<H: Host> Runtime<H> {
     fn claim(&mut self, arbiters: Vec<(ObjectId, PeerId)>, reader: Reader) {
         let claim = self.next_serial();
         let mut unanswered = FxHashMap::default();
+        let is_for_store =
+            matches!(reader, Reader::Store(..) | Reader::Peer(Claimant { is_for_store: true, .. }, _));
         for (object, arbiter) in arbiters {
             if !self.peers.is_gone(arbiter) {
                 *unanswered.entry(arbiter).or_default() += 1;
-                self.tell_agent(arbiter, AgentMessage::Claim { claim, object });
+                self.tell_agent(arbiter, AgentMessage::Claim { claim, object, is_for_store });
             }
         }
         self.agent.claims.insert(claim, Claim { unanswered, tokens: Vec::new(), reader });
         self.finish_claim(claim);
     }
 
-    pub(super) fn arbitrate(&mut self, reader: PeerId, claim: u64, id: ObjectId) {
+    pub(super) fn arbitrate(&mut self, claimant: Claimant, id: ObjectId) {
+        let object = self.objects.get(&id).filter(|object| object.outcome.is_some());
+        let successor = object.and_then(|object| object.debug.arbiter()).filter(|it| *it != self.me);
+        // This also ends a claim that would go round in a ring.
         let token = self.note_read(id);
+        match successor.filter(|_| token.is_none()) {
+            Some(successor) => self.claim(vec![(id, successor)], Reader::Peer(claimant, id)),
+            None => self.answer_claim(claimant, id, token),
+        }
+    }
+
+    fn answer_claim(&mut self, claimant: Claimant, id: ObjectId, token: Option<Token>) {
+        let Claimant { peer: reader, claim, is_for_store } = claimant;
         if let Some(token) = token {
             self.unfollow(token.route.session, token.step);
+            // Saving is not reading, and the copies that name this peer may yet be read.
+            if let Some(object) = self.objects.get_mut(&id).filter(|_| is_for_store) {
+                let watch = object.debug.watch_mut();
+                (watch.read, watch.arbiter) = (false, Some(reader));
+            }
             self.report_waiting(
                 token,
                 Some(reader),
@@ -156,7 +183,7 @@ impl<H: Host> Runtime<H> {
         match reader {
             Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
             Reader::Arguments(ticket) => Some(*ticket),
-            Reader::Store(..) | Reader::Unknown => None,
+            Reader::Store(..) | Reader::Peer(..) | Reader::Unknown => None,
         }
     }
 
@@ -165,6 +192,9 @@ impl<H: Host> Runtime<H> {
             return;
         }
         let Some(Claim { tokens, reader, .. }) = self.agent.claims.remove(&key) else { return };
+        if let Reader::Peer(claimant, id) = reader {
+            return self.answer_claim(claimant, id, tokens.first().copied());
+        }
         let ticket = self.attempt_of(&reader);
         let mut landing = None;
         for token in tokens {
@@ -191,7 +221,7 @@ impl<H: Host> Runtime<H> {
             (Reader::Get { request, outcomes }, None) => self.reply(request, Reply::Got(outcomes)),
             (Reader::Arguments(ticket), _) => self.start_reader(ticket, landing),
             (Reader::Store(_, id), _) => self.advance_seals_with(id),
-            (Reader::Unknown, _) => {}
+            (Reader::Peer(..) | Reader::Unknown, _) => {}
         }
     }
 

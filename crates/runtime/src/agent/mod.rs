@@ -43,6 +43,7 @@ mod urge;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use claims::Claimant;
 pub use claims::needs_claim;
 use hopstep_protocol::debug::{
     Admin, AgentMessage, Command, Debug, FromTracer, Halt, Notice, Paused, Progress, SessionRoute, Sought,
@@ -165,6 +166,7 @@ impl<H: Host> Runtime<H> {
             Command::Take { ticket, take } => self.take_caught(session, ticket, take),
             Command::Keep(ticket) => self.keep_match(session, ticket),
             Command::List { id, job } => self.list_tasks(session, id, job),
+            Command::AnyWork(id) => self.tell_if_working(session, id),
             Command::Describe { id, object } => self.describe(self.route_to(session), id, object),
         }
     }
@@ -198,7 +200,9 @@ impl<H: Host> Runtime<H> {
             }
             AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
             AgentMessage::Stored { job, arbiters } => self.take_stored(from, job, arbiters),
-            AgentMessage::Claim { claim, object } => self.arbitrate(from, claim, object),
+            AgentMessage::Claim { claim, object, is_for_store } => {
+                self.arbitrate(Claimant { peer: from, claim, is_for_store }, object)
+            }
             AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
             AgentMessage::Recall { id, objects, arbiter } => self.take_recall(from, id, objects, arbiter),
             AgentMessage::Recalled { id, read } => self.take_recalled(from, id, read),

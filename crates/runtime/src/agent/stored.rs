@@ -4,7 +4,7 @@
 //! loan that keeps the step armed. A followed result is not saved until somebody asks for it, so its readers all ask
 //! the job's owner.
 
-use hopstep_protocol::debug::{AgentMessage, Token};
+use hopstep_protocol::debug::{AgentMessage, Notice, StepId, Token};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::{JobId, ObjectId, PeerId};
@@ -71,6 +71,22 @@ impl<H: Host> Runtime<H> {
             self.set_tokens(vec![id], token);
             self.report_waiting(token, None, format!("somebody to ask for the result of saved job {job}"));
         }
+    }
+
+    /// The session ends the step once it has no work left that could ask.
+    pub(super) fn report_if_unasked(&mut self, session: PeerId, step: StepId) {
+        let mut followed = self.agent.stored.followed.iter();
+        if let Some(&(job, ..)) = followed.find(|(_, it, _)| (it.route.session, it.step) == (session, step))
+            && self.saved.running_mut(job).is_some_and(|it| it.has_result() && it.watchers.is_empty())
+        {
+            self.notify(session, Notice::Unasked(step, job));
+        }
+    }
+
+    pub(super) fn tell_if_working(&mut self, session: PeerId, id: u64) {
+        let has_work = !self.attempts_where(|state| state.is_marked_by(session)).is_empty()
+            || self.owned.values().any(|owned| owned.debug.session() == Some(session));
+        self.notify(session, Notice::HasWork(id, has_work));
     }
 
     pub(crate) fn is_result_followed(&self, job: JobId) -> bool {

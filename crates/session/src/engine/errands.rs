@@ -55,7 +55,11 @@ impl Expect {
             (Self::Configured(wanted), Heard::Notice(Notice::Configured(has))) if has >= wanted => {
                 Bearing::SenderDone
             }
-            (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _))) if id == asked => Bearing::SenderDone,
+            (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _) | Notice::HasWork(id, _)))
+                if id == asked =>
+            {
+                Bearing::SenderDone
+            }
             (Self::Ended, Heard::Notice(Notice::Ended))
             | (Self::Description, Heard::Admin(Admin::Description { .. })) => Bearing::SenderDone,
             (Self::Answer(asked, _), Heard::Notice(Notice::Answer(id, _) | Notice::Object(id, _)))

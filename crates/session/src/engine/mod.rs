@@ -6,6 +6,7 @@
 mod admin;
 mod admission;
 mod ancestors;
+mod askers;
 mod attach;
 mod catches;
 mod errands;
@@ -238,6 +239,7 @@ impl Engine {
                 self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
             }
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
+            Notice::Unasked(step, job) => self.on_unasked(step, job),
             Notice::CatchSeen(catch) => self.catches.note_seen(catch),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {
@@ -259,6 +261,7 @@ impl Engine {
             | Notice::AttachRefused(..)
             | Notice::Swept(..)
             | Notice::Tasks(..)
+            | Notice::HasWork(..)
             | Notice::Object(..) => self.hear(from, Heard::Notice(notice)),
         }
     }

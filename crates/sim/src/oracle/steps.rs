@@ -136,16 +136,6 @@ impl Oracle {
             Goal::Reader { objects, producer: object.is_none().then_some(by), since: self.now };
     }
 
-    /// What a saved job returns can be read for as long as it is kept, so a step may wait for that.
-    pub fn follows_saved_result(&self, step: StepId) -> bool {
-        let Some(Goal::Reader { objects, .. }) = self.steps.get(&step).map(|step| &step.goal) else {
-            return false;
-        };
-        let is_saved = |script: ScriptId| self.line_of(script).any(|it| self.plan.scripts[it].is_saved);
-        let makers = objects.iter().filter_map(|it| self.script_of(self.producer_of(*it)?));
-        makers.chain(self.steps[&step].through.iter().map(|run| self.runs[*run].script)).any(is_saved)
-    }
-
     pub fn note_reader(&mut self, step: StepId, run: RunId) {
         self.step(step).given_to = Some(run);
     }
