@@ -87,10 +87,15 @@ impl<H: Host> Runtime<H> {
 
     /// Has the end of a pending result noted.
     pub(super) fn time_result(&mut self, id: ObjectId) {
-        let Some(object) = self.objects.get_mut(&id).filter(|it| it.outcome.is_none()) else { return };
-        let is_launched_here = object.task.is_some() && object.lender.is_none();
-        let result = &mut object.debug.watch_mut().time;
-        result.is_known |= is_launched_here;
+        let Some(object) = self.objects.get(&id).filter(|it| it.outcome.is_none()) else { return };
+        // A task that was launched elsewhere, or by a child, may have been late with nobody counting.
+        let depth = object.task.and_then(|task| Some(self.owned.get(&task)?.spec.depth));
+        let childs_depth = match object.maker {
+            Some(Ticket::CLIENT) | None => Some(0),
+            Some(by) => self.attempts.get(&by).map(|it| it.spec.depth + 1),
+        };
+        let is_known = depth.is_some() && depth == childs_depth && object.lender.is_none();
+        self.objects.entry(id).and_modify(|object| object.debug.watch_mut().time.is_known |= is_known);
     }
 
     /// A saved job's clock starts afresh, so times inside it mean nothing outside.
@@ -130,10 +135,13 @@ impl<H: Host> Runtime<H> {
         // An heir's retry was launched long before it came here.
         let launched =
             if owned.attempt == 1 { time(owned.debug.launched_at) - result.inherited } else { LONG_AGO };
-        let start = arguments.fold(result.clock.read(now).max(launched), Ord::max);
+        let start = arguments.fold(result.clock.read(now).min(time(now)).max(launched), Ord::max);
         let (lag, state) = (time(now) - start, owned.debug.state.as_deref());
         let lasts = state.map_or(Duration::ZERO, |state| state.timed_until.saturating_sub(now));
-        let tells = lag > NEGLIGIBLE && (owned.debug.marker().is_some() || !lasts.is_zero());
+        // A fault came when it really did. So its retry goes by the real time, and only its callers keep their credit.
+        let follows_fault = state.is_some_and(|state| state.was_lost);
+        let tells =
+            lag > NEGLIGIBLE && !follows_fault && (owned.debug.marker().is_some() || !lasts.is_zero());
         let untold = Some(if tells { ZERO } else { lag });
         self.set_results(task, |result| {
             (result.untold, result.dispatched) = (untold, Some(start));

@@ -157,6 +157,7 @@ impl<H: Host> Runtime<H> {
             Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
             Command::Urge { step, followed, round } => {
                 self.report_needs(session, step, &followed);
+                self.report_if_unasked(session, step, &followed);
                 self.urge_step(session, step, !followed.is_empty(), round);
             }
             Command::GoFirst { request, asked_at } => self.let_step_go_first(request, asked_at),

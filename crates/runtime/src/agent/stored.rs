@@ -10,6 +10,7 @@ use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::{JobId, ObjectId, PeerId};
 use rustc_hash::FxHashMap;
 
+use crate::saved::Running;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -74,11 +75,14 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The session ends the step once it has no work left that could ask.
-    pub(super) fn report_if_unasked(&mut self, session: PeerId, step: StepId) {
-        let mut followed = self.agent.stored.followed.iter();
-        if let Some(&(job, ..)) = followed.find(|(_, it, _)| (it.route.session, it.step) == (session, step))
-            && self.saved.running_mut(job).is_some_and(|it| it.has_result() && it.watchers.is_empty())
-        {
+    pub(super) fn report_if_unasked(&mut self, session: PeerId, step: StepId, followed: &[ObjectId]) {
+        let mut stored = self.agent.stored.followed.iter();
+        let job = stored.find(|(_, it, _)| (it.route.session, it.step) == (session, step)).map(|it| it.0);
+        let is_unasked = |it: &mut Running| it.has_result() && it.watchers.is_empty();
+        let unasked = job.filter(|job| self.saved.running_mut(*job).is_some_and(is_unasked));
+        // Whoever asked has given up, and the result is only kept in case they poll again.
+        let kept = followed.iter().filter(|id| self.timers.is_set(Alarm::Release(**id)));
+        if let Some(job) = kept.filter_map(|id| JobId::with_result(*id)).chain(unasked).next() {
             self.notify(session, Notice::Unasked(step, job));
         }
     }

@@ -23,7 +23,6 @@ impl<H: Host> Runtime<H> {
     pub(super) fn urge_step(&mut self, session: PeerId, step: StepId, follows: bool, number: u64) {
         let round = Round { token: Token { route: self.route_to(session), step }, number };
         if follows {
-            self.report_if_unasked(session, step);
             for object in self.agent.followed.get(&(session, step)).cloned().unwrap_or_default() {
                 if self.is_pending(object) {
                     self.urge_object(object, round);

@@ -12,7 +12,7 @@ use crate::Error;
 use crate::limits::ACK_WITHIN;
 
 impl Engine {
-    /// The job's owner says so at each `Urge`, until somebody asks.
+    /// Whoever keeps the result says so at each `Urge`.
     pub(super) fn on_unasked(&mut self, step: StepId, job: JobId) {
         let (id, peers) = (self.next_serial(), &self.peers.subscribers - &self.peers.resting);
         peers.iter().for_each(|peer| self.command(*peer, Command::AnyWork(id)));
