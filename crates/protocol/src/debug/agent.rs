@@ -157,6 +157,8 @@ pub enum AgentMessage {
         task: TaskId,
         behind: Duration,
         lasts: Duration,
+        /// It or an ancestor is a retry after a fault.
+        is_unsure: bool,
     },
     /// Lender to borrower, on being asked for a debugged result, and before its value.
     History {

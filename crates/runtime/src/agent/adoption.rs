@@ -232,10 +232,12 @@ impl<H: Host> Runtime<H> {
         if !is_orphan && old_name.0 != known_as.0 {
             self.send_verdict(old_owner, old_name, ticket, replaced(old_name.0));
         }
+        let now = self.now;
         // A cancellation that waits for the resume was the old owner's wish.
         [Alarm::Orphan(ticket), Alarm::Cancel(ticket)].into_iter().for_each(|alarm| self.cancel_alarm(alarm));
         self.change_attempt(ticket, |state| {
             (state.orphan, state.cancelled, state.unwanted, state.unreported) = (false, false, false, true);
+            state.time.unsure_lag = Some(state.time.clock.lag(now));
         });
     }
 

@@ -26,6 +26,8 @@ pub struct ResultTime {
     /// The part of its lag that its source does not know of. `None` until a new source has spoken.
     untold: Option<Time>,
     dispatched: Option<Time>,
+    /// The age of the attempt that its launch adopted. It is never further ahead of the real time.
+    head_start: Time,
     /// The lag of the client's thread that last waited for it. A client has no clock to keep that on.
     pub waiters_lag: Time,
 }
@@ -110,13 +112,14 @@ impl<H: Host> Runtime<H> {
         let now = self.now;
         let parent = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| &state.time);
         let (lag, timed_until) = parent.map(|it| (it.clock.lag(now), it.passes_on_until(now))).unzip();
+        let is_unsure = parent.is_some_and(|it| it.unsure_lag.is_some());
         let spec = self.owned[&task].spec.clone();
         let argument = self.earliest_pending(&spec.call.deps);
         if lag.is_none() && argument.is_none() {
             return;
         }
         if let Some(until) = timed_until.filter(|until| now < *until) {
-            self.change_task(task, |state| state.timed_until = until);
+            self.change_task(task, |state| (state.timed_until, state.is_time_unsure) = (until, is_unsure));
         }
         spec.call.deps.iter().for_each(|id| self.time_result(*id));
         for id in spec.call.results() {
@@ -138,17 +141,18 @@ impl<H: Host> Runtime<H> {
         let start = arguments.fold(result.clock.read(now).min(time(now)).max(launched), Ord::max);
         let (lag, state) = (time(now) - start, owned.debug.state.as_deref());
         let lasts = state.map_or(Duration::ZERO, |state| state.timed_until.saturating_sub(now));
-        // A fault came when it really did. So its retry goes by the real time, and only its callers keep their credit.
-        let follows_fault = state.is_some_and(|state| state.was_lost);
-        let tells =
-            lag > NEGLIGIBLE && !follows_fault && (owned.debug.marker().is_some() || !lasts.is_zero());
+        let is_unsure = state.is_some_and(|state| state.is_time_unsure);
+        let tells = lag > NEGLIGIBLE && (owned.debug.marker().is_some() || !lasts.is_zero());
         let untold = Some(if tells { ZERO } else { lag });
         self.set_results(task, |result| {
-            (result.untold, result.dispatched) = (untold, Some(start));
+            (result.untold, result.dispatched, result.head_start) = (untold, Some(start), ZERO);
             start
         });
         if tells {
-            self.tell_agent(executor, AgentMessage::KeepTime { task, behind: duration(lag), lasts });
+            self.tell_agent(
+                executor,
+                AgentMessage::KeepTime { task, behind: duration(lag), lasts, is_unsure },
+            );
         }
     }
 
@@ -157,7 +161,8 @@ impl<H: Host> Runtime<H> {
         self.set_results(task, |result| {
             // With no dispatch noted, the task was not late when it left.
             let by_clock = result.dispatched.map(|_| result.clock.lag(now) - time(lag));
-            time(now) - *result.untold.get_or_insert(by_clock.unwrap_or_default()) - time(lag)
+            let untold = *result.untold.get_or_insert(by_clock.unwrap_or_default());
+            (time(now) - untold - time(lag)).min(time(now) + result.head_start)
         });
     }
 
@@ -165,7 +170,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn take_head_start(&mut self, task: TaskId, age: Duration) {
         let now = time(self.now);
         self.set_results(task, |result| {
-            result.untold = None;
+            (result.untold, result.head_start) = (None, time(age));
             *result.dispatched.get_or_insert(now) + time(age)
         });
     }

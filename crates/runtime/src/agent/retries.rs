@@ -56,7 +56,8 @@ impl<H: Host> Runtime<H> {
         };
         let was_evicted = mishap == Mishap::MachineLost && on.is_some_and(|on| self.peers.is_gone(on));
         if let Some(state) = &mut owned.debug.state {
-            (state.was_evicted, state.was_lost) = (was_evicted, loss);
+            state.was_evicted = was_evicted;
+            state.is_time_unsure |= loss;
         }
         let Some(marker) = owned.debug.marker_mut() else { return };
         marker.step = None;

@@ -107,8 +107,8 @@ pub struct TaskRecord {
     pub owed: Option<Outcome>,
     /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
     pub was_evicted: bool,
-    /// A fault ended its last attempt.
-    pub was_lost: bool,
+    /// It or an ancestor has lost an attempt to a fault. See `AttemptTime::unsure_lag`.
+    pub is_time_unsure: bool,
     /// Until when the word of a session that has ended may still move that attempt.
     pub vouched_until: Duration,
     /// If it is sent unmarked before this, its executor measures its lag all the same.

@@ -88,7 +88,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn tell_if_working(&mut self, session: PeerId, id: u64) {
-        let has_work = !self.attempts_where(|state| state.is_marked_by(session)).is_empty()
+        let has_work = self.attempts.values().any(|it| it.debug.session() == Some(session) && !it.given_up)
             || self.owned.values().any(|owned| owned.debug.session() == Some(session));
         self.notify(session, Notice::HasWork(id, has_work));
     }

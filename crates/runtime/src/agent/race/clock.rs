@@ -30,6 +30,9 @@ pub struct AttemptTime {
     pub blocked: Tally,
     /// Its waits would have used up its timeout.
     pub is_overdue: bool,
+    /// Its lag when it was adopted, or began as or below a retry after a fault. One clock may have stood still through
+    /// a fault that others were charged for. So this lag sets order, but never counts against its timeouts.
+    pub unsure_lag: Option<Time>,
     /// Its worker has yet to hear of a change.
     has_changed: bool,
     /// Its ordered requests.
@@ -44,7 +47,7 @@ impl AttemptTime {
     }
 
     pub(super) fn sure_lag(&self, now: Duration) -> Time {
-        (self.clock.lag(now) - self.guessed.lag(now)).max(ZERO)
+        (self.clock.lag(now) - self.guessed.lag(now) - self.unsure_lag.unwrap_or_default()).max(ZERO)
     }
 
     /// The lag of its result.
@@ -74,6 +77,7 @@ impl<H: Host> Runtime<H> {
         task: TaskId,
         behind: Duration,
         lasts: Duration,
+        is_unsure: bool,
     ) {
         let (now, Some(&ticket)) = (self.now, self.tickets.get(&(owner, task))) else { return };
         // An adopted attempt keeps the clock that its children go by.
@@ -82,6 +86,7 @@ impl<H: Host> Runtime<H> {
         }
         self.change_attempt(ticket, |state| {
             let it = &mut state.time;
+            it.unsure_lag = is_unsure.then_some(time(behind));
             it.clock.set(it.clock.read(now) + it.inherited - time(behind), now);
             (it.inherited, it.timed_until) = (time(behind), Some(now.saturating_add(lasts.min(AFTERMATH))));
         });
@@ -104,7 +109,8 @@ impl<H: Host> Runtime<H> {
         let skipped = to - state.time.clock.read(now);
         if skipped != ZERO {
             state.time.clock.set(to, now);
-            state.time.is_overdue = state.timer.spend(skipped, Alarm::Attempt(ticket), &mut self.timers, now);
+            let spent = if state.time.unsure_lag.is_some() { skipped.min(ZERO) } else { skipped };
+            state.time.is_overdue = state.timer.spend(spent, Alarm::Attempt(ticket), &mut self.timers, now);
             let is_news = skipped.abs() > NEGLIGIBLE;
             self.change_attempt(ticket, |state| {
                 state.unreported |= is_news;
