@@ -1,12 +1,12 @@
 //! Gathering every value that some refs can reach, so that a saved job or its result stands alone.
 
-use hopstep_protocol::peer::Standing;
+use hopstep_protocol::peer::{Standing, Verdict};
 use hopstep_protocol::saved::SavedJob;
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{JobId, ObjectId, Outcome, Ticket, WorkerId};
 use rustc_hash::FxHashSet;
 
-use crate::objects::Waiter;
+use crate::objects::{Waiter, is_lost};
 use crate::{Host, Runtime};
 
 pub struct Seal {
@@ -66,6 +66,14 @@ impl<H: Host> Runtime<H> {
         match seal.purpose {
             Purpose::Submit { mut job, by, worker, request } => {
                 self.end_wait(by);
+                // As in a `get`, the task's retry has refs that work. A key would tie that to a job with an error in it.
+                let is_doomed = by != Ticket::CLIENT && seal.gathered.iter().any(|(_, it)| is_lost(it));
+                if is_doomed && !self.has_paused(by) {
+                    if self.is_working(by) {
+                        self.give_up(by, Some(Verdict::LostRef));
+                    }
+                    return;
+                }
                 job.objects = seal.gathered;
                 self.save_job(job, worker, request);
             }
@@ -112,6 +120,10 @@ impl<H: Host> Runtime<H> {
             }
         }
         for (id, outcome) in objects {
+            // Its owner may be back, and a loan from there must replace this.
+            self.objects
+                .entry(id)
+                .and_modify(|object| object.stranded |= object.outcome.is_none() && is_lost(&outcome));
             self.resolve(id, outcome);
             // Anyone may have read it from the store.
             self.hand_out(id);

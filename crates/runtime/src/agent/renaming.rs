@@ -235,6 +235,10 @@ impl<H: Host> Runtime<H> {
         self.outcome(id).is_some_and(is_lost)
     }
 
+    pub(crate) fn has_paused(&self, ticket: Ticket) -> bool {
+        self.attempts.get(&ticket).is_some_and(|attempt| attempt.debug.is_paused())
+    }
+
     /// Reading a lost ref ends an attempt. One that is paused, or may be given another ref for it, waits instead.
     #[cold]
     pub(crate) fn puts_off_lost_read(&mut self, key: u64) -> bool {

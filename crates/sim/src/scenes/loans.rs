@@ -2,7 +2,9 @@
 
 mod receipts;
 
-use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing};
+use hopstep_protocol::peer::{
+    Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
+};
 use hopstep_protocol::saved::{Assigned, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
 use hopstep_protocol::{Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
@@ -58,6 +60,22 @@ fn start_next(node: &mut Runtime<SimHost>) -> (WorkerId, Ticket) {
     node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
     node.on_worker(worker, FromWorker::Started(ticket));
     (worker, ticket)
+}
+
+#[test]
+fn a_task_that_submits_a_lost_ref_is_retried_and_saves_nothing() {
+    let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let (object, functions) = (mint.object(), ["f".to_owned()].into());
+    node.on_message(CLIENT, Message::Blob(Blob { id: CODE, functions, bytes: Default::default() }));
+    node.on_message(CLIENT, run(&mut mint, Loan { object, owner: MAKER, standing: Standing::Title }));
+    let (worker, by) = start_next(&mut node);
+    let call = Call { deps: vec![object], ..call(JobId::saved(b"key").0) };
+    node.on_worker(worker, FromWorker::Submit { request: 1, launch: Launch { by, call, debug: None } });
+    node.on_member(&Member { peer: MAKER, up: false, ..the_node() });
+    node.settle();
+    assert!(node.host.asked.is_empty());
+    let is_retried = |it: &Message| matches!(it, Message::Done { verdict: Verdict::LostRef, .. });
+    assert!(node.host.sent.iter().any(|(_, message)| is_retried(message)), "{:?}", node.host.sent);
 }
 
 #[test]
