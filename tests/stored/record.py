@@ -50,6 +50,8 @@ def submit_each(batch, waits):
         "raised": hopstep.submit(tariffs.refuse, waits),
         "instance": hopstep.submit(make_leg, waits),
     }
+    options = {"memory": 1 << 20, "max_calls": 9, "runtime_env": {"env_vars": {"FIRST_KM": "5"}}}
+    jobs["table"] = hopstep.submit(tariffs.table.options(shares_process=True, **options), waits)
     with session.marking():
         jobs["marked"] = hopstep.submit(tariffs.quote, waits, 4)
     for job in [] if waits else jobs.values():
@@ -91,6 +93,12 @@ def hold(waits):
 def quote(waits, km, padding=None):
     hold(waits)
     return {"price": RATE * km}
+
+@hopstep.remote
+def table(waits):
+    import numpy
+    hold(waits)
+    return numpy.arange(50_000) % 7 + int(os.environ["FIRST_KM"])
 
 @hopstep.remote
 def refuse(waits):
