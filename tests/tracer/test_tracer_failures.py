@@ -1,5 +1,8 @@
 """Catching production tasks as they raise, and looking at the tasks that launched them."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import orders
 import pytest
 from tracing import marker_of, stop_at
@@ -102,6 +105,33 @@ def test_a_catch_of_a_function_that_no_node_has_seen_says_so(session):
     session.catch("totalls")
     [event] = eventually(session.events)
     assert event.kind == "breakpoint_unmatched" and "totalls" in event.detail
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_catch_of_another_modules_function_of_that_name_says_so(session, raises):
+    stopped = threading.Event()
+
+    def traffic():
+        while not stopped.is_set():
+            hopstep.get(orders.totals.remote([]), timeout=PATIENCE)
+
+    def only_the_wrong_name_is_reported():
+        before = len(session.events())
+        right = session.catch("orders.totals", "False", raises=raises)
+        wrong = session.catch("air.totals", raises=raises)
+        eventually(lambda: any("air.totals" in it.detail for it in session.events()[before:]))
+        right.remove()
+        wrong.remove()
+        return [it.kind for it in session.events()[before:]] == ["breakpoint_unmatched"]
+
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(traffic)
+        try:
+            # A second in which the traffic stalls rightly reports both.
+            eventually(only_the_wrong_name_is_reported)
+        finally:
+            stopped.set()
+        running.result()
 
 
 def test_until_leaves_a_loop_or_goes_to_a_line(session):

@@ -176,4 +176,8 @@ impl Catch {
     pub fn may_name(&self, bare: &str) -> bool {
         self.function.rsplit('.').next() == Some(bare)
     }
+
+    pub fn is_dotted(&self) -> bool {
+        self.function.contains('.')
+    }
 }

@@ -136,6 +136,11 @@ pub enum FromTracer {
         id: u64,
         answer: Answer,
     },
+    /// Becomes `Notice::CatchSeen`: a task's function has the catch's dotted name, which a node cannot tell.
+    CatchSeen {
+        session: PeerId,
+        catch: u32,
+    },
     /// Becomes `Notice::CatchFailed`. The task runs as if it had not matched.
     CatchFailed {
         session: PeerId,

@@ -38,7 +38,7 @@ impl<H: Host> Runtime<H> {
         let waits_for_failures = catches.iter().any(|(catch, _)| catch.raises);
         for (catch, only) in catches {
             let was_seen = old.iter().any(|it| it.catch.id == catch.id && it.is_seen);
-            let is_seen = was_seen || self.blobs.function_names().any(|name| catch.may_name(name));
+            let is_seen = was_seen || self.blobs.function_names().any(|name| *name == catch.function);
             if is_seen && !was_seen {
                 self.notify(session, Notice::CatchSeen(catch.id));
             }
@@ -77,7 +77,7 @@ impl<H: Host> Runtime<H> {
             return None;
         }
         let tests = self.catches_for(ticket);
-        for (session, catch) in &tests {
+        for (session, catch) in tests.iter().filter(|(_, catch)| !catch.is_dotted()) {
             let own =
                 self.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (*session, catch.id));
             if own.is_some_and(|own| !std::mem::replace(&mut own.is_seen, true)) {

@@ -239,6 +239,7 @@ impl<H: Host> Runtime<H> {
                 }
             }
             FromTracer::Answer { id, answer } => self.take_answer(id, answer),
+            FromTracer::CatchSeen { session, catch } => self.notify(session, Notice::CatchSeen(catch)),
             FromTracer::CatchFailed { session, catch, error } => {
                 self.notify(session, Notice::CatchFailed(catch, error))
             }

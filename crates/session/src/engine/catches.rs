@@ -82,8 +82,11 @@ impl Engine {
 
     fn report_if_unseen(&mut self, id: u32, function: &str) {
         if self.catches.unseen.remove(&id) && self.catches.has(id) {
-            let detail =
-                format!("no node has seen a task called {function}; catch {id} stays set, in case one comes");
+            // A dotted name is checked only as a task starts.
+            let what = if function.contains('.') { "started" } else { "seen" };
+            let detail = format!(
+                "no node has {what} a task called {function} yet; catch {id} stays set, in case one comes"
+            );
             self.event(EventKind::BreakpointUnmatched, None, None, detail);
         }
     }

@@ -27,6 +27,9 @@ static PARSED: Mutex<Vec<(String, Arc<Expression>)>> = Mutex::new(Vec::new());
 /// The catches whose failures this process has reported.
 static REPORTED: Mutex<BTreeSet<(PeerId, u32)>> = Mutex::new(BTreeSet::new());
 
+/// The catches with a dotted name whose function this process has reported.
+static SEEN: Mutex<BTreeSet<(PeerId, u32)>> = Mutex::new(BTreeSet::new());
+
 /// For `OfferDebug::Test`: the session and id of the first catch that this call matches. No user code runs:
 /// a condition that needs any does not match, and nor does one that raises. The session is told of both.
 pub fn test_catches(
@@ -38,6 +41,7 @@ pub fn test_catches(
 ) -> Option<(PeerId, u32)> {
     let py = function.py();
     failures::watch(ticket, catches);
+    report_sightings(catches, function);
     let mut catches = catches.iter().filter(|(_, catch)| !catch.raises).peekable();
     catches.peek()?;
     let test = || {
@@ -50,6 +54,18 @@ pub fn test_catches(
         Ok(None)
     };
     contained(py, test).unwrap_or(None)
+}
+
+fn report_sightings(catches: &[(PeerId, Catch)], function: &Bound<'_, PyAny>) {
+    for (session, catch) in catches.iter().filter(|(_, catch)| catch.is_dotted()) {
+        let is_new = !SEEN.lock().contains(&(*session, catch.id));
+        if is_new
+            && contained(function.py(), || is_function_named(function, &catch.function)).unwrap_or(false)
+        {
+            SEEN.lock().insert((*session, catch.id));
+            send(FromTracer::CatchSeen { session: *session, catch: catch.id });
+        }
+    }
 }
 
 pub(crate) fn holds(py: Python<'_>, session: PeerId, catch: &Catch, scope: &Scope) -> bool {
