@@ -13,7 +13,9 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [01](01-the-marker.md) | How a step crosses machines, while unmarked work pays almost nothing |
 | [02](02-ownership-and-refs.md) | How a ref outlives its maker, with no central directory |
 | [03](03-holds.md) | Which timers a pause stops, and why that needs no acknowledgement |
-| [04](04-adoption.md), [90](90-offers.md) | How a retried parent gets its paused child back, and the rule that replaced the first design |
+| [130](130-the-launch-waits.md) | How a retried parent gets its paused child back. [04](04-adoption.md) and [90](90-offers.md) are the two designs that it replaced |
+| [120](120-a-process-for-each-task.md) | Why a waiting task keeps a process, and what that costs |
+| [128](128-fair-shares.md), [129](129-large-values.md) | Why a batch or a large table does not slow other clients |
 | [32](32-looking-without-touching.md) | Why nothing that is typed can change a job |
 | [09](09-pushing-or-stealing.md) | Pushing tasks or stealing them, with both built and timed |
 | [15](15-old-disks.md) | Raft on disks that come back old or empty |
@@ -21,7 +23,7 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [55](55-independent-check.md) | The fault run on real processes, and what it found |
 | [87](87-where-the-time-goes.md) | Where a task's time goes, and the aims that are missed |
 | [104](104-eight-hundred-machines.md) | What happened on 800 real machines |
-| [116](116-late-news.md) | The rare faults that are still open |
+| [147](147-what-the-untidy-seeds-found.md) | What untidy programs found, and the rare faults that are still open |
 
 In the entries, a *twin* is a second copy of a paused task, a *stray* is a task whose parent has ended, and a *storm* is a simulation seed with many faults.
 [The architecture](../docs/architecture.md) defines the other terms.
@@ -131,3 +133,34 @@ The numbers have gaps, and are not in order of time.
 - 116 [News that comes late](116-late-news.md)
 - 117 [A fifth check from outside](117-a-fifth-check.md)
 - 118 [Heirs of a paused task](118-heirs-of-a-paused-task.md)
+- 120 [A process for each live task](120-a-process-for-each-task.md)
+- 121 [How a task and its process end](121-how-a-task-ends.md)
+- 122 [Bounding processes and memory](122-admission.md)
+- 123 [A task sees its client's module state](123-module-state.md)
+- 124 [Which files travel, and where a worker finds them](124-what-travels.md)
+- 125 [Warm starts for any code](125-warm-starts.md)
+- 126 [Dropped closures](126-dropped-closures.md)
+- 128 [Fair shares](128-fair-shares.md)
+- 129 [Large values: one copy, mapped privately](129-large-values.md)
+- 130 [The launch waits](130-the-launch-waits.md)
+- 131 [Telling a twin from a sibling](131-telling-a-twin.md)
+- 132 [An orphan's refs](132-an-orphans-refs.md)
+- 135 [A clock for each result](135-a-clock-for-each-result.md)
+- 136 [Following a result through the store](136-following-through-the-store.md)
+- 140 [A session's end is one fact](140-a-sessions-end-is-one-fact.md)
+- 141 [Two faults of loans](141-two-faults-of-loans.md)
+- 142 [An attach still walks down the tree](142-an-attach-still-walks.md)
+- 143 [Draining a node](143-draining-a-node.md)
+- 144 [Backup attempts](144-backup-attempts.md)
+- 146 [Programs that never do the same thing twice](146-untidy-programs.md)
+- 147 [What the untidy seeds found in the new design](147-what-the-untidy-seeds-found.md)
+- 150 [The group's clock](150-the-groups-clock.md)
+- 151 [Keeping failures, and running one again](151-keeping-failures.md)
+- 152 [top](152-top.md)
+- 153 [Cancelling a job](153-cancelling-a-job.md)
+- 154 [Errors that nobody reads, and errors that climb far](154-unread-and-deep-errors.md)
+- 156 [Conditions on real values, without a fork](156-conditions-on-real-values.md)
+- 157 [Thread pools in the forked copy](157-thread-pools-in-the-copy.md)
+- 158 [Catching the next task that raises](158-catching-a-failure.md)
+- 159 [A new user's trial](159-a-new-users-trial.md)
+- 160 [Teaching the checks about real programs](160-untidy-programs.md)
