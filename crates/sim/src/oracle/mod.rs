@@ -341,10 +341,10 @@ impl Oracle {
         self.ancestry(run).any(is_adopted)
     }
 
-    /// Whether something at or below the script has paused, and something at or above it was harmed.
+    /// Whether something at or below the script has paused, and something at or above it was harmed or has raised.
     fn may_be_adopted(&self, script: ScriptId) -> bool {
         self.pauses.touched.keys().any(|paused| self.line_of(*paused).any(|above| above == script))
-            && self.was_harmed(&self.reliance_of_line(script))
+            && self.may_be_retried(script)
     }
 
     /// Whether two peers may each have seen a first read. An heir that loses a channel no longer claims reads at the
