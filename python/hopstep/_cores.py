@@ -1,4 +1,4 @@
-"""A busy shared worker ties its threads to one core. Calls that would see that, or pass it on, undo it."""
+"""A busy shared worker ties its threads to one core. Calls that see or pass on the tie undo it."""
 
 import _posixsubprocess
 import functools

@@ -15,7 +15,7 @@ _submit = ThreadPoolExecutor.submit
 
 
 def _is_tasks_work(function: Callable[..., Any]) -> bool:
-    """False for a library's own thread, and for one that an import starts. Those serve every task."""
+    """False for a library's own thread, and for one that an import starts: those serve all."""
     frame: FrameType | None = sys._getframe()
     while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
         frame = frame.f_back

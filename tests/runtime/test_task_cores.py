@@ -1,4 +1,4 @@
-"""A busy shared worker ties its threads to one core. What tasks start, or ask, has all the cores."""
+"""A busy shared worker ties its threads to one core. What tasks start or ask has all the cores."""
 
 import _thread
 import os

@@ -103,13 +103,13 @@ def test_each_node_keeps_one_copy_until_the_ref_is_dropped(make_cluster):
         line = next(it for it in open("/proc/self/maps") if "hopstep-value" in it)  # noqa: SIM115
         return int(table[-1]), line.split()[4]
 
-    def read_everywhere():
+    def read_everywhere(table):
         return hopstep.get([inode.options(node=name).remote(table) for name in cluster.names])
 
-    first = read_everywhere()
+    first = read_everywhere(table)
     assert {last for last, _ in first} == {ROWS - 1}
     assert hopstep.wait([echo.options(num_cpus=0).remote(0)], timeout=20)[0]
-    assert read_everywhere() == first
+    assert read_everywhere(table) == first
     assert [len(value_files(cluster.pid(name))) for name in cluster.names] == [1] * 5
     del table
     eventually(lambda: not any(value_files(cluster.pid(name)) for name in cluster.names))

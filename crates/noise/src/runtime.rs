@@ -34,7 +34,7 @@ enum Event {
 /// What a running attempt does.
 #[derive(Debug, Deserialize)]
 enum Deed {
-    Launch(Call, Option<SessionRoute>),
+    Launch(Box<Call>, Option<SessionRoute>),
     Wait { objects: Vec<ObjectId>, count: Option<u32>, timeout: Option<Duration> },
     Put(Payload),
     Cancel(ObjectId),
@@ -212,7 +212,7 @@ fn act(world: &mut World, me: PeerId, (worker, by): (WorkerId, Ticket), deed: De
             let task = world.mint(me, call.options.returns);
             let debug = marking.map(|_| LaunchDebug { marking, frames: Vec::new(), held: false }.into());
             let args = Payload { refs: call.args.refs, ..Payload::default() };
-            FromWorker::Launch(Launch { by, call: Call { task, args, ..call }, debug })
+            FromWorker::Launch(Launch { by, call: Call { task, args, ..*call }, debug })
         }
         Deed::Wait { objects, count, timeout } => {
             let waiting = Waiting { by, request: 1, objects, timeout, aside: true, marking: false };
