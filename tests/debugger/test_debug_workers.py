@@ -1,8 +1,10 @@
 """A debug worker serves one session, and ends with it."""
 
 import os
+import threading
 
 import pytest
+from debuggees import await_file
 from debugging import at, result
 
 import hopstep
@@ -56,3 +58,32 @@ def test_a_sessions_workers_end_with_it_and_the_others_stay(sessions):
     assert result(ref) == paused
     eventually(lambda: not is_running(paused) and not is_running(empty))
     assert result(launch(second, process)) == kept
+
+
+LOCK = threading.Lock()
+
+
+@hopstep.remote
+def price_under_lock(boxed, folder):
+    (folder / hopstep.current().job_id).touch()
+    hopstep.get(boxed)
+    with LOCK:
+        return "priced"  # @locked
+
+
+def test_a_pause_inside_a_lock_stalls_no_other_job(make_cluster, tmp_path):
+    make_cluster(1, 2)
+    (started := tmp_path / "started").mkdir()
+    gate = hopstep.remote(await_file).remote(tmp_path / "go")
+    mine = price_under_lock.remote([gate], started)
+    job = eventually(lambda: next(started.iterdir(), None)).name
+    others = [price_under_lock.remote([gate], started) for _ in range(4)]
+    eventually(lambda: len([*started.iterdir()]) == 5)
+    with Session() as session:
+        session.break_at(at("locked", __file__))
+        session.attach(job)
+        (tmp_path / "go").touch()
+        assert session.wait(timeout=20).job_id == job
+        later = [price_under_lock.remote([], started) for _ in range(4)]
+        assert result(others + later) == ["priced"] * 8
+    assert result(mine) == "priced"

@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import logging
 import os
 import subprocess
 import threading
@@ -143,3 +144,23 @@ def test_a_worker_flushes_its_files_and_runs_atexit(
         cluster.down()
     assert (tmp_path / "exited").exists() and (tmp_path / "plain").read_text() == lines
     assert gzip.decompress((tmp_path / "packed").read_bytes()).decode() == lines
+
+
+def test_an_interrupt_inside_a_lock_hangs_no_later_task(make_cluster):
+    make_cluster(1, 1)
+
+    @hopstep.remote(timeout=0.5, max_retries=0)
+    def interrupted():
+        # As if the interrupt had come between `logging`'s acquire and its `try`.
+        logging.lock = threading.Lock()
+        logging.lock.acquire()
+        time.sleep(600)
+
+    @hopstep.remote
+    def later():
+        with getattr(logging, "lock", threading.Lock()):
+            return "logged"
+
+    with pytest.raises(TaskTimeoutError):
+        hopstep.get(interrupted.remote())
+    assert hopstep.get([later.remote() for _ in range(3)], timeout=60) == ["logged"] * 3

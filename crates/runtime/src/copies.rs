@@ -16,9 +16,10 @@ use rustc_hash::FxHashMap;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
-/// A transfer that takes this long, and a second for each so many bytes, is made again by the source.
+/// A transfer that takes this long, and a second for each so many bytes, is made again by the source. It is
+/// generous, as a lost node ends the wait anyway, and a needless second transfer slows all the rest.
 const PATIENCE: Duration = Duration::from_millis(500);
-const SLOW_BYTES_PER_SECOND: f64 = 20e6;
+const SLOW_BYTES_PER_SECOND: f64 = 4e6;
 /// In case the word to drop it is lost.
 const UNUSED_LIFE: Duration = Duration::from_secs(600);
 
