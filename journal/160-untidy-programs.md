@@ -41,7 +41,7 @@ On 0.3.0 a parent that exits takes other tasks with it, which may account for a 
 
 ## Rules that changed
 
-No rule was eased for a job that the earlier check ran.
+One rule was eased for the jobs that the earlier check ran, in the last row. The figures above are from before the rules for waits, backups and drains were added.
 
 | rule | change | because |
 |---|---|---|
@@ -49,5 +49,17 @@ No rule was eased for a job that the earlier check ran.
 | No copy of a paused task | None. It always counted any task in the same role | Promise 3 now says that a call with other arguments must wait. So `relaunched` excuses nothing |
 | A lost race | Stricter: a fault that is over within the pause, or comes 2 s after the fast task's end, excuses nothing | Promise 4: pauses are taken out, and faults are not. The rule never asked that a stall be taken out |
 | A restart in a pause, older work, an error's cause | A task that failed by itself, or a frozen client, is a cause as a fault is. It excuses no copy and no timeout | Only the new jobs have these |
-| `StillWaiting` with no fault | Allowed for the first stop of a job that imports pandas | Promise 2: the user's own code is on its way |
-| Backups | None | Nothing starts one yet, and almost all of these tasks are pinned |
+| A timeout in a pause | In an untidy job it counts only once the tasks in between are waiting too | Promise 3 holds a timer that "is waiting on it directly or through others" |
+| `StillWaiting` with no fault | Allowed for an untidy job's first stop | Promise 2: the user's own imports are on their way |
+| Backups | New: a pinned task stays on its live node, and one with no retries starts once. Unpinned tasks joined the jobs | Promise 8. A backup of a paused task's ancestor shows as a copy |
+| Drains | New: a drain ends and runs nothing twice. It excuses no error, timeout or copy | The interface |
+| A landing's node | Compared with the nearest row of that attempt, not with every one | After a power cut a saved job uses an attempt's number again, which no promise forbids |
+
+`make test` runs three episodes. It tolerates the known breaks, which `faultrun/known.py` recognises by their causes. The run itself still reports them and exits with 1.
+
+## Wrong guesses
+
+- Three first forms of a rule blamed the product wrongly. A grandparent's `get` timed out while the parent was still launching. A retry started 5.5 s after its cause, as it waited
+  for a debugger that was cut off. A cancelled saved job had its result at once, as the interface says, while its task stayed paused.
+- A loss seemed to be reported after 7.5 s. An event has no time of its own, and the engineer had not looked while a command blocked. A thread now looks every 50 ms.
+- A table of 27 ways to wait was also run with no debugger, as a control. With 60 cold workers on a loaded host its 2 s timeouts fired, so the control is not a test. It passed on 0.3.0.

@@ -30,6 +30,7 @@ class Visit:
         self.timeout = workload.TASK_TIMEOUT
         self.waiter = None
         self.events_seen = 0
+        self.noting, self.over = threading.Lock(), threading.Event()
 
     def prepare(self, story: str) -> dict:
         """Draws the rest of the job, and gives what the record should say of it."""
@@ -52,12 +53,14 @@ class Visit:
             self.session = self.call(
                 "open", Session, story=story, nodes=self.job.nodes, saved=self.saved, **drawn
             )
+            threading.Thread(target=self.watch_events, daemon=True).start()
             try:
                 getattr(self, story)()
             except MachineLost:
                 # A detach would hide it if the failed command arrived after all.
                 self.hold(5)
             finally:
+                self.over.set()
                 self.note_events()
                 self.call("detach", lambda: self.session.__exit__(None, None, None))
         self.open_gate()
@@ -147,17 +150,20 @@ class Visit:
         self.call("eval", lambda: stop.eval(expression), str, expression=expression, shows=shows)
 
     def hold(self, seconds):
-        end = time.monotonic() + seconds
-        while time.monotonic() < end:
-            time.sleep(0.05)
-            self.note_events()
+        time.sleep(seconds)
 
     def dwell(self):
         """Now and then, outlasts every timeout of the job."""
         self.hold(self.draw.choice((0, 0, 3, 6)))
 
+    def watch_events(self):
+        """An event has no time of its own, so it must be seen even while a command blocks."""
+        while not self.over.wait(0.05):
+            self.note_events()
+
     def note_events(self):
-        for event in self.session.events()[self.events_seen :]:
-            self.events_seen += 1
-            seen = {"event": event.kind, "node": event.node, "task": event.task_id}
-            self.caller.write("event", label=self.job.label, detail=event.detail, **seen)
+        with self.noting:
+            for event in self.session.events()[self.events_seen :]:
+                self.events_seen += 1
+                seen = {"event": event.kind, "node": event.node, "task": event.task_id}
+                self.caller.write("event", label=self.job.label, detail=event.detail, **seen)
