@@ -16,7 +16,7 @@ A stopped timer says only that nothing fires *during* a pause. The rest of the j
 production worker. A fault can decide a race with no debugger too, so the promise no longer takes faults out. 661a1c9 removed 757 lines and added 35.
 The tests and scenes that asserted such credit went, and the simulation excuses a race whose quick task's machines were harmed for over half its lead.
 
-The price: a freeze during one racer's set-up is credited as set-up, while its rival, whose call is still in a socket, is charged. The fault run has lost one race that way.
+That left [a freeze during set-up](137-set-up-in-a-freeze.md) credited to one racer and not the other.
 
 ## The rule
 

@@ -22,7 +22,21 @@ No result has been acknowledged while it waits, so none can be lost. If the owne
 
 The first build leaked in 2 of 4,000 seeds. The owner had borrowed the job's ref from its watcher, and then lent it back. It now repays that loan first.
 
+The old arbiter also took the save for a read, so a reader on its node was missed, and the step landed on a later one or on none. It now passes claims on to the job's owner.
+
+## When nobody asks
+
+The step waited for ever, and the simulation excused that. A handle is only a job's id, so no count says that the last one has gone.
+
+| option | verdict |
+|---|---|
+| A time limit | Fails a reader that is only slow. |
+| Wait while the submitter or its ancestors live | Misses a retry, and a child that was given the handle. |
+| **Wait while the session has any marked work** | Chosen, and the only one built. The session asks its subscribers at each round. |
+
+With the excuse gone, 6 of 20,000 seeds still failed. An asker had given up, and the result was being kept 60 s for its next poll. That counts as unasked too.
+
 ## What is left
 
 - A second reader that asks the store between the save and the first reader's claim is not seen.
-- If nobody ever asks for the result, the step waits until it is cancelled, and says what for.
+- A paused task of the session keeps such a step waiting, even if it could never have the job's handle.

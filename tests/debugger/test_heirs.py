@@ -1,11 +1,13 @@
 """A paused task whose ref was returned outlives the machines that the ref has passed through."""
 
+import uuid
+
 import pytest
 from debuggees import await_file, double, gated, note, notes
 from debugging import assert_no_stop, at, event, kinds, result
 
 import hopstep
-from hopstep.debug import Session
+from hopstep.debug import MachineLost, Session
 from hopstep.exceptions import WorkerCrashedError
 from support import PATIENCE, eventually, launch, stop_in
 
@@ -172,3 +174,35 @@ def test_a_parent_with_no_retries_fails_and_its_paused_child_stays(cluster, s, g
     cluster.wait_for_state("n1", "lost")
     assert_no_stop(s, 1)
     assert (len(s.stops()), stop.eval("boxed"), notes(log)) == (1, "[]", [stop.task_id])
+
+
+@hopstep.remote(node="n3")
+def quotes(nonce):
+    return 1
+
+
+@hopstep.remote(node="n2")
+def brokers():
+    return quotes.remote(uuid.uuid4())
+
+
+@hopstep.remote
+def reads_a_quote(log):
+    ref = hopstep.get(brokers.remote())
+    note(log, hopstep.current().node)
+    return hopstep.get(ref)
+
+
+def test_follow_fails_if_the_only_reader_was_lost_before_it(s, cluster, tmp_path):
+    log = tmp_path / "log"
+    s.break_at("quotes", temporary=True)
+    ref = launch(s, reads_a_quote.options(node="n1"), log)
+    stop = s.wait(PATIENCE)
+    eventually(lambda: notes(log))
+    cluster.kill("n1")
+    cluster.restart()
+    event(s, "relaunched")
+    with pytest.raises(MachineLost):
+        stop.follow(timeout=PATIENCE)
+    s.close()
+    assert result(ref) == 1

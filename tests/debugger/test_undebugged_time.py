@@ -2,6 +2,8 @@
 
 import asyncio
 import concurrent.futures
+import os
+import signal
 import threading
 import time
 
@@ -312,3 +314,39 @@ def test_a_second_handle_of_a_paused_job_waits_too(s):
         time.sleep(TIMEOUT + 1)
         stop.resume()
         assert answer.result() == "quick"
+
+
+@hopstep.remote(num_cpus=0)
+def misses_a_deadline_when_retried():
+    if hopstep.current().attempt == 1:
+        breakpoint()
+        os._exit(1)
+    ref = slow()
+    breakpoint()
+    return or_late(hopstep.get, ref, timeout=1)
+
+
+@hopstep.remote(num_cpus=0)
+def reads_when_retried(refs):
+    if hopstep.current().attempt == 1:
+        _pid = os.getpid()
+        breakpoint()
+        time.sleep(60)
+    return or_late(hopstep.get, refs[0], timeout=1)
+
+
+def test_a_retry_after_a_crash_is_not_charged_for_a_result_that_is_ready(s):
+    ref = launch(s, reads_when_retried, [launch(s, sleep, "ready", SLOW)])
+    stop = s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    os.kill(int(stop.eval("_pid")), signal.SIGKILL)
+    assert hopstep.get(ref) == "ready"
+
+
+def test_a_retry_after_a_crash_misses_the_deadline_of_its_own_child(s):
+    ref = launch(s, misses_a_deadline_when_retried)
+    for _ in range(2):
+        stop = s.wait(PATIENCE)
+        time.sleep(PAUSE)
+        stop.resume()
+    assert hopstep.get(ref) == "late"

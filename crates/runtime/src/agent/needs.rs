@@ -20,6 +20,7 @@ impl<H: Host> Runtime<H> {
         for &id in followed.iter().filter(|id| self.objects.contains_key(id)) {
             needs.extend(self.borrowers(id));
             needs.extend(self.executors_given(id));
+            needs.extend(self.lost_heirs_of(id));
         }
         if !needs.is_empty() {
             self.notify(session, Notice::Progress(step, Progress::Needs(needs.into_iter().collect())));
@@ -28,6 +29,13 @@ impl<H: Host> Runtime<H> {
         if !unreached.is_empty() {
             self.notify(session, Notice::Progress(step, Progress::CutOff(unreached)));
         }
+    }
+
+    /// If the object is only kept in case they come back, no other peer can have its reader.
+    fn lost_heirs_of(&self, id: ObjectId) -> Vec<PeerId> {
+        let kept = self.unclaimed.iter().flat_map(|(heir, ids)| ids.iter().map(move |it| (*heir, *it)));
+        let heirs: Vec<_> = kept.filter(|(_, it)| *it == id).map(|(heir, _)| heir).collect();
+        if self.objects[&id].holds as usize <= heirs.len() { heirs } else { Vec::new() }
     }
 
     /// A small argument travels with its task, and is not lent.

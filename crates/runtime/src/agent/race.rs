@@ -33,6 +33,8 @@ pub struct Order {
     lag: Time,
     /// The part of that for which the asker is known to have stood still.
     sure_lag: Time,
+    /// The part that counts only against results which were launched with it.
+    unsure_lag: Time,
     timeout: Option<Time>,
     /// Another of the attempt's threads was held as it began, so it says nothing of the attempt's clock.
     is_beside_a_hold: bool,
@@ -114,6 +116,7 @@ impl<H: Host> Runtime<H> {
             asked_at: time(self.now),
             lag,
             sure_lag: ZERO,
+            unsure_lag: ZERO,
             timeout: timeout.map(time),
             is_beside_a_hold: false,
             queued: None,
@@ -123,6 +126,7 @@ impl<H: Host> Runtime<H> {
             order.is_beside_a_hold = stands_still(state.waits.slowest()) || !state.pauses.is_empty();
             let is_alone = !request.aside && (request.by != Ticket::CLIENT || state.time.requests.is_empty());
             order.sure_lag = if is_alone { state.time.sure_lag(self.now) } else { ZERO };
+            order.unsure_lag = state.time.unsure_lag.unwrap_or_default();
             state.time.requests.insert(key);
         }
         request.debug.0.get_or_insert_default().order = Some(order);

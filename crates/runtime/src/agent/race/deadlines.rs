@@ -24,7 +24,8 @@ impl<H: Host> Runtime<H> {
         };
         let Some(result) = self.result_time(id).filter(|_| !self.is_pending(id)) else { return false };
         // In any thread, no more time can have passed since the launch than really did.
-        let began = order.asked_at - order.sure_lag.max(result.inherited.min(order.lag));
+        let shared = result.inherited.min(order.lag);
+        let began = order.asked_at - shared.max(order.sure_lag + order.unsure_lag.min(shared));
         self.arrival(id).earliest(order.lag) > began + timeout + TOLERANCE
     }
 
