@@ -20,7 +20,14 @@ impl<H: Host> Runtime<H> {
         for &id in followed.iter().filter(|id| self.objects.contains_key(id)) {
             needs.extend(self.borrowers(id));
             needs.extend(self.executors_given(id));
-            needs.extend(self.lost_heirs_of(id));
+        }
+        for &id in followed {
+            for heir in self.lost_heirs_of(id) {
+                match self.peers.is_gone(heir) {
+                    true => self.fail_follows_lent_to(heir, &[id]),
+                    false => _ = needs.insert(heir),
+                }
+            }
         }
         if !needs.is_empty() {
             self.notify(session, Notice::Progress(step, Progress::Needs(needs.into_iter().collect())));
@@ -35,7 +42,8 @@ impl<H: Host> Runtime<H> {
     fn lost_heirs_of(&self, id: ObjectId) -> Vec<PeerId> {
         let kept = self.unclaimed.iter().flat_map(|(heir, ids)| ids.iter().map(move |it| (*heir, *it)));
         let heirs: Vec<_> = kept.filter(|(_, it)| *it == id).map(|(heir, _)| heir).collect();
-        if self.objects[&id].holds as usize <= heirs.len() { heirs } else { Vec::new() }
+        let has_no_other_holder = self.objects.get(&id).is_some_and(|it| it.holds as usize <= heirs.len());
+        if has_no_other_holder { heirs } else { Vec::new() }
     }
 
     /// A small argument travels with its task, and is not lent.
