@@ -13,10 +13,16 @@ arrays stay writable, a write is copied by the kernel, and nothing has to be und
 **Plain objects** cannot be mapped. Sharing one unpickled object between tasks is wrong once any of them writes, and [69](69-script-classes.md) shows how such caches go. But a value that cannot change is safe to hand out again, and
 so is a shallow copy of a dict or list of such values. A worker keeps its last two. Sets are left out, as a copy may iterate in another order.
 
-**Between nodes.** A node's copy used to be a borrowed ref, which kept the owner's alive, so it could not be kept for long. A copy now holds no loan, and its source says when to drop it. The source
-has each holder serve one more node at a time, so holders double with each transfer: 7 rounds for 128 machines and 10 for 800. Any failure or delay is made good by the source itself.
+**Between nodes.** A node's copy used to be a borrowed ref, which kept the owner's alive, so it could not be kept for long. A copy now holds no loan, and its source says when to drop it.
+
+| how nodes pass it on | 100 MB to every machine |
+|---|---|
+| Whole values, each holder serving one node at a time (015748a) | Holders double with each transfer. On 32 one-core machines it took 13.5 to 15.5 s, and 3.2 to 6.0 s to one. That grows to 10 transfers for 800. |
+| Pieces of 512 KiB, down a binary tree | Two transfers and a piece for each level, by reckoning. [Scale](../docs/scale.md) has what was measured. |
+
+In a tree, a lost node stalls all that are below it, and they would all turn to the source at once. So a node that waits tells its children that it is alive, and only the lost node's own children ask.
+The first design timed whole transfers at the source, and my guess of 20 MB/s was too high: a real transfer outlasted it, and was sent again.
 
 **Not built.**
-- Passing chunks on before the whole has come. Only that would reach every machine in a small multiple of one transfer.
 - Code travels as before, from the owner of the first task that needs it.
 - Values are still limited to 256 MiB. A message is assembled in one buffer before anything can refuse it or send it to disk, so 8 GiB needs values to travel in parts.

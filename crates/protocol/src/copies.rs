@@ -7,14 +7,16 @@ use crate::{ObjectId, Payload, PeerId};
 /// The *source* of a copy is the peer that was sent the `Fetch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CopyMessage {
-    /// From a source to a node that has a copy: send it on.
+    /// From the source: another node will send it.
+    Expect(ObjectId),
+    /// From the source, to a node that has the value or is getting it: pass it on.
     Forward { object: ObjectId, to: PeerId },
-    /// The answer to a `Fetch`, from its source or from another node.
-    Copy { object: ObjectId, source: PeerId, value: Payload },
-    /// To the source, from the node that now has a copy.
+    /// An empty piece only says that more will come.
+    Piece { object: ObjectId, source: PeerId, offset: u64, total: u64, bytes: Payload },
+    /// To the source, from the node that now has it all.
     Has(ObjectId),
-    /// To the source, in answer to `Forward`.
-    Lacks { object: ObjectId, to: PeerId },
+    /// To the source: this node gets nothing from the one that was to send it.
+    Stalled { object: ObjectId, node: PeerId },
     /// From the source, which has no more use for the value.
     Drop(ObjectId),
 }

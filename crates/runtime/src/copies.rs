@@ -1,13 +1,15 @@
-//! Large values: a node keeps its copy while the ref lives, and nodes that have one serve those that want one.
+//! Large values: a node keeps its copy while the ref lives, and nodes pass it on to each other.
 //!
 //! A copy holds no loan, so it keeps nothing alive: its source says when to drop it. Only a value with no refs inside
-//! and no arbiter travels this way. Each holder serves one node at a time, so the holders double with each transfer.
+//! and no arbiter travels this way. The source puts the nodes that ask in a binary tree, in which each passes every
+//! piece on as it comes. A node's parent always asked before it, so the tree has no cycle.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::copies::CopyMessage;
+use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::peer::{Estate, Message, Resolved};
 use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::{ObjectId, Outcome, Payload, PeerId};
@@ -16,55 +18,48 @@ use rustc_hash::FxHashMap;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
-/// A transfer that takes this long, and a second for each so many bytes, is made again by the source. It is
-/// generous, as a lost node ends the wait anyway, and a needless second transfer slows all the rest.
-const PATIENCE: Duration = Duration::from_millis(500);
-const SLOW_BYTES_PER_SECOND: f64 = 4e6;
+const PIECE_BYTES: usize = 512 << 10;
+const CHILDREN: usize = 2;
+/// A node that waits for pieces tells its children so this often. So only a lost node's own children stall.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// After this long with no piece, a node has the source send the value itself.
+const PATIENCE: Duration = Duration::from_secs(3);
 /// In case the word to drop it is lost.
 const UNUSED_LIFE: Duration = Duration::from_secs(600);
 
 struct Copy {
-    value: Payload,
+    value: Bytes,
     /// `None` where the ref itself is kept.
     source: Option<PeerId>,
     used_at: Duration,
-    /// The nodes that were given it from here; those of them, and this peer, that are sending nothing; and the
-    /// nodes that wait their turn.
-    holders: Vec<PeerId>,
+    /// The nodes that asked here, each with its parent until it has the value.
+    holders: FxHashMap<PeerId, Option<PeerId>>,
+    /// A peer for each further child that it can take.
     free: VecDeque<PeerId>,
-    waiting: VecDeque<PeerId>,
-    transfers: Vec<Transfer>,
 }
 
-struct Transfer {
-    from: PeerId,
-    to: PeerId,
-    due: Duration,
+struct Incoming {
+    source: PeerId,
+    bytes: Vec<u8>,
+    total: u64,
+    children: Vec<PeerId>,
+    /// `None` once the source itself sends it, whose channel loses nothing.
+    heard_at: Option<Duration>,
 }
 
 #[derive(Default)]
-pub struct Copies(FxHashMap<ObjectId, Copy>);
+pub struct Copies {
+    whole: FxHashMap<ObjectId, Copy>,
+    incoming: FxHashMap<ObjectId, Incoming>,
+}
 
 impl Copies {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.whole.is_empty() && self.incoming.is_empty()
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
-        self.0.contains_key(&id)
-    }
-
-    fn insert(
-        &mut self,
-        id: ObjectId,
-        value: Payload,
-        source: Option<PeerId>,
-        me: PeerId,
-        now: Duration,
-    ) -> &mut Copy {
-        let (holders, waiting, transfers) = Default::default();
-        let copy = Copy { value, source, used_at: now, holders, free: [me].into(), waiting, transfers };
-        self.0.entry(id).or_insert(copy)
+        self.whole.contains_key(&id)
     }
 }
 
@@ -81,137 +76,184 @@ impl<H: Host> Runtime<H> {
     /// `kept` is what `Host::keep_value` gave for the object, and `moved` is equal to it.
     pub fn on_value_moved(&mut self, id: ObjectId, kept: &Bytes, moved: Bytes) {
         let own = match self.objects.get_mut(&id).and_then(|object| object.outcome.as_mut()) {
-            Some(Outcome::Value(value)) => Some(value),
+            Some(Outcome::Value(value)) => Some(&mut value.bytes),
             _ => None,
         };
-        let values = own.into_iter().chain(self.copies.0.get_mut(&id).map(|copy| &mut copy.value));
-        values
-            .filter(|value| value.bytes.as_ptr() == kept.as_ptr())
-            .for_each(|value| value.bytes = moved.clone());
+        let values = own.into_iter().chain(self.copies.whole.get_mut(&id).map(|copy| &mut copy.value));
+        values.filter(|value| value.as_ptr() == kept.as_ptr()).for_each(|value| *value = moved.clone());
+    }
+
+    fn keep_copy(&mut self, id: ObjectId, value: Bytes, source: Option<PeerId>) -> &mut Copy {
+        self.timers.set(Alarm::Copies, self.now + CHECK_EVERY);
+        let copy =
+            Copy { value, source, used_at: self.now, holders: FxHashMap::default(), free: [self.me].into() };
+        let copy = self.copies.whole.entry(id).or_insert(copy);
+        copy.used_at = self.now;
+        copy
     }
 
     /// Answers a fetch from this node's own copy, if it has one.
     pub(crate) fn fetch_own_copy(&mut self, object: ObjectId, source: PeerId) -> bool {
-        let Some(copy) = self.copies.0.get_mut(&object).filter(|copy| copy.source.is_some()) else {
+        let Some(copy) = self.copies.whole.get(&object).filter(|copy| copy.source.is_some()) else {
             return false;
         };
-        copy.used_at = self.now;
-        let value = copy.value.clone();
-        self.tell_holder(self.me, CopyMessage::Copy { object, source, value });
+        self.send_piece(self.me, object, source, 0, copy.value.len() as u64, copy.value.clone());
         true
     }
 
-    /// Answers a node's fetch with a copy, in its turn. False for a value that does not travel that way.
-    pub(crate) fn serve_copy(&mut self, to: PeerId, id: ObjectId, value: &Resolved) -> bool {
-        let Outcome::Value(payload) = &value.outcome else { return false };
-        if payload.bytes.len() < SHARED_BYTES
-            || !payload.refs.is_empty()
-            || to.is_guest()
-            || crate::agent::needs_claim(value)
+    /// Answers a node's fetch with a place in the tree. False for a value that does not travel that way.
+    pub(crate) fn serve_copy(&mut self, to: PeerId, object: ObjectId, value: &Resolved) -> bool {
+        let Outcome::Value(Payload { bytes, refs }) = &value.outcome else { return false };
+        if bytes.len() < SHARED_BYTES || !refs.is_empty() || to.is_guest() || crate::agent::needs_claim(value)
         {
             return false;
         }
-        let copy = self.copies.insert(id, payload.clone(), None, self.me, self.now);
-        copy.used_at = self.now;
+        let me = self.me;
+        let copy = self.keep_copy(object, bytes.clone(), None);
         copy.free.retain(|holder| *holder != to);
-        copy.waiting.push_back(to);
-        self.start_transfers(id);
-        true
-    }
-
-    fn start_transfers(&mut self, object: ObjectId) {
-        while let Some(copy) = self.copies.0.get_mut(&object)
-            && let Some(to) = copy.waiting.pop_front_if(|_| !copy.free.is_empty())
-            && let Some(from) = copy.free.pop_front()
-        {
-            self.start_transfer(object, from, to);
-        }
-    }
-
-    fn start_transfer(&mut self, object: ObjectId, from: PeerId, to: PeerId) {
-        let Some(copy) = self.copies.0.get_mut(&object) else { return };
-        let due = self.now
-            + PATIENCE
-            + Duration::from_secs_f64(copy.value.bytes.len() as f64 / SLOW_BYTES_PER_SECOND);
-        copy.transfers.push(Transfer { from, to, due });
-        if !copy.holders.contains(&to) {
-            copy.holders.push(to);
-        }
-        if from == self.me {
-            let value = copy.value.clone();
-            self.tell_holder(to, CopyMessage::Copy { object, source: from, value });
+        // One that asks again may have children already, so it goes under none of them.
+        let parent = if copy.holders.contains_key(&to) { me } else { copy.free.pop_front().unwrap_or(me) };
+        copy.holders.insert(to, Some(parent));
+        copy.free.extend([to; CHILDREN]);
+        if parent == me {
+            self.send_pieces(to, object, me, bytes.len() as u64, bytes.clone());
         } else {
-            self.tell_holder(from, CopyMessage::Forward { object, to });
+            self.tell_holder(to, CopyMessage::Expect(object));
+            self.tell_holder(parent, CopyMessage::Forward { object, to });
         }
-        self.timers.set(Alarm::Copies, self.now + PATIENCE);
-    }
-
-    /// Ends the transfers that `has_failed` picks. This peer makes another's again, as its own channel loses nothing.
-    fn fail_transfers(&mut self, object: ObjectId, has_failed: impl Fn(&Transfer) -> bool) {
-        let Some(copy) = self.copies.0.get_mut(&object) else { return };
-        let failed: Vec<_> = copy.transfers.extract_if(.., |transfer| has_failed(transfer)).collect();
-        if failed.iter().any(|transfer| transfer.from == self.me) && !copy.free.contains(&self.me) {
-            copy.free.push_back(self.me);
-        }
-        for Transfer { from, to, .. } in failed {
-            if from != self.me {
-                self.start_transfer(object, self.me, to);
-            }
-        }
-        self.start_transfers(object);
+        true
     }
 
     fn tell_holder(&mut self, to: PeerId, message: CopyMessage) {
         self.send(to, Message::Copies(Box::new(message)));
     }
 
-    pub(crate) fn on_copy_message(&mut self, from: PeerId, message: CopyMessage) {
-        match message {
-            CopyMessage::Forward { object, to } => match self.copies.0.get(&object) {
-                Some(copy) if !to.is_guest() => self
-                    .tell_holder(to, CopyMessage::Copy { object, source: from, value: copy.value.clone() }),
-                _ => self.tell_holder(from, CopyMessage::Lacks { object, to }),
-            },
-            CopyMessage::Copy { object, source, value } => self.take_copy(from, object, source, value),
-            CopyMessage::Has(object) => {
-                let Some(copy) = self.copies.0.get_mut(&object) else { return };
-                let senders = copy.transfers.extract_if(.., |transfer| transfer.to == from).map(|it| it.from);
-                for holder in senders.chain([from]) {
-                    if !copy.free.contains(&holder) {
-                        copy.free.push_back(holder);
-                    }
-                }
-                self.start_transfers(object);
-            }
-            CopyMessage::Lacks { object, to } => {
-                self.fail_transfers(object, |it| (it.from, it.to) == (from, to))
-            }
-            CopyMessage::Drop(object) => {
-                if self.copies.0.get(&object).is_some_and(|copy| copy.source == Some(from)) {
-                    self.drop_copy(object);
-                }
-            }
+    fn send_piece(
+        &mut self,
+        to: PeerId,
+        object: ObjectId,
+        source: PeerId,
+        offset: u64,
+        total: u64,
+        bytes: Bytes,
+    ) {
+        let bytes = Payload { bytes, refs: Vec::new() };
+        self.tell_holder(to, CopyMessage::Piece { object, source, offset, total, bytes });
+    }
+
+    fn send_pieces(&mut self, to: PeerId, object: ObjectId, source: PeerId, total: u64, start: Bytes) {
+        for offset in (0..start.len()).step_by(PIECE_BYTES) {
+            let piece = start.slice(offset..start.len().min(offset + PIECE_BYTES));
+            self.send_piece(to, object, source, offset as u64, total, piece);
         }
     }
 
-    fn take_copy(&mut self, from: PeerId, id: ObjectId, source: PeerId, value: Payload) {
-        let is_awaited =
-            self.objects.get(&id).is_some_and(|it| it.outcome.is_none() && it.asked == Some(source));
-        let mut outcome = Outcome::Value(Payload { refs: Vec::new(), ..value });
-        if from != self.me {
-            // One that is not wanted any more is not kept, and the source learns that when it next asks.
-            self.tell_holder(source, CopyMessage::Has(id));
+    fn awaits(&self, id: ObjectId, source: PeerId) -> bool {
+        self.objects.get(&id).is_some_and(|object| object.outcome.is_none() && object.asked == Some(source))
+    }
+
+    /// `None` unless the value is on its way from this source, or is wanted from it.
+    fn incoming(&mut self, id: ObjectId, source: PeerId) -> Option<&mut Incoming> {
+        if self.awaits(id, source) && self.copies.incoming.get(&id).is_none_or(|it| it.source != source) {
+            let (bytes, children) = Default::default();
+            self.copies
+                .incoming
+                .insert(id, Incoming { source, bytes, total: 0, children, heard_at: Some(self.now) });
+            self.timers.set(Alarm::Copies, self.now + CHECK_EVERY);
         }
-        if !is_awaited {
+        self.copies.incoming.get_mut(&id).filter(|incoming| incoming.source == source)
+    }
+
+    pub(crate) fn on_copy_message(&mut self, from: PeerId, message: CopyMessage) {
+        match message {
+            CopyMessage::Expect(object) => {
+                let now = self.now;
+                self.incoming(object, from).into_iter().for_each(|incoming| incoming.heard_at = Some(now));
+            }
+            CopyMessage::Forward { object, to } if !to.is_guest() && to != self.me => {
+                self.forward(object, from, to)
+            }
+            CopyMessage::Piece { object, source, bytes, .. } if from == self.me => {
+                self.take_copy(object, source, bytes.bytes)
+            }
+            CopyMessage::Piece { object, source, offset, total, bytes } => {
+                self.take_piece(from, object, source, offset, total, bytes.bytes)
+            }
+            CopyMessage::Has(object) => {
+                let Some(copy) = self.copies.whole.get_mut(&object) else { return };
+                let parent = copy.holders.get_mut(&from).and_then(Option::take);
+                // A peer that has it all is the better parent.
+                parent.into_iter().for_each(|parent| copy.free.push_front(parent));
+            }
+            CopyMessage::Stalled { object, node } if !node.is_guest() => match self.copies.whole.get(&object)
+            {
+                Some(Copy { value, .. }) => {
+                    self.send_pieces(node, object, self.me, value.len() as u64, value.clone())
+                }
+                None if node == from => self.serve_value(node, object),
+                None => {}
+            },
+            CopyMessage::Drop(object)
+                if self.copies.whole.get(&object).is_some_and(|it| it.source == Some(from)) =>
+            {
+                self.drop_copy(object)
+            }
+            CopyMessage::Forward { .. } | CopyMessage::Stalled { .. } | CopyMessage::Drop(_) => {}
+        }
+    }
+
+    fn forward(&mut self, object: ObjectId, source: PeerId, to: PeerId) {
+        if let Some(Copy { value, .. }) = self.copies.whole.get(&object) {
+            self.send_pieces(to, object, source, value.len() as u64, value.clone());
+        } else if let Some(incoming) = self.copies.incoming.get_mut(&object).filter(|it| it.source == source)
+        {
+            incoming.children.push(to);
+            let (total, so_far) = (incoming.total, Bytes::copy_from_slice(&incoming.bytes));
+            self.send_pieces(to, object, source, total, so_far);
+        } else {
+            self.tell_holder(source, CopyMessage::Stalled { object, node: to });
+        }
+    }
+
+    /// Every sender starts from the beginning, so after a change of sender there are repeats and never a gap.
+    fn take_piece(
+        &mut self,
+        from: PeerId,
+        id: ObjectId,
+        source: PeerId,
+        offset: u64,
+        total: u64,
+        piece: Bytes,
+    ) {
+        let now = self.now;
+        let Some(incoming) = self.incoming(id, source).filter(|_| total <= MAX_VALUE_BYTES as u64) else {
+            return;
+        };
+        incoming.heard_at = incoming.heard_at.filter(|_| from != source).and(Some(now));
+        if piece.is_empty() || offset != incoming.bytes.len() as u64 || offset + piece.len() as u64 > total {
             return;
         }
-        self.keep_large(id, &mut outcome);
-        if let Some(value) = outcome.payload() {
-            self.copies.insert(id, value.clone(), Some(source), self.me, self.now);
-            self.timers.set(Alarm::Copies, self.now + PATIENCE);
+        incoming.total = total;
+        incoming.bytes.reserve_exact((total - offset) as usize);
+        incoming.bytes.extend_from_slice(&piece);
+        let is_whole = incoming.bytes.len() as u64 == total;
+        for child in incoming.children.clone() {
+            self.send_piece(child, id, source, offset, total, piece.clone());
         }
+        if let Some(Incoming { bytes, .. }) = is_whole.then(|| self.copies.incoming.remove(&id)).flatten() {
+            self.tell_holder(source, CopyMessage::Has(id));
+            self.take_copy(id, source, bytes.into());
+        }
+    }
+
+    fn take_copy(&mut self, id: ObjectId, source: PeerId, bytes: Bytes) {
+        if !self.awaits(id, source) {
+            return;
+        }
+        let bytes = self.host.keep_value(id, bytes);
+        self.keep_copy(id, bytes.clone(), Some(source));
         let value = Resolved {
-            outcome,
+            outcome: Outcome::Value(Payload { bytes, refs: Vec::new() }),
             #[cfg(feature = "debugger")]
             arbiter: None,
         };
@@ -220,54 +262,56 @@ impl<H: Host> Runtime<H> {
 
     /// The object has been freed here. A copy that came from another peer stays until that one says.
     pub(crate) fn drop_own_copy(&mut self, id: ObjectId) {
-        if self.copies.0.get(&id).is_some_and(|copy| copy.source.is_none()) {
+        if self.copies.whole.get(&id).is_some_and(|copy| copy.source.is_none()) {
             self.drop_copy(id);
         }
     }
 
-    /// Those that still wait for it get it now.
     fn drop_copy(&mut self, object: ObjectId) {
-        let Some(Copy { value, holders, waiting, transfers, .. }) = self.copies.0.remove(&object) else {
-            return;
-        };
-        let me = self.me;
-        let unserved: Vec<_> =
-            transfers.iter().filter(|it| it.from != me).map(|it| it.to).chain(waiting).collect();
-        for &to in &unserved {
-            self.tell_holder(to, CopyMessage::Copy { object, source: me, value: value.clone() });
-        }
-        holders
-            .into_iter()
-            .chain(unserved)
-            .for_each(|holder| self.tell_holder(holder, CopyMessage::Drop(object)));
+        let holders = self.copies.whole.remove(&object).map(|copy| copy.holders).unwrap_or_default();
+        holders.into_keys().for_each(|holder| self.tell_holder(holder, CopyMessage::Drop(object)));
     }
 
-    fn copies_where(&self, is_wanted: impl Fn(&Copy) -> bool) -> Vec<ObjectId> {
-        self.copies.0.iter().filter(|(_, copy)| is_wanted(copy)).map(|(id, _)| *id).collect()
+    fn drop_copies(&mut self, is_unwanted: impl Fn(&Copy) -> bool) {
+        let unwanted = self.copies.whole.iter().filter(|(_, copy)| is_unwanted(copy));
+        unwanted.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.drop_copy(id));
     }
 
     pub(crate) fn copies_lost_peer(&mut self, peer: PeerId) {
-        self.copies_where(|copy| copy.source == Some(peer)).into_iter().for_each(|id| self.drop_copy(id));
-        for id in self.copies_where(|copy| copy.holders.contains(&peer) || copy.waiting.contains(&peer)) {
-            let Some(copy) = self.copies.0.get_mut(&id) else { continue };
-            copy.holders.retain(|other| *other != peer);
-            copy.waiting.retain(|other| *other != peer);
+        self.drop_copies(|copy| copy.source == Some(peer));
+        self.copies.incoming.retain(|_, incoming| incoming.source != peer);
+        // Pieces may have been lost with the channel, so its child must stall.
+        self.copies
+            .incoming
+            .values_mut()
+            .for_each(|incoming| incoming.children.retain(|child| *child != peer));
+        for copy in self.copies.whole.values_mut() {
             copy.free.retain(|other| *other != peer);
-            copy.free.extend(copy.transfers.extract_if(.., |it| it.to == peer).map(|it| it.from));
-            self.fail_transfers(id, |transfer| transfer.from == peer);
         }
     }
 
     pub(crate) fn check_copies(&mut self) {
         let now = self.now;
-        for id in self.copies_where(|copy| copy.transfers.iter().any(|transfer| transfer.due <= now)) {
-            self.fail_transfers(id, |transfer| transfer.due <= now);
+        self.drop_copies(|copy| now >= copy.used_at + UNUSED_LIFE);
+        for object in self.copies.incoming.keys().copied().collect::<Vec<_>>() {
+            let Incoming { source, total, children, heard_at, .. } = &self.copies.incoming[&object];
+            let (source, total, is_stalled) =
+                (*source, *total, heard_at.is_some_and(|at| now >= at + PATIENCE));
+            children
+                .clone()
+                .into_iter()
+                .for_each(|child| self.send_piece(child, object, source, 0, total, Bytes::new()));
+            if !self.awaits(object, source)
+                && (is_stalled || !self.is_pending(object) && self.objects.contains_key(&object))
+            {
+                self.copies.incoming.remove(&object);
+            } else if is_stalled {
+                self.copies.incoming.entry(object).and_modify(|incoming| incoming.heard_at = None);
+                self.tell_holder(source, CopyMessage::Stalled { object, node: self.me });
+            }
         }
-        self.copies_where(|copy| now >= copy.used_at + UNUSED_LIFE)
-            .into_iter()
-            .for_each(|id| self.drop_copy(id));
         if !self.copies.is_empty() {
-            self.timers.set(Alarm::Copies, now + PATIENCE);
+            self.timers.set(Alarm::Copies, now + CHECK_EVERY);
         }
     }
 }
