@@ -149,7 +149,7 @@ impl<H: Host> Runtime<H> {
     /// How many runnable tasks for each slot a client's next one is likely to meet at a node, where `FULL` is one.
     pub(crate) fn pressure(&self, peer: PeerId, client: u64) -> u64 {
         let Some(link) = self.balance.links.get(&peer) else { return 0 };
-        let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
+        let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64 / (1 + crate::x::x('F'));
         let reported =
             (u64::from(link.heard.before(client, self.slots_of(peer)).0) * FULL) >> halvings.min(63);
         let silent = (self.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
@@ -184,7 +184,7 @@ impl<H: Host> Runtime<H> {
             return;
         }
         self.balance.changed = false;
-        self.balance.next_look = self.now + PATIENCE / 2;
+        self.balance.next_look = self.now + if self.outbox.on && crate::x::x('B') > 0 { Duration::from_millis(crate::x::x('B')) / 2 } else { PATIENCE / 2 };
         let misled = self.balance.links.iter().filter(|(peer, link)| self.is_misled(**peer, link, &load));
         for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.balance.note_traffic(peer);
@@ -211,6 +211,7 @@ impl<H: Host> Runtime<H> {
 
     /// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
     fn shed_load(&mut self) {
+        let patience = if self.outbox.on && crate::x::x('B') > 0 { Duration::from_millis(crate::x::x('B')) } else { PATIENCE };
         let movable = self
             .lanes
             .production_queues()
@@ -220,7 +221,7 @@ impl<H: Host> Runtime<H> {
                 options.node.is_none() && options.milli_cpus <= 1000
             });
         let (mut waited, fresh): (Vec<_>, Vec<_>) =
-            movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + PATIENCE);
+            movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + patience);
         let mut look_again = !fresh.is_empty();
         self.peers.choose_neighbours(self.me);
         let mut others: Vec<_> =
@@ -241,7 +242,7 @@ impl<H: Host> Runtime<H> {
             look_again = true;
         }
         if look_again {
-            self.timers.set(Alarm::Balance, self.now + PATIENCE);
+            self.timers.set(Alarm::Balance, self.now + patience);
         }
     }
 

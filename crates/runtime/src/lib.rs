@@ -28,7 +28,9 @@ mod loaded;
 mod loans;
 mod memory;
 mod objects;
+mod outbox;
 mod output;
+pub mod x;
 mod owner;
 mod peers;
 mod placement;
@@ -105,6 +107,7 @@ pub struct Runtime<H> {
     peers: peers::Peers,
     balance: balance::Balance,
     tempo: tempo::Tempo,
+    outbox: outbox::Outbox,
     blobs: blobs::Blobs,
     copies: copies::Copies,
 
@@ -159,6 +162,7 @@ impl<H: Host> Runtime<H> {
             peers: Default::default(),
             balance: Default::default(),
             tempo: Default::default(),
+            outbox: Default::default(),
             blobs: Default::default(),
             copies: Default::default(),
             objects: Default::default(),
@@ -198,6 +202,7 @@ impl<H: Host> Runtime<H> {
     /// Time since any fixed moment. It never goes back.
     pub fn set_time(&mut self, now: Duration) {
         (self.now, self.lanes.now) = (now, now);
+        self.refresh_batching();
     }
 
     /// Fires due timers, places ready tasks and fills workers.
@@ -223,6 +228,7 @@ impl<H: Host> Runtime<H> {
                 break;
             }
         }
+        self.end_outbox_turn();
         self.report_load();
         self.sweep_blobs();
         self.failures.expire(self.now);
@@ -233,6 +239,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Request(request) => self.request_timed_out(request),
             Alarm::Attempt(ticket) => self.attempt_timed_out(ticket),
             Alarm::Tick => self.tick(),
+            Alarm::Outbox => {}
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Stuck(worker) => self.check_stuck(worker),
             Alarm::Admission => self.admit_if_stalled(),
@@ -274,8 +281,7 @@ impl<H: Host> Runtime<H> {
         if to == self.me {
             self.inbox.push_back(message);
         } else if !self.peers.is_gone(to) {
-            self.balance.note_traffic(to);
-            self.host.send(to, message);
+            self.post(to, message);
         }
     }
 

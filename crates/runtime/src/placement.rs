@@ -9,6 +9,7 @@ use rand::RngExt;
 use crate::objects::INLINE_BYTES;
 use crate::owner::OwnedState;
 use crate::queue::DepthQueue;
+use crate::x::x;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -51,7 +52,7 @@ impl<H: Host> Runtime<H> {
                 .map(|it| (it.spec.depth + u32::from(it.is_needed), it.spec.call.options.spread))
                 .as_ref()
             {
-                let next = run
+                let next = run.filter(|_| !self.outbox.on || x('P') == 0 || x('U') > 0)
                     .filter(|(node, left)| *left > 0 && self.has_room(*node, client, depth))
                     .filter(|(node, _)| spread || *node != self.me)
                     .or_else(|| {
@@ -183,6 +184,19 @@ impl<H: Host> Runtime<H> {
         let here = self.pressure(self.me, client);
         if stays && here < crate::balance::FULL {
             return Some(self.me);
+        }
+        if self.outbox.on && x('P') > 0 && (self.slots > 0 || x('G') > 0) {
+            let near = if self.slots > 0 { x('K') as usize } else { x('G') as usize - 1 };
+            let n = neighbours.len();
+            self.peers.turn = (self.peers.turn + 1) % n;
+            let full = crate::balance::FULL;
+            let cost = |(index, peer): (usize, &PeerId)| {
+                let rides = x('R') > 0 && self.outbox.held.iter().any(|(to, _)| to == peer);
+                let fare = if *peer == self.me { x('S') } else if rides { 0 } else if index <= near { x('Q') } else { x('P') };
+                (self.pressure(*peer, client) + fare * full, (index + self.peers.turn) % n, *peer)
+            };
+            let open = neighbours.iter().enumerate().filter(|(_, peer)| self.has_room(**peer, client, depth));
+            return open.map(cost).min().map(|it| it.2);
         }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
         // Two different ones, or a node that has fallen silent would now and then have no rival.

@@ -11,6 +11,7 @@ pub enum Alarm {
     Request(u64),
     Attempt(Ticket),
     Tick,
+    Outbox,
     Balance,
     Deadlock,
     Stuck(WorkerId),
