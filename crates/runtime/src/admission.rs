@@ -78,7 +78,7 @@ pub struct Admission {
     deferred_count: usize,
     /// Whether something has ended since the deferred were last looked at, and when that last happened.
     has_changed: bool,
-    changed_at: Duration,
+    pub changed_at: Duration,
     next_paced_fork: Duration,
     /// The sum of `memory=` over the attempts that have a worker.
     reserved: u64,

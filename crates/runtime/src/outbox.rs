@@ -6,7 +6,7 @@ use crate::x::x;
 use crate::{Host, Runtime};
 
 #[derive(Default)]
-pub struct Outbox { pub held: Vec<(PeerId, Message)>, pub on: bool }
+pub struct Outbox { pub held: Vec<(PeerId, Message)>, pub on: bool, forked_at: [Duration; 2] }
 
 impl<H: Host> Runtime<H> {
     pub fn is_batching(&self) -> bool { self.outbox.on }
@@ -23,6 +23,20 @@ impl<H: Host> Runtime<H> {
         for (_, message) in self.outbox.held.extract_if(.., |(peer, _)| *peer == to) { self.host.send(to, message); }
         self.balance.note_traffic(to);
         self.host.send(to, message);
+    }
+    pub(crate) fn may_fork(&mut self, lane: crate::lanes::LaneId, ticket: hopstep_protocol::Ticket, habit: crate::habits::Habit) -> bool {
+        let depth = self.attempts[&ticket].spec.depth;
+        let gap = if depth == 0 { x('A') } else { x('E') };
+        if gap == 0 || !lane.is_production() || !habit.may_block() || u64::from(self.lanes.count_workers(lane)) < x('V') { return true; }
+        let last = &mut self.outbox.forked_at[depth.min(1) as usize];
+        let mut due = *last + Duration::from_millis(gap) / self.slots;
+        if x('J') > 0 {
+            let still = if self.lanes.busy().is_empty() { self.admission.changed_at.max(*last) } else { self.now };
+            due = due.min(still + Duration::from_millis(x('J')));
+        }
+        if self.now >= due { *last = self.now; return true; }
+        self.timers.set(Alarm::Deadlock, due);
+        false
     }
     pub(crate) fn release_outbox(&mut self) {
         for (to, message) in self.outbox.held.drain(..) { self.balance.note_traffic(to); self.host.send(to, message); }

@@ -141,6 +141,9 @@ impl<H: Host> Runtime<H> {
             spot = self.find_spot(&self.attempts[&ticket], habit, share, &usage, true);
         }
         let Some(spot) = spot else { return false };
+        if matches!(spot, Spot::NewWorker) && !self.may_fork(lane, ticket, habit) {
+            return false;
+        }
         self.lanes.remove(lane, ticket);
         if must_claim && self.must_claim_arguments(ticket) {
             return true;
