@@ -99,8 +99,7 @@ impl Driver {
         let cores = self.runtime.host.workers.doorbell().cores();
         cores.keep_time(now - self.born);
         cores.join(0);
-        let x = hopstep_runtime::x::x;
-        let dozes = self.runtime.is_saturated() || self.runtime.is_batching() && x('N') > 0;
+        let dozes = self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();
         }
@@ -111,7 +110,7 @@ impl Driver {
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {
-            self.runtime.host.workers.doorbell().wait(if self.runtime.is_batching() && x('D') > 0 { Duration::from_micros(x('D')) } else { DOZE });
+            self.runtime.host.workers.doorbell().wait(DOZE);
         }
         Pending
     }
@@ -120,7 +119,6 @@ impl Driver {
     fn woken_by(&self) -> Urgency {
         match (self.runtime.is_ticking(), self.runtime.is_stocked()) {
             (false, _) => Urgency::Soon,
-            _ if self.runtime.is_batching() && hopstep_runtime::x::x('W') > 1 => Urgency::Now,
             (true, false) => Urgency::Prompt,
             (true, true) => Urgency::Now,
         }

@@ -30,7 +30,7 @@ pub enum Message {
         estate: Estate,
     },
     /// How busy the sender is. It rides at the end of batches.
-    Load(Load),
+    Load(Load, Stamp),
     /// The sender has a queue: report once a slot is free.
     HasWork,
     NeedBlob(BlobId),
@@ -208,6 +208,16 @@ pub struct Load {
     pub received: u32,
     /// The parts of that which other clients' tasks do not wait behind.
     pub backlogs: SmallVec<[Backlog; 1]>,
+}
+
+/// What a report of load says of time. Both clocks are in microseconds, and wrap.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stamp {
+    pub clock_us: u32,
+    /// The receiver's last `clock_us`, plus the time since that came.
+    pub echo_us: Option<u32>,
+    /// How many tasks a second the sender has lately been given, for each slot.
+    pub pace: u32,
 }
 
 /// One client's long queue at a node, or all its tasks there if it has low priority.

@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::peer::{Backlog, Load, Message, Verdict};
+use hopstep_protocol::peer::{Backlog, Load, Message, Stamp, Verdict};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
+use crate::lag::{Lag, Norm};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -28,6 +29,10 @@ const HALF_LIFE: Duration = Duration::from_millis(20);
 const MOST_WEIGHT: u64 = 8;
 /// A task that has queued for this long is worth two more messages.
 const PATIENCE: Duration = Duration::from_millis(2);
+/// The same while packets cost more than the tasks in them.
+const PATIENCE_WHILE_BATCHING: Duration = Duration::from_millis(20);
+/// A load that has not changed still rides this often, for its stamp.
+const STAMP_EVERY: Duration = Duration::from_millis(50);
 /// How many more neighbours hear of our queue at each look.
 const OFFERS_AT_ONCE: usize = 2;
 
@@ -41,12 +46,14 @@ struct Link {
     owes_since: Duration,
     /// Our last report, and how many tasks it has sent us.
     told: Load,
+    next_stamp: Duration,
     received: u32,
     /// A batch is going there this turn.
     has_traffic: bool,
     /// Whether it has work for us, and whether we have told it that we have work for it.
     has_work: bool,
     offered_work: bool,
+    lag: Lag,
 }
 
 impl Link {
@@ -62,6 +69,7 @@ pub struct Balance {
     /// Something has happened since the last look.
     changed: bool,
     next_look: Duration,
+    norm: Norm,
 }
 
 impl Balance {
@@ -100,7 +108,7 @@ impl Balance {
 impl<H: Host> Runtime<H> {
     fn own_load(&self) -> Load {
         let in_workers: u32 = self.busy_in_production().map(|(_, worker)| worker.runnable).sum();
-        let mut load = Load { runnable: in_workers + self.admission.deferred() as u32, ..Load::default() };
+        let mut load = Load { runnable: in_workers + (self.admission.deferred() as u32).min(if crate::x::x('D') > 0 { crate::x::x('D') as u32 } else { u32::MAX }), ..Load::default() };
         for (client, is_low, queue) in self.lanes.client_queues() {
             let (queued, nested) = (queue.len() as u32, queue.nested() as u32);
             load.runnable += queued;
@@ -135,10 +143,11 @@ impl<H: Host> Runtime<H> {
         (link.heard, link.heard_at) = (Load { received: link.received, ..load }, self.now);
     }
 
-    pub(crate) fn note_load(&mut self, from: PeerId, load: Load) {
+    pub(crate) fn note_load(&mut self, from: PeerId, load: Load, stamp: Stamp) {
         let has_free_slot = load.runnable < self.slots_of(from);
         let link = self.balance.links.entry(from).or_default();
         (link.heard, link.heard_at) = (load, self.now);
+        link.lag.note(stamp, self.now, &mut self.balance.norm);
         link.offered_work &= !has_free_slot;
     }
 
@@ -149,12 +158,24 @@ impl<H: Host> Runtime<H> {
     /// How many runnable tasks for each slot a client's next one is likely to meet at a node, where `FULL` is one.
     pub(crate) fn pressure(&self, peer: PeerId, client: u64) -> u64 {
         let Some(link) = self.balance.links.get(&peer) else { return 0 };
-        let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64 / (1 + crate::x::x('F'));
+        let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
         let reported =
             (u64::from(link.heard.before(client, self.slots_of(peer)).0) * FULL) >> halvings.min(63);
         let silent = (self.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
         let weight = (silent as u64).clamp(1, MOST_WEIGHT);
-        (reported + u64::from(link.unreported()) * weight * FULL) / u64::from(self.slots_of(peer).max(1))
+        let queued = reported + u64::from(link.unreported()) * weight * FULL;
+        let lag = link.lag.in_tasks(self.now, &self.balance.norm) * FULL as f32;
+        queued / u64::from(self.slots_of(peer).max(1)) + lag as u64
+    }
+
+    /// Whether a task would lose more on the way to this peer than it gains by finding it idle.
+    pub(crate) fn is_lagging(&self, peer: PeerId) -> bool {
+        let link = self.balance.links.get(&peer);
+        link.is_some_and(|link| link.lag.in_tasks(self.now, &self.balance.norm) >= 1.0)
+    }
+
+    fn patience(&self) -> Duration {
+        if self.tempo.is_batching() && crate::x::x('B') > 0 { PATIENCE_WHILE_BATCHING * crate::x::x('B') as u32 / 20 } else { PATIENCE }
     }
 
     /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
@@ -184,7 +205,7 @@ impl<H: Host> Runtime<H> {
             return;
         }
         self.balance.changed = false;
-        self.balance.next_look = self.now + if self.outbox.on && crate::x::x('B') > 0 { Duration::from_millis(crate::x::x('B')) / 2 } else { PATIENCE / 2 };
+        self.balance.next_look = self.now + self.patience() / 2;
         let misled = self.balance.links.iter().filter(|(peer, link)| self.is_misled(**peer, link, &load));
         for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.balance.note_traffic(peer);
@@ -211,7 +232,6 @@ impl<H: Host> Runtime<H> {
 
     /// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
     fn shed_load(&mut self) {
-        let patience = if self.outbox.on && crate::x::x('B') > 0 { Duration::from_millis(crate::x::x('B')) } else { PATIENCE };
         let movable = self
             .lanes
             .production_queues()
@@ -221,11 +241,11 @@ impl<H: Host> Runtime<H> {
                 options.node.is_none() && options.milli_cpus <= 1000
             });
         let (mut waited, fresh): (Vec<_>, Vec<_>) =
-            movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + patience);
+            movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + self.patience());
         let mut look_again = !fresh.is_empty();
         self.peers.choose_neighbours(self.me);
         let mut others: Vec<_> =
-            self.peers.neighbours.iter().copied().filter(|peer| *peer != self.me).collect();
+            self.peers.neighbours.iter().copied().filter(|peer| *peer != self.me && !self.is_lagging(*peer)).collect();
         others.shuffle(&mut self.random);
         for &peer in &others {
             let slots = self.slots_of(peer);
@@ -242,7 +262,7 @@ impl<H: Host> Runtime<H> {
             look_again = true;
         }
         if look_again {
-            self.timers.set(Alarm::Balance, self.now + patience);
+            self.timers.set(Alarm::Balance, self.now + self.patience());
         }
     }
 
@@ -258,9 +278,9 @@ impl<H: Host> Runtime<H> {
             let load = Load { received: link.received, ..own.clone() };
             let answers_offer = link.has_work && load.runnable < self.slots;
             link.has_work &= !answers_offer;
-            if load != link.told || answers_offer {
-                link.told = load.clone();
-                self.host.send(peer, Message::Load(load));
+            if load != link.told || answers_offer || self.now >= link.next_stamp {
+                (link.told, link.next_stamp) = (load.clone(), self.now + STAMP_EVERY);
+                self.host.send(peer, Message::Load(load, link.lag.stamp(self.now, self.tempo.pace())));
             }
         }
     }

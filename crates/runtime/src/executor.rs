@@ -278,7 +278,8 @@ impl<H: Host> Runtime<H> {
             Ok(estate) => (verdict, estate),
             Err(why) => (Verdict::Failed(Failure::Refused, why), Estate::default()),
         };
-        self.send(owner, Message::Done { task, attempt, verdict, estate });
+        let lane = self.attempts.get(&by).map(|attempt| attempt.lane());
+        self.send_for(lane, owner, Message::Done { task, attempt, verdict, estate });
     }
 
     pub(crate) fn abort_attempt(&mut self, owner: PeerId, task: TaskId, why: Abort) {

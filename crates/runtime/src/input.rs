@@ -21,7 +21,7 @@ impl<H: Host> Runtime<H> {
                 self.take_verdict(from, task, attempt, verdict, estate)
             }
             Message::Needed(task) => self.take_needed(from, task),
-            Message::Load(load) => self.note_load(from, load),
+            Message::Load(load, stamp) => self.note_load(from, load, stamp),
             Message::HasWork => self.balance.note_has_work(from),
             Message::NeedBlob(blob) => self.serve_blob(from, blob),
             Message::Blob(blob) => self.store_blob(blob),
@@ -119,6 +119,7 @@ impl<H: Host> Runtime<H> {
         self.jobs_lost_peer(peer);
         self.surveys_lost_peer(peer);
         self.balance.forget(peer);
+        self.outbox.forget(peer);
         self.drain_lane(LaneId::Client(peer.0));
     }
 }

@@ -9,6 +9,7 @@ use crate::queue::DepthQueue;
 
 /// About how far back a lane's use of slots counts.
 const MEMORY: Duration = Duration::from_millis(400);
+const DWARFED_BY: f32 = 8.0;
 
 /// No worker ever serves two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -128,6 +129,12 @@ impl Lanes {
             let (recent, has_queue) = (lane.recent_at(self.now), !lane.queue.is_empty());
             (*id, Usage { user: &tenant.user, is_low: tenant.is_low, running: *running, recent, has_queue })
         })
+    }
+
+    /// Whether another lane has lately used many times as much of the slots.
+    pub fn is_dwarfed(&self, id: LaneId) -> bool {
+        let own = self.all.get(&id).map_or(0.0, |lane| lane.recent_at(self.now));
+        self.active().any(|(_, other)| other.recent > DWARFED_BY * own && other.recent > crate::x::x('L') as f32 / 10.0)
     }
 
     pub fn user(&self, id: LaneId) -> &str {

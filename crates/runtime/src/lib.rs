@@ -22,6 +22,7 @@ mod failures;
 mod habits;
 mod host;
 mod input;
+mod lag;
 mod lanes;
 mod leftovers;
 mod loaded;
@@ -202,7 +203,8 @@ impl<H: Host> Runtime<H> {
     /// Time since any fixed moment. It never goes back.
     pub fn set_time(&mut self, now: Duration) {
         (self.now, self.lanes.now) = (now, now);
-        self.refresh_batching();
+        crate::x::reload(now);
+        self.tempo.advance(now, self.slots);
     }
 
     /// Fires due timers, places ready tasks and fills workers.
@@ -228,7 +230,7 @@ impl<H: Host> Runtime<H> {
                 break;
             }
         }
-        self.end_outbox_turn();
+        self.release_outbox();
         self.report_load();
         self.sweep_blobs();
         self.failures.expire(self.now);
@@ -281,7 +283,7 @@ impl<H: Host> Runtime<H> {
         if to == self.me {
             self.inbox.push_back(message);
         } else if !self.peers.is_gone(to) {
-            self.post(to, message);
+            self.send_now(to, message);
         }
     }
 

@@ -1,50 +1,76 @@
+//! Tasks and results that wait a moment for others to share their packet.
+//!
+//! They wait only while every slot is busy with many jobs' short tasks. Any other message to a peer takes along
+//! what waits for it, so the order on a channel never changes.
+
+use std::time::Duration;
+
 use hopstep_protocol::PeerId;
 use hopstep_protocol::peer::Message;
-use std::time::Duration;
+
+use crate::lanes::LaneId;
 use crate::timers::Alarm;
 use crate::x::x;
 use crate::{Host, Runtime};
 
 #[derive(Default)]
-pub struct Outbox { pub held: Vec<(PeerId, Message)>, pub on: bool, forked_at: [Duration; 2] }
+pub struct Outbox {
+    held: Vec<(PeerId, Message)>,
+}
+
+/// More than this fill their packets anyway, and would make the list slow to search.
+const MOST_HELD: usize = 64;
+
+impl Outbox {
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    pub fn is_holding_for(&self, peer: PeerId) -> bool {
+        self.held.iter().any(|(to, _)| *to == peer)
+    }
+
+    /// Nothing that was meant for a lost channel may arrive on the next.
+    pub fn forget(&mut self, peer: PeerId) {
+        self.held.retain(|(to, _)| *to != peer);
+    }
+}
 
 impl<H: Host> Runtime<H> {
-    pub fn is_batching(&self) -> bool { self.outbox.on }
-    pub(crate) fn refresh_batching(&mut self) {
-        crate::x::reload(self.now);
-        self.outbox.on = if self.slots == 0 { x('C') > 0 } else { x('M') > 0 && u64::from(self.tempo.longest_run(self.now, self.slots)) >= x('M') };
+    /// A session's work never waits, and nor does a light client's beside a batch.
+    pub(crate) fn may_batch(&self, lane: LaneId) -> bool {
+        self.tempo.is_batching() && lane.is_production() && !self.lanes.is_dwarfed(lane)
     }
-    pub(crate) fn post(&mut self, to: PeerId, message: Message) {
-        let hold = if self.slots == 0 { x('C') } else { x('H') };
-        if self.outbox.on && hold > 1 && matches!(message, Message::Run(_) | Message::Done { .. } | Message::Repay(_) | Message::HasWork) {
-            self.timers.set(Alarm::Outbox, self.now + Duration::from_micros(hold));
-            return self.outbox.held.push((to, message));
+
+    /// Sends a task or a result of this lane.
+    pub(crate) fn send_for(&mut self, lane: Option<LaneId>, to: PeerId, message: Message) {
+        let may_wait = to != self.me && self.outbox.held.len() < MOST_HELD;
+        if may_wait && lane.is_some_and(|lane| self.may_batch(lane)) && !self.peers.is_gone(to) {
+            self.timers.set(Alarm::Outbox, self.now + Duration::from_micros(x('H')));
+            self.outbox.held.push((to, message));
+        } else {
+            self.send(to, message);
         }
-        for (_, message) in self.outbox.held.extract_if(.., |(peer, _)| *peer == to) { self.host.send(to, message); }
+    }
+
+    pub(crate) fn send_now(&mut self, to: PeerId, message: Message) {
+        for (_, earlier) in self.outbox.held.extract_if(.., |(peer, _)| *peer == to) {
+            self.host.send(to, earlier);
+        }
         self.balance.note_traffic(to);
         self.host.send(to, message);
     }
-    pub(crate) fn may_fork(&mut self, lane: crate::lanes::LaneId, ticket: hopstep_protocol::Ticket, habit: crate::habits::Habit) -> bool {
-        let depth = self.attempts[&ticket].spec.depth;
-        let gap = if depth == 0 { x('A') } else { x('E') };
-        if gap == 0 || !lane.is_production() || !habit.may_block() || u64::from(self.lanes.count_workers(lane)) < x('V') { return true; }
-        let last = &mut self.outbox.forked_at[depth.min(1) as usize];
-        let mut due = *last + Duration::from_millis(gap) / self.slots;
-        if x('J') > 0 {
-            let still = if self.lanes.busy().is_empty() { self.admission.changed_at.max(*last) } else { self.now };
-            due = due.min(still + Duration::from_millis(x('J')));
-        }
-        if self.now >= due { *last = self.now; return true; }
-        self.timers.set(Alarm::Deadlock, due);
-        false
-    }
+
+    /// At the end of a turn. With a slot free, the node has CPU to spare for packets.
     pub(crate) fn release_outbox(&mut self) {
-        for (to, message) in self.outbox.held.drain(..) { self.balance.note_traffic(to); self.host.send(to, message); }
-    }
-    pub(crate) fn end_outbox_turn(&mut self) {
-        if self.outbox.on && self.slots > 0 && x('W') > 0 && self.is_saturated() { self.keep_ticking(); }
-        if self.outbox.held.is_empty() { return; }
-        if !self.timers.is_set(Alarm::Outbox) { self.release_outbox(); }
-        else if x('I') > 0 && self.slots > 0 && !self.is_saturated() { self.release_outbox(); self.timers.cancel(Alarm::Outbox); }
+        let may_wait = self.timers.is_set(Alarm::Outbox) && self.outbox.held.len() < MOST_HELD;
+        if self.outbox.is_empty() || may_wait && (x('I') == 0 || self.is_saturated()) {
+            return;
+        }
+        self.timers.cancel(Alarm::Outbox);
+        for (to, message) in self.outbox.held.drain(..) {
+            self.balance.note_traffic(to);
+            self.host.send(to, message);
+        }
     }
 }

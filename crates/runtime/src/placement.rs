@@ -6,10 +6,12 @@ use hopstep_protocol::peer::{Dep, Message, Run};
 use hopstep_protocol::{Failure, Outcome, PeerId, Spec, TaskId};
 use rand::RngExt;
 
+use crate::balance::FULL;
+use crate::lanes::LaneId;
+use crate::x::x;
 use crate::objects::INLINE_BYTES;
 use crate::owner::OwnedState;
 use crate::queue::DepthQueue;
-use crate::x::x;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -52,13 +54,13 @@ impl<H: Host> Runtime<H> {
                 .map(|it| (it.spec.depth + u32::from(it.is_needed), it.spec.call.options.spread))
                 .as_ref()
             {
-                let next = run.filter(|_| !self.outbox.on || x('P') == 0 || x('U') > 0)
+                let next = run
                     .filter(|(node, left)| *left > 0 && self.has_room(*node, client, depth))
                     .filter(|(node, _)| spread || *node != self.me)
                     .or_else(|| {
                         Some((
                             self.least_loaded(client, depth, spread)?,
-                            self.tempo.longest_run(self.now, self.slots),
+                            self.tempo.longest_run(),
                         ))
                     });
                 let Some((node, left)) = next else { break };
@@ -124,14 +126,14 @@ impl<H: Host> Runtime<H> {
         self.peers.choose_neighbours(self.me);
         self.refresh_own_load();
         let neighbours = &self.peers.neighbours;
-        let idle = Some(idle).filter(|idle| self.has_room(*idle, client, depth));
+        let idle = Some(idle).filter(|idle| self.has_room(*idle, client, depth) && !self.is_lagging(*idle));
         if idle.is_some_and(|idle| neighbours.contains(&idle)) {
             return idle;
         }
         let elsewhere = neighbours.iter().filter(|it| **it != self.me && state != OwnedState::Sent(**it));
         let open = elsewhere.filter(|it| self.has_room(**it, client, depth));
         let best = open.map(|peer| (self.pressure(*peer, client), *peer)).min();
-        let packets_cost_most = self.tempo.longest_run(self.now, self.slots) > 1;
+        let packets_cost_most = self.tempo.longest_run() > 1;
         match best {
             Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
             _ => idle.filter(|_| !packets_cost_most),
@@ -185,20 +187,11 @@ impl<H: Host> Runtime<H> {
         if stays && here < crate::balance::FULL {
             return Some(self.me);
         }
-        if self.outbox.on && x('P') > 0 && (self.slots > 0 || x('G') > 0) {
-            let near = if self.slots > 0 { x('K') as usize } else { x('G') as usize - 1 };
-            let n = neighbours.len();
-            self.peers.turn = (self.peers.turn + 1) % n;
-            let full = crate::balance::FULL;
-            let cost = |(index, peer): (usize, &PeerId)| {
-                let rides = x('R') > 0 && self.outbox.held.iter().any(|(to, _)| to == peer);
-                let fare = if *peer == self.me { x('S') } else if rides { 0 } else if index <= near { x('Q') } else { x('P') };
-                (self.pressure(*peer, client) + fare * full, (index + self.peers.turn) % n, *peer)
-            };
-            let open = neighbours.iter().enumerate().filter(|(_, peer)| self.has_room(**peer, client, depth));
-            return open.map(cost).min().map(|it| it.2);
-        }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
+        if self.may_batch(LaneId::Client(client)) && x('P') > 0 {
+            return self.cheapest(client, depth, spread);
+        }
+        let neighbours = &self.peers.neighbours;
         // Two different ones, or a node that has fallen silent would now and then have no rival.
         let other = self.peers.turn + self.random.random_range(1..neighbours.len().max(2));
         let pair = [self.peers.turn, other].map(|index| neighbours[index % neighbours.len()]);
@@ -209,6 +202,24 @@ impl<H: Host> Runtime<H> {
         let (there, node) = best(&pair).or_else(|| best(neighbours))?;
         let worth_the_trip = there < crate::balance::FULL || there * 2 < here;
         Some(if stays && !worth_the_trip { self.me } else { node })
+    }
+
+    /// The neighbour with the least pressure, counting what a packet to it would cost.
+    fn cheapest(&mut self, client: u64, depth: u32, spread: bool) -> Option<PeerId> {
+        let (earlier, later) = self.peers.neighbours.split_at(self.peers.turn);
+        let open = later.iter().chain(earlier).copied().filter(|peer| self.has_room(*peer, client, depth));
+        let fare = |peer| match peer {
+            _ if peer == self.me => x('S') * u64::from(spread),
+            _ if self.outbox.is_holding_for(peer) => 0,
+            _ if x('Y') > 0 && Some(peer) == self.peers.partner => x('Q'),
+            _ if x('K') > 0 && self.peers.neighbours.iter().take(1 + x('K') as usize).any(|it| *it == peer) => x('Q'),
+            _ => x('P'),
+        };
+        let node = open.min_by_key(|peer| self.pressure(*peer, client) + fare(*peer) * FULL)?;
+        if node != self.me {
+            self.peers.partner = Some(node);
+        }
+        Some(node)
     }
 
     fn dispatch(&mut self, task: TaskId, node: PeerId) {
@@ -245,7 +256,10 @@ impl<H: Host> Runtime<H> {
         if run.marker.is_some() {
             self.marked_task_sent(task, node);
         }
-        self.send(node, Message::Run(run));
+        let lane = Some(LaneId::Client(run.spec.call.options.tenant.client));
+        #[cfg(feature = "debugger")]
+        let lane = lane.filter(|_| run.marker.is_none());
+        self.send_for(lane, node, Message::Run(run));
         if self.owned[&task].is_needed {
             self.send(node, Message::Needed(task));
         }

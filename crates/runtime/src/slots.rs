@@ -141,9 +141,7 @@ impl<H: Host> Runtime<H> {
             spot = self.find_spot(&self.attempts[&ticket], habit, share, &usage, true);
         }
         let Some(spot) = spot else { return false };
-        if matches!(spot, Spot::NewWorker) && !self.may_fork(lane, ticket, habit) {
-            return false;
-        }
+        self.note_start(ticket, habit);
         self.lanes.remove(lane, ticket);
         if must_claim && self.must_claim_arguments(ticket) {
             return true;
@@ -342,7 +340,7 @@ impl<H: Host> Runtime<H> {
     /// Whether every slot has its next task waiting in its worker, so that nothing is gained by waking at once.
     pub fn is_stocked(&self) -> bool {
         self.is_ticking()
-            && (self.outbox.on && crate::x::x('L') > 0 || !self.has_light_client())
+            && !self.has_light_client()
             && self.busy_in_production().filter(|(_, it)| it.runnable > 1).count() >= self.slots as usize
     }
 
@@ -354,7 +352,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn keep_ticking(&mut self) {
-        self.timers.set(Alarm::Tick, self.now + TICK * (1 + u32::from(self.outbox.on) * crate::x::x('T') as u32));
+        self.timers.set(Alarm::Tick, self.now + TICK);
     }
 
     /// Sizes each worker's offers to its speed, and frees what is stuck behind a long task.

@@ -19,6 +19,7 @@ pub struct Tempo {
     overlaps: u64,
     last_job: Option<JobId>,
     run: u32,
+    pace: u32,
 }
 
 impl Tempo {
@@ -28,15 +29,29 @@ impl Tempo {
         self.overlaps += u64::from(is_another && finds_work);
     }
 
-    /// How many tasks that are placed together may go to one node, and so share a packet each way.
-    pub fn longest_run(&mut self, now: Duration, slots: u32) -> u32 {
+    #[inline]
+    pub fn advance(&mut self, now: Duration, slots: u32) {
         if now >= self.began + WINDOW {
-            let per_slot = self.arrivals as f64 / (now - self.began).as_secs_f64() / f64::from(slots.max(1));
+            let pace = self.arrivals as f64 / (now - self.began).as_secs_f64() / f64::from(slots.max(1));
             let is_light = self.overlaps <= self.arrivals / ARRIVALS_PER_OVERLAP;
-            let run = if is_light { 1 } else { (per_slot / TEMPO_PER_TASK) as u32 };
-            *self = Self { began: now, last_job: self.last_job, run, ..Self::default() };
+            let run = if is_light { 1 } else { (pace / TEMPO_PER_TASK) as u32 };
+            *self = Self { began: now, last_job: self.last_job, run, pace: pace as u32, ..Self::default() };
         }
+    }
+
+    /// Tasks a second for each slot.
+    pub fn pace(&self) -> u32 {
+        self.pace
+    }
+
+    /// How many tasks that are placed together may go to one node, and so share a packet each way.
+    pub fn longest_run(&self) -> u32 {
         self.run.clamp(1, LONGEST_RUN)
+    }
+
+    /// Whether a packet saved is worth a short wait.
+    pub fn is_batching(&self) -> bool {
+        crate::x::x('M') > 0 && u64::from(self.run) >= crate::x::x('M')
     }
 }
 
@@ -51,7 +66,8 @@ mod tests {
         for task in 0..arrivals {
             tempo.note_arrival(JobId(TaskId { origin: 1, serial: task / 4 }), overlapping || task % 4 > 0);
         }
-        tempo.longest_run(elapsed, 1)
+        tempo.advance(elapsed, 1);
+        tempo.longest_run()
     }
 
     #[test]

@@ -218,7 +218,7 @@ impl World {
             _ => None,
         };
         match &input {
-            Input::Message(_, message) if matches!(**message, Message::Load(_) | Message::Blob(_)) => {}
+            Input::Message(_, message) if matches!(**message, Message::Load(..) | Message::Blob(_)) => {}
             Input::Message(from, message) => trace!(self.cx, "{me} <- {from} {}", trace::message(message)),
             Input::Quiet(peer, quiet) => trace!(self.cx, "{me} finds {peer} quiet: {quiet}"),
             Input::Assigned(assigned) => trace!(self.cx, "{me} is assigned {}", assigned.job.call.task),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::peer::{Estate, Load, Message, Verdict};
+use hopstep_protocol::peer::{Estate, Load, Message, Stamp, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -70,7 +70,7 @@ fn a_bounced_task_does_not_go_back_to_the_node_that_bounced_it() {
     for (node, _) in &placed {
         let runnable = if *node == executor { 0 } else { 1 };
         let received = if *node == executor { received } else { 0 };
-        client.on_message(*node, Message::Load(Load { runnable, received, ..Load::default() }));
+        client.on_message(*node, Message::Load(Load { runnable, received, ..Load::default() }, Stamp::default()));
     }
     let again = bounce(&mut client, placed[0], stranger);
     assert!(again.len() == 1 && again[0] != executor);
