@@ -42,6 +42,34 @@ def draw() -> str:
     return os.urandom(1024).hex()
 
 
+@hopstep.remote
+def total(rows: Any) -> float:
+    return float(rows.sum())
+
+
+def _seconds_to_read(values: int, nodes: list[str]) -> float:
+    import numpy
+
+    rows = numpy.random.default_rng().integers(1000, size=values).astype(float)
+    began = time.monotonic()
+    ref = hopstep.put(rows)
+    totals = hopstep.get([total.options(node=node).remote(ref) for node in nodes])
+    seconds = time.monotonic() - began
+    if set(totals) != {rows.sum()}:
+        raise ValueError(f"the table adds up to {rows.sum()}, and was read as {set(totals)}")
+    return round(seconds, 3)
+
+
+def table(args: argparse.Namespace) -> Result:
+    """Time a new 100 MB array from its `put` until one node has read it, and until all have."""
+    nodes, one, every = hopstep.nodes(), [], []
+    _seconds_to_read(1, nodes)  # Every node starts a worker and imports numpy.
+    for node in nodes[-3:]:
+        one.append(_seconds_to_read(12_500_000, [node]))
+        every.append(_seconds_to_read(12_500_000, nodes))
+    return {"nodes": len(nodes), "one_s": one, "every_s": every}
+
+
 def agree(args: argparse.Namespace) -> Result:
     """The VALUE of the first who asks with this KEY."""
     return {"value": hopstep.submit(same, args.value, key=args.key).result(PATIENCE_S)}
@@ -159,6 +187,7 @@ def main() -> int:
         (lose_target, "node at"),
         (save, "file seconds"),
         (verify, "file"),
+        (table, ""),
     ):
         sub = commands.add_parser(command.__name__.replace("_", "-"), help=command.__doc__)
         sub.set_defaults(command=command)
