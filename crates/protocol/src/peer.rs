@@ -204,6 +204,8 @@ pub struct Load {
     pub runnable: u32,
     /// How many of those that wait are not top-level tasks.
     pub nested: u32,
+    /// How many of them wait for a process or for memory, and so hold up no other task.
+    pub deferred: u32,
     /// How many `Run`s the sender has had from the receiver, wrapping.
     pub received: u32,
     /// The parts of that which other clients' tasks do not wait behind.

@@ -80,9 +80,6 @@ pub struct Admission {
     has_changed: bool,
     changed_at: Duration,
     next_paced_fork: Duration,
-    /// How many top-level tasks wait here, and when one last started.
-    jobs: u32,
-    job_started_at: Duration,
     /// The sum of `memory=` over the attempts that have a worker.
     reserved: u64,
     /// The most that may be reserved. `None` until the node has measured.
@@ -133,7 +130,6 @@ impl Admission {
     pub fn note_blocked(&mut self, spec: &Spec, is_shared: bool) -> Footprint {
         let (peers, cost) = (Peers::of(spec), if is_shared { THREAD } else { PROCESS });
         self.waiting += cost;
-        self.jobs += u32::from(spec.depth == 0 && !is_shared);
         *self.by_client.entry(peers.client).or_default() += cost;
         *self.by_peers.entry(peers).or_default() += 1;
         Footprint(cost)
@@ -146,7 +142,6 @@ impl Admission {
         let Some(Footprint(cost)) = footprint else { return };
         let peers = Peers::of(spec);
         self.waiting -= cost;
-        self.jobs -= u32::from(spec.depth == 0 && cost == PROCESS);
         count_down(&mut self.by_peers, peers);
         let its = self.by_client.entry(peers.client).or_default();
         *its -= cost;
@@ -175,8 +170,9 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn admit(&mut self, lane: LaneId, ticket: Ticket, habit: Habit) -> bool {
         let (attempt, admission) = (&self.attempts[&ticket], &self.admission);
         let spec = &attempt.spec;
-        let is_paced =
-            habit.may_block() && (self.is_paced(lane, ticket) || self.has_jobs_enough(&Peers::of(spec)));
+        let is_paced = habit.may_block()
+            && (self.is_paced(lane, ticket)
+                || self.begins_job(ticket) && self.has_jobs_enough(spec.call.options.tenant.client));
         if !admission.is_crowded() && admission.has_memory(spec) && !is_paced {
             return true;
         }
@@ -208,25 +204,6 @@ impl<H: Host> Runtime<H> {
             && admission.by_peers.get(&Peers::of(spec)).is_some_and(|waiting| *waiting >= most)
             && !spec.call.options.process().shared
             && self.lanes.idle(lane).next().is_none()
-    }
-
-    /// Whether a new job must wait for one that is under way. On a busy node it would only make more parents wait.
-    /// Each of those costs a fork, which makes the others wait longer still.
-    fn has_jobs_enough(&self, peers: &Peers) -> bool {
-        let admission = &self.admission;
-        let x = crate::x::x;
-        if peers.depth > 0 || x('A') == 0 || admission.jobs < x('A') as u32 * self.slots + admission.held_waits {
-            return false;
-        }
-        let in_use: f32 = self.lanes.active().map(|(_, usage)| usage.recent).sum();
-        let gap = Duration::from_millis(if in_use >= x('V') as f32 / 10.0 * self.slots as f32 { x('J') } else { x('E') });
-        self.now < admission.job_started_at + gap / self.slots && admission.by_peers.contains_key(peers)
-    }
-
-    pub(crate) fn note_start(&mut self, ticket: Ticket, habit: Habit) {
-        if habit.may_block() && self.attempts[&ticket].spec.depth == 0 {
-            self.admission.job_started_at = self.now;
-        }
     }
 
     pub(crate) fn note_fork(&mut self, ticket: Ticket) {
@@ -268,7 +245,9 @@ impl<H: Host> Runtime<H> {
         }
         let admission = &self.admission;
         let room = (admission.allowance().saturating_sub(admission.waiting) as usize).clamp(1, READMITTED);
-        let open = admission.deferred.iter().filter(|(peers, _)| admission.has_turn(peers) && !self.has_jobs_enough(peers));
+        let open = admission.deferred.iter().filter(|(peers, _)| {
+            admission.has_turn(peers) && (peers.depth > 0 || !self.has_jobs_enough(peers.client))
+        });
         let due = open.flat_map(|(_, queue)| {
             queue.iter().take(room).take_while(|ticket| admission.has_memory(&self.attempts[ticket].spec))
         });

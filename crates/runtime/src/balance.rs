@@ -108,7 +108,8 @@ impl Balance {
 impl<H: Host> Runtime<H> {
     fn own_load(&self) -> Load {
         let in_workers: u32 = self.busy_in_production().map(|(_, worker)| worker.runnable).sum();
-        let mut load = Load { runnable: in_workers + (self.admission.deferred() as u32).min(if crate::x::x('D') > 0 { crate::x::x('D') as u32 } else { u32::MAX }), ..Load::default() };
+        let deferred = self.admission.deferred() as u32;
+        let mut load = Load { runnable: in_workers + deferred, deferred, ..Load::default() };
         for (client, is_low, queue) in self.lanes.client_queues() {
             let (queued, nested) = (queue.len() as u32, queue.nested() as u32);
             load.runnable += queued;
@@ -159,13 +160,16 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn pressure(&self, peer: PeerId, client: u64) -> u64 {
         let Some(link) = self.balance.links.get(&peer) else { return 0 };
         let halvings = (self.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
-        let reported =
-            (u64::from(link.heard.before(client, self.slots_of(peer)).0) * FULL) >> halvings.min(63);
+        let slots = self.slots_of(peer);
+        // Children go ahead of the deferred, which are only a sign that the node is busy.
+        let passed = if self.me.is_guest() { 0 } else { link.heard.deferred.saturating_sub(2 * slots) };
+        let ahead = link.heard.before(client, slots).0.saturating_sub(passed);
+        let reported = (u64::from(ahead) * FULL) >> halvings.min(63);
         let silent = (self.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
         let weight = (silent as u64).clamp(1, MOST_WEIGHT);
         let queued = reported + u64::from(link.unreported()) * weight * FULL;
         let lag = link.lag.in_tasks(self.now, &self.balance.norm) * FULL as f32;
-        queued / u64::from(self.slots_of(peer).max(1)) + lag as u64
+        queued / u64::from(slots.max(1)) + lag as u64
     }
 
     /// Whether a task would lose more on the way to this peer than it gains by finding it idle.
@@ -175,7 +179,7 @@ impl<H: Host> Runtime<H> {
     }
 
     fn patience(&self) -> Duration {
-        if self.tempo.is_batching() && crate::x::x('B') > 0 { PATIENCE_WHILE_BATCHING * crate::x::x('B') as u32 / 20 } else { PATIENCE }
+        if self.tempo.is_batching() { PATIENCE_WHILE_BATCHING } else { PATIENCE }
     }
 
     /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
@@ -244,8 +248,13 @@ impl<H: Host> Runtime<H> {
             movable.partition(|ticket| self.now >= self.attempts[ticket].arrived + self.patience());
         let mut look_again = !fresh.is_empty();
         self.peers.choose_neighbours(self.me);
-        let mut others: Vec<_> =
-            self.peers.neighbours.iter().copied().filter(|peer| *peer != self.me && !self.is_lagging(*peer)).collect();
+        let mut others: Vec<_> = self
+            .peers
+            .neighbours
+            .iter()
+            .copied()
+            .filter(|peer| *peer != self.me && !self.is_lagging(*peer))
+            .collect();
         others.shuffle(&mut self.random);
         for &peer in &others {
             let slots = self.slots_of(peer);

@@ -25,7 +25,10 @@ impl<H: Host> Runtime<H> {
 
     /// Whether this node's end would make any task run again.
     pub fn has_work(&self) -> bool {
-        !self.outbox.is_empty() || !self.attempts.is_empty() || !self.owned.is_empty() || self.saved.unfinished().next().is_some()
+        !self.outbox.is_empty()
+            || !self.attempts.is_empty()
+            || !self.owned.is_empty()
+            || self.saved.unfinished().next().is_some()
     }
 
     /// Whether another peer holds a ref of this one's, which it may have yet to read.

@@ -64,11 +64,11 @@ impl Lag {
     /// How many tasks a slot runs in the time that this peer takes beyond the usual.
     pub fn in_tasks(&self, now: Duration, norm: &Norm) -> f32 {
         let (Some(own), Some(usual)) = (self.round_trip_us, norm.round_trip_us) else { return 0.0 };
-        if own <= 2 * usual + NOISE_US || crate::x::x('O') == 0 {
+        if own <= 2 * usual + NOISE_US {
             return 0.0;
         }
         let halvings = ((now - self.measured_at).as_millis() / HALF_LIFE.as_millis()).min(31);
-        ((own - usual) >> halvings) as f32 * norm.pace / 1e6 * crate::x::x('O') as f32
+        ((own - usual) >> halvings) as f32 * norm.pace / 1e6
     }
 }
 

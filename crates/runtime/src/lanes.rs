@@ -9,6 +9,8 @@ use crate::queue::DepthQueue;
 
 /// About how far back a lane's use of slots counts.
 const MEMORY: Duration = Duration::from_millis(400);
+/// A lane is dwarfed by one that keeps this many slots busy, and this many times as many as it does.
+const HEAVY: f32 = 0.5;
 const DWARFED_BY: f32 = 8.0;
 
 /// No worker ever serves two lanes.
@@ -134,7 +136,7 @@ impl Lanes {
     /// Whether another lane has lately used many times as much of the slots.
     pub fn is_dwarfed(&self, id: LaneId) -> bool {
         let own = self.all.get(&id).map_or(0.0, |lane| lane.recent_at(self.now));
-        self.active().any(|(_, other)| other.recent > DWARFED_BY * own && other.recent > crate::x::x('L') as f32 / 10.0)
+        self.active().any(|(_, other)| other.recent > HEAVY.max(DWARFED_BY * own))
     }
 
     pub fn user(&self, id: LaneId) -> &str {

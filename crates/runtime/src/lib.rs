@@ -22,6 +22,7 @@ mod failures;
 mod habits;
 mod host;
 mod input;
+mod intake;
 mod lag;
 mod lanes;
 mod leftovers;
@@ -31,7 +32,6 @@ mod memory;
 mod objects;
 mod outbox;
 mod output;
-pub mod x;
 mod owner;
 mod peers;
 mod placement;
@@ -135,6 +135,7 @@ pub struct Runtime<H> {
     lanes: lanes::Lanes,
     habits: habits::Habits,
     admission: admission::Admission,
+    intake: intake::Intake,
     workers: FxHashMap<WorkerId, worker::Worker>,
     last_worker: u32,
 
@@ -183,6 +184,7 @@ impl<H: Host> Runtime<H> {
             lanes: Default::default(),
             habits: Default::default(),
             admission: Default::default(),
+            intake: Default::default(),
             workers: Default::default(),
             last_worker: WorkerId::CLIENT.0,
             surveys: Default::default(),
@@ -203,7 +205,6 @@ impl<H: Host> Runtime<H> {
     /// Time since any fixed moment. It never goes back.
     pub fn set_time(&mut self, now: Duration) {
         (self.now, self.lanes.now) = (now, now);
-        crate::x::reload(now);
         self.tempo.advance(now, self.slots);
     }
 
@@ -241,6 +242,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Request(request) => self.request_timed_out(request),
             Alarm::Attempt(ticket) => self.attempt_timed_out(ticket),
             Alarm::Tick => self.tick(),
+            // The end of the turn finds it no longer set.
             Alarm::Outbox => {}
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Stuck(worker) => self.check_stuck(worker),

@@ -10,16 +10,16 @@ use hopstep_protocol::peer::Message;
 
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
-use crate::x::x;
 use crate::{Host, Runtime};
+
+const LONGEST_WAIT: Duration = Duration::from_millis(2);
+/// More than this fill their packets anyway, and would make the list slow to search.
+const MOST_HELD: usize = 64;
 
 #[derive(Default)]
 pub struct Outbox {
     held: Vec<(PeerId, Message)>,
 }
-
-/// More than this fill their packets anyway, and would make the list slow to search.
-const MOST_HELD: usize = 64;
 
 impl Outbox {
     pub fn is_empty(&self) -> bool {
@@ -46,7 +46,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn send_for(&mut self, lane: Option<LaneId>, to: PeerId, message: Message) {
         let may_wait = to != self.me && self.outbox.held.len() < MOST_HELD;
         if may_wait && lane.is_some_and(|lane| self.may_batch(lane)) && !self.peers.is_gone(to) {
-            self.timers.set(Alarm::Outbox, self.now + Duration::from_micros(x('H')));
+            self.timers.set(Alarm::Outbox, self.now + LONGEST_WAIT);
             self.outbox.held.push((to, message));
         } else {
             self.send(to, message);
@@ -64,7 +64,7 @@ impl<H: Host> Runtime<H> {
     /// At the end of a turn. With a slot free, the node has CPU to spare for packets.
     pub(crate) fn release_outbox(&mut self) {
         let may_wait = self.timers.is_set(Alarm::Outbox) && self.outbox.held.len() < MOST_HELD;
-        if self.outbox.is_empty() || may_wait && (x('I') == 0 || self.is_saturated()) {
+        if self.outbox.is_empty() || may_wait && self.is_saturated() {
             return;
         }
         self.timers.cancel(Alarm::Outbox);

@@ -35,8 +35,6 @@ pub struct Peers {
     pub neighbours: Vec<PeerId>,
     /// Goes round the neighbours.
     pub turn: usize,
-    /// The neighbour that was last given a batch of short tasks.
-    pub partner: Option<PeerId>,
 }
 
 fn most_neighbours(me: PeerId) -> usize {

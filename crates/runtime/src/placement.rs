@@ -8,7 +8,6 @@ use rand::RngExt;
 
 use crate::balance::FULL;
 use crate::lanes::LaneId;
-use crate::x::x;
 use crate::objects::INLINE_BYTES;
 use crate::owner::OwnedState;
 use crate::queue::DepthQueue;
@@ -21,7 +20,11 @@ const INLINE_TOTAL_BYTES: usize = 1 << 20;
 const JOIN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Work goes beyond the neighbours only once each of them has a queue.
-const STRANGERS_FROM: u64 = 2 * crate::balance::FULL;
+const STRANGERS_FROM: u64 = 2 * FULL;
+/// While short tasks go in batches, a packet of its own counts as this much pressure. A task that is to be spread
+/// pays half of it for staying here, so it takes a packet that is leaving anyway.
+const PACKET_FARE: u64 = 8 * FULL;
+const HOME_FARE: u64 = PACKET_FARE / 2;
 
 enum Choice {
     Node(PeerId),
@@ -57,12 +60,7 @@ impl<H: Host> Runtime<H> {
                 let next = run
                     .filter(|(node, left)| *left > 0 && self.has_room(*node, client, depth))
                     .filter(|(node, _)| spread || *node != self.me)
-                    .or_else(|| {
-                        Some((
-                            self.least_loaded(client, depth, spread)?,
-                            self.tempo.longest_run(),
-                        ))
-                    });
+                    .or_else(|| Some((self.least_loaded(client, depth, spread)?, self.tempo.longest_run())));
                 let Some((node, left)) = next else { break };
                 run = Some((node, left - 1));
                 self.dispatch(task, node);
@@ -133,7 +131,7 @@ impl<H: Host> Runtime<H> {
         let elsewhere = neighbours.iter().filter(|it| **it != self.me && state != OwnedState::Sent(**it));
         let open = elsewhere.filter(|it| self.has_room(**it, client, depth));
         let best = open.map(|peer| (self.pressure(*peer, client), *peer)).min();
-        let packets_cost_most = self.tempo.longest_run() > 1;
+        let packets_cost_most = self.tempo.is_batching();
         match best {
             Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
             _ => idle.filter(|_| !packets_cost_most),
@@ -184,11 +182,11 @@ impl<H: Host> Runtime<H> {
         }
         let stays = !spread && neighbours[0] == self.me && self.has_room(self.me, client, depth);
         let here = self.pressure(self.me, client);
-        if stays && here < crate::balance::FULL {
+        if stays && here < FULL {
             return Some(self.me);
         }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
-        if self.may_batch(LaneId::Client(client)) && x('P') > 0 {
+        if self.may_batch(LaneId::Client(client)) {
             return self.cheapest(client, depth, spread);
         }
         let neighbours = &self.peers.neighbours;
@@ -200,26 +198,20 @@ impl<H: Host> Runtime<H> {
             open.map(|peer| (self.pressure(*peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
         };
         let (there, node) = best(&pair).or_else(|| best(neighbours))?;
-        let worth_the_trip = there < crate::balance::FULL || there * 2 < here;
+        let worth_the_trip = there < FULL || there * 2 < here;
         Some(if stays && !worth_the_trip { self.me } else { node })
     }
 
     /// The neighbour with the least pressure, counting what a packet to it would cost.
-    fn cheapest(&mut self, client: u64, depth: u32, spread: bool) -> Option<PeerId> {
+    fn cheapest(&self, client: u64, depth: u32, spread: bool) -> Option<PeerId> {
         let (earlier, later) = self.peers.neighbours.split_at(self.peers.turn);
         let open = later.iter().chain(earlier).copied().filter(|peer| self.has_room(*peer, client, depth));
         let fare = |peer| match peer {
-            _ if peer == self.me => x('S') * u64::from(spread),
+            _ if peer == self.me => HOME_FARE * u64::from(spread),
             _ if self.outbox.is_holding_for(peer) => 0,
-            _ if x('Y') > 0 && Some(peer) == self.peers.partner => x('Q'),
-            _ if x('K') > 0 && self.peers.neighbours.iter().take(1 + x('K') as usize).any(|it| *it == peer) => x('Q'),
-            _ => x('P'),
+            _ => PACKET_FARE,
         };
-        let node = open.min_by_key(|peer| self.pressure(*peer, client) + fare(*peer) * FULL)?;
-        if node != self.me {
-            self.peers.partner = Some(node);
-        }
-        Some(node)
+        open.min_by_key(|peer| self.pressure(*peer, client) + fare(*peer))
     }
 
     fn dispatch(&mut self, task: TaskId, node: PeerId) {

@@ -141,10 +141,12 @@ impl<H: Host> Runtime<H> {
             spot = self.find_spot(&self.attempts[&ticket], habit, share, &usage, true);
         }
         let Some(spot) = spot else { return false };
-        self.note_start(ticket, habit);
         self.lanes.remove(lane, ticket);
         if must_claim && self.must_claim_arguments(ticket) {
             return true;
+        }
+        if habit.may_block() && self.begins_job(ticket) {
+            self.note_job(ticket, lane);
         }
         share.running += u32::from(!matches!(spot, Spot::Behind(_)));
         let worker = match spot {

@@ -51,7 +51,7 @@ impl Tempo {
 
     /// Whether a packet saved is worth a short wait.
     pub fn is_batching(&self) -> bool {
-        crate::x::x('M') > 0 && u64::from(self.run) >= crate::x::x('M')
+        self.run > 1
     }
 }
 

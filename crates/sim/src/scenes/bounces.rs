@@ -70,7 +70,10 @@ fn a_bounced_task_does_not_go_back_to_the_node_that_bounced_it() {
     for (node, _) in &placed {
         let runnable = if *node == executor { 0 } else { 1 };
         let received = if *node == executor { received } else { 0 };
-        client.on_message(*node, Message::Load(Load { runnable, received, ..Load::default() }, Stamp::default()));
+        client.on_message(
+            *node,
+            Message::Load(Load { runnable, received, ..Load::default() }, Stamp::default()),
+        );
     }
     let again = bounce(&mut client, placed[0], stranger);
     assert!(again.len() == 1 && again[0] != executor);

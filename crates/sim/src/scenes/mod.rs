@@ -2,6 +2,7 @@
 
 mod attaching;
 mod backups;
+mod batches;
 mod bounces;
 mod children;
 mod executor;
