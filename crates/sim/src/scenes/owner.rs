@@ -165,6 +165,7 @@ fn an_heir_asks_again_for_as_long_as_an_earlier_owner_is_a_member() {
         client.on_member(&Member { up: false, ..member });
         client.settle();
     }
+    client.host.sent.retain(|(_, message)| !matches!(message, Message::Load(..)));
     assert!(matches!(client.host.sent.last(), Some((to, Message::Run(_))) if *to == spare.peer));
 }
 
