@@ -76,6 +76,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
         deserialize_any() |_it, visitor| panic!("no choices stand for {}", &visitor as &dyn Expected);
         deserialize_bool() |it, visitor| visitor.visit_bool(it.below(2) == 1);
         deserialize_u8() |it, visitor| visitor.visit_u8(it.below(256) as u8);
+        deserialize_u16() |it, visitor| visitor.visit_u64(it.number(u16::MAX.into()));
         deserialize_u32() |it, visitor| visitor.visit_u64(it.number(u32::MAX.into()));
         deserialize_u64() |it, visitor| visitor.visit_u64(it.number(u64::MAX));
         deserialize_f64() |it, visitor| visitor.visit_f64(f64::from_le_bytes([(); 8].map(|()| it.below(256) as u8)));
@@ -112,7 +113,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 u16 char unit_struct tuple_struct identifier ignored_any
+        i8 i16 i32 i64 char unit_struct tuple_struct identifier ignored_any
     }
 }
 
