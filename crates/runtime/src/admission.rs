@@ -120,11 +120,12 @@ impl Admission {
 
     fn has_memory(&self, spec: &Spec) -> bool {
         let wanted = spec.call.options.process().memory;
-        wanted == 0 || self.limit.is_none_or(|limit| self.reserved + wanted <= limit)
+        wanted == 0 || self.limit.is_none_or(|limit| self.reserved.saturating_add(wanted) <= limit)
     }
 
     pub fn reserve(&mut self, spec: &Spec) {
-        self.reserved += spec.call.options.process().memory;
+        // With no limit, nothing bounds the sum.
+        self.reserved = self.reserved.wrapping_add(spec.call.options.process().memory);
     }
 
     pub fn note_blocked(&mut self, spec: &Spec, is_shared: bool) -> Footprint {
@@ -137,7 +138,7 @@ impl Admission {
 
     pub fn release(&mut self, spec: &Spec, footprint: Option<Footprint>, now: Duration) {
         let memory = spec.call.options.process().memory;
-        self.reserved -= memory;
+        self.reserved = self.reserved.wrapping_sub(memory);
         (self.has_changed, self.changed_at) = (self.has_changed || memory > 0 || footprint.is_some(), now);
         let Some(Footprint(cost)) = footprint else { return };
         let peers = Peers::of(spec);

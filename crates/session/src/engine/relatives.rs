@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Question, Who};
+use hopstep_protocol::debug::{Fate, Question, Who};
 
 use super::Engine;
 use super::twins::{self, Likeness};
@@ -36,7 +36,10 @@ impl Engine {
         if fates.is_retry_of(&old, &new) {
             let is_closed = !self.retries.orphans.all.contains_key(&stop.at());
             let is_in_hand = self.stops_in_hand().any(|it| it.key == stop.key);
-            return is_in_hand && is_closed && twins::likeness(&old, &new) > Likeness::Sibling;
+            // A `follow` outlasts the attempt that it began in, and may be waiting for this very retry.
+            let has_ended =
+                fates.of(own) == Some(Fate::Raised) && self.stops.held().all(|it| it.key != stop.key);
+            return is_in_hand && !has_ended && is_closed && twins::likeness(&old, &new) > Likeness::Sibling;
         }
         own.task != launch.task && old.len() <= own.depth as usize && new.iter().any(|who| who.attempt > 1)
     }
