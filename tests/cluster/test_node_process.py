@@ -1,6 +1,7 @@
 """`hopstep node`, as on a real machine, and the processes under it."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -16,7 +17,7 @@ import psutil
 import pytest
 
 import hopstep
-from hopstep.exceptions import WorkerCrashedError
+from hopstep.exceptions import ObjectLostError, WorkerCrashedError
 from support import HOPSTEP, environment, eventually, examples, is_running, run_hopstep, run_script
 
 
@@ -233,7 +234,18 @@ def test_a_key_that_is_used_again_after_its_retention_gives_the_new_result(machi
     with pytest.raises(hopstep.exceptions.GetTimeoutError):
         polled.result(timeout=0)
     assert hopstep.job(polled.id).result(timeout=30) == "first"
-    eventually(lambda: hopstep.submit(slowly, "second", key="reused").result(30) == "second")
+    values = itertools.count()
+
+    def is_new():
+        # The first job may expire between these two calls. No later one may go missing: the next
+        # call would find it under the key.
+        value = next(values)
+        with contextlib.suppress(ObjectLostError):
+            found = hopstep.submit(slowly, value, key="reused").result(30)
+            assert found in ("first", value)
+            return found == value
+
+    eventually(is_new)
 
 
 def test_a_kept_poll_is_not_the_result_of_a_key_that_another_has_used_again(machines, write_script):
@@ -250,8 +262,12 @@ def test_a_kept_poll_is_not_the_result_of_a_key_that_another_has_used_again(mach
         polled.result(timeout=0)
     other = write_script("""
         import time, hopstep
-        while hopstep.submit(lambda: "second", key="reused").result() == "first":
-            time.sleep(0.1)
+        from hopstep.exceptions import ObjectLostError
+        try:
+            while hopstep.submit(lambda: "second", key="reused").result() == "first":
+                time.sleep(0.1)
+        except ObjectLostError:  # The first job expired between the two calls.
+            assert hopstep.submit(lambda: "second", key="reused").result() == "second"
     """)
     run_script(other, cluster=machines.file)
     assert eventually(poll) == "second"

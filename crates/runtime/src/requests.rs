@@ -192,6 +192,9 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn reply_timed_out(&mut self, key: u64) {
         self.debugger_timed_out(key);
+        if let Some(request) = self.requests.get(&key) {
+            self.saved.note_timeout(&request.objects);
+        }
         match self.requests.get(&key).map(|request| request.goal) {
             Some(Goal::Values { .. }) => self.reply(key, Reply::TimedOut),
             Some(Goal::Ready { .. }) => self.reply_ready(key),

@@ -6,7 +6,7 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Spec, WorkerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::estate::{MAX_CARGO_BYTES, too_large};
 use crate::objects::Waiter;
@@ -28,6 +28,8 @@ pub struct Saved {
     submitting: FxHashMap<JobId, Submitting>,
     /// Jobs whose results they wait for, and who was asked.
     opened: FxHashMap<JobId, Option<PeerId>>,
+    /// The results of those for which no wait has timed out yet.
+    unmissed: FxHashSet<ObjectId>,
     /// Who waits for the control group's next word on a job.
     askers: FxHashMap<JobId, Vec<Asker>>,
     running: FxHashMap<JobId, Running>,
@@ -71,8 +73,15 @@ impl Saved {
     pub fn is_empty(&self) -> bool {
         self.submitting.is_empty()
             && self.opened.is_empty()
+            && self.unmissed.is_empty()
             && self.askers.is_empty()
             && self.running.is_empty()
+    }
+
+    pub fn note_timeout(&mut self, objects: &[ObjectId]) {
+        if !self.unmissed.is_empty() {
+            objects.iter().for_each(|id| _ = self.unmissed.remove(id));
+        }
     }
 
     pub fn unfinished(&self) -> impl Iterator<Item = JobId> + '_ {
@@ -173,6 +182,7 @@ impl<H: Host> Runtime<H> {
         let pending = self.object_or_new(job.result(), self.me).outcome.is_none();
         self.grant(worker, job.result());
         if pending && !self.saved.opened.contains_key(&job) {
+            self.saved.unmissed.insert(job.result());
             self.watch_through(job, None);
         }
     }
@@ -221,7 +231,10 @@ impl<H: Host> Runtime<H> {
         if self.saved.submitting.get(&job).is_some_and(|submitting| submitting.awaits_result) {
             self.answer_submitters(job, Ok(()));
         }
-        if is_done {
+        // The answer can overtake the `get` that asked for it. That is no poll, and must not outlast the retention.
+        let is_last_word = is_done || matches!(status, JobStatus::Unknown) || !self.is_pending(job.result());
+        let is_missed = is_last_word && !self.saved.unmissed.remove(&job.result());
+        if is_done && is_missed {
             self.keep_for_polls(job.result());
         }
         let outcome = match status {
