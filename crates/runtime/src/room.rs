@@ -32,6 +32,8 @@ pub struct Room {
     held: Arc<Burden>,
     /// How many waits of tasks here a pause holds up.
     pub held_waits: u32,
+    /// Each paused task here has a clone.
+    pub pauses: Arc<()>,
 }
 
 #[derive(Default)]
@@ -71,8 +73,13 @@ impl Room {
         HeldShare { of: self.held.clone(), bytes }
     }
 
+    /// How many of the processes here stand still because of a pause, their own or another's.
+    pub fn held_processes(&self) -> u32 {
+        self.held_waits + (Arc::strong_count(&self.pauses) - 1) as u32
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.blocked.is_empty() && self.held_waits == 0
+        self.blocked.is_empty() && self.held_processes() == 0
     }
 }
 

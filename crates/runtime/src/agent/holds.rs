@@ -55,6 +55,7 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let Some(state) = &mut attempt.debug.0 else { return };
+        state.pause_share = (!state.pauses.is_empty()).then(|| self.room.pauses.clone());
         let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
         let is_kept_back = state.replaying || state.caught_by.is_some() || state.cancelled;
         let held = paused.max(pace_if(is_kept_back, Pace::Stopped));

@@ -171,6 +171,8 @@ pub struct AttemptRecord {
     /// Why it is to stop before its first statement.
     pub entry: Option<(Option<StepId>, Reason)>,
     pub pauses: Vec<StopId>,
+    /// Counts it in the allowance of held work, while it has any.
+    pub pause_share: Option<Arc<()>>,
     /// The step that it is taking, or that is to land in it.
     pub step: Option<StepId>,
     /// That step began in another task, and fails if this one ends without stopping.
