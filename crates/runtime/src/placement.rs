@@ -25,6 +25,11 @@ const STRANGERS_FROM: u64 = 2 * FULL;
 /// pays half of it for staying here, so it takes a packet that is leaving anyway.
 const PACKET_FARE: u64 = 8 * FULL;
 const HOME_FARE: u64 = PACKET_FARE / 2;
+/// Batches keep to this many neighbours. A packet to another pays double, so it goes only under imbalance.
+const NEAR: usize = 6;
+/// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
+/// many of those that are placed together go to one node.
+const PARENTS_TOGETHER: usize = 2;
 
 enum Choice {
     Node(PeerId),
@@ -51,18 +56,25 @@ impl<H: Host> Runtime<H> {
     fn place_queue(&mut self, client: u64, queue: &mut DepthQueue<TaskId>) {
         // The node that the last task went to, and how many more may follow it there.
         let mut run = None;
+        // Where the latest parents went.
+        let mut parents = Vec::new();
         while let Some(task) = queue.peek() {
-            let ready = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready);
-            if let Some(&(depth, spread)) = ready
-                .map(|it| (it.spec.depth + u32::from(it.is_needed), it.spec.call.options.spread))
-                .as_ref()
-            {
+            if let Some(owned) = self.owned.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
+                let (depth, call) = (owned.spec.depth + u32::from(owned.is_needed), &owned.spec.call);
+                let is_parent = self.tempo.is_batching() && self.habits.of(call.function).may_block();
+                let (spread, siblings) = (call.options.spread, if is_parent { &parents[..] } else { &[] });
                 let next = run
-                    .filter(|(node, left)| *left > 0 && self.has_room(*node, client, depth))
+                    .filter(|(node, left)| *left > 0 && !is_parent && self.has_room(*node, client, depth))
                     .filter(|(node, _)| spread || *node != self.me)
-                    .or_else(|| Some((self.least_loaded(client, depth, spread)?, self.tempo.longest_run())));
+                    .or_else(|| {
+                        Some((self.least_loaded(client, depth, spread, siblings)?, self.tempo.longest_run()))
+                    });
                 let Some((node, left)) = next else { break };
                 run = Some((node, left - 1));
+                if parents.len() == PARENTS_TOGETHER * (NEAR + 1) {
+                    parents.clear();
+                }
+                parents.extend(is_parent.then_some(node));
                 self.dispatch(task, node);
             }
             queue.pop();
@@ -175,7 +187,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The better of two neighbours. Without `spread`, a task stays here unless that is clearly worse.
-    fn least_loaded(&mut self, client: u64, depth: u32, spread: bool) -> Option<PeerId> {
+    fn least_loaded(&mut self, client: u64, depth: u32, spread: bool, parents: &[PeerId]) -> Option<PeerId> {
         let neighbours = &self.peers.neighbours;
         if neighbours.is_empty() {
             return None;
@@ -187,7 +199,7 @@ impl<H: Host> Runtime<H> {
         }
         self.peers.turn = (self.peers.turn + 1) % neighbours.len();
         if self.may_batch(LaneId::Client(client)) {
-            return self.cheapest(client, depth, spread);
+            return self.cheapest(client, depth, spread, parents);
         }
         let neighbours = &self.peers.neighbours;
         // Two different ones, or a node that has fallen silent would now and then have no rival.
@@ -203,15 +215,18 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The neighbour with the least pressure, counting what a packet to it would cost.
-    fn cheapest(&self, client: u64, depth: u32, spread: bool) -> Option<PeerId> {
-        let (earlier, later) = self.peers.neighbours.split_at(self.peers.turn);
-        let open = later.iter().chain(earlier).copied().filter(|peer| self.has_room(*peer, client, depth));
-        let fare = |peer| match peer {
+    fn cheapest(&self, client: u64, depth: u32, spread: bool, parents: &[PeerId]) -> Option<PeerId> {
+        let ranked = self.peers.neighbours.iter().copied().enumerate();
+        let in_turn = ranked.clone().skip(self.peers.turn).chain(ranked.take(self.peers.turn));
+        let fare = |rank, peer| match peer {
+            _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_FARE,
             _ if peer == self.me => HOME_FARE * u64::from(spread),
             _ if self.outbox.is_holding_for(peer) => 0,
-            _ => PACKET_FARE,
+            _ if rank <= NEAR => PACKET_FARE,
+            _ => 2 * PACKET_FARE,
         };
-        open.min_by_key(|peer| self.pressure(*peer, client) + fare(*peer))
+        let open = in_turn.filter(|(_, peer)| self.has_room(*peer, client, depth));
+        open.min_by_key(|&(rank, peer)| self.pressure(peer, client) + fare(rank, peer)).map(|(_, peer)| peer)
     }
 
     fn dispatch(&mut self, task: TaskId, node: PeerId) {
