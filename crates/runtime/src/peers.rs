@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::net::SocketAddr;
 
 use hopstep_protocol::{Member, ObjectId, PeerId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -102,6 +103,10 @@ impl<H: Host> Runtime<H> {
         let peers = &mut self.peers;
         if peers.is_gone(member.peer) {
             return;
+        }
+        if member.peer == self.me {
+            let address = member.address.parse::<SocketAddr>();
+            self.tempo.is_on_one_host = address.is_ok_and(|address| address.ip().is_loopback());
         }
         peers.note_change(self.me, member.peer);
         let life = peers.names.entry(member.name.clone()).or_default();

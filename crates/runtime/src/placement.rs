@@ -143,7 +143,7 @@ impl<H: Host> Runtime<H> {
         let elsewhere = neighbours.iter().filter(|it| **it != self.me && state != OwnedState::Sent(**it));
         let open = elsewhere.filter(|it| self.has_room(**it, client, depth));
         let best = open.map(|peer| (self.pressure(*peer, client), *peer)).min();
-        let packets_cost_most = self.tempo.is_batching();
+        let packets_cost_most = self.tempo.longest_run() > 1;
         match best {
             Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
             _ => idle.filter(|_| !packets_cost_most),

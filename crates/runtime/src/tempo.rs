@@ -20,6 +20,8 @@ pub struct Tempo {
     last_job: Option<JobId>,
     run: u32,
     pace: u32,
+    /// The cluster is all on this host, where a packet costs less than the wait for it (journal 170).
+    pub is_on_one_host: bool,
 }
 
 impl Tempo {
@@ -35,7 +37,8 @@ impl Tempo {
             let pace = self.arrivals as f64 / (now - self.began).as_secs_f64() / f64::from(slots.max(1));
             let is_light = self.overlaps <= self.arrivals / ARRIVALS_PER_OVERLAP;
             let run = if is_light { 1 } else { (pace / TEMPO_PER_TASK) as u32 };
-            *self = Self { began: now, last_job: self.last_job, run, pace: pace as u32, ..Self::default() };
+            (self.began, self.arrivals, self.overlaps) = (now, 0, 0);
+            (self.run, self.pace) = (run, pace as u32);
         }
     }
 
@@ -51,7 +54,7 @@ impl Tempo {
 
     /// Whether a packet saved is worth a short wait.
     pub fn is_batching(&self) -> bool {
-        self.run > 1
+        self.run > 1 && !self.is_on_one_host
     }
 }
 
