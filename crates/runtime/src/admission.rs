@@ -86,7 +86,7 @@ pub struct Admission {
     limit: Option<u64>,
     /// How many sixteenths of the memory that workers may use they do use.
     sixteenths: u64,
-    /// How many waits of tasks here a pause holds up. Those have an allowance of their own.
+    /// How many tasks here are paused, or wait for one that is. Those have an allowance of their own.
     held_waits: u32,
 }
 
@@ -240,7 +240,7 @@ impl<H: Host> Runtime<H> {
 
     /// Queues the deferred attempts whose turn has come.
     pub(crate) fn readmit(&mut self) {
-        self.admission.held_waits = self.room.held_waits;
+        self.admission.held_waits = self.room.held_processes();
         if self.admission.deferred.is_empty() || !std::mem::take(&mut self.admission.has_changed) {
             return;
         }
