@@ -9,10 +9,12 @@ import _thread
 import contextlib
 import copy
 import functools
+import gc
 import importlib
 import io
 import os
 import pickle
+import queue
 import sys
 import threading
 from collections import OrderedDict, deque
@@ -81,7 +83,7 @@ def _dumps(value: object, refs: list[object]) -> bytes:
     return file.getvalue()
 
 
-def _pickled(edits: list[Edit], refs: list[object]) -> bytes:
+def _pickled(edits: list[Edit], refs: list[object], imported: list[str]) -> bytes:
     def dumps(edits: list[Edit]) -> bytes:
         return _dumps([tuple(_with_copy(edit)) for edit in edits], refs)
 
@@ -93,7 +95,7 @@ def _pickled(edits: list[Edit], refs: list[object]) -> bytes:
             dumps([edit])
         except Exception as error:
             errors[index] = error
-    return dumps(_unshipped.without(edits, errors))
+    return dumps(_unshipped.without(edits, errors, imported))
 
 
 def _with_copy(edit: Edit) -> Edit:
@@ -113,7 +115,7 @@ def pack(
     """For each module: the values that its import gave here, and the changes since."""
     refs: list[object] = []
     packed = {
-        name: (_pickled(initial, refs), _pickled(changes, refs))
+        name: (_pickled(initial, refs, imported), _pickled(changes, refs, imported))
         for name, (initial, changes) in modules.items()
     }
     loggers = _logging.describe()
@@ -248,9 +250,20 @@ def _is_local(ours: Any, theirs: Any) -> bool:
     return os.path.exists(ours) and not os.path.exists(theirs)
 
 
+def queued(simple: "queue.SimpleQueue[object]") -> list[object]:
+    """Its items, which stay in it. Before Python 3.13 they end a list of its own."""
+    held = gc.get_referents(simple)
+    if sys.version_info >= (3, 13):
+        return held[:-1]
+    items = next(it for it in held if type(it) is list)[:]
+    return items[len(items) - simple.qsize() :]
+
+
 def _read(how: str, target: Any, key: Any) -> Any:
     if how == "whole":
         return copy.copy(target)
+    if how == "contents" and isinstance(target, queue.SimpleQueue):
+        return queued(target)
     if how == "contents":
         return dict(target) if isinstance(target, dict) else list(target)
     if how == "var":
@@ -288,8 +301,15 @@ def _fill(target: Any, value: Any) -> None:
     elif isinstance(target, list | deque | bytearray):
         target.clear()
         target.extend(value)
+    elif isinstance(target, queue.SimpleQueue):
+        while not target.empty():
+            target.get()
+        for item in value:
+            target.put(item)
     elif hasattr(target, "__setitem__") and hasattr(type(target), "__array_interface__"):
+        is_writeable, target.flags.writeable = target.flags.writeable, True
         target[...] = value
+        target.flags.writeable = is_writeable
     elif hasattr(target, "__dict__") and target is not value:
         vars(target).clear()
         vars(target).update(vars(value))

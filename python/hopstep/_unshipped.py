@@ -6,6 +6,8 @@ else gives way to a value that raises when it is used.
 
 import dis
 import inspect
+import sys
+import threading
 import types
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -28,12 +30,18 @@ class Unshipped:
     __getitem__ = __setitem__ = __str__ = __eq__ = __next__ = _fail
 
 
-def without(edits: "list[Edit]", errors: dict[int, Exception]) -> "list[Edit]":
-    """`errors` has the index of each edit that cannot be pickled."""
+def without(edits: "list[Edit]", errors: dict[int, Exception], imported: list[str]) -> "list[Edit]":
+    """`errors` has the index of each edit that cannot be pickled, and `imported` the own modules."""
     kept, lazy = dict(enumerate(edits)), set()
     for index, error in errors.items():
         how, target, key, value, was_empty = edits[index]
         opened_with = _set_on_first_use(target, key) if how in ("var", "field") else set()
+        if isinstance(target, threading.local):
+            # Each thread opens its own, and any module may do that.
+            modules = [sys.modules[name] for name in imported if name in sys.modules]
+            functions = [it for module in modules for it in _functions(module)]
+            opened_with = _set_with(functions, "ATTR", key)
+            was_empty = True
         if was_empty and (opened_with or how not in ("var", "field")):
             del kept[index]
             lazy |= {(id(target), name) for name in opened_with}
@@ -56,16 +64,21 @@ def _replaced(contents: Any, stand_in: Unshipped) -> Any:
 def _set_on_first_use(target: object, name: str) -> set[str]:
     """`name` and the flags that go with it, if a function of the target's sets it."""
     kind = "GLOBAL" if isinstance(target, types.ModuleType) else "ATTR"
+    found = _set_with([it for it in _functions(target) if it.__name__ != "__init__"], kind, name)
+    # A `functools.cached_property`.
+    return found or ({name} if hasattr(getattr(type(target), name, None), "attrname") else set())
+
+
+def _set_with(functions: list[types.FunctionType], kind: str, name: str) -> set[str]:
     found = set()
-    for function in _functions(target):
+    for function in functions:
         steps = list(dis.get_instructions(function))
         stored, loaded = (
             {s.argval for s in steps if s.opname == f"{op}_{kind}"} for op in ("STORE", "LOAD")
         )
-        if name in stored and function.__name__ != "__init__":
+        if name in stored:
             found |= {name} | (stored & loaded)
-    # A `functools.cached_property`.
-    return found or ({name} if hasattr(getattr(type(target), name, None), "attrname") else set())
+    return found
 
 
 def _functions(target: object) -> Iterator[types.FunctionType]:

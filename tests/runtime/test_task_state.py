@@ -43,6 +43,21 @@ def db():
         _db, _ready = sqlite3.connect(":memory:"), True
     return _db
 """
+THREADS_CONNECTION = """
+import sqlite3, threading
+R = threading.local()
+def db():
+    if not hasattr(R, "db"):
+        R.db = sqlite3.connect(":memory:")
+    return R.db
+"""
+PEEK = """
+def peek(queue):
+    items = [queue.get_nowait() for _ in range(queue.qsize())]
+    for item in items:
+        queue.put_nowait(item)
+    return len(items), items[:3]
+"""
 LOCKED = """
 import threading
 class Settings:
@@ -86,6 +101,13 @@ CASES = [
         "app.R[0] = 0",
     ),
     case(
+        "read-only view with gaps",
+        "import numpy\nALL = numpy.zeros(6)\nR = ALL[::2]\nR.flags.writeable = False",
+        "R.tolist()",
+        "",
+        "app.ALL[2] = 2",
+    ),
+    case(
         "data frame",
         "import pandas\nR = pandas.DataFrame({'a': [1]})",
         "R.to_dict()",
@@ -122,6 +144,58 @@ CASES = [
         "del os.environ['TARIFF']",
     ),
     case("large dict", "R = dict.fromkeys(range(50_000), 1)", "R[7]", "", "app.R[7] = 2"),
+    case(
+        "large ordered dict",
+        "import collections\nR = collections.OrderedDict.fromkeys(range(20_000))",
+        "next(iter(R))",
+        "",
+        "app.R.move_to_end(0)",
+    ),
+    *(
+        case(
+            kind,
+            f"import asyncio, queue\nR = {kind}()\nR.put_nowait(5)\n{PEEK}",
+            "peek(R)",
+            "",
+            "app.R.put_nowait(7); app.R.put_nowait(6)",
+            "app.R.get_nowait()",
+            "app.R.get_nowait(); app.R.get_nowait()",
+            "list(map(app.R.put_nowait, range(12_000)))",
+        )
+        for kind in ("queue.Queue", "queue.PriorityQueue", "queue.SimpleQueue", "asyncio.Queue")
+    ),
+    case(
+        "new queue",
+        f"import queue\nR = None\n{PEEK}",
+        "peek(R)",
+        "app.R = app.queue.Queue(); app.R.put(1)",
+        "app.R.put(2)",
+    ),
+    case(
+        "thread's values",
+        "import threading\nR = threading.local()\nR.a = 1",
+        "sorted(vars(R).items())",
+        "",
+        "app.R.b = [2]",
+        "app.R.b.append(3); del app.R.a",
+        "thread = threading.Thread(target=lambda: (setattr(app.R, 'c', 4), compare()))\n"
+        "thread.start(); thread.join(); compare = lambda: None",
+    ),
+    case(
+        "thread's connection",
+        THREADS_CONNECTION,
+        "db().execute('select ?', [R.rate]).fetchall()",
+        "app.db(); app.R.rate = 2",
+    ),
+    case(
+        "replaced code",
+        "R = 3\ndef f(): return 1\ndef g(): return R\nfirst = f.__code__",
+        "f()",
+        "",
+        "app.f.__code__ = (lambda: 2).__code__",
+        "app.f.__code__ = app.g.__code__; app.R = 4",
+        "app.f.__code__ = app.first",
+    ),
     case("ref", "R = None", "hopstep.get(R)", "app.R = hopstep.put(1)", "app.R = hopstep.put(2)"),
     case("getattr", "import cfg", "getattr(cfg, 'r'.upper())", "app.cfg.R = 2", cfg="R = 1"),
     case("read at import", "import uuid\nR = uuid.uuid4()", "R", ""),
@@ -189,6 +263,80 @@ def test_each_launch_of_a_burst_has_the_state_of_its_own_time(run, write_script)
         print(hopstep.get(fee.remote()), set(hopstep.get(refs)))
     """).stdout
     assert out == "True\n597 {796}\n"
+
+
+@pytest.mark.parametrize(
+    ("value", "place"),
+    [
+        ("dict.fromkeys(range(5000), 0)", "[9]"),
+        ("dict.fromkeys(range(50_000), 0)", "[9]"),
+        ("[0] * 50_000", "[9]"),
+        ("[[0] for _ in range(3000)]", "[9][0]"),
+        ("{key: [0] for key in range(11_000)}", "[9][0]"),
+        ("numpy.zeros(500_000, int)", "[9]"),
+    ],
+)
+@pytest.mark.parametrize("holder", ["fees.TABLE", "table"])
+def test_rare_changes_to_a_large_value_are_never_late(run, write_script, value, place, holder):
+    write_script(f"import numpy\nTABLE = {value}", "fees.py")
+    out = run(f"""
+        import hopstep, fees, numpy
+
+        table = {value}
+        read, other = hopstep.remote(lambda: int({holder}{place})), hopstep.remote(lambda: 0)
+        refs = []
+        for step in range(600):
+            if step % 250 == 249:
+                {holder}{place} += 1
+                other.remote()
+            refs.append(read.remote())
+        print(hopstep.get(refs) == [(step + 1) // 250 for step in range(600)])
+    """).stdout
+    assert out == "True\n"
+
+
+def test_a_change_that_is_too_large_to_send_is_refused(run, write_script):
+    write_script("import numpy\nGRID = numpy.zeros(257 << 20, 'u1')", "grids.py")
+    out = run("""
+        import hopstep, grids
+        read = hopstep.remote(lambda: int(grids.GRID[9]))
+        print(hopstep.get(read.remote()))
+        grids.GRID[9] = 1
+        try:
+            print(hopstep.get(read.remote()))
+        except ValueError as error:
+            print(error)
+    """).stdout
+    assert out.startswith("0\nthe module globals that the client has changed would take 257 MiB")
+
+
+def test_code_that_comes_in_a_result_sees_a_large_values_change(run, write_script):
+    write_script(
+        "VAT = [1] * 20_000\nclass Order:\n    def total(self): return VAT[9]", "orders.py"
+    )
+    out = run("""
+        import hopstep, orders
+        order = hopstep.remote(lambda: orders.Order()).remote()
+        total = hopstep.remote(lambda order: order.total())
+        for orders.VAT[9] in range(3):
+            print(hopstep.get(total.remote(order)))
+        order = hopstep.get(order)
+        for orders.VAT[9] in range(3, 6):
+            print(hopstep.get(total.remote(order)))
+    """).stdout
+    assert out.split() == list("012345")
+
+
+def test_a_scripts_function_with_replaced_code_is_sent_again(run):
+    out = run("""
+        import hopstep
+        def rate(): return 1
+        task = hopstep.remote(lambda: rate())
+        first = task.remote()
+        rate.__code__ = (lambda: 2).__code__
+        print(hopstep.get([first, task.remote()]))
+    """).stdout
+    assert out == "[1, 2]\n"
 
 
 def test_code_that_comes_as_an_argument_sees_the_state_too(run, write_script):

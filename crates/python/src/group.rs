@@ -13,7 +13,7 @@ use crate::function::RemoteFunction;
 use crate::link::{Defined, Link};
 use crate::pickling::{self, Pickled};
 use crate::refs::ObjectRef;
-use crate::state::{self, State, Watch};
+use crate::state::{self, Scope, State, Watch};
 
 type Members = Vec<Py<RemoteFunction>>;
 
@@ -35,6 +35,7 @@ struct Pickle {
     captured: Vec<Py<ObjectRef>>,
     /// In a client: what it holds by value, and the count of reloads when it was made.
     made_from: Option<(Watch, u64)>,
+    scope: Option<Scope>,
 }
 
 /// A pickle, with the client's state.
@@ -73,13 +74,13 @@ impl Group {
 impl Shipped {
     /// Pickles `root` as a new group.
     pub fn new(link: &Arc<Link>, root: &Bound<'_, RemoteFunction>) -> PyResult<Self> {
-        let (pickled, members) =
-            gather(|| pickling::dump(root, || format!("the function {}", root.get().name())));
+        let dump = || pickling::dump(root, || format!("the function {}", root.get().name()));
+        let ((pickled, members), scope) = Scope::of(|| gather(dump));
         let Pickled { bytes, refs: captured } = pickled?;
         let functions = or_only(members, root).iter().map(|member| member.get().name().to_owned()).collect();
         let made_from =
             if link.is_worker() { None } else { Some((state::watch_by_value(root)?, state::reloads())) };
-        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from });
+        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from, scope: Some(scope) });
         Ok(Self { group: Group::new(link, pickle, None), index: 0 })
     }
 
@@ -88,6 +89,11 @@ impl Shipped {
         let made_from = self.group.pickle.made_from.as_ref();
         Arc::ptr_eq(&self.group.link, link)
             && made_from.is_none_or(|(watch, reloads)| *reloads == state::reloads() && !watch.has_changed(py))
+    }
+
+    /// `None` if the function holds a ref, whose value may have any of the client's code.
+    pub fn scope(&self) -> Option<&Scope> {
+        self.group.pickle.scope.as_ref().filter(|_| self.group.pickle.captured.is_empty())
     }
 
     /// The same function with this state, or `None` if it has that.
@@ -155,8 +161,8 @@ impl Received {
         let (loaded, members) = gather(|| pickling::load_functions(py, link, self.pickle.clone()));
         let (root, captured) = loaded?;
         let (bytes, functions) = (self.pickle.clone(), self.blob.functions.clone());
-        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from: None });
-        let applied = state::current(py, link)?;
+        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from: None, scope: None });
+        let applied = state::current(py, link, None)?;
         let captured = applied.iter().flat_map(|it| &it.captured).map(|held| held.clone_ref(py)).collect();
         let (link, state, blob) = (link.clone(), self.state.as_ref().map(|(id, _)| *id), self.blob.clone());
         let group = Arc::new(Group { link, pickle, state, captured, blob, defined: OnceLock::new() });

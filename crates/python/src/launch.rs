@@ -107,7 +107,8 @@ impl Invocation<'_, '_> {
         self.function.get().check_signature(self.args, self.kwargs)?;
         let (mut pickled, deps) = self.pickle_arguments()?;
         // After the arguments, whose code may read the client's state too.
-        let shipped = RemoteFunction::ship(self.function, &caller.link)?;
+        let has_refs = !(deps.is_empty() && pickled.refs.is_empty());
+        let shipped = RemoteFunction::ship(self.function, &caller.link, has_refs)?;
         let mut args = pickled.take_payload();
         args.refs.extend(shipped.captured());
         // Last, as pickling can import modules.

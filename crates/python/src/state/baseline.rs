@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyList, PyModule, PyTuple};
 use rustc_hash::FxHashMap;
 
-use super::code::is_from_script;
+use super::code::{is_code, is_from_script};
 use super::part::{Part, is_constant, is_value, parts};
 use crate::bundle;
 
@@ -78,6 +78,7 @@ pub fn record(name: &str, module: &Bound<'_, PyAny>) -> PyResult<()> {
             for (index, value) in part.values.iter().map(|value| value.bind(py)).enumerate() {
                 if is_constant(value)
                     || value.is_instance_of::<PyModule>()
+                    || is_code(value)
                     || is_from_script(value)
                     || BASELINE.lock().objects.contains_key(&(value.as_ptr() as usize))
                     || part.step(py, index).is_none()

@@ -68,6 +68,10 @@ pub fn is_function(object: &Bound<'_, PyAny>) -> bool {
     imported!(object.py(), "types", "FunctionType").is_ok_and(|function| object.get_type().is(function))
 }
 
+pub fn is_code(object: &Bound<'_, PyAny>) -> bool {
+    imported!(object.py(), "types", "CodeType").is_ok_and(|code| object.get_type().is(code))
+}
+
 /// The name of the module that defines a function or a class.
 pub fn home(object: &Bound<'_, PyAny>) -> Option<String> {
     let py = object.py();

@@ -1,6 +1,6 @@
 //! A digest of all that an object holds, for one that is too large to copy or whose insides are a library's.
 //!
-//! It runs no Python code. State that native code keeps to itself, such as a generator of random numbers, is unseen.
+//! State that native code keeps to itself, such as a generator of random numbers, is unseen.
 
 use std::ffi::{c_int, c_void};
 use std::hash::Hasher;
@@ -10,32 +10,66 @@ use std::sync::{Arc, LazyLock, Weak};
 use parking_lot::Mutex;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyList, PyModule, PyType};
+use pyo3::types::{PyDict, PyFrozenSet, PyList, PyModule, PyTuple, PyType};
 use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
 
-use super::budget::Budget;
 use super::code::is_function;
-use super::part::is_constant;
+use super::part::{is_constant, is_value_class};
+use super::version::{list_holds, version};
 use crate::imported;
 
-/// A larger buffer is taken for a mapped file, which reading would load.
-const MAX_BUFFER_BYTES: usize = 256 << 20;
+/// A larger mapped file is not read, as that would load it.
+const MAX_MAPPED_BYTES: usize = 256 << 20;
 
 /// The live ones, by their object's address.
 static DIGESTS: LazyLock<Mutex<FxHashMap<usize, Weak<Digest>>>> = LazyLock::new(Mutex::default);
 
-/// An object's latest digest. All that watch the object share it, and so share its budget.
+/// An object's latest digest. All that watch the object share it.
 pub struct Digest {
     object: Py<PyAny>,
     latest: Mutex<Arc<Reading>>,
-    budget: Budget,
 }
 
 pub struct Reading {
     pub value: u64,
     /// The functions and classes at which it stopped.
     pub code: Vec<Py<PyAny>>,
-    length: usize,
+    proof: Proof,
+}
+
+/// A quick way to tell that the digest still holds. There is one if nothing below the object can change.
+enum Proof {
+    None,
+    Immutable,
+    Dict { version: u64 },
+    List { items: Vec<Py<PyAny>> },
+}
+
+impl Proof {
+    fn of_flat(object: &Bound<'_, PyAny>) -> Self {
+        if let Ok(dict) = object.cast::<PyDict>() {
+            version(dict).map_or(Self::None, |version| Self::Dict { version })
+        } else if let Ok(list) = object.cast_exact::<PyList>() {
+            Self::List { items: list.iter().map(Bound::unbind).collect() }
+        } else if is_immutable(object) {
+            Self::Immutable
+        } else {
+            Self::None
+        }
+    }
+
+    fn holds(&self, object: &Bound<'_, PyAny>) -> bool {
+        match self {
+            Self::None => false,
+            Self::Immutable => true,
+            Self::Dict { version: old } => object.cast().is_ok_and(|dict| version(dict) == Some(*old)),
+            Self::List { items } => object.cast().is_ok_and(|list| list_holds(list, items)),
+        }
+    }
+}
+
+fn is_immutable(object: &Bound<'_, PyAny>) -> bool {
+    object.is_exact_instance_of::<PyTuple>() || object.is_exact_instance_of::<PyFrozenSet>()
 }
 
 impl Digest {
@@ -48,22 +82,20 @@ impl Digest {
         }
         let reading = Arc::new(Reading::of(object)?);
         let (object, latest) = (object.clone().unbind(), Mutex::new(reading.clone()));
-        let digest = Arc::new(Self { object, latest, budget: Budget::default() });
+        let digest = Arc::new(Self { object, latest });
         DIGESTS.lock().insert(address, Arc::downgrade(&digest));
         Ok((digest, reading))
     }
 
     pub fn read(&self, py: Python<'_>) -> Arc<Reading> {
         let (object, earlier) = (self.object.bind(py), self.latest.lock().clone());
-        let renew = || {
-            let Ok(reading) = Reading::of(object) else { return false };
-            let has_changed = reading.value != earlier.value;
-            let replaced = std::mem::replace(&mut *self.latest.lock(), Arc::new(reading));
-            drop(replaced);
-            has_changed
-        };
-        _ = if length(object) == earlier.length { self.budget.spend(py, renew) } else { renew() };
-        self.latest.lock().clone()
+        if earlier.proof.holds(object) {
+            return earlier;
+        }
+        let Ok(reading) = Reading::of(object).map(Arc::new) else { return earlier };
+        let replaced = std::mem::replace(&mut *self.latest.lock(), reading.clone());
+        drop(replaced);
+        reading
     }
 }
 
@@ -74,69 +106,100 @@ impl Drop for Digest {
 }
 
 impl Reading {
-    fn of(object: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let (value, code) = digest(object)?;
-        Ok(Self { value, code: code.into_iter().map(Bound::unbind).collect(), length: length(object) })
+    fn of(root: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let ordered = imported!(root.py(), "collections", "OrderedDict")?;
+        let (mut is_flat, mut value_classes) = (true, FxHashMap::default());
+        let logger = imported!(root.py(), "logging", "Logger")?.cast::<PyType>()?;
+        let (mut hasher, mut seen, mut code) = (FxHasher::default(), FxHashSet::default(), Vec::new());
+        let mut stack = vec![root.clone()];
+        while let Some(object) = stack.pop() {
+            hasher.write_usize(object.as_ptr() as usize);
+            if is_constant(&object) {
+                // An address alone may have been used again.
+                hasher.write_isize(object.hash()?);
+                continue;
+            }
+            let class = object.get_type();
+            let is_container = is_immutable(&object)
+                || object.is_instance_of::<PyDict>()
+                || object.is_instance_of::<PyList>();
+            if !is_container
+                && *value_classes.entry(class.as_ptr()).or_insert_with(|| is_value_class(&class))
+                && let Ok(hash) = object.hash()
+            {
+                hasher.write_isize(hash);
+                continue;
+            }
+            // SAFETY: both are live objects.
+            let (holders, is_logger) = unsafe {
+                (
+                    ffi::Py_REFCNT(object.as_ptr()),
+                    ffi::PyObject_TypeCheck(object.as_ptr(), logger.as_type_ptr()),
+                )
+            };
+            // Held only by the stack and one other, it cannot be met twice.
+            if holders > 2 && !seen.insert(object.as_ptr())
+                || is_logger != 0
+                || object.is_instance_of::<PyModule>()
+            {
+                continue;
+            }
+            if object.is_instance_of::<PyType>() || is_function(&object) {
+                code.push(object.unbind());
+                continue;
+            }
+            is_flat &= object.is(root) || is_immutable(&object);
+            if let Ok(dict) = object.cast::<PyDict>() {
+                stack.extend(dict.iter().flat_map(<[_; 2]>::from));
+                // It keeps its order apart from the dict's.
+                if class.is(ordered) {
+                    is_flat = false;
+                    stack.extend(object.try_iter()?.map_while(Result::ok));
+                }
+            } else {
+                match digest_buffer(&object) {
+                    Some(digest) => hasher.write_u64(digest),
+                    // A view with gaps, or one that is read-only, changes with the array that it is of.
+                    None => stack.extend(base_array(&object)),
+                }
+                push_referents(&object, &mut stack);
+            }
+        }
+        let proof = if is_flat { Proof::of_flat(root) } else { Proof::None };
+        Ok(Self { value: hasher.finish(), code, proof })
     }
 }
 
-fn length(object: &Bound<'_, PyAny>) -> usize {
-    let of_list = || object.cast::<PyList>().map_or(0, |list| list.len());
-    object.cast::<PyDict>().map_or_else(|_| of_list(), |dict| dict.len())
+fn base_array<'py>(object: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    // SAFETY: it is a live object.
+    let has_buffer = unsafe { ffi::PyObject_CheckBuffer(object.as_ptr()) } != 0;
+    has_buffer.then(|| object.getattr_opt(pyo3::intern!(object.py(), "base")).ok()?).flatten()
 }
 
-fn digest<'py>(root: &Bound<'py, PyAny>) -> PyResult<(u64, Vec<Bound<'py, PyAny>>)> {
-    let logger = imported!(root.py(), "logging", "Logger")?.cast::<PyType>()?;
-    let (mut hasher, mut seen, mut code) = (FxHasher::default(), FxHashSet::default(), Vec::new());
-    let mut stack = vec![root.clone()];
-    while let Some(object) = stack.pop() {
-        hasher.write_usize(object.as_ptr() as usize);
-        if is_constant(&object) {
-            // An address alone may have been used again.
-            hasher.write_isize(object.hash()?);
-            continue;
-        }
-        // SAFETY: both are live objects.
-        let (holders, is_logger) = unsafe {
-            (ffi::Py_REFCNT(object.as_ptr()), ffi::PyObject_TypeCheck(object.as_ptr(), logger.as_type_ptr()))
-        };
-        // Held only by the stack and one other, it cannot be met twice.
-        if holders > 2 && !seen.insert(object.as_ptr())
-            || is_logger != 0
-            || object.is_instance_of::<PyModule>()
-        {
-            continue;
-        }
-        if object.is_instance_of::<PyType>() || is_function(&object) {
-            code.push(object);
-        } else if let Ok(dict) = object.cast::<PyDict>() {
-            stack.extend(dict.iter().flat_map(<[_; 2]>::from));
-        } else {
-            hasher.write_u64(digest_buffer(&object));
-            push_referents(&object, &mut stack);
-        }
-    }
-    Ok((hasher.finish(), code))
+fn is_mapped(object: &Bound<'_, PyAny>) -> bool {
+    let Ok(mmap) = imported!(object.py(), "mmap", "mmap") else { return false };
+    std::iter::successors(Some(object.clone()), base_array).any(|it| it.is_instance(mmap).unwrap_or(false))
 }
 
-fn digest_buffer(object: &Bound<'_, PyAny>) -> u64 {
+/// `None` unless it has a contiguous buffer that can be written to.
+fn digest_buffer(object: &Bound<'_, PyAny>) -> Option<u64> {
     let mut view = MaybeUninit::<ffi::Py_buffer>::uninit();
     let flags = ffi::PyBUF_ANY_CONTIGUOUS | ffi::PyBUF_WRITABLE;
     // SAFETY: a contiguous buffer is `len` bytes, which stay in place until it is released.
     unsafe {
         if ffi::PyObject_CheckBuffer(object.as_ptr()) == 0 {
-            return 0;
+            return None;
         }
         if ffi::PyObject_GetBuffer(object.as_ptr(), view.as_mut_ptr(), flags) != 0 {
             ffi::PyErr_Clear();
-            return 0;
+            return None;
         }
         let (start, length) = (view.assume_init_ref().buf.cast(), view.assume_init_ref().len as usize);
-        let is_read = (1..=MAX_BUFFER_BYTES).contains(&length);
+        let is_read = length > 0 && (length <= MAX_MAPPED_BYTES || !is_mapped(object));
         let bytes = if is_read { std::slice::from_raw_parts(start, length) } else { &[] };
         let digest = xxhash_rust::xxh3::xxh3_64(bytes);
         ffi::PyBuffer_Release(view.as_mut_ptr());
-        digest
+        Some(digest)
     }
 }
 

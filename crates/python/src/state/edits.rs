@@ -16,8 +16,8 @@ use crate::imported;
 /// How a worker gets at a value of this kind of part.
 pub fn access(kind: Kind) -> &'static str {
     match kind {
-        Kind::Vars | Kind::Globals => "var",
-        Kind::Fields => "field",
+        Kind::Vars | Kind::ThreadVars | Kind::Globals => "var",
+        Kind::Fields | Kind::Function => "field",
         _ => "item",
     }
 }

@@ -5,13 +5,14 @@
 
 mod applied;
 mod baseline;
-mod budget;
 mod code;
 mod digest;
 mod edits;
 mod environment;
 mod part;
 mod reach;
+mod scope;
+mod version;
 mod watch;
 
 use std::sync::Arc;
@@ -27,7 +28,8 @@ use hopstep_protocol::BlobId;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use reach::Reached;
-pub use reach::{note_pickled, watch_by_value};
+pub use reach::{Scope, note_pickled, watch_by_value};
+use scope::Objects;
 pub use watch::Watch;
 
 use crate::link::Link;
@@ -46,10 +48,11 @@ pub struct State {
     pub captured: Vec<Py<ObjectRef>>,
 }
 
-/// A state, which holds for as long as the epoch is the same and the watch sees no change.
+/// A state, which holds for as long as the epoch is the same and the copies show no change.
 struct Latest {
     epoch: u64,
     watch: Watch,
+    objects: Objects,
     state: Option<Arc<State>>,
 }
 
@@ -58,13 +61,18 @@ pub fn invalidate() {
 }
 
 /// The state for a launch, or `None` if nothing differs from what the imports leave. A task passes on its own.
-pub fn current(py: Python<'_>, link: &Link) -> PyResult<Option<Arc<State>>> {
+///
+/// Given a scope, it may be out of date in what that cannot reach.
+pub fn current(py: Python<'_>, link: &Link, scope: Option<&Scope>) -> PyResult<Option<Arc<State>>> {
     if link.is_worker() {
         return Ok(applied::current());
     }
     let latest = LATEST.lock().clone();
     if let Some(latest) = latest.filter(|it| it.epoch == EPOCH.load(Relaxed) && !it.watch.has_changed(py)) {
-        return Ok(latest.state.clone());
+        let has_refs = latest.state.as_ref().is_some_and(|state| !state.captured.is_empty());
+        if !latest.objects.have_changed(py, scope.filter(|_| !has_refs))? {
+            return Ok(latest.state.clone());
+        }
     }
     loop {
         let epoch = EPOCH.load(Relaxed);
@@ -72,7 +80,8 @@ pub fn current(py: Python<'_>, link: &Link) -> PyResult<Option<Arc<State>>> {
         let state = pack(py, &reached)?;
         // Pickling can show more code, which reads more globals.
         if epoch == EPOCH.load(Relaxed) {
-            let latest = Latest { epoch, watch: reached.into_watch(py)?, state: state.clone() };
+            let (watch, objects) = reached.into_watch(py)?;
+            let latest = Latest { epoch, watch, objects, state: state.clone() };
             let earlier = LATEST.lock().replace(Arc::new(latest));
             drop(earlier);
             return Ok(state);

@@ -2,26 +2,40 @@
 
 use std::ptr::null_mut;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{
     PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyInt, PyList, PyModule, PySet, PyString, PyTuple, PyType,
 };
+use pyo3::{ffi, intern};
 
 use super::baseline::is_program_name;
-use super::code::{home, is_function};
+use super::code::{home, is_code, is_function};
 use super::digest::Digest;
+use super::version::{list_holds, version};
+use super::watch::SLIGHT;
 use crate::bundle::{self, MAIN};
 use crate::function::RemoteFunction;
 use crate::imported;
 
 /// A container with more items is watched and shipped as a whole.
 const MAX_COPIED_ITEMS: usize = 10_000;
+/// A dict with more is compared only once its version differs. An object's `__dict__` with few entries can
+/// change without that.
+const MAX_UNVERSIONED_ITEMS: usize = 64;
 /// Modules whose classes only hold their users' data.
-const HOLDERS: [&str; 3] = ["types", "argparse", "collections"];
+const HOLDERS: [&str; 5] = ["types", "argparse", "collections", "queue", "asyncio.queues"];
 /// Modules whose objects never change, if they have a hash.
 const VALUES: [&str; 5] = ["datetime", "decimal", "fractions", "pathlib", "uuid"];
+
+// Every CPython exports these, though they are outside the stable ABI. Each gives a borrowed object, or null.
+unsafe extern "C" {
+    fn PyFunction_GetCode(function: *mut ffi::PyObject) -> *mut ffi::PyObject;
+    fn PyFunction_GetDefaults(function: *mut ffi::PyObject) -> *mut ffi::PyObject;
+    fn PyFunction_GetKwDefaults(function: *mut ffi::PyObject) -> *mut ffi::PyObject;
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -29,10 +43,14 @@ pub enum Kind {
     Items,
     /// The entries of a `__dict__`.
     Vars,
+    /// What a `threading.local` holds for the thread that asks.
+    ThreadVars,
     /// Some entries of a `__dict__`. No other may appear or go.
     Globals,
     /// Attributes that are not in a `__dict__`.
     Fields,
+    /// The code, defaults, keyword defaults and closure of a function.
+    Function,
     /// What a list or a deque holds.
     Sequence,
     Set,
@@ -53,8 +71,8 @@ pub struct Part {
     /// Where each global was in its dict, which is quicker to look at than a name.
     positions: Vec<ffi::Py_ssize_t>,
     digest: Option<Arc<Digest>>,
-    /// It is of a function or of a library's object, so it is compared only within a budget.
-    pub is_seldom_changed: bool,
+    /// That of a large dict, when it last held these entries.
+    version: Option<AtomicU64>,
 }
 
 /// Whether it holds nothing, and never changes.
@@ -78,8 +96,12 @@ pub fn is_value(object: &Bound<'_, PyAny>) -> bool {
 }
 
 fn is_library_value(object: &Bound<'_, PyAny>) -> bool {
-    home(&object.get_type()).is_some_and(|home| VALUES.contains(&bundle::top_level(&home)))
-        && object.hash().is_ok()
+    is_value_class(&object.get_type()) && object.hash().is_ok()
+}
+
+/// Whether those of its objects that have a hash never change.
+pub fn is_value_class(class: &Bound<'_, PyType>) -> bool {
+    home(class).is_some_and(|home| VALUES.contains(&bundle::top_level(&home)))
 }
 
 /// Whether a function or a class is defined by the client's own code.
@@ -107,7 +129,7 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
         if class.hasattr("__dict__")? && is_own(&class) {
             parts.extend(Part::vars(object));
         }
-    } else if object.is_instance_of::<PyModule>() || is_library_value(object) {
+    } else if object.is_instance_of::<PyModule>() || is_code(object) || is_library_value(object) {
     } else if object.is_instance_of::<PyType>() {
         if is_own(object) {
             parts.extend(dict_of(object).map(|dict| Part::class(&dict)));
@@ -116,9 +138,14 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
         }
     } else if is_function(object) {
         // A library's function may be a decorator's wrapper.
-        parts.push(fields(&["__closure__", "__defaults__", "__kwdefaults__"])?);
+        let copy = fields(&["__code__", "__defaults__", "__kwdefaults__", "__closure__"])?;
+        parts.push(Part { kind: Kind::Function, ..copy });
         parts.extend(Part::vars(object).filter(|_| is_own(object)));
-        parts.iter_mut().for_each(|part| part.is_seldom_changed = true);
+    } else if is_a(imported!(py, "_thread", "_local")?) {
+        parts.extend(thread_dict(object).map(|dict| Part::new(Kind::ThreadVars, object, dict.iter())));
+        parts.push(Part::links(object, [class.into_any()].into_iter()));
+    } else if is_a(imported!(py, "_queue", "SimpleQueue")?) {
+        parts.push(Part::container(object, Kind::Sequence)?);
     } else if is_a(imported!(py, "types", "CellType")?) {
         parts.push(fields(&["cell_contents"])?);
     } else if is_a(imported!(py, "types", "MethodType")?) {
@@ -138,7 +165,7 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
         parts.push(Part::fields(object, slots(&class)?.into_iter())?);
         parts.push(Part::links(object, [class.into_any()].into_iter()));
     } else {
-        parts.push(Part { is_seldom_changed: true, ..Part::whole(object)? });
+        parts.push(Part::whole(object)?);
     }
     Ok(parts)
 }
@@ -173,6 +200,10 @@ fn dict_of<'py>(object: &Bound<'py, PyAny>) -> Option<Bound<'py, PyDict>> {
     dict.ok()?.cast_into().ok()
 }
 
+fn thread_dict<'py>(local: &Bound<'py, PyAny>) -> Option<Bound<'py, PyDict>> {
+    local.getattr(intern!(local.py(), "__dict__")).ok()?.cast_into().ok()
+}
+
 fn field<'py>(object: &Bound<'py, PyAny>, name: &Py<PyAny>) -> Option<Bound<'py, PyAny>> {
     // SAFETY: it gives a new reference, or null with an error set.
     unsafe {
@@ -199,7 +230,7 @@ impl Part {
             values,
             positions: Vec::new(),
             digest: None,
-            is_seldom_changed: false,
+            version: None,
         }
     }
 
@@ -217,7 +248,7 @@ impl Part {
             values,
             positions: Vec::new(),
             digest: None,
-            is_seldom_changed: false,
+            version: None,
         }
     }
 
@@ -271,10 +302,15 @@ impl Part {
     pub fn container(object: &Bound<'_, PyAny>, kind: Kind) -> PyResult<Self> {
         if let Ok(dict) = object.cast::<PyDict>() {
             let is_large = dict.len() > MAX_COPIED_ITEMS;
-            return if is_large { Self::whole(object) } else { Ok(Self::new(kind, object, dict.iter())) };
+            let copy = || {
+                let version = (dict.len() > MAX_UNVERSIONED_ITEMS).then(|| version(dict)).flatten();
+                Self { version: version.map(AtomicU64::new), ..Self::new(kind, object, dict.iter()) }
+            };
+            return if is_large { Self::whole(object) } else { Ok(copy()) };
         }
         let values = members(object, MAX_COPIED_ITEMS + 1);
-        if values.len() > MAX_COPIED_ITEMS {
+        // A queue cannot be pickled as a whole.
+        if values.len() > MAX_COPIED_ITEMS && object.try_iter().is_ok() {
             return Self::whole(object);
         }
         Ok(Self::keyless(kind, object, values.into_iter()))
@@ -290,7 +326,7 @@ impl Part {
     /// With a digest as the object is now.
     pub fn renewed(self, object: &Bound<'_, PyAny>) -> PyResult<Self> {
         let Kind::Whole(_) = self.kind else { return Ok(self) };
-        Ok(Self { is_seldom_changed: self.is_seldom_changed, ..Self::whole(object)? })
+        Self::whole(object)
     }
 
     /// The key or index that leads to its value at `index`, in a worker too.
@@ -306,11 +342,13 @@ impl Part {
     pub fn cost(&self) -> usize {
         match self.kind {
             Kind::Fixed => 0,
+            Kind::Function => 3,
+            Kind::Items if self.version.is_some() => 3,
             Kind::Items | Kind::Vars | Kind::Globals | Kind::Sequence => 2 + self.values.len(),
             Kind::Fields => 4 * self.values.len(),
-            Kind::Set => 10 + 2 * self.values.len(),
-            // It has a budget of its own.
-            Kind::Whole(_) => 30,
+            Kind::Set | Kind::ThreadVars => 10 + 2 * self.values.len(),
+            // It may be of any size.
+            Kind::Whole(_) => SLIGHT + 1,
         }
     }
 
@@ -323,12 +361,29 @@ impl Part {
             match self.kind {
                 Kind::Fixed => true,
                 Kind::Items | Kind::Vars => {
-                    let (mut position, mut key, mut value) = (0, null_mut(), null_mut());
-                    ffi::PyDict_Size(store.as_ptr()) as usize == self.length
-                        && entries.all(|(old_key, old_value)| {
-                            ffi::PyDict_Next(store.as_ptr(), &mut position, &mut key, &mut value);
-                            (key, value) == (old_key.as_ptr(), old_value.as_ptr())
-                        })
+                    let dict = store.cast_unchecked();
+                    let versions = self.version.as_ref().and_then(|known| Some((known, version(dict)?)));
+                    if versions.is_some_and(|(known, now)| known.load(Relaxed) == now) {
+                        return true;
+                    }
+                    let is_same = self.has_entries_of(dict);
+                    if let Some((known, now)) = versions.filter(|_| is_same) {
+                        known.store(now, Relaxed);
+                    }
+                    is_same
+                }
+                Kind::ThreadVars => thread_dict(store).is_some_and(|dict| self.has_entries_of(&dict)),
+                Kind::Function => {
+                    let function = store.as_ptr();
+                    let now = [
+                        PyFunction_GetCode(function),
+                        PyFunction_GetDefaults(function),
+                        PyFunction_GetKwDefaults(function),
+                    ];
+                    let is_same = |(now, old): (*mut ffi::PyObject, &Py<PyAny>)| {
+                        now == old.as_ptr() || now.is_null() && old.is_none(py)
+                    };
+                    now.into_iter().zip(&self.values).all(is_same)
                 }
                 Kind::Globals => {
                     (!is_exact || ffi::PyDict_Size(store.as_ptr()) as usize == self.length)
@@ -346,9 +401,7 @@ impl Part {
                     None => unset(py).is_ok_and(|unset| unset.is(old)),
                 }),
                 Kind::Sequence if store.is_instance_of::<PyList>() => {
-                    let item = |index| ffi::PyList_GetItem(store.as_ptr(), index);
-                    ffi::PyList_Size(store.as_ptr()) as usize == self.length
-                        && self.values.iter().zip(0..).all(|(old, index)| item(index) == old.as_ptr())
+                    list_holds(store.cast_unchecked(), &self.values)
                 }
                 Kind::Sequence | Kind::Set => {
                     let now = members(store, self.length + 1);
@@ -357,6 +410,16 @@ impl Part {
                 Kind::Whole(old) => self.digest.as_ref().is_some_and(|it| it.read(py).value == old),
             }
         }
+    }
+
+    fn has_entries_of(&self, dict: &Bound<'_, PyDict>) -> bool {
+        let (mut position, mut key, mut value) = (0, null_mut(), null_mut());
+        dict.len() == self.length
+            && self.keys.iter().zip(&self.values).all(|(old_key, old_value)| {
+                // SAFETY: it is a dict, and the borrowed results are only compared.
+                unsafe { ffi::PyDict_Next(dict.as_ptr(), &mut position, &mut key, &mut value) };
+                (key, value) == (old_key.as_ptr(), old_value.as_ptr())
+            })
     }
 
     pub fn references(&self) -> impl Iterator<Item = &Py<PyAny>> {
@@ -376,6 +439,12 @@ fn members<'py>(container: &Bound<'py, PyAny>, most: usize) -> Vec<Bound<'py, Py
         list.iter().take(most).collect()
     } else if let Ok(tuple) = container.cast::<PyTuple>() {
         tuple.iter().take(most).collect()
+    } else if imported!(container.py(), "_queue", "SimpleQueue")
+        .is_ok_and(|it| container.get_type().is_subclass(it).unwrap_or(false))
+    {
+        let queued =
+            imported!(container.py(), "hopstep._state", "queued").and_then(|it| it.call1((container,)));
+        queued.map(|items| members(&items, usize::MAX)).unwrap_or_default()
     } else {
         container.try_iter().into_iter().flatten().map_while(Result::ok).take(most).collect()
     }

@@ -3,6 +3,7 @@
 //! A global is in reach if its module is, and some code in reach mentions its name. It all starts from the
 //! functions, classes and modules that the client has pickled.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
@@ -15,6 +16,7 @@ use rustc_hash::FxHashSet;
 use super::baseline::{self, Known, is_program_name};
 use super::code::{Mentions, home, importable_as, is_function};
 use super::part::{Kind, Part, is_constant, parts};
+use super::scope::Objects;
 use super::watch::Watch;
 use crate::bundle::{self, MAIN};
 use crate::function::RemoteFunction;
@@ -22,6 +24,39 @@ use crate::imported;
 use crate::worker::Worker;
 
 static PICKLED: LazyLock<Mutex<Reach>> = LazyLock::new(Mutex::default);
+/// The part of that which was pickled as data, and so may get to any task.
+static PASSED: LazyLock<Mutex<Reach>> = LazyLock::new(Mutex::default);
+
+thread_local! {
+    /// That of the function that is being pickled.
+    static GATHERED: RefCell<Option<Reach>> = const { RefCell::new(None) };
+}
+
+/// What the pickle of one function mentions.
+pub struct Scope {
+    reach: Reach,
+    /// The same for all that mention the same.
+    pub id: u128,
+}
+
+impl Scope {
+    pub fn of<T>(pickle: impl FnOnce() -> T) -> (T, Self) {
+        let outer = GATHERED.replace(Some(Reach::default()));
+        let pickled = pickle();
+        let reach = GATHERED.replace(outer).unwrap_or_default();
+        let hash = |seed| move |name: &String| xxhash_rust::xxh3::xxh3_128_with_seed(name.as_bytes(), seed);
+        let hashes = reach.names.iter().map(hash(0)).chain(reach.modules.iter().map(hash(1)));
+        let id = hashes.chain(reach.open.iter().map(hash(2))).fold(0, u128::wrapping_add);
+        (pickled, Self { reach, id })
+    }
+
+    /// Of the objects that the function can reach, if it is given no ref.
+    pub fn addresses(&self, py: Python<'_>) -> PyResult<FxHashSet<usize>> {
+        let mut reach = PASSED.lock().clone();
+        reach.add(&self.reach);
+        Ok(explore_from(py, reach)?.objects.iter().map(|(object, _)| object.as_ptr() as usize).collect())
+    }
+}
 
 /// It holds only names, so it keeps nothing alive.
 #[derive(Clone, Default)]
@@ -35,6 +70,15 @@ struct Reach {
 impl Reach {
     fn size(&self) -> usize {
         self.names.len() + self.modules.len() + self.open.len()
+    }
+
+    /// Says whether it has grown.
+    fn add(&mut self, more: &Self) -> bool {
+        let before = self.size();
+        self.names.extend(more.names.iter().cloned());
+        self.modules.extend(more.modules.iter().cloned());
+        self.open.extend(more.open.iter().cloned());
+        self.size() > before
     }
 
     fn has(&self, module: &str, name: &str) -> bool {
@@ -98,12 +142,9 @@ pub fn note_pickled(object: &Bound<'_, PyAny>) -> PyResult<()> {
             bundle::name_imports(&mentions.imports);
         }
     }
-    let mut pickled = PICKLED.lock();
-    let before = pickled.size();
-    pickled.names.extend(more.names);
-    pickled.modules.extend(more.modules);
-    pickled.open.extend(more.open);
-    if pickled.size() > before {
+    let is_gathered = GATHERED.with_borrow_mut(|reach| reach.as_mut().map(|it| it.add(&more)).is_some());
+    let passes_more = !is_gathered && PASSED.lock().add(&more);
+    if PICKLED.lock().add(&more) || passes_more {
         super::invalidate();
     }
     Ok(())
@@ -126,23 +167,29 @@ impl Reached<'_> {
         self.reach.names.contains(name)
     }
 
-    pub fn into_watch(self, py: Python<'_>) -> PyResult<Watch> {
+    pub fn into_watch(self, py: Python<'_>) -> PyResult<(Watch, Objects)> {
+        let mut objects = Vec::new();
         let mut parts = Vec::from_iter(super::environment::copy(py, &self)?);
         parts.extend(self.modules.into_values().map(|(_, globals)| globals));
         for (object, copies) in self.objects {
             // Pickling it may have filled its caches.
-            let again = |part: Part| part.renewed(&object);
-            parts.extend(copies.into_iter().map(again).collect::<PyResult<Vec<_>>>()?);
+            let again = |part: Part| Ok((object.as_ptr() as usize, part.renewed(&object)?));
+            objects.extend(copies.into_iter().map(again).collect::<PyResult<Vec<_>>>()?);
         }
         let (marked, handlers): (Bound<PyDict>, Bound<PyAny>) =
             imported!(py, "hopstep._logging", "watched")?.call0()?.extract()?;
         parts.push(Part::container(&handlers, Kind::Sequence)?);
-        Ok(Watch::new(vec![Part::globals(&marked, |_| true)], parts))
+        Ok((Watch::new(vec![Part::globals(&marked, |_| true)], parts), Objects::new(objects)))
     }
 }
 
 pub fn explore(py: Python<'_>) -> PyResult<Reached<'_>> {
-    let mut found = Reached { reach: PICKLED.lock().clone(), modules: BTreeMap::new(), objects: Vec::new() };
+    let reach = PICKLED.lock().clone();
+    explore_from(py, reach)
+}
+
+fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
+    let mut found = Reached { reach, modules: BTreeMap::new(), objects: Vec::new() };
     let mut seen = FxHashSet::default();
     loop {
         let before = found.reach.size();

@@ -1,46 +1,63 @@
-//! Tells a launch whether anything has changed since some copies were made.
+//! Tells a launch whether anything has changed since some copies were made. It always looks, whatever that costs.
+//!
+//! See journal/127-no-stale-launch.md.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use pyo3::prelude::*;
 
-use super::budget::Budget;
-use super::part::{Kind, Part};
+use super::part::Part;
 
-/// How much is compared at every launch whatever the budget, beside globals, in `Part::cost`.
-const ALWAYS: usize = 200;
+/// Up to this `Part::cost` in all, comparing is not worth timing or avoiding.
+pub const SLIGHT: usize = 400;
+/// The user is told once comparisons of this length have taken `TELL_AFTER` in all.
+const SLOW: Duration = Duration::from_micros(200);
+const TELL_AFTER: Duration = Duration::from_secs(5);
+
+static SLOW_MICROS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub struct Watch {
     /// Globals of a script, which gains others as it runs.
     used: Vec<Part>,
-    small: Vec<Part>,
-    large: Vec<Part>,
-    budget: Budget,
+    parts: Vec<Part>,
+    is_slight: bool,
 }
 
 impl Watch {
     pub fn new(used: Vec<Part>, mut parts: Vec<Part>) -> Self {
         parts.retain(|part| part.cost() > 0);
-        parts.sort_by_key(|part| part.cost());
-        let mut total = 0_usize;
-        let (small, large) = parts.into_iter().partition(|part| {
-            part.kind == Kind::Globals
-                || !part.is_seldom_changed && {
-                    total = total.saturating_add(part.cost());
-                    total <= ALWAYS
-                }
-        });
-        Self { used, small, large, budget: Budget::default() }
+        let is_slight = parts.iter().map(Part::cost).sum::<usize>() <= SLIGHT;
+        Self { used, parts, is_slight }
     }
 
     /// For Python's collector.
     pub fn references(&self) -> impl Iterator<Item = &Py<PyAny>> {
-        self.used.iter().chain(&self.small).chain(&self.large).flat_map(Part::references)
+        self.used.iter().chain(&self.parts).flat_map(Part::references)
     }
 
     pub fn has_changed(&self, py: Python<'_>) -> bool {
         let differ = |parts: &[Part], is_exact| !parts.iter().all(|part| part.is_current(py, is_exact));
         differ(&self.used, false)
-            || differ(&self.small, true)
-            || !self.large.is_empty() && self.budget.spend(py, || differ(&self.large, true))
+            || if self.is_slight { differ(&self.parts, true) } else { any_changed(py, self.parts.iter()) }
     }
+}
+
+/// For parts that may take long.
+pub fn any_changed<'a>(py: Python<'_>, mut parts: impl Iterator<Item = &'a Part>) -> bool {
+    let began = Instant::now();
+    let has_changed = parts.any(|part| !part.is_current(py, true));
+    let length = began.elapsed();
+    if length >= SLOW && !has_changed {
+        let before = Duration::from_micros(SLOW_MICROS.fetch_add(length.as_micros() as u64, Relaxed));
+        if before < TELL_AFTER && before + length >= TELL_AFTER {
+            eprintln!(
+                "hopstep: a launch takes {length:.1?} to check that the large globals that its task can read have \
+                 not changed. To avoid that, store them with hopstep.put and pass the ref as an argument."
+            );
+        }
+    }
+    has_changed
 }
