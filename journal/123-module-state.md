@@ -36,7 +36,7 @@ CPU time of the launching thread, in µs, the best of five bursts of 30,000. Rel
   With one shared digest for each value it takes 0.45 to 0.7 ms (92f94bc). That is still 15 to 50 times 0.3.0's wrong answer.
 - A function that reaches all of a library kept in the program's own folder costs 30 to 600 µs a launch until the budget below is spent.
 
-**What is not exact.** No cheap test proves that a large list or array is unchanged, and one comparison of the million entries takes tens of milliseconds. Always comparing would make such
+**What was not exact**, until [the budget was removed](127-no-stale-launch.md). No cheap test proves that a large list or array is unchanged, and one comparison of the million entries takes tens of milliseconds. Always comparing would make such
 a program thousands of times slower than before; never comparing is a wrong answer. So globals, classes and about 200 entries of small objects are compared at every launch, and the rest within a
 budget. A change that is found renews the budget, and so a program that does change large values stays exact. A line's first launch past the budget is always checked.
 What can be late is a rare change in place, in the middle of a hot loop. Dict watchers would close most of that once 3.11 is dropped.
@@ -44,4 +44,4 @@ What can be late is a rare change in place, in the middle of a hot loop. Dict wa
 **A leak that this caused.** The watch held its own function through Rust, unseen by the collector: 100 dropped closures kept 988 MiB in the client. The test for
 [dropped closures](126-dropped-closures.md) found it.
 
-**Still different from the plain call**, of about 30 untidy programs: a `queue.Queue` that the client filled, a `threading.local`, a replaced `__code__`, and the filters of `warnings`.
+**Different from the plain call**, of about 30 untidy programs: the filters of `warnings`. So were a `queue.Queue` that the client filled, a `threading.local` and a replaced `__code__`, which now travel.

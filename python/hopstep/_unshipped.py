@@ -31,7 +31,7 @@ class Unshipped:
 
 
 def without(edits: "list[Edit]", errors: dict[int, Exception], imported: list[str]) -> "list[Edit]":
-    """`errors` has the index of each edit that cannot be pickled, and `imported` the own modules."""
+    """`errors` has the index of each edit that cannot be pickled. `imported` names the modules."""
     kept, lazy = dict(enumerate(edits)), set()
     for index, error in errors.items():
         how, target, key, value, was_empty = edits[index]
