@@ -8,11 +8,7 @@ TIMED_OUT = "callers_of_a_paused_task_wait"
 
 
 def known_break(history: History, rule: str, case: object) -> str | None:
-    if rule in (COPIED, TIMED_OUT):
-        return _second_copy(history, rule, *case)
-    if rule == "no_stop_is_missed" and _follows_an_orphan(history, case):
-        return "a follow of an orphan's result goes on waiting"
-    return None
+    return _second_copy(history, rule, *case) if rule in (COPIED, TIMED_OUT) else None
 
 
 def _retries(history: History, label: str) -> list[float]:
@@ -34,9 +30,3 @@ def _second_copy(history: History, rule: str, pause: Pause, row: Row) -> str | N
     if keyless and rule == COPIED and any(at < pause.begun for at in launches):
         return "a replaced attempt's job stops after its twin was submitted"
     return None
-
-
-def _follows_an_orphan(history: History, row: Row) -> bool:
-    follows = any(it.op == "follow" and it.at <= row.at for it in history.of("sent", row.label))
-    indirect = history.habit(row.label, "launch") in ("submit", "returned")
-    return follows and indirect and bool(_retries(history, row.label))

@@ -478,7 +478,9 @@ def _waits_on_something_else(history: History, pause: Pause, timeout: Row) -> bo
         attempt = start and (start.task, start.attempt)
         waits = (r.at for r in history.of("waits", label) if (r.task, r.attempt) == attempt)
         begun = min(waits, default=math.inf)
-        ends = (e.at for e in events if e.event == "retrying" and start and e.task == start.task)
+        ends = [e.at for e in events if e.event == "retrying" and start and e.task == start.task]
+        # A session hears nothing of a submitter that it does not debug.
+        ends += [row.at for row in history.rows["lost"] if start and row.node == start.node]
         heard = begun + (RESEND if history.lossy else IN_FLIGHT) < at
         return heard and not any(begun < end < at + IN_FLIGHT for end in ends)
 
