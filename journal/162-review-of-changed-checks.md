@@ -23,3 +23,6 @@ The question for each was whether it is as strict as before, or differs only whe
 | A timer may stand still while a launch below a retry waits for a paused task of its function, and 5 s more | Follows promise 3. It is loose: it does not ask whether that launch was in fact held |
 | The simulation suspects a node after 375 ms, from 1 s | It matches the real detector. No rule changed |
 | New wording of `relaunched`, a column for the user, ids in two tests of the engine and one of failures | As strict |
+| a5baa06: an adopted task may read its adopter's ref after a raise, as after a fault | A raise leads to the same adoption, so the excuse is the old one. Two tasks can see two values under one id, though no client can. The two seeds were not run again |
+| 4d5b2cc: a scene looks past a report of load | As strict about what it tests |
+| 1894f44: two tests of a reused key let the first job expire between `submit` and `result` | The retention is 4 s there, so that is right. The first test now also checks whose value it gets, but lets any `ObjectLostError` pass |
