@@ -1,7 +1,7 @@
 # Batches that form
 
 **Problem.** On real machines a short Kestrel task cost about 1,000 µs of a core, of which 160 were its own code.
-[Runs](09-pushing-stealing-and-packets.md) join only the tasks that are placed in one turn, and every result went back alone.
+[Runs](09-pushing-or-stealing.md) join only the tasks that are placed in one turn, and every result went back alone.
 
 All figures are from clusters of 32 one-core machines, with four clients. CPU is all of a machine's busy time, with its tunnels and the time that its host
 steals. Packets are counted on the network interface. One run of the benchmark went through all the designs, for 3 or 4 measured seconds each.
