@@ -22,6 +22,24 @@ Those 2 read a child that had been launched with the same old lag. That part now
 Two smaller faults came out of the same seeds. An adopted attempt's clock could jump, and date its result 84 s in the future: a result is now never further ahead than
 the age at which it was adopted. And a ref that an untimed child returned on the same node counted as timed.
 
+## The excuse was too wide
+
+The code did more than the table says. Once an attempt had been adopted or retried, no jump of its clock was ever charged. [The outside check](161-the-last-check.md) found this
+on real processes, with one killed worker: a task with a timeout of 1 s waited for a paused child and a child of 3 s, and met its deadline. The simulation's counts did not move with it,
+which is why a million seeds had not shown it.
+
+Each option ran on seeds 0 to 159,999 and the first 25,000 storms.
+
+| option | seeds and storms that break a rule | the real case |
+|---|---|---|
+| As it was | 15 and 7 | wrong |
+| Excuse no jump | 18 and 9: five tasks time out for a fault | not run |
+| Excuse a jump up to the lag at the adoption | 15 and 7 | right after a pause of 0.9 s. A pause longer than the slow child would excuse it again. |
+| **Excuse a jump only after a wait for a result that a fault may have delayed** | 15 and 7 | right after 0.9 s and after 5 s |
+
+A result may have been delayed if its task lost an attempt, or if it is not the reader's own child, since then the reader cannot know. In those cases the old excuse, and its error, remain.
+A fault further below a child is not reported upwards, and is charged. The whole mend is for each result to carry how much of its time a fault took.
+
 ## What is left
 
 An adopted attempt's age includes any stall that it met before the retry, which a fresh launch would not have met. That can lose it a race or a deadline, in about 1 seed of 15,000.

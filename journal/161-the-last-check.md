@@ -52,3 +52,5 @@ The last code opened those disks, gave all ten results and kept their keys. The 
 The figures of promises 1, 6 and 8: costs, fair shares and the time of a step. Also Python 3.14, the build without the debugger, the terminal and editors, roles,
 real power cuts, and pauses of over a minute. The record does not say which attempts were backups, so it shows that none did harm and not how many ran.
 One probe never passed: a recursion 1,000 deep on one slot, from a module that imports pytest, took over 100 s on a debug build and busy cores. From a bare script it took 14 s.
+
+The deadline that an adopted task met was [traced and mended](138-a-retrys-clock.md#the-excuse-was-too-wide) after these runs.

@@ -140,6 +140,7 @@ The numbers have gaps, and are not in order of time.
 - 124 [Which files travel, and where a worker finds them](124-what-travels.md)
 - 125 [Warm starts for any code](125-warm-starts.md)
 - 126 [Dropped closures](126-dropped-closures.md)
+- 127 [No launch gets a stale value](127-no-stale-launch.md)
 - 128 [Fair shares](128-fair-shares.md)
 - 129 [Large values: one copy, mapped privately](129-large-values.md)
 - 130 [The launch waits](130-the-launch-waits.md)
@@ -147,6 +148,8 @@ The numbers have gaps, and are not in order of time.
 - 132 [An orphan's refs](132-an-orphans-refs.md)
 - 135 [A clock for each result](135-a-clock-for-each-result.md)
 - 136 [Following a result through the store](136-following-through-the-store.md)
+- 137 [Set-up in a freeze](137-set-up-in-a-freeze.md)
+- 138 [A retry's clock](138-a-retrys-clock.md)
 - 140 [A session's end is one fact](140-a-sessions-end-is-one-fact.md)
 - 141 [Two faults of loans](141-two-faults-of-loans.md)
 - 142 [An attach still walks down the tree](142-an-attach-still-walks.md)
@@ -154,6 +157,7 @@ The numbers have gaps, and are not in order of time.
 - 144 [Backup attempts](144-backup-attempts.md)
 - 146 [Programs that never do the same thing twice](146-untidy-programs.md)
 - 147 [What the untidy seeds found in the new design](147-what-the-untidy-seeds-found.md)
+- 148 [The million, and what is left](148-the-million.md)
 - 150 [The group's clock](150-the-groups-clock.md)
 - 151 [Keeping failures, and running one again](151-keeping-failures.md)
 - 152 [top](152-top.md)
@@ -164,3 +168,10 @@ The numbers have gaps, and are not in order of time.
 - 158 [Catching the next task that raises](158-catching-a-failure.md)
 - 159 [A new user's trial](159-a-new-users-trial.md)
 - 160 [Teaching the checks about real programs](160-untidy-programs.md)
+- 161 [The last check of 0.4.0](161-the-last-check.md)
+- 162 [A review of the checks that 0.4.0 changed](162-review-of-changed-checks.md)
+- 170 [Batches that form](170-batches-that-form.md)
+- 171 [A storm of forks](171-a-storm-of-forks.md)
+- 172 [The slowest machine](172-the-slowest-machine.md)
+- 173 [0.4.0 on 128 machines](173-0.4.0-on-128-machines.md)
+- 180 [Measuring 0.4.0](180-measuring-0.4.0.md)

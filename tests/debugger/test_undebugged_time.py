@@ -350,3 +350,33 @@ def test_a_retry_after_a_crash_misses_the_deadline_of_its_own_child(s):
         time.sleep(PAUSE)
         stop.resume()
     assert hopstep.get(ref) == "late"
+
+
+@hopstep.remote(timeout=TIMEOUT, max_retries=0)
+def needs_a_slow_child(folder):
+    (folder / "middle").write_text(str(os.getpid()))
+    return hopstep.get([sleep.remote("paused", 0), sleep.remote("slow", SLOW)])
+
+
+@hopstep.remote
+def reports_a_deadline(folder):
+    (folder / "top").write_text(str(os.getpid()))
+    try:
+        hopstep.get(needs_a_slow_child.remote(folder))
+    except TaskTimeoutError:
+        return "missed"
+    return "met"
+
+
+@pytest.mark.parametrize("pause", [0.9, PAUSE])
+@pytest.mark.parametrize("killed", [["top"], ["top", "middle"]], ids=" and ".join)
+def test_an_adoption_excuses_no_slow_child(s, tmp_path, pause, killed):
+    s.break_at("sleep", "name == 'paused'")
+    ref = launch(s, reports_a_deadline, tmp_path)
+    stop = s.wait(PATIENCE)
+    time.sleep(pause)
+    for pid in [int((tmp_path / name).read_text()) for name in killed]:
+        os.kill(pid, signal.SIGKILL)
+    time.sleep(SLOW + 1)
+    stop.resume()
+    assert hopstep.get(ref) == "missed"

@@ -28,6 +28,8 @@ pub struct ResultTime {
     dispatched: Option<Time>,
     /// The age of the attempt that its launch adopted. It is never further ahead of the real time.
     head_start: Time,
+    /// Its task has lost an attempt to a fault.
+    met_fault: bool,
     /// The lag of the client's thread that last waited for it. A client has no clock to keep that on.
     pub waiters_lag: Time,
 }
@@ -98,6 +100,20 @@ impl<H: Host> Runtime<H> {
         };
         let is_known = depth.is_some() && depth == childs_depth && object.lender.is_none();
         self.objects.entry(id).and_modify(|object| object.debug.watch_mut().time.is_known |= is_known);
+    }
+
+    pub(super) fn note_fault(&mut self, task: TaskId) {
+        for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
+            if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
+                watch.time.met_fault = true;
+            }
+        }
+    }
+
+    /// A reader knows what befell its own children only.
+    pub(super) fn may_have_met_fault(&self, id: ObjectId, reader: Ticket) -> bool {
+        self.objects.get(&id).is_none_or(|it| it.maker != Some(reader) || it.lender.is_some())
+            || self.result_time(id).is_some_and(|it| it.met_fault)
     }
 
     /// A saved job's clock starts afresh, so times inside it mean nothing outside.

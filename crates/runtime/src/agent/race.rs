@@ -176,6 +176,9 @@ impl<H: Host> Runtime<H> {
         };
         let ended = ended.unwrap_or(LONG_AGO).max(order.began()).min(time(self.now));
         if self.clock_of(request.by).is_some() {
+            if objects.iter().any(|id| self.may_have_met_fault(*id, request.by)) {
+                self.change_attempt(request.by, |state| state.time.read_past_fault = true);
+            }
             self.forget_future(request.by, key, order);
             self.end_request_at(request.by, key, ended, is_future(request), order.is_beside_a_hold);
         } else if self.holds_out(request) {

@@ -59,7 +59,10 @@ impl<H: Host> Runtime<H> {
             state.was_evicted = was_evicted;
             state.is_time_unsure |= loss;
         }
-        let Some(marker) = owned.debug.marker_mut() else { return };
+        if loss {
+            self.note_fault(task);
+        }
+        let Some(marker) = self.owned.get_mut(&task).and_then(|it| it.debug.marker_mut()) else { return };
         marker.step = None;
         let session = marker.route.session;
         let follows = if loss { self.tokens_on_results(task) } else { Vec::new() };

@@ -33,6 +33,8 @@ pub struct AttemptTime {
     /// Its lag when it was adopted, or began as or below a retry after a fault. One clock may have stood still through
     /// a fault that others were charged for. So this lag sets order, but never counts against its timeouts.
     pub unsure_lag: Option<Time>,
+    /// It has waited for a result that a fault may have delayed. Only then is its clock's jump not its own doing.
+    pub(super) read_past_fault: bool,
     /// Its worker has yet to hear of a change.
     has_changed: bool,
     /// Its ordered requests.
@@ -109,7 +111,8 @@ impl<H: Host> Runtime<H> {
         let skipped = to - state.time.clock.read(now);
         if skipped != ZERO {
             state.time.clock.set(to, now);
-            let spent = if state.time.unsure_lag.is_some() { skipped.min(ZERO) } else { skipped };
+            let is_excused = state.time.unsure_lag.is_some() && state.time.read_past_fault;
+            let spent = if is_excused { skipped.min(ZERO) } else { skipped };
             state.time.is_overdue = state.timer.spend(spent, Alarm::Attempt(ticket), &mut self.timers, now);
             let is_news = skipped.abs() > NEGLIGIBLE;
             self.change_attempt(ticket, |state| {
