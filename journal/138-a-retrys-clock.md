@@ -38,7 +38,11 @@ Each option ran on seeds 0 to 159,999 and the first 25,000 storms.
 | **Excuse a jump only after a wait for a result that a fault may have delayed** | 15 and 7 | right after 0.9 s and after 5 s |
 
 A result may have been delayed if its task lost an attempt, or if it is not the reader's own child, since then the reader cannot know. In those cases the old excuse, and its error, remain.
-A fault further below a child is not reported upwards, and is charged. The whole mend is for each result to carry how much of its time a fault took.
+The next outside check broke the first version (8314d5d) twice. Reading a borrowed `put` was enough to bring the excuse back, so a result that comes within 100 ms no longer counts.
+Counting only results that came after the wait began was not enough, as a borrowed value has to be fetched.
+And **the change has a price:** a fault further below a child is not reported upwards, and is charged. With the workers of its parent and its grandchild killed together,
+an adopted task missed a timeout that it meets with no debugger. The old excuse should have covered that. It needs two victims, where the mended case needed one.
+The whole mend is for each result to carry how much of its time a fault took.
 
 ## What is left
 

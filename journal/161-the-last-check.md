@@ -54,3 +54,5 @@ real power cuts, and pauses of over a minute. The record does not say which atte
 One probe never passed: a recursion 1,000 deep on one slot, from a module that imports pytest, took over 100 s on a debug build and busy cores. From a bare script it took 14 s.
 
 The deadline that an adopted task met was [traced and mended](138-a-retrys-clock.md#the-excuse-was-too-wide) after these runs.
+Another model then ran seeds 31 (`--leader --crashes`) and 32 (`--neighbours 2`) on 8314d5d. Of 382 debugged jobs, 4 broke a rule, each by a known kind of second copy.
+None of 25,624 reads was wrong. Its own two programs each got a wrong answer from that mend, and the same entry has them. One was mended after the runs, which were not repeated.

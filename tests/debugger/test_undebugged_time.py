@@ -353,16 +353,17 @@ def test_a_retry_after_a_crash_misses_the_deadline_of_its_own_child(s):
 
 
 @hopstep.remote(timeout=TIMEOUT, max_retries=0)
-def needs_a_slow_child(folder):
+def needs_a_slow_child(folder, ready):
+    hopstep.get(ready)
     (folder / "middle").write_text(str(os.getpid()))
     return hopstep.get([sleep.remote("paused", 0), sleep.remote("slow", SLOW)])
 
 
 @hopstep.remote
-def reports_a_deadline(folder):
+def reports_a_deadline(folder, ready):
     (folder / "top").write_text(str(os.getpid()))
     try:
-        hopstep.get(needs_a_slow_child.remote(folder))
+        hopstep.get(needs_a_slow_child.remote(folder, ready))
     except TaskTimeoutError:
         return "missed"
     return "met"
@@ -372,7 +373,7 @@ def reports_a_deadline(folder):
 @pytest.mark.parametrize("killed", [["top"], ["top", "middle"]], ids=" and ".join)
 def test_an_adoption_excuses_no_slow_child(s, tmp_path, pause, killed):
     s.break_at("sleep", "name == 'paused'")
-    ref = launch(s, reports_a_deadline, tmp_path)
+    ref = launch(s, reports_a_deadline, tmp_path, [hopstep.put(1)])
     stop = s.wait(PATIENCE)
     time.sleep(pause)
     for pid in [int((tmp_path / name).read_text()) for name in killed]:

@@ -176,7 +176,11 @@ impl<H: Host> Runtime<H> {
         };
         let ended = ended.unwrap_or(LONG_AGO).max(order.began()).min(time(self.now));
         if self.clock_of(request.by).is_some() {
-            if objects.iter().any(|id| self.may_have_met_fault(*id, request.by)) {
+            // What came at once, such as a borrowed `put`, holds no fault's delay.
+            let mut awaited = objects
+                .iter()
+                .filter(|id| self.arrival(**id).earliest(order.lag) > order.began() + TOLERANCE);
+            if awaited.any(|id| self.may_have_met_fault(*id, request.by)) {
                 self.change_attempt(request.by, |state| state.time.read_past_fault = true);
             }
             self.forget_future(request.by, key, order);
