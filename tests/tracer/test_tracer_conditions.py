@@ -188,3 +188,21 @@ def test_a_dotted_name_means_one_function(shared_cluster, write_script):
         "into 2",
         "into 1",
     ]
+
+
+def weigh(kilos):
+    return kilos
+
+
+@hopstep.remote
+def keeps_numpys_error_state():
+    import numpy
+
+    with numpy.errstate(all="raise"):
+        weigh(numpy.float64(1))
+        return set(numpy.geterr().values())
+
+
+def test_a_condition_leaves_numpys_error_state_as_it_was(session):
+    session.break_at("weigh", "kilos * 2 < 0")
+    assert hopstep.get(launch(session, keeps_numpys_error_state), timeout=PATIENCE) == {"raise"}

@@ -153,6 +153,8 @@ unsafe extern "C" {
 #[derive(Default)]
 pub(crate) struct Shield<'py> {
     context: Option<Bound<'py, PyAny>>,
+    /// Before numpy 2 the error state is the thread's, so leaving the context does not restore it.
+    errstate: Option<Bound<'py, PyAny>>,
     covers: Vec<Scalar>,
 }
 
@@ -173,10 +175,12 @@ impl<'py> Shield<'py> {
         if let (Scalar::Decimal, Some(decimal)) = (scalar, loaded(py, "_decimal")) {
             let own = decimal.call_method0(intern!(py, "getcontext"))?.call_method0(intern!(py, "copy"))?;
             decimal.call_method1(intern!(py, "setcontext"), (own,))?;
-        } else if let Some(errstate) = export(py, "numpy", "errstate") {
+        } else if let (Scalar::Numpy, Some(errstate)) = (scalar, export(py, "numpy", "errstate")) {
             let all = PyDict::new(py);
             all.set_item(intern!(py, "all"), intern!(py, "ignore"))?;
-            errstate.call((), Some(&all))?.call_method0(intern!(py, "__enter__"))?;
+            let errstate = errstate.call((), Some(&all))?;
+            errstate.call_method0(intern!(py, "__enter__"))?;
+            self.errstate = Some(errstate);
         }
         Ok(())
     }
@@ -184,6 +188,10 @@ impl<'py> Shield<'py> {
 
 impl Drop for Shield<'_> {
     fn drop(&mut self) {
+        if let Some(errstate) = &self.errstate {
+            let py = errstate.py();
+            _ = errstate.call_method1(intern!(py, "__exit__"), (py.None(), py.None(), py.None()));
+        }
         if let Some(context) = &self.context {
             // SAFETY: this thread entered it, and has entered no other since.
             unsafe { PyContext_Exit(context.as_ptr()) };
