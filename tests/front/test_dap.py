@@ -8,9 +8,9 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from front_support import LEGS, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job
+from front_support import LEGS, PROGRAMS, ROUTES, TROUBLE, Editor, gated_job, listed
 
-from support import PATIENCE, eventually, examples, is_running, line_of, run_hopstep, run_script
+from support import PATIENCE, eventually, examples, is_running, line_of, run_script
 
 
 @pytest.fixture
@@ -133,9 +133,7 @@ def test_attach_can_catch_a_task_of_live_traffic(editor, shared_cluster):
 
 def test_attach_can_replay_a_failure(editor, shared_cluster):
     run_script(TROUBLE, "failing", cluster=shared_cluster, check=False)
-    newest = json.loads(run_hopstep("failures", "--json", cluster=shared_cluster).stdout)[
-        "failures"
-    ][0]
+    newest = listed(shared_cluster, "failures")[0]
     editor.start("attach", replay=newest["task_id"])
     editor.ask("configurationDone")
     stop = editor.stopped("exception", TROUBLE)

@@ -9,7 +9,7 @@ import threading
 import time
 
 import pytest
-from runtime_tasks import echo
+from runtime_tasks import announce, echo
 
 import hopstep
 from hopstep.exceptions import TaskTimeoutError
@@ -92,8 +92,7 @@ def test_subprocesses_end_with_their_worker_and_no_sooner(make_cluster, tmp_path
     @hopstep.remote
     def convert(name):
         pids = start_daemon(), subprocess.Popen(["sleep", "600"]).pid
-        (tmp_path / "draft").with_suffix(f".{name}").write_text(" ".join(map(str, pids)))
-        (tmp_path / "draft").with_suffix(f".{name}").rename(tmp_path / name)
+        announce(tmp_path / name, " ".join(map(str, pids)))
         time.sleep(600)
 
     first, second = convert.remote("first"), convert.remote("second")

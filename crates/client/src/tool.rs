@@ -74,7 +74,7 @@ impl Surveyor for Tool {
     fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<bool, Error> {
         self.client.note(FromWorker::OpenJob(job));
         let wait = |request| FromWorker::Wait {
-            waiting: Waiting::aside(Ticket::CLIENT, request, job.result(), timeout),
+            waiting: Waiting::aside(Ticket::CLIENT, request, job.result(), Some(timeout)),
             count: 1,
         };
         Ok(matches!(self.ask(wait)?, Reply::Ready(ready) if !ready.is_empty()))

@@ -72,8 +72,13 @@ impl Roster {
     }
 
     pub fn row(&self) -> RosterRow {
-        let Self { version, records, seating, ready, revoked, .. } = self.clone();
-        RosterRow { version, records, seating, ready, revoked }
+        RosterRow {
+            version: self.version,
+            records: self.records.clone(),
+            seating: self.seating.clone(),
+            ready: self.ready.clone(),
+            revoked: self.revoked.clone(),
+        }
     }
 
     pub fn add_lapses(&mut self, lapses: impl IntoIterator<Item = (u64, Lapse)>) {

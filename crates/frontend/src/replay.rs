@@ -34,12 +34,7 @@ pub(crate) fn start(
     replay.messages(session.route()).for_each(|message| tool.client().send(message));
     let reading = thread::spawn(move || {
         let result = job.0.result(0);
-        let get = |request| {
-            FromWorker::Get(Waiting {
-                timeout: None,
-                ..Waiting::aside(Ticket::CLIENT, request, result, Default::default())
-            })
-        };
+        let get = |request| FromWorker::Get(Waiting::aside(Ticket::CLIENT, request, result, None));
         let ending = match tool.ask(get) {
             Ok(Reply::Got(outcomes)) => outcomes.iter().map(ending_of).collect(),
             Ok(other) => unreachable!("a get was answered with {other:?}"),

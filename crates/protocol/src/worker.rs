@@ -293,12 +293,12 @@ pub enum Ending {
 
 impl Waiting {
     /// A wait of hopstep's own, which the debugger does not follow.
-    pub fn aside(by: Ticket, request: RequestId, object: ObjectId, timeout: Duration) -> Self {
+    pub fn aside(by: Ticket, request: RequestId, object: ObjectId, timeout: Option<Duration>) -> Self {
         Self {
             by,
             request,
             objects: vec![object],
-            timeout: Some(timeout),
+            timeout,
             aside: true,
             #[cfg(feature = "debugger")]
             marking: false,

@@ -4,6 +4,8 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
+use crate::state::is_function;
+
 const MOST_DECORATORS: usize = 32;
 /// `CO_VARARGS` and `CO_VARKEYWORDS`.
 const TAKES_ANYTHING: u32 = 0x4 | 0x8;
@@ -22,10 +24,6 @@ pub fn known_as<'py>(function: &Bound<'py, PyAny>) -> Bound<'py, PyAny> {
         }
     }
     known
-}
-
-fn is_function(value: &Bound<'_, PyAny>) -> bool {
-    value.get_type().name().is_ok_and(|name| name == "function")
 }
 
 /// The one other function in the closure of a function that takes any arguments.

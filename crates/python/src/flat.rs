@@ -57,9 +57,11 @@ pub fn load<'py>(
     };
     let (value, is_kept) = match earlier {
         Some((_, Some(kept))) => (kept.into_bound(py), true),
-        _ => unpickle()
-            .map(|value| (earlier.is_some() && is_flat(&value), value))
-            .map(|(flat, it)| (it, flat))?,
+        _ => {
+            let value = unpickle()?;
+            let is_kept = earlier.is_some() && is_flat(&value);
+            (value, is_kept)
+        }
     };
     // It is dropped outside the lock.
     let _oldest = {

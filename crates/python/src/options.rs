@@ -121,11 +121,8 @@ impl<'py> Given<'_, 'py> {
     }
 
     fn env_vars(self) -> PyResult<BTreeMap<String, String>> {
-        let is_sound = |(name, value): (&String, &String)| {
-            !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0')
-        };
         let fits = |env: &BTreeMap<String, BTreeMap<String, String>>| {
-            env.iter().all(|(key, variables)| key == "env_vars" && variables.iter().all(is_sound))
+            env.iter().all(|(key, variables)| key == "env_vars" && variables.iter().all(is_sound_variable))
         };
         let env = self.checked("{\"env_vars\": {name: value}}, with strings for both", fits)?;
         Ok(env.into_values().next().unwrap_or_default())
@@ -162,4 +159,8 @@ impl<'py> Given<'_, 'py> {
         let types = PyTuple::new(self.value.py(), types)?;
         Ok(Some(pickling::dump(&types, || self.name.to_owned())?.bytes))
     }
+}
+
+pub fn is_sound_variable((name, value): (&String, &String)) -> bool {
+    !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0')
 }

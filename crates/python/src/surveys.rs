@@ -33,7 +33,7 @@ impl Surveyor for Asker<'_> {
         caller.link.note(FromWorker::OpenJob(job));
         let _result = ObjectRef::granted(&caller.link, job.result());
         let request = caller.new_request();
-        let waiting = Waiting::aside(caller.live_ticket(*py)?, request, job.result(), timeout);
+        let waiting = Waiting::aside(caller.live_ticket(*py)?, request, job.result(), Some(timeout));
         let reply = caller.ask(*py, request, FromWorker::Wait { waiting, count: 1 }, Slot::Kept)?;
         Ok(matches!(reply, Reply::Ready(ready) if !ready.is_empty()))
     }

@@ -134,10 +134,6 @@ impl<H: Host> Runtime<H> {
         self.slots > 0 && self.busy_in_production().count() >= self.slots as usize
     }
 
-    fn has_queue(&self) -> bool {
-        self.lanes.production_queues().next().is_some()
-    }
-
     pub(crate) fn refresh_own_load(&mut self) {
         let load = self.own_load();
         let link = self.balance.links.entry(self.me).or_default();
@@ -201,7 +197,7 @@ impl<H: Host> Runtime<H> {
         }
         let load = self.own_load();
         if self.now < self.balance.next_look {
-            if self.has_queue()
+            if self.lanes.has_production_queue()
                 || self.balance.links.iter().any(|(peer, link)| self.is_misled(*peer, link, &load))
             {
                 self.timers.set(Alarm::Balance, self.balance.next_look);
@@ -214,7 +210,7 @@ impl<H: Host> Runtime<H> {
         for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.balance.note_traffic(peer);
         }
-        if self.has_queue() {
+        if self.lanes.has_production_queue() {
             self.shed_load();
         }
     }

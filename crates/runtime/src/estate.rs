@@ -61,27 +61,18 @@ impl<H: Host> Runtime<H> {
         Ok(estate)
     }
 
-    /// Whether these refs, or any that they need, have lost their owner and have no value here.
-    pub(crate) fn leads_to_lost_ref(&self, refs: impl Iterator<Item = ObjectId>) -> bool {
-        self.leads_to(refs, |_, object| self.is_lost_here(object))
-    }
-
     pub(crate) fn is_lost_here(&self, object: &Object) -> bool {
         let is_coming = || object.task.is_some_and(|task| self.owned.contains_key(&task));
         object.outcome.as_ref().map_or_else(|| object.stranded && !is_coming(), is_lost)
     }
 
-    /// Looks at these refs, and on through values and pending calls.
-    pub(crate) fn leads_to(
-        &self,
-        refs: impl Iterator<Item = ObjectId>,
-        is_sought: impl Fn(ObjectId, &Object) -> bool,
-    ) -> bool {
+    /// Whether these refs, or any that they need, have lost their owner and have no value here.
+    pub(crate) fn leads_to_lost_ref(&self, refs: impl Iterator<Item = ObjectId>) -> bool {
         let mut unvisited: Vec<_> = refs.collect();
         let mut seen = FxHashSet::default();
         while let Some(id) = unvisited.pop() {
             let Some(object) = self.objects.get(&id).filter(|_| seen.insert(id)) else { continue };
-            if is_sought(id, object) {
+            if self.is_lost_here(object) {
                 return true;
             }
             match (&object.outcome, object.task.and_then(|task| self.owned.get(&task))) {

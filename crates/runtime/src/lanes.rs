@@ -125,6 +125,10 @@ impl Lanes {
         !self.backlogged.is_empty()
     }
 
+    pub fn has_production_queue(&self) -> bool {
+        self.production_queues().next().is_some()
+    }
+
     pub fn active(&self) -> impl Iterator<Item = (LaneId, Usage<'_>)> {
         self.active.iter().map(|id| {
             let lane @ Lane { tenant, running, .. } = &self.all[id];

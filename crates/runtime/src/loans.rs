@@ -110,7 +110,7 @@ impl<H: Host> Runtime<H> {
         if owner == self.me || self.me.is_guest() || inner.is_empty() {
             return;
         }
-        if self.leads_to(inner.iter().copied(), |_, it| self.is_lost_here(it)) {
+        if self.leads_to_lost_ref(inner.iter().copied()) {
             let object = self.revive(id, owner);
             object.standing = standing;
             if !object.waiters.is_empty() {

@@ -103,7 +103,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn fill_slots(&mut self) {
         self.readmit();
         self.fill_lanes();
-        if self.lanes.production_queues().next().is_none() && self.steal() {
+        if !self.lanes.has_production_queue() && self.steal() {
             self.fill_lanes();
         }
         self.bypass_starting_workers();

@@ -52,6 +52,11 @@ impl Timers {
         self.due.contains_key(&alarm)
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn due(&self, alarm: Alarm) -> Option<Duration> {
+        self.due.get(&alarm).copied()
+    }
+
     /// Gives the time at which the alarm was due.
     pub fn cancel(&mut self, alarm: Alarm) -> Option<Duration> {
         let at = self.due.remove(&alarm)?;

@@ -117,9 +117,12 @@ impl Departure {
 
     /// A dotted name means the function that it gives in this frame, whatever that was imported as.
     fn in_full(&self, py: Python<'_>, target: Target) -> PyResult<Target> {
-        let Target::Name(name) = &target else { return Ok(target) };
+        let name = match &target {
+            Target::Name(name) if name.contains('.') => name,
+            _ => return Ok(target),
+        };
         let value = Expression::parse(py, name).in_place(py, &self.view.scope(py)?).ok();
-        let names = value.filter(|_| name.contains('.')).map(|it| FullNames::of_function(&it)).transpose()?;
+        let names = value.map(|it| FullNames::of_function(&it)).transpose()?;
         let is_same_function = |full: &&str| full.rsplit('.').next() == name.rsplit('.').next();
         let full = names.as_ref().and_then(FullNames::fullest).filter(is_same_function);
         Ok(full.map_or_else(|| target.clone(), |full| Target::Name(full.to_owned())))

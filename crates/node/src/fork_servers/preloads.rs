@@ -22,8 +22,9 @@ pub struct Preload {
 
 impl Preload {
     pub fn add(&mut self, import: &Import) -> bool {
-        let is_new = self.imports.len() < MAX_MODULES && !self.has(import);
-        if import.is_chosen && (is_new || self.has(import)) {
+        let is_known = self.has(import);
+        let is_new = !is_known && self.imports.len() < MAX_MODULES;
+        if import.is_chosen && (is_new || is_known) {
             self.libraries.insert(top_level(&import.module).to_owned());
         }
         self.imports.extend(is_new.then(|| import.clone()));

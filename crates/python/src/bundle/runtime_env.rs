@@ -116,9 +116,7 @@ fn module_name(relative: &Path) -> Option<String> {
 }
 
 fn checked(variables: BTreeMap<String, String>) -> PyResult<BTreeMap<String, String>> {
-    let is_bad =
-        |name: &str, value: &str| name.is_empty() || name.contains(['=', '\0']) || value.contains('\0');
-    match variables.iter().find(|(name, value)| is_bad(name, value)) {
+    match variables.iter().find(|it| !crate::options::is_sound_variable(*it)) {
         Some((name, _)) => Err(PyValueError::new_err(format!("env_vars cannot set {name:?} to that"))),
         None => Ok(variables),
     }

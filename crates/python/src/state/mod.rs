@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 pub use applied::{enter, leave};
 pub use baseline::{origin_of, record, record_late, reloads};
 use bytes::Bytes;
-pub use code::importable_as;
+pub use code::{importable_as, is_function};
 pub use environment::record_environment;
 use hopstep_protocol::BlobId;
 use parking_lot::Mutex;

@@ -104,7 +104,7 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn note_fault(&mut self, task: TaskId) {
         for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
-            if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
+            if let Some(watch) = self.existing_watch(id) {
                 watch.time.met_fault = true;
             }
         }
@@ -118,7 +118,7 @@ impl<H: Host> Runtime<H> {
 
     /// A saved job's clock starts afresh, so times inside it mean nothing outside.
     pub(crate) fn forget_time(&mut self, id: ObjectId) {
-        if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
+        if let Some(watch) = self.existing_watch(id) {
             (watch.time.is_known, watch.time.ended) = (false, None);
         }
     }
@@ -199,7 +199,7 @@ impl<H: Host> Runtime<H> {
 
     /// Each of a saved job's owners counts from its own start, so its first figure takes no lag away.
     pub(super) fn hear_jobs_lag(&mut self, owner: PeerId, id: ObjectId, lag: Option<Duration>) {
-        let watch = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut());
+        let watch = self.existing_watch(id);
         if let Some(watch) = watch.filter(|watch| watch.paced_by != Some(owner)) {
             watch.time.untold = None;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
-pub(super) use super::pace::stands_still;
+use super::pace::stands_still;
 use crate::objects::{Object, Waiter};
 use crate::owner::OwnedState;
 use crate::requests::Request;
@@ -176,7 +176,7 @@ impl<H: Host> Runtime<H> {
             None => lag.into_iter().for_each(|lag| self.hear_lenders_lag(from, id, lag)),
         }
         self.take_pace(from, id, pace);
-        if let Some(watch) = self.objects.get_mut(&id).and_then(|object| object.debug.watch.as_mut()) {
+        if let Some(watch) = self.existing_watch(id) {
             watch.paced_by = Some(from);
         }
     }

@@ -32,6 +32,12 @@ pub enum Inquiry {
     Cleared,
 }
 
+impl Inquiry {
+    fn is_open(&self) -> bool {
+        matches!(self, Self::Asked | Self::Keyed(_))
+    }
+}
+
 impl<H: Host> Runtime<H> {
     pub(super) fn tell_launch(&mut self, session: PeerId, notice: LaunchNotice) {
         self.notify(session, Notice::Launch(Box::new(notice)));
@@ -57,9 +63,7 @@ impl<H: Host> Runtime<H> {
     fn has_asked(&self, session: PeerId, task: TaskId) -> bool {
         let owned =
             self.owned.get(&task).filter(|it| it.debug.session() == Some(session) && it.peer().is_none());
-        owned
-            .and_then(|it| it.debug.state.as_ref())
-            .is_some_and(|it| matches!(it.inquiry, Inquiry::Asked | Inquiry::Keyed(_)))
+        owned.and_then(|it| it.debug.state.as_ref()).is_some_and(|it| it.inquiry.is_open())
     }
 
     /// For a task that is ready to be sent. If this returns true, it waits for the session's answer.
@@ -161,11 +165,7 @@ impl<H: Host> Runtime<H> {
 
     /// For a task that has ended. The session may be keeping an orphan for it.
     pub(super) fn withdraw_question(&mut self, owned: &Owned) {
-        let is_open = owned
-            .debug
-            .state
-            .as_ref()
-            .is_some_and(|it| matches!(it.inquiry, Inquiry::Asked | Inquiry::Keyed(_)));
+        let is_open = owned.debug.state.as_ref().is_some_and(|it| it.inquiry.is_open());
         if let Some(session) = owned.debug.session().filter(|_| is_open) {
             self.tell_launch(session, LaunchNotice::Withdrawn(owned.spec.call.task));
         }

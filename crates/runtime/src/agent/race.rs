@@ -104,8 +104,7 @@ impl<H: Host> Runtime<H> {
     }
 
     fn order_running_request(&mut self, key: u64) {
-        let alarm = crate::timers::Alarm::Request(key);
-        let due = self.timers.cancel(alarm).inspect(|due| _ = self.timers.set(alarm, *due));
+        let due = self.timers.due(crate::timers::Alarm::Request(key));
         self.order_request(key, ZERO, due.map(|due| due.saturating_sub(self.now)));
         self.debugger_waiting(key);
     }
@@ -188,7 +187,7 @@ impl<H: Host> Runtime<H> {
         } else if self.holds_out(request) {
             let lag = Some(time(self.now) - ended).filter(|lag| *lag > NEGLIGIBLE).unwrap_or_default();
             for id in &request.objects {
-                if let Some(watch) = self.objects.get_mut(id).and_then(|it| it.debug.watch.as_mut()) {
+                if let Some(watch) = self.existing_watch(*id) {
                     watch.time.waiters_lag = lag;
                 }
             }

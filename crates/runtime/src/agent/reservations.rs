@@ -4,8 +4,9 @@ use bytes::Bytes;
 use hopstep_protocol::debug::{Fate, Marker, Notice, Refusal, SessionRoute};
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::Launch;
-use hopstep_protocol::{JobId, PeerId, Role, TaskId, wire};
+use hopstep_protocol::{JobId, PeerId, TaskId, wire};
 
+use crate::survey::permits;
 use crate::{Host, Runtime};
 
 /// What is saved with a job: its session, and whether the marker is passive.
@@ -111,8 +112,7 @@ impl<H: Host> Runtime<H> {
             None if job.client() == Some(self.me) => self.user.clone(),
             None => return Some(Refusal::Finished),
         };
-        if !self.host.identity(session).is_some_and(|asker| asker.user == user || asker.role >= Role::Oncall)
-        {
+        if !self.host.identity(session).is_some_and(|asker| permits(&asker, &user)) {
             return Some(Refusal::Forbidden { user });
         }
         match self.agent.reservations.on(job).find(|it| it.route.session != session) {

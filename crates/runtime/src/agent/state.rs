@@ -275,6 +275,10 @@ impl<H: Host> Runtime<H> {
         if self.agent.is_dormant() { None } else { self.attempts.get(&ticket)?.debug.0.as_deref() }
     }
 
+    pub(super) fn existing_watch(&mut self, id: ObjectId) -> Option<&mut Watch> {
+        self.objects.get_mut(&id)?.debug.watch.as_deref_mut()
+    }
+
     pub(super) fn route_of(&self, ticket: Ticket) -> Option<SessionRoute> {
         Some(self.attempts.get(&ticket)?.debug.marker()?.route)
     }

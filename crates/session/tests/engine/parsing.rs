@@ -7,7 +7,7 @@ fn location(text: &str) -> Option<Location> {
 }
 
 #[test]
-fn a_dotted_name_means_its_last_part_but_a_bare_file_is_a_mistake() {
+fn a_dotted_name_is_kept_whole_but_a_bare_file_is_a_mistake() {
     assert_eq!(location(" pricing.Router.price "), Some(Location::Function("pricing.Router.price".into())));
     assert_eq!(location("pricing.py"), None);
 }

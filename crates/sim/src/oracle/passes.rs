@@ -107,7 +107,7 @@ impl Oracle {
 
     /// Whether the run or one above it has died, or has been done again.
     pub(super) fn is_replaced(&self, id: RunId) -> bool {
-        self.ancestry(id).map(|launch| launch.by).chain([id]).any(|id| {
+        self.line_of_runs(id).into_iter().any(|id| {
             let run = &self.runs[id];
             run.crashed
                 || self.evicted.contains(&run.peer)
@@ -116,8 +116,7 @@ impl Oracle {
     }
 
     fn was_told(&self, id: RunId, session: PeerId, passed: Duration) -> bool {
-        let line =
-            || self.ancestry(id).map(|launch| launch.by).chain([id]).filter_map(|it| self.runs[it].task);
+        let line = || self.line_of_runs(id).into_iter().filter_map(|it| self.runs[it].task);
         let was_harmed = self.was_harmed(&self.hosts(self.line_of(self.runs[id].script)).and([session]));
         let covers = |task: Option<TaskId>| {
             task.map_or(was_harmed, |task| line().any(|(job, own)| [job.0, own].contains(&task)))

@@ -227,7 +227,7 @@ impl Oracle {
     }
 
     /// The run and those above it, outermost first.
-    fn line_of_runs(&self, run: RunId) -> Vec<RunId> {
+    pub(super) fn line_of_runs(&self, run: RunId) -> Vec<RunId> {
         let mut line: Vec<_> = [run].into_iter().chain(self.ancestry(run).map(|launch| launch.by)).collect();
         line.reverse();
         line

@@ -31,7 +31,7 @@ pub struct AttemptTime {
     /// Its waits would have used up its timeout.
     pub is_overdue: bool,
     /// Its lag when it was adopted, or began as or below a retry after a fault. One clock may have stood still through
-    /// a fault that others were charged for. So this lag sets order, but never counts against its timeouts.
+    /// a fault that others were charged for. So this lag sets order, and with `read_past_fault` no jump is charged.
     pub unsure_lag: Option<Time>,
     /// It has waited for a result that a fault may have delayed. Only then is its clock's jump not its own doing.
     pub(super) read_past_fault: bool,
