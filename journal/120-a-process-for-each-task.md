@@ -13,6 +13,8 @@ production, kept tasks off the main thread, and made bystanders of a crash.
 | Save and restore state round each wait | no: the list of state has no end | not built |
 | A process for each live task (22d5300) | yes | below |
 
+A crude trial of the third took 0.3.0's `solo` path for every parent, with the caps on processes lifted, and kept 0.71 of the Kestrel number.
+
 The third is the default. A process is keyed by client, code, thread count and environment, and a debug worker also by its session.
 
 ## Getting the speed back

@@ -30,3 +30,8 @@ the log, where it is again the only voter.
 
 **Never shrinking.** Five nodes that lose two could drop to three voters and survive a third loss. But results would then
 sit on two disks, and when the two nodes came back, a loss of two could take them before the group had grown again.
+
+## A founder with an empty disk
+
+Started again with `--found`, it made a second cluster, which knew no saved job and so ran every key again. It now asks the nodes on its join list first,
+and joins if one shows a cluster with other voters within 2 s (f1f8e6d). If none answers in that time, it still founds one.
