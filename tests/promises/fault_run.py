@@ -60,13 +60,17 @@ def parse() -> argparse.Namespace:
     options = parser.parse_args()
     if options.cluster and not options.dir:
         parser.error("--cluster needs --dir")
+    if not options.judge and (options.show is not None or options.faults):
+        parser.error("--show and --faults need --judge")
+    if options.judge and not any(options.judge.rglob("*.jsonl")):
+        parser.error(f"{options.judge} holds no record of a run")
     return options
 
 
 def main() -> bool:
     options = parse()
-    if options.judge and options.show:
-        timeline(options.judge, options.show)
+    if options.show is not None:
+        timeline(options.judge, options.show, options.faults)
         return True
     if options.judge:
         return report(options.judge, options.faults)

@@ -59,3 +59,21 @@ def test_faults_from_outside_are_judged_by_the_list_that_is_given(make_cluster, 
     untold = run_script(SCRIPT, "--judge", folder, check=False)
     assert untold.returncode == 1
     assert "only_harmed_nodes_are_lost" in untold.stdout
+
+
+def test_a_timeline_has_the_listed_faults_and_needs_a_known_label(tmp_path):
+    folder, faults = tmp_path / "run", tmp_path / "faults"
+    folder.mkdir()
+    record.write(folder, "sent", call="1", op="open", label="ada-1")
+    begun = time.time() - 1
+    faults.write_text(json.dumps([{"how": "kill", "names": ["n1"], "begun": begun}]))
+    shown = run_script(SCRIPT, "--judge", folder, "--faults", faults, "--show", "ada-1")
+    assert "FAULT kill ['n1']" in shown.stdout
+    for options, error in [
+        (("--judge", folder, "--show", "bob"), "no job with the label 'bob'"),
+        (("--judge", faults, "--show", "bob"), "holds no record"),
+        (("--show", "ada-1"), "need --judge"),
+    ]:
+        refused = run_script(SCRIPT, *options, check=False)
+        assert refused.returncode != 0
+        assert error in refused.stderr.splitlines()[-1]

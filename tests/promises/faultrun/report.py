@@ -1,12 +1,14 @@
 """What a run did and broke, and the timeline of one job, for a person to read."""
 
 import os
+import sys
 from collections import Counter
 from pathlib import Path
 
 from . import outside, record, verdict
 from .history import History
 from .known import known_break
+from .record import Row
 
 SHOWN_OF_A_RULE = 5
 
@@ -30,14 +32,22 @@ def _describe(history: History, label: str) -> str:
     return ", ".join(f"{name}={value}" for name, value in drawn.items() if value is not None)
 
 
-def timeline(folder: Path, label: str) -> None:
+def _read(folder: Path, faults: Path | None) -> list[Row]:
+    return record.read(folder) + (outside.faults(faults) if faults else [])
+
+
+def timeline(folder: Path, label: str, faults: Path | None = None) -> None:
     """Prints one job's rows, and the faults among them, in seconds from its first."""
-    rows = record.read(folder)
+    rows = _read(folder, faults)
     calls = {row.call: row.op for row in rows if row.kind == "sent" and row.label == label}
     own = [row for row in rows if row.label == label or row.call in calls]
+    if not own:
+        labels = sorted({row.label for row in rows if row.kind == "sent" and row.label})
+        like = f"; its labels are like {', '.join(labels[:3])}" if labels else ""
+        sys.exit(f"{folder} has no job with the label {label!r}{like}")
     begun, ended = own[0].at, own[-1].at
-    faults = [r for r in rows if r.kind == "fault" and r.begun < ended and r.at > begun - 10]
-    lines = [(f.begun, f"FAULT {f.how} {f.names}, {f.undone - f.begun:.1f} s") for f in faults]
+    harms = [r for r in rows if r.kind == "fault" and r.begun < ended and r.at > begun - 10]
+    lines = [(f.begun, f"FAULT {f.how} {f.names}, {f.undone - f.begun:.1f} s") for f in harms]
     lines += [(r.at, f"LOST {r.node}") for r in rows if r.kind == "lost" and begun < r.at < ended]
     dull = {"kind", "at", "pid", "label", "actor", "call", "client", "process", "part"}
     for row in own:
@@ -50,7 +60,7 @@ def timeline(folder: Path, label: str) -> None:
 
 def report(folder: Path, faults: Path | None = None) -> bool:
     """Prints what a run did and what it broke, and returns whether it kept every promise."""
-    rows = record.read(folder) + (outside.faults(faults) if faults else [])
+    rows = _read(folder, faults)
     history, broken = History(rows), verdict.judge(rows)
     loads = history.rows["load"]
     print(f"{folder}: {rows[-1].at - rows[0].at:.0f} s, {len(history.rows['task'])} task rows")
