@@ -154,3 +154,82 @@ def test_a_parent_and_its_adopted_child_agree_on_an_exception(
 
     assert result(ref) == (repr(second), repr(second))
     assert notes(log) == ["began"] * runs
+
+
+@hopstep.remote(node="n4")
+def notes_its_read(reads, boxed):
+    note(reads, f"{hopstep.get(boxed[0])}:{boxed[0].hex()}")
+
+
+@hopstep.remote(node="n4")
+def echoes(boxed):
+    return boxed
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def names(reads, boxed, is_early):
+    labels, early = {boxed[0]: "known"}, boxed[0].hex() if is_early else None
+    name = early or boxed[0].hex()  # @names
+    note(reads, f"{hopstep.get(boxed[0])}:{name}")
+    return name, labels.get(hopstep.get(echoes.remote(boxed))[0])
+
+
+@hopstep.remote(node="n1", retry_exceptions=True)
+def raises_once(gate, may_raise, reads, is_early):
+    drawn = draws.remote(gate, True)
+    leftover = notes_its_read.remote(reads, [drawn])
+    named = names.remote(reads, [drawn], is_early)
+    if hopstep.current().attempt == 1:
+        await_file(may_raise)
+        raise ValueError("once")
+    hopstep.get(leftover)
+    return hopstep.get(named), drawn.hex()
+
+
+@pytest.mark.parametrize("is_early", [False, True], ids=["id seen after", "id seen before"])
+def test_an_id_names_one_value_in_every_task(s, gate, tmp_path, is_early):
+    may_raise, reads = tmp_path / "may_raise", tmp_path / "reads"
+    point = s.break_at(at("names", __file__))
+    ref = launch(s, raises_once, gate, may_raise, reads, is_early)
+    stop = s.wait(PATIENCE)
+    point.remove()
+    assert "ObjectRef(" in stop.eval("boxed")
+    may_raise.touch()
+    event(s, "relaunched" if is_early else "adopted")
+    gate.touch()
+    stop.resume()
+
+    theirs, mine = result(ref)
+    assert theirs == (mine, "known")
+    eventually(lambda: len(notes(reads)) >= 3)
+    pairs = {tuple(line.split(":")) for line in notes(reads)}
+    assert len(pairs) == len({name for _, name in pairs}) == 2
+
+
+@hopstep.remote
+def passes_through(value):
+    return value
+
+
+@hopstep.remote(node="n2")
+def submits(log, key, boxed):
+    note(log, hopstep.current().task_id)
+    return hopstep.submit(passes_through, boxed[0], key=key).result()
+
+
+@hopstep.remote(node="n1")
+def draws_and_has_it_submitted(gate, log, key):
+    drawn = draws.remote(gate, True)
+    return hopstep.get([drawn, submits.remote(log, key, [drawn])])
+
+
+def test_a_task_that_is_paused_in_submit_saves_no_job_with_a_lost_ref(s, cluster, gate, log):
+    ref = launch(s, draws_and_has_it_submitted, gate, log, uuid.uuid4().hex)
+    stop = s.pause(eventually(lambda: notes(log))[0])
+    cluster.kill("n1")
+    event(s, "relaunched")
+    gate.touch()
+    stop.resume()
+
+    mine, saved = result(ref)
+    assert mine == saved

@@ -3,13 +3,19 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+#[cfg(feature = "debugger")]
+use hopstep_protocol::debug::FromTracer;
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{ObjectId, TaskId};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 
+#[cfg(feature = "debugger")]
+use crate::debug::names;
 use crate::link::Link;
+#[cfg(feature = "debugger")]
+use crate::worker::attempts::ticket_of_this_thread;
 use crate::{imported, pickling};
 
 /// Names a task's result or a `put` value, and keeps it alive.
@@ -21,16 +27,60 @@ pub struct ObjectRef {
     granted: bool,
     /// An earlier `wait` has found it ready.
     pub is_ready: AtomicBool,
+    /// The attempt that got it. An adoption gives that attempt's refs new ids.
+    #[cfg(feature = "debugger")]
+    holder: Option<hopstep_protocol::Ticket>,
+}
+
+#[cfg(feature = "debugger")]
+impl ObjectRef {
+    pub fn present_id(&self) -> ObjectId {
+        self.holder.map_or(self.id, |ticket| names::present(ticket, self.id))
+    }
+
+    fn identity(&self) -> ObjectId {
+        self.holder.map_or(self.id, |ticket| names::first(ticket, self.id))
+    }
+
+    /// The id for the user's code. Once a task has seen it, an adoption must not change it.
+    fn seen_id(&self) -> ObjectId {
+        let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return self.id };
+        let object = names::present(ticket, self.id);
+        self.link.note(FromWorker::Debug(Box::new(FromTracer::SawId { ticket, object })));
+        object
+    }
+}
+
+#[cfg(not(feature = "debugger"))]
+impl ObjectRef {
+    fn identity(&self) -> ObjectId {
+        self.id
+    }
+
+    fn seen_id(&self) -> ObjectId {
+        self.id
+    }
 }
 
 impl ObjectRef {
+    fn new(link: &Arc<Link>, id: ObjectId, granted: bool) -> Self {
+        Self {
+            id,
+            link: link.clone(),
+            granted,
+            is_ready: AtomicBool::new(false),
+            #[cfg(feature = "debugger")]
+            holder: ticket_of_this_thread(),
+        }
+    }
+
     /// Takes over one of this process's grants.
     pub fn granted(link: &Arc<Link>, id: ObjectId) -> Self {
-        Self { id, link: link.clone(), granted: true, is_ready: AtomicBool::new(false) }
+        Self::new(link, id, true)
     }
 
     pub fn captured(link: &Arc<Link>, id: ObjectId) -> Self {
-        Self { id, link: link.clone(), granted: false, is_ready: AtomicBool::new(false) }
+        Self::new(link, id, false)
     }
 
     /// The id, if the ref can still be used.
@@ -61,24 +111,24 @@ impl Drop for ObjectRef {
 
 impl PartialEq for ObjectRef {
     fn eq(&self, other: &Self) -> bool {
-        self.id == other.id
+        self.identity() == other.identity()
     }
 }
 
 impl std::hash::Hash for ObjectRef {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self.id.hash(state);
+        self.identity().hash(state);
     }
 }
 
 #[pymethods]
 impl ObjectRef {
     fn hex(&self) -> String {
-        format!("{:032x}", u128::from_be_bytes(self.id.0.to_bytes()))
+        format!("{:032x}", u128::from_be_bytes(self.seen_id().0.to_bytes()))
     }
 
     fn binary<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
-        PyBytes::new(py, &self.id.0.to_bytes())
+        PyBytes::new(py, &self.seen_id().0.to_bytes())
     }
 
     /// A `concurrent.futures.Future` of the value.
@@ -91,7 +141,7 @@ impl ObjectRef {
     }
 
     fn __repr__(&self) -> String {
-        format!("ObjectRef({})", self.id)
+        format!("ObjectRef({})", self.seen_id())
     }
 
     fn __copy__(slf: Py<Self>) -> Py<Self> {
@@ -104,7 +154,8 @@ impl ObjectRef {
 
     fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (Bound<'py, PyBytes>,))> {
         pickling::record_ref(slf)?;
-        Ok((imported!(slf.py(), "hopstep._core", "_ref")?.clone(), (slf.get().binary(slf.py()),)))
+        let id = PyBytes::new(slf.py(), &slf.get().id.0.to_bytes());
+        Ok((imported!(slf.py(), "hopstep._core", "_ref")?.clone(), (id,)))
     }
 
     #[classmethod]

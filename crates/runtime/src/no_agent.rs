@@ -106,7 +106,7 @@ impl<H: Host> Runtime<H> {
         is_result_followed(JobId) -> bool;
         must_claim_arguments(Ticket) -> bool;
         puts_off_lost_read(u64) -> bool;
-        has_paused(Ticket) -> bool;
+        puts_off_lost_submit(Ticket) -> bool;
         sessions_and_pauses() -> (u64, u64);
         spread_holds();
     }

@@ -68,8 +68,8 @@ impl<H: Host> Runtime<H> {
                 self.end_wait(by);
                 // As in a `get`, the task's retry has refs that work. A key would tie that to a job with an error in it.
                 let is_doomed = by != Ticket::CLIENT && seal.gathered.iter().any(|(_, it)| is_lost(it));
-                if is_doomed && !self.has_paused(by) {
-                    if self.is_working(by) {
+                if is_doomed {
+                    if !self.puts_off_lost_submit(by) {
                         self.give_up(by, Some(Verdict::LostRef));
                     }
                     return;

@@ -20,7 +20,7 @@ pub trait Host: Send + Sync {
     /// Undoes `free_slot`, on the same thread. It may release Python's lock and wait.
     fn retake_slot(&self, py: Python<'_>, ticket: Ticket);
 
-    /// The id of `value`, if it is a ref. Neither this nor a ref's `repr` may run user code or take a lock.
+    /// The id of `value`, if it is a ref. It must not run user code or wait for a lock.
     fn object_id(&self, value: &Bound<'_, PyAny>) -> Option<ObjectId>;
 
     /// The threads of an attempt, its own first: from when it has loaded until just before `leave`.

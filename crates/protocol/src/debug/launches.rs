@@ -2,7 +2,7 @@
 //!
 //! An *orphan* is an attempt that is or was paused, or is above one that is, and whose caller has been replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,11 @@ impl CallKey {
                 ) if digest == same && refs.len() == new.len() => unvisited.extend(refs.iter().zip(new)),
                 _ => return Comparison::Different,
             }
+        }
+        // Refs that the task can tell apart must stay apart.
+        let new: BTreeSet<_> = renames.values().collect();
+        if new.len() < renames.len() || renames.iter().any(|(old, its)| old != its && new.contains(old)) {
+            return Comparison::Different;
         }
         if is_pending { Comparison::Pending } else { Comparison::Equal(renames) }
     }
@@ -210,5 +215,7 @@ mod tests {
         assert_eq!(passed_on.compare(&key(&[1], [])), equal(&[(1, 1)]));
         assert_eq!(passed_on.compare(&key(&[3], [(3, RefValue::Unknown)])), Comparison::Different);
         assert_eq!(key(&[1, 1], []).compare(&key(&[3, 4], [])), Comparison::Different);
+        assert_eq!(key(&[1, 2], []).compare(&key(&[3, 3], [])), Comparison::Different);
+        assert_eq!(key(&[1, 2], []).compare(&key(&[2, 3], [])), Comparison::Different);
     }
 }

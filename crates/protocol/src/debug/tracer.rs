@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Breakpoints, Catch, LaunchFrame, Motion, Paused, Progress, Query, Reason, Remark, SessionRoute,
-    StepId, StopId,
+    Answer, Breakpoints, Catch, LaunchFrame, Motion, Paused, Progress, Query, Reason, Remark, Renames,
+    SessionRoute, StepId, StopId,
 };
 use crate::{ObjectId, PeerId, TaskId, Ticket};
 
@@ -69,6 +69,11 @@ pub enum ToTracer {
         pace: super::Pace,
         lag_nanos: i64,
     },
+    /// The attempt has been adopted, and its refs have these ids. It comes before any value that is read under one.
+    Renamed {
+        ticket: Ticket,
+        renames: Renames,
+    },
     /// As `OfferDebug::Test`, for catches of failures that were set after the attempt's offer.
     Watch {
         ticket: Ticket,
@@ -101,6 +106,11 @@ pub enum FromTracer {
     /// The attempt gives up its slot, and timers stop, until `Resumed`.
     Paused(Paused),
     Resumed(StopId),
+    /// From any attempt: its code has got this ref's id, as text or bytes.
+    SawId {
+        ticket: Ticket,
+        object: ObjectId,
+    },
     /// Lets the attempt's held launches start. The chosen one stops for the step.
     Free {
         ticket: Ticket,

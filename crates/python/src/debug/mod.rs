@@ -1,6 +1,7 @@
 //! Where the task API and the worker meet the tracer.
 
 mod clock;
+pub mod names;
 pub mod script;
 
 use std::sync::Arc;
@@ -91,7 +92,7 @@ impl tracer::Host for Host {
     }
 
     fn object_id(&self, value: &Bound<'_, PyAny>) -> Option<ObjectId> {
-        value.cast_exact::<ObjectRef>().ok().map(|found| found.get().id)
+        value.cast_exact::<ObjectRef>().ok().map(|found| found.get().present_id())
     }
 
     fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {
@@ -139,6 +140,7 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
 pub fn deliver(py: Python<'_>, message: ToTracer) {
     match message {
         ToTracer::Clock { ticket, pace, lag_nanos } => clock::set(py, ticket, pace, lag_nanos),
+        ToTracer::Renamed { ticket, renames } => names::rename(ticket, &renames),
         other => tracer::handle(py, other),
     }
 }

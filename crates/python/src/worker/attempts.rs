@@ -167,6 +167,11 @@ pub fn of_this_thread() -> Option<Arc<Attempt>> {
     OWNER.with_borrow(|owner| owner.as_ref().map(|owner| owner.attempt.clone()))
 }
 
+#[cfg(feature = "debugger")]
+pub fn ticket_of_this_thread() -> Option<Ticket> {
+    OWNER.with_borrow(|owner| owner.as_ref().map(|owner| owner.attempt.ticket))
+}
+
 pub fn required() -> PyResult<Arc<Attempt>> {
     of_this_thread()
         .ok_or_else(|| no_task("this thread belongs to no task: start it from a task, with threading.Thread"))

@@ -126,29 +126,31 @@ impl<H: Host> Runtime<H> {
     pub(super) fn inputs_of_task(&self, task: TaskId) -> Option<Inputs> {
         let spec = &self.owned.get(&task)?.spec;
         let deps = spec.call.deps.iter().map(|id| self.outcome(*id)?.payload().cloned());
-        self.inputs(spec, deps.collect::<Option<_>>()?, &GivenRefs::default())
+        self.inputs(spec, deps.collect::<Option<_>>()?, None)
     }
 
     pub(super) fn inputs_of_attempt(&self, ticket: Ticket) -> Option<Inputs> {
         let attempt = self.attempts.get(&ticket)?;
         let deps = attempt.deps.iter().map(|dep| dep.as_ref()?.outcome.payload().cloned());
-        self.inputs(&attempt.spec, deps.collect::<Option<_>>()?, &self.attempt_state(ticket)?.refs)
+        self.inputs(&attempt.spec, deps.collect::<Option<_>>()?, Some(&self.attempt_state(ticket)?.refs))
     }
 
-    fn inputs(&self, spec: &Arc<Spec>, deps: Vec<Payload>, given: &GivenRefs) -> Option<Inputs> {
+    /// `given` is `None` for a task that has not started.
+    fn inputs(&self, spec: &Arc<Spec>, deps: Vec<Payload>, given: Option<&GivenRefs>) -> Option<Inputs> {
+        let is_id_seen = |id| given.is_some() && self.objects.get(&id).is_some_and(|it| it.debug.is_id_seen);
         let function = self.blobs.get(spec.call.function.group)?.bytes.clone();
         let original = spec.call.args.refs.iter().chain(deps.iter().flat_map(|dep| &dep.refs));
-        let refs: Vec<_> = original.map(|id| given.present_name(*id)).collect();
+        let refs: Vec<_> = original.map(|id| given.map_or(*id, |it| it.present_name(*id))).collect();
         let mut unvisited: Vec<_> = refs.iter().map(|id| (*id, None)).collect();
         let (mut seen, mut values, mut pending) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         while let Some((id, inherited)) = unvisited.pop() {
-            let used = given.use_of(id).max(inherited);
+            let used = given.and_then(|it| it.use_of(id)).max(inherited);
             if seen.get(&id).is_some_and(|earlier| *earlier >= used) {
                 continue;
             }
             seen.insert(id, used);
             match self.outcome(id).filter(|it| !is_lost(it) && !self.is_pending(id)) {
-                _ if is_a_clients(id) => _ = values.insert(id, None),
+                _ if is_a_clients(id) || is_id_seen(id) => _ = values.insert(id, None),
                 Some(outcome) => {
                     let inherited = used.filter(|it| *it == Use::PassedOn);
                     unvisited.extend(outcome.refs().iter().map(|inner| (*inner, inherited)));

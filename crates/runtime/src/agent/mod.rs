@@ -226,6 +226,7 @@ impl<H: Host> Runtime<H> {
             FromTracer::Imported => _ = self.agent.importing.remove(&worker),
             FromTracer::Paused(paused) => self.note_paused(worker, paused),
             FromTracer::Resumed(stop) => self.note_resumed(stop),
+            FromTracer::SawId { ticket, object } => self.note_seen_id(ticket, object),
             FromTracer::Free { ticket, chosen } => self.free_launches(ticket, chosen),
             FromTracer::StopChild { ticket, step, child } => self.stop_child(ticket, step, child),
             FromTracer::Follow { ticket, step, object } => self.follow(ticket, step, object),

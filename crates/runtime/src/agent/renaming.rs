@@ -1,13 +1,13 @@
 //! The refs in an orphan's arguments, which must outlive the attempt that made them.
 //!
-//! From its adoption on, an attempt uses its adopter's refs: their ids replace the old ones in all that its worker
-//! sends. That is sound because each pair has equal values, or else the attempt has neither read the old ref nor
-//! passed it on. No ref ever gets a second value.
+//! From its adoption on, an attempt has its adopter's refs: their ids replace the old ones in all that its worker
+//! sends, and in all that its code sees. That is sound because the attempt has not looked at the old id, and each
+//! pair has equal values or else it has neither read the old ref nor passed it on. No id ever gets a second value.
 
 use std::time::Duration;
 
 use aho_corasick::AhoCorasick;
-use hopstep_protocol::debug::{FromTracer, Pace, Renames};
+use hopstep_protocol::debug::{FromTracer, Pace, Renames, ToTracer};
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::worker::{Ending, FromWorker, Launch};
 use hopstep_protocol::{ObjectId, Payload, Ticket, WorkerId};
@@ -39,6 +39,8 @@ pub struct GivenRefs {
     used: FxHashMap<ObjectId, Use>,
     /// Since when it has waited for a lost ref to be replaced, with no pause or adoption.
     stuck_since: Option<Duration>,
+    /// It has submitted a lost ref, and ends when it is no longer paused.
+    has_lost_submit: bool,
 }
 
 impl GivenRefs {
@@ -125,6 +127,17 @@ impl<H: Host> Runtime<H> {
         self.note_use(by, objects.iter().copied(), Use::Read);
     }
 
+    /// What the task computes may now depend on the id, so no other ref can stand for this one.
+    pub(super) fn note_seen_id(&mut self, by: Ticket, id: ObjectId) {
+        if self.given_refs(by).is_some_and(|given| given.present_name(id) != id) {
+            // It looked while the news of its adoption was on the way.
+            return self.give_up(by, Some(Verdict::Bystander));
+        }
+        if let Some(object) = self.objects.get_mut(&id).filter(|object| object.maker != Some(by)) {
+            object.debug.is_id_seen = true;
+        }
+    }
+
     #[cold]
     pub(crate) fn with_refs_renamed(&mut self, worker: WorkerId, mut message: FromWorker) -> FromWorker {
         match &mut message {
@@ -193,8 +206,14 @@ impl<H: Host> Runtime<H> {
         renames.values().for_each(|id| self.hold(*id));
         self.attempts.entry(ticket).and_modify(|attempt| attempt.borrowed.extend(renames.values()));
         self.change_attempt(ticket, |state| state.refs.rename(renames));
+        let worker = self.attempts.get(&ticket).and_then(|attempt| attempt.worker());
+        if let Some(worker) = worker.filter(|_| renames.iter().any(|(old, new)| old != new)) {
+            self.tell_tracer(worker, ToTracer::Renamed { ticket, renames: renames.clone() });
+        }
         for key in self.requests_of(ticket) {
-            self.rename_in_request(key, renames);
+            if !self.requests[&key].debug.is_claiming() {
+                self.rename_in_request(key, renames);
+            }
         }
         self.resume_lost_reads(ticket);
     }
@@ -209,10 +228,11 @@ impl<H: Host> Runtime<H> {
     fn rename_in_request(&mut self, key: u64, renames: &Renames) {
         let mut objects = self.requests[&key].objects.clone();
         for id in &mut objects {
-            let has_value = !self.is_pending(*id) && !self.has_lost(*id);
-            let Some(&new) = renames.get(id).filter(|new| *new != id && !has_value) else { continue };
-            self.stop_waiting(*id, Waiter::Request(key));
-            self.shift_waiter(*id, Waiter::Request(key), self.object_pace(*id), Pace::Normal);
+            let Some(&new) = renames.get(id).filter(|new| *new != id) else { continue };
+            if self.is_pending(*id) || self.has_lost(*id) {
+                self.stop_waiting(*id, Waiter::Request(key));
+                self.shift_waiter(*id, Waiter::Request(key), self.object_pace(*id), Pace::Normal);
+            }
             self.wait_for(new, Waiter::Request(key));
             *id = new;
         }
@@ -235,8 +255,17 @@ impl<H: Host> Runtime<H> {
         self.outcome(id).is_some_and(is_lost)
     }
 
-    pub(crate) fn has_paused(&self, ticket: Ticket) -> bool {
+    fn is_paused_now(&self, ticket: Ticket) -> bool {
         self.attempts.get(&ticket).is_some_and(|attempt| attempt.debug.is_paused())
+    }
+
+    /// Submitting a lost ref ends an attempt. One that is paused gets no answer, and ends when it resumes.
+    pub(crate) fn puts_off_lost_submit(&mut self, ticket: Ticket) -> bool {
+        let is_paused = self.is_paused_now(ticket);
+        if is_paused {
+            self.change_attempt(ticket, |state| state.refs.has_lost_submit = true);
+        }
+        is_paused
     }
 
     /// Reading a lost ref ends an attempt. One that is paused, or may be given another ref for it, waits instead.
@@ -281,6 +310,10 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn resume_lost_reads(&mut self, ticket: Ticket) {
+        if self.attempt_state(ticket).is_some_and(|it| it.refs.has_lost_submit) && !self.is_paused_now(ticket)
+        {
+            return self.give_up(ticket, Some(Verdict::LostRef));
+        }
         if self.attempts.get(&ticket).is_some_and(|attempt| attempt.waits > 0) {
             for key in self.requests_of(ticket) {
                 self.set_put_off(key, false);

@@ -28,6 +28,8 @@ pub struct ObjectDebug {
     pub(super) has_loose_copies: bool,
     /// It came without one, so only the sender can find out whether it has been read.
     pub(super) is_loose_copy: bool,
+    /// A task here that was given the ref has looked at its id.
+    pub(super) is_id_seen: bool,
     pub(super) watch: Option<Box<Watch>>,
 }
 

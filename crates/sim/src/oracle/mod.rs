@@ -323,22 +323,9 @@ impl Oracle {
         self.check_value(run, object, outcome);
         self.check_failure(run, object, outcome);
         self.note_use(run, thing, outcome);
-        let may_be_alias = excuse!(self, "reads", self.may_read_an_alias(run));
-        self.check_reader(run, object, landing, may_be_alias);
-        if !may_be_alias {
-            self.first_reads.entry(object).or_insert(self.now);
-        }
-        self.compare_reads(run, object, outcome, may_be_alias);
-    }
-
-    /// After a loss, an adoption gives the refs in a task's arguments the values of the retry's.
-    fn may_read_an_alias(&self, run: RunId) -> bool {
-        let is_adopted = |launch: &Launch| {
-            self.is_repeated(launch)
-                && self.plan.scripts[launch.script].ref_arguments > 0
-                && self.may_be_adopted(launch.script)
-        };
-        self.ancestry(run).any(is_adopted)
+        self.check_reader(run, object, landing);
+        self.first_reads.entry(object).or_insert(self.now);
+        self.compare_reads(run, object, outcome);
     }
 
     /// Whether something at or below the script has paused, and something at or above it was harmed or has raised.
@@ -372,10 +359,6 @@ impl Oracle {
         let arguments =
             self.plan.scripts.iter().flat_map(|it| it.deps.iter().chain(&it.vars[..it.ref_arguments]));
         things.iter().flat_map(|it| &it.inner).chain(arguments).any(|it| things[*it].maker == script)
-    }
-
-    fn is_repeated(&self, old: &Launch) -> bool {
-        self.launches.values().any(|new| new.script == old.script && new.at > old.at)
     }
 
     pub fn may_have_crashed(&self, script: ScriptId) -> bool {

@@ -148,13 +148,7 @@ impl Oracle {
     }
 
     /// `landing` is the step that stops the reader, if any does.
-    pub(super) fn check_reader(
-        &mut self,
-        run: RunId,
-        object: ObjectId,
-        landing: Option<StepId>,
-        may_be_alias: bool,
-    ) {
+    pub(super) fn check_reader(&mut self, run: RunId, object: ObjectId, landing: Option<StepId>) {
         let (asked, earlier) = (self.runs[run].wait.since, self.first_reads.get(&object).copied());
         let task = self.producer_of(object).and_then(|task| Some((task, self.launches.get(&task)?.script)));
         let follows_it =
@@ -184,7 +178,6 @@ impl Oracle {
             // Of a task that was launched twice, only the results for its newest owner are followed.
             if objects.contains(&object)
                 && !is_contested
-                && !may_be_alias
                 && !has_two_owners
                 && producer.is_none_or(|it| {
                     objects.len() as u32 == self.plan.scripts[self.runs[it].script].options.returns

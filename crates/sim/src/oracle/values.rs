@@ -16,8 +16,8 @@ pub struct Values {
     /// The runs whose results each ref has been read as.
     made_by: BTreeMap<ObjectId, Vec<RunId>>,
     sources: BTreeMap<RunId, Sources>,
-    /// What each ref was last read as, by anyone and by each run.
-    last: BTreeMap<(ObjectId, Option<RunId>), Value>,
+    /// What each ref was last read as.
+    last: BTreeMap<ObjectId, Value>,
 }
 
 /// What can differ between two runs of a program.
@@ -80,19 +80,10 @@ impl Oracle {
         }
     }
 
-    /// Any two reads agree, whatever becomes of the readers' results. Only an adopted task, whose refs may stand
-    /// for its adopter's, need agree with no other.
-    pub(super) fn compare_reads(
-        &mut self,
-        run: RunId,
-        object: ObjectId,
-        outcome: &Outcome,
-        may_be_alias: bool,
-    ) {
+    /// Any two reads agree, whatever becomes of the readers' results.
+    pub(super) fn compare_reads(&mut self, run: RunId, object: ObjectId, outcome: &Outcome) {
         let Some(value) = outcome.payload().map(Value::of) else { return };
-        let mut differs =
-            |reader| self.values.last.insert((object, reader), value).is_some_and(|it| it != value);
-        if differs(Some(run)) || !may_be_alias && differs(None) {
+        if self.values.last.insert(object, value).is_some_and(|it| it != value) {
             self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));
         }
     }

@@ -220,6 +220,7 @@ impl Worker {
             self.threads.iter_mut().find(|it| matches!(it.state, State::Blocked(id) if id == request));
         let Some(thread) = asker else { return self.process.release(grants.copied()) };
         thread.grants.extend(grants);
+        thread.renames_at_reply = thread.renames.clone();
         cx.oracle.note_reply(thread.run);
         if let Reply::Landed(_, step) = reply {
             cx.oracle.note_reader(step, thread.run);

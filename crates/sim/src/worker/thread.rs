@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::StepId;
+use hopstep_protocol::debug::{Renames, StepId};
 use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply, Waiting};
 use hopstep_protocol::{Failure, ObjectId, Outcome, Payload, Ticket};
 
@@ -31,6 +31,9 @@ pub struct Thread {
     pub launches: Launches,
     /// The requests of the futures that it waits on.
     pub futures: Vec<u64>,
+    /// The ids that its code would see for its refs since an adoption, and those that its last reply came under.
+    pub renames: Renames,
+    pub renames_at_reply: Renames,
 }
 
 pub enum State {
@@ -59,7 +62,18 @@ impl Thread {
             trace,
             launches: Launches::default(),
             futures: Vec::new(),
+            renames: Renames::new(),
+            renames_at_reply: Renames::new(),
         }
+    }
+
+    pub fn present_id(&self, id: ObjectId) -> ObjectId {
+        self.renames.get(&id).copied().unwrap_or(id)
+    }
+
+    pub fn rename(&mut self, renames: &Renames) {
+        self.renames.values_mut().for_each(|id| *id = renames.get(id).copied().unwrap_or(*id));
+        renames.iter().for_each(|(old, new)| _ = self.renames.entry(*old).or_insert(*new));
     }
 
     pub fn wants_slot(&self) -> bool {
@@ -297,6 +311,7 @@ impl Turn<'_> {
             return self.raise(UNEXPECTED, false);
         }
         for ((thing, object), outcome) in expected.iter().zip(outcomes) {
+            let object = self.thread.renames_at_reply.get(object).unwrap_or(object);
             self.cx.oracle.note_read(self.thread.run, *thing, *object, outcome, landing);
         }
         if error.is_none() {

@@ -128,6 +128,9 @@ impl Worker {
                     self.process.report(refuse(ticket, step, StepError::TaskFinished));
                 }
             }
+            ToTracer::Renamed { ticket, renames } => {
+                _ = self.with_thread(ticket, cx, |turn| turn.thread.rename(&renames))
+            }
             ToTracer::Clock { .. } | ToTracer::Watch { .. } | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),
             ToTracer::Ask { id, .. } => self.process.report(FromTracer::Answer { id, answer: Answer::Gone }),
@@ -156,7 +159,7 @@ impl Turn<'_> {
         self.cx.oracle.note_step_through(step, self.thread.run);
         let mut follow = |object: Option<ObjectId>| {
             self.thread.trace.arming = Some((step, true));
-            self.cx.oracle.note_follow(step, self.thread.run, object);
+            self.cx.oracle.note_follow(step, self.thread.run, object.map(|it| self.thread.present_id(it)));
             self.process.report(FromTracer::Follow { ticket, step, object });
         };
         match motion {
@@ -181,7 +184,7 @@ impl Turn<'_> {
             }
             (Some(task), _) => {
                 self.thread.trace.arming = Some((step, false));
-                self.cx.oracle.note_earlier_child(step, ObjectId(task));
+                self.cx.oracle.note_earlier_child(step, self.thread.present_id(ObjectId(task)));
                 self.process.report(FromTracer::StopChild {
                     ticket: self.thread.ticket,
                     step,

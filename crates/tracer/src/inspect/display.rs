@@ -95,8 +95,11 @@ impl Writer {
             Shape::Set | Shape::FrozenSet if value.is_empty()? => self.put_repr(value),
             Shape::Set | Shape::Dict => self.container(value, "{", "}"),
             Shape::FrozenSet => self.container(value, "frozenset({", "})"),
-            Shape::Foreign if object_id(value).is_some() => self.put_repr(value),
-            Shape::Foreign => self.foreign(value),
+            // A ref's own `repr` would count as the task's look at its id.
+            Shape::Foreign => match object_id(value) {
+                Some(id) => self.put(&format!("ObjectRef({id})")),
+                None => self.foreign(value),
+            },
         }
     }
 

@@ -1,0 +1,57 @@
+//! The ids of an adopted attempt's refs. Each has become the ref that its adopter passed, and shows that id.
+//!
+//! Messages keep the old ids, which the node replaces. A ref keeps its hash, as it may be a key in a dict.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hopstep_protocol::debug::Renames;
+use hopstep_protocol::{ObjectId, Ticket};
+use parking_lot::Mutex;
+
+#[derive(Default)]
+struct Names {
+    /// From each new id to the one that the attempt began with.
+    first: Renames,
+    /// From that one to the latest.
+    present: Renames,
+}
+
+impl Names {
+    fn first(&self, id: ObjectId) -> ObjectId {
+        self.first.get(&id).copied().unwrap_or(id)
+    }
+}
+
+/// Locked only with Python's lock held, so a fork never finds it taken. A ref can outlive its attempt.
+static NAMES: Mutex<BTreeMap<Ticket, Names>> = Mutex::new(BTreeMap::new());
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+
+pub fn rename(ticket: Ticket, renames: &Renames) {
+    IS_IN_USE.store(true, Relaxed);
+    let mut all = NAMES.lock();
+    let names = all.entry(ticket).or_default();
+    for (old, new) in renames {
+        let first = names.first(*old);
+        names.first.entry(*new).or_insert(first);
+        names.present.insert(first, *new);
+    }
+}
+
+#[inline]
+fn look_up(ticket: Ticket, find: impl FnOnce(&Names) -> Option<ObjectId>) -> Option<ObjectId> {
+    if IS_IN_USE.load(Relaxed) { NAMES.lock().get(&ticket).and_then(find) } else { None }
+}
+
+/// What refs are compared and hashed by.
+#[inline]
+pub fn first(ticket: Ticket, id: ObjectId) -> ObjectId {
+    look_up(ticket, |names| Some(names.first(id))).unwrap_or(id)
+}
+
+/// What the ref is called in the rest of the cluster.
+#[inline]
+pub fn present(ticket: Ticket, id: ObjectId) -> ObjectId {
+    look_up(ticket, |names| names.present.get(&names.first(id)).copied()).unwrap_or(id)
+}
