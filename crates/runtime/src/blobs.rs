@@ -1,17 +1,14 @@
 //! Code bundles and pickled functions. A node fetches each once, from the owner of the first task to need it.
 
 use hopstep_protocol::peer::{Message, Verdict};
-use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{Blob, BlobId, Call, Failure, PeerId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, executor};
 
 /// Unused blobs are dropped each time that this much more has been stored.
 const SWEEP_BYTES: usize = 16 << 20;
 const BLOB_OVERHEAD_BYTES: usize = 4096;
-/// A worker keeps every small function that it has loaded, so it is replaced after this many.
-const MAX_WORKER_BLOBS: usize = 4096;
 
 #[derive(Default)]
 pub struct Blobs {
@@ -42,112 +39,88 @@ impl Blobs {
     }
 }
 
-impl<H: Host> Runtime<H> {
-    pub(crate) fn function_name<'a>(&'a self, call: &'a Call) -> &'a str {
-        self.blobs.function_name(call)
-    }
+pub(crate) fn define_blob(rt: &mut Runtime<impl Host>, worker: WorkerId, blob: Blob) {
+    rt.workers.note_defined(worker, blob.id);
+    store_blob(rt, blob);
+}
 
-    pub(crate) fn define_blob(&mut self, worker: WorkerId, blob: Blob) {
-        self.workers.entry(worker).and_modify(|worker| _ = worker.defined.insert(blob.id));
-        self.store_blob(blob);
+pub(crate) fn store_blob(rt: &mut Runtime<impl Host>, blob: Blob) {
+    let id = blob.id;
+    if rt.blobs.stored.contains_key(&id) {
+        return;
     }
+    rt.blobs.bytes_since_sweep += blob.bytes.len() + BLOB_OVERHEAD_BYTES;
+    rt.blobs.stored.insert(id, blob);
+    for ticket in rt.blobs.awaited.remove(&id).map(|awaited| awaited.by).unwrap_or_default() {
+        executor::prerequisite_ready(rt, ticket);
+    }
+}
 
-    pub(crate) fn forget_blob(&mut self, worker: WorkerId, id: BlobId) {
-        self.workers.entry(worker).and_modify(|worker| _ = worker.defined.remove(&id));
+/// Registers the attempt and returns true, unless the blob is here.
+pub(crate) fn await_blob(rt: &mut Runtime<impl Host>, id: BlobId, owner: PeerId, ticket: Ticket) -> bool {
+    if rt.blobs.stored.contains_key(&id) {
+        return false;
     }
+    let awaited = rt.blobs.awaited.entry(id).or_insert(Awaited { asked: owner, by: Vec::new() });
+    awaited.by.push(ticket);
+    if awaited.by.len() == 1 || rt.peers.is_gone(awaited.asked) {
+        awaited.asked = owner;
+        rt.send(owner, Message::NeedBlob(id));
+    }
+    true
+}
 
-    pub(crate) fn store_blob(&mut self, blob: Blob) {
-        let id = blob.id;
-        if self.blobs.stored.contains_key(&id) {
-            return;
-        }
-        self.blobs.bytes_since_sweep += blob.bytes.len() + BLOB_OVERHEAD_BYTES;
-        self.blobs.stored.insert(id, blob);
-        for ticket in self.blobs.awaited.remove(&id).map(|awaited| awaited.by).unwrap_or_default() {
-            self.prerequisite_ready(ticket);
-        }
-    }
+pub(crate) fn serve_blob(rt: &mut Runtime<impl Host>, to: PeerId, id: BlobId) {
+    let answer = rt.blobs.get(id).cloned().map_or(Message::NoBlob(id), Message::Blob);
+    rt.send(to, answer);
+}
 
-    /// Registers the attempt and returns true, unless the blob is here.
-    pub(crate) fn await_blob(&mut self, id: BlobId, owner: PeerId, ticket: Ticket) -> bool {
-        if self.blobs.stored.contains_key(&id) {
-            return false;
+/// An owner keeps the code of its live tasks. Asking it again for those that still wait would never end.
+pub(crate) fn take_no_blob(rt: &mut Runtime<impl Host>, from: PeerId, id: BlobId) {
+    let waiting = rt.blobs.awaited.get(&id).map(|awaited| awaited.by.clone());
+    for ticket in waiting.unwrap_or_default() {
+        if rt.attempts.get(&ticket).is_some_and(|attempt| attempt.owner == from) {
+            executor::give_up(
+                rt,
+                ticket,
+                Some(Verdict::Failed(Failure::Refused, "the task's code is lost".into())),
+            );
         }
-        let awaited = self.blobs.awaited.entry(id).or_insert(Awaited { asked: owner, by: Vec::new() });
-        awaited.by.push(ticket);
-        if awaited.by.len() == 1 || self.peers.is_gone(awaited.asked) {
-            awaited.asked = owner;
-            self.send(owner, Message::NeedBlob(id));
-        }
-        true
     }
+    ask_elsewhere(rt, id);
+}
 
-    pub(crate) fn serve_blob(&mut self, to: PeerId, id: BlobId) {
-        let answer = self.blobs.get(id).cloned().map_or(Message::NoBlob(id), Message::Blob);
-        self.send(to, answer);
+/// The peer that was asked cannot help, so the owner of another waiting attempt is.
+fn ask_elsewhere(rt: &mut Runtime<impl Host>, id: BlobId) {
+    let Some(mut awaited) = rt.blobs.awaited.remove(&id) else { return };
+    awaited.by.retain(|ticket| rt.attempts.contains_key(ticket));
+    // An orphan that waits to be adopted has nobody to ask.
+    let owners = awaited.by.iter().map(|ticket| rt.attempts[ticket].owner);
+    if let Some(owner) = owners.max_by_key(|owner| !rt.peers.is_gone(*owner)) {
+        awaited.asked = owner;
+        rt.send(awaited.asked, Message::NeedBlob(id));
+        rt.blobs.awaited.insert(id, awaited);
     }
+}
 
-    /// An owner keeps the code of its live tasks. Asking it again for those that still wait would never end.
-    pub(crate) fn take_no_blob(&mut self, from: PeerId, id: BlobId) {
-        let waiting = self.blobs.awaited.get(&id).map(|awaited| awaited.by.clone());
-        for ticket in waiting.unwrap_or_default() {
-            if self.attempts.get(&ticket).is_some_and(|attempt| attempt.owner == from) {
-                self.give_up(
-                    ticket,
-                    Some(Verdict::Failed(Failure::Refused, "the task's code is lost".into())),
-                );
-            }
-        }
-        self.ask_elsewhere(id);
+pub(crate) fn blobs_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    let unanswered = rt.blobs.awaited.iter().filter(|(_, awaited)| awaited.asked == peer);
+    for id in unanswered.map(|(id, _)| *id).collect::<Vec<_>>() {
+        ask_elsewhere(rt, id);
     }
+}
 
-    /// The peer that was asked cannot help, so the owner of another waiting attempt is.
-    fn ask_elsewhere(&mut self, id: BlobId) {
-        let Some(mut awaited) = self.blobs.awaited.remove(&id) else { return };
-        awaited.by.retain(|ticket| self.attempts.contains_key(ticket));
-        // An orphan that waits to be adopted has nobody to ask.
-        let owners = awaited.by.iter().map(|ticket| self.attempts[ticket].owner);
-        if let Some(owner) = owners.max_by_key(|owner| !self.peers.is_gone(*owner)) {
-            awaited.asked = owner;
-            self.send(awaited.asked, Message::NeedBlob(id));
-            self.blobs.awaited.insert(id, awaited);
-        }
+/// Only between turns, when whatever a blob was stored for has been recorded.
+pub(crate) fn sweep_blobs(rt: &mut Runtime<impl Host>) {
+    if rt.blobs.bytes_since_sweep < SWEEP_BYTES {
+        return;
     }
-
-    pub(crate) fn blobs_lost_peer(&mut self, peer: PeerId) {
-        let unanswered = self.blobs.awaited.iter().filter(|(_, awaited)| awaited.asked == peer);
-        for id in unanswered.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.ask_elsewhere(id);
-        }
+    rt.blobs.bytes_since_sweep = 0;
+    let calls = rt.owned.values().map(|owned| &owned.spec.call);
+    let calls = calls.chain(rt.attempts.values().map(|attempt| &attempt.spec.call));
+    let mut used: FxHashSet<_> = calls.flat_map(|call| [call.code, call.function.group]).collect();
+    for worker in rt.workers.values() {
+        used.extend(worker.blobs_in_use());
     }
-
-    pub(crate) fn ship_functions(&mut self, id: WorkerId, group: BlobId) {
-        let Some(worker) = self.workers.get_mut(&id) else { return };
-        let Some(blob) = (!worker.blobs.touch(group)).then(|| self.blobs.get(group)).flatten() else {
-            return;
-        };
-        let dropped = worker.blobs.insert(group, blob.bytes.len());
-        if worker.blobs.count_ever_sent() > MAX_WORKER_BLOBS {
-            worker.drain();
-        }
-        if !dropped.is_empty() {
-            self.host.tell(id, ToWorker::DropFunctions(dropped));
-        }
-        self.host.tell(id, ToWorker::Functions(blob.clone()));
-    }
-
-    /// Only between turns, when whatever a blob was stored for has been recorded.
-    pub(crate) fn sweep_blobs(&mut self) {
-        if self.blobs.bytes_since_sweep < SWEEP_BYTES {
-            return;
-        }
-        self.blobs.bytes_since_sweep = 0;
-        let calls = self.owned.values().map(|owned| &owned.spec.call);
-        let calls = calls.chain(self.attempts.values().map(|attempt| &attempt.spec.call));
-        let mut used: FxHashSet<_> = calls.flat_map(|call| [call.code, call.function.group]).collect();
-        for worker in self.workers.values() {
-            used.extend(worker.blobs.held().chain(&worker.defined).chain([&worker.profile.code]));
-        }
-        self.blobs.stored.retain(|id, _| used.contains(id));
-    }
+    rt.blobs.stored.retain(|id, _| used.contains(id));
 }

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{Profile, Seat, ToWorker};
-use hopstep_protocol::{Identity, PeerId, Silence, Ticket, WorkerId};
+use hopstep_protocol::{Identity, ObjectId, PeerId, Silence, Ticket, WorkerId};
 
 /// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
 ///

@@ -1,12 +1,17 @@
-//! Where each input goes.
+//! Every input that a driver can give, and the part that it goes to.
 
+use bytes::Bytes;
 use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::worker::{FromWorker, Reply};
-use hopstep_protocol::{PeerId, WorkerId};
+use hopstep_protocol::{JobId, Member, ObjectId, PeerId, WorkerId};
 
+use crate::cluster::{balance, peers};
 use crate::lanes::LaneId;
 use crate::requests::Goal;
-use crate::{Host, Runtime};
+use crate::{
+    Host, MemoryUse, Runtime, blobs, executor, objects, output, owner, requests, room, saved, survey, workers,
+};
 
 impl<H: Host> Runtime<H> {
     pub fn on_message(&mut self, from: PeerId, message: Message) {
@@ -15,39 +20,41 @@ impl<H: Host> Runtime<H> {
         }
         self.balance.note_input();
         match message {
-            Message::Run(run) => self.accept_run(from, run),
-            Message::Abort { task, why } => self.abort_attempt(from, task, why),
+            Message::Run(run) => executor::accept_run(self, from, run),
+            Message::Abort { task, why } => executor::abort_attempt(self, from, task, why),
             Message::Done { task, attempt, verdict, estate } => {
-                self.take_verdict(from, task, attempt, verdict, estate)
+                owner::take_verdict(self, from, task, attempt, verdict, estate)
             }
-            Message::Needed(task) => self.take_needed(from, task),
-            Message::Load(load, stamp) => self.note_load(from, load, stamp),
+            Message::Needed(task) => executor::take_needed(self, from, task),
+            Message::Load(load, stamp) => balance::note_load(self, from, load, stamp),
             Message::HasWork => self.balance.note_has_work(from),
-            Message::NeedBlob(blob) => self.serve_blob(from, blob),
-            Message::Blob(blob) => self.store_blob(blob),
-            Message::NoBlob(blob) => self.take_no_blob(from, blob),
-            Message::Fetch(object) => self.serve_value(from, object),
-            Message::Copies(message) => self.on_copy_message(from, *message),
-            Message::Inherit(object) => self.serve_heir(from, object),
-            Message::AskReceipt(object) => self.take_ask_for_receipt(from, object),
-            Message::Receipt { object, is_lost } => self.take_receipt(from, object, is_lost),
-            Message::Value { object, value, estate } => self.take_value(from, object, value, estate),
-            Message::Borrow(object) => self.lend_directly(from, object),
-            Message::Lent(object) => self.switch_lender(from, object),
-            Message::Repay(object) => self.take_repayment(from, object),
+            Message::NeedBlob(blob) => blobs::serve_blob(self, from, blob),
+            Message::Blob(blob) => blobs::store_blob(self, blob),
+            Message::NoBlob(blob) => blobs::take_no_blob(self, from, blob),
+            Message::Fetch(object) => objects::serve_value(self, from, object),
+            Message::Copies(message) => objects::on_copy_message(self, from, *message),
+            Message::Inherit(object) => objects::serve_heir(self, from, object),
+            Message::AskReceipt(object) => objects::take_ask_for_receipt(self, from, object),
+            Message::Receipt { object, is_lost } => objects::take_receipt(self, from, object, is_lost),
+            Message::Value { object, value, estate } => {
+                objects::take_value(self, from, object, value, estate)
+            }
+            Message::Borrow(object) => objects::lend_directly(self, from, object),
+            Message::Lent(object) => objects::switch_lender(self, from, object),
+            Message::Repay(object) => objects::take_repayment(self, from, object),
             #[cfg(feature = "debugger")]
             Message::RepayRead(object) => {
                 self.note_handed_out(object);
-                self.take_repayment(from, object);
+                objects::take_repayment(self, from, object);
             }
-            Message::Cancel { object, why } => self.abort_producer(object, why),
-            Message::Manner(object, manner) => self.pass_manner_on(from, object, manner),
-            Message::Output { job, below, printed } => self.pass_output_up(job, below, printed),
-            Message::JobRequest(request) => self.relay_job_request(from, request),
-            Message::WatchJob(job) => self.watch_job(from, job),
-            Message::JobStatus(job, status) => self.take_job_status(from, job, status),
-            Message::Survey(message) => self.on_survey(from, *message),
-            Message::JobSaved(job, saved) => self.take_save_answer(job, saved),
+            Message::Cancel { object, why } => owner::abort_producer(self, object, why),
+            Message::Manner(object, manner) => owner::pass_manner_on(self, from, object, manner),
+            Message::Output { job, below, printed } => output::pass_output_up(self, job, below, printed),
+            Message::JobRequest(request) => saved::relay_job_request(self, from, request),
+            Message::WatchJob(job) => saved::watch_job(self, from, job),
+            Message::JobStatus(job, status) => saved::take_job_status(self, from, job, status),
+            Message::Survey(message) => survey::on_survey(self, from, *message),
+            Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),
             #[cfg(feature = "debugger")]
             Message::Debug(message) => self.on_debug(from, *message),
         }
@@ -60,42 +67,48 @@ impl<H: Host> Runtime<H> {
         self.balance.note_input();
         let message = if self.agent.is_dormant() { message } else { self.with_refs_renamed(worker, message) };
         match message {
-            FromWorker::Define(blob) => self.define_blob(worker, blob),
-            FromWorker::Forget(blob) => self.forget_blob(worker, blob),
-            FromWorker::Launch(launch) => self.launch(worker, launch),
-            FromWorker::AskRoom(ask) => self.ask_room(worker, ask),
-            FromWorker::Submit { request, launch } => self.submit_job(worker, request, launch),
-            FromWorker::OpenJob(job) => self.open_job(worker, job),
-            FromWorker::Put { by, object, value } => self.put(worker, by, object, value),
-            FromWorker::Get(waiting) => self.begin_request(worker, waiting, Goal::Values { next: 0 }),
+            FromWorker::Define(blob) => blobs::define_blob(self, worker, blob),
+            FromWorker::Forget(blob) => self.workers.note_forgotten(worker, blob),
+            FromWorker::Launch(launch) => owner::launch(self, worker, launch),
+            FromWorker::AskRoom(ask) => room::ask_room(self, worker, ask),
+            FromWorker::Submit { request, launch } => saved::submit_job(self, worker, request, launch),
+            FromWorker::OpenJob(job) => saved::open_job(self, worker, job),
+            FromWorker::Put { by, object, value } => objects::put(self, worker, by, object, value),
+            FromWorker::Get(waiting) => {
+                requests::begin_request(self, worker, waiting, Goal::Values { next: 0 })
+            }
             FromWorker::Wait { waiting, count } => {
-                self.begin_request(worker, waiting, Goal::Ready { count, ready: 0 })
+                requests::begin_request(self, worker, waiting, Goal::Ready { count, ready: 0 })
             }
-            FromWorker::Withdraw(request) => self.withdraw(worker, request),
-            FromWorker::Cancel(object) => self.abort_producer(object, Abort::Cancelled),
+            FromWorker::Withdraw(request) => requests::withdraw(self, worker, request),
+            FromWorker::Cancel(object) => owner::abort_producer(self, object, Abort::Cancelled),
             FromWorker::CancelAs(object, manner) => {
-                self.pass_manner_on(self.me, object, manner);
-                self.abort_producer(object, Abort::Cancelled);
+                owner::pass_manner_on(self, self.me, object, manner);
+                owner::abort_producer(self, object, Abort::Cancelled);
             }
-            FromWorker::Release(object) => self.take_grant_back(worker, object),
-            FromWorker::Nodes(request) => self.answer(worker, request, Reply::Nodes(self.peers.live_names())),
+            FromWorker::Release(object) => objects::take_grant_back(self, worker, object),
+            FromWorker::Nodes(request) => {
+                requests::answer(self, worker, request, Reply::Nodes(self.peers.live_names()))
+            }
             FromWorker::Slots(request) => {
                 let slots = self.peers.live.values().map(|node| u64::from(node.slots)).sum();
-                self.answer(worker, request, Reply::Slots(slots));
+                requests::answer(self, worker, request, Reply::Slots(slots));
             }
-            FromWorker::Survey { by, request, survey } => self.begin_survey(worker, by, request, *survey),
-            FromWorker::Restore(objects) => self.restore(worker, objects),
+            FromWorker::Survey { by, request, survey } => {
+                survey::begin_survey(self, worker, by, request, *survey)
+            }
+            FromWorker::Restore(objects) => objects::restore(self, worker, objects),
             FromWorker::Abandon | FromWorker::Leave if worker != WorkerId::CLIENT => {}
-            FromWorker::Abandon => self.abandon_owned(),
-            FromWorker::Leave => self.report_what_is_left(),
-            FromWorker::Started(ticket) => self.start_clock(ticket),
-            FromWorker::Finished { ticket, ending, micros } => self.finish(ticket, ending, micros),
-            FromWorker::LongTurn(function) => self.habits.note_long_turn(function),
-            FromWorker::Readiness(readiness) => self.note_readiness(worker, readiness),
+            FromWorker::Abandon => owner::abandon_owned(self),
+            FromWorker::Leave => objects::report_what_is_left(self),
+            FromWorker::Started(ticket) => executor::start_clock(self, ticket),
+            FromWorker::Finished { ticket, ending, micros } => executor::finish(self, ticket, ending, micros),
+            FromWorker::LongTurn(function) => self.attempts.note_long_turn(function),
+            FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness),
             FromWorker::Imports(_) => {}
-            FromWorker::Leaving => self.drain(worker),
-            FromWorker::Interrupted(_) => self.note_responsive(worker),
-            FromWorker::Output { by, stream, text } => self.print(by, stream, text),
+            FromWorker::Leaving => workers::drain(self, worker),
+            FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
+            FromWorker::Output { by, stream, text } => output::print(self, by, stream, text),
             #[cfg(feature = "debugger")]
             FromWorker::Debug(message) => self.on_tracer(worker, *message),
         }
@@ -108,18 +121,61 @@ impl<H: Host> Runtime<H> {
         }
         self.balance.note_input();
         self.debugger_lost_peer(peer);
-        self.abandon_attempts_of(peer);
-        self.backups_lost_peer(peer);
-        self.retry_tasks_on(peer);
-        self.keep_heirlooms_of(peer);
-        self.settle_loans_with(peer);
-        self.reclaim_heirlooms_from(peer);
-        self.blobs_lost_peer(peer);
-        self.copies_lost_peer(peer);
-        self.jobs_lost_peer(peer);
-        self.surveys_lost_peer(peer);
+        executor::abandon_attempts_of(self, peer);
+        owner::backups_lost_peer(self, peer);
+        owner::retry_tasks_on(self, peer);
+        objects::keep_heirlooms_of(self, peer);
+        objects::settle_loans_with(self, peer);
+        owner::reclaim_heirlooms_from(self, peer);
+        objects::ask_again_for_receipts(self, peer);
+        blobs::blobs_lost_peer(self, peer);
+        objects::copies_lost_peer(self, peer);
+        saved::jobs_lost_peer(self, peer);
+        survey::surveys_lost_peer(self, peer);
         self.balance.forget(peer);
         self.outbox.forget(peer);
-        self.drain_lane(LaneId::Client(peer.0));
+        workers::drain_lane(self, LaneId::Client(peer.0));
+    }
+
+    /// A node has joined (this one too), or its life is over. The latter implies `on_peer_lost`.
+    pub fn on_member(&mut self, member: &Member) {
+        peers::on_member(self, member)
+    }
+
+    /// The whole set of nodes that are to get no work that another could do.
+    pub fn on_spared(&mut self, nodes: Vec<PeerId>) {
+        peers::on_spared(self, nodes)
+    }
+
+    /// Whether a peer has stopped answering. Such a node gets no new work, and its tasks get backups.
+    pub fn on_peer_quiet(&mut self, peer: PeerId, quiet: bool) {
+        peers::on_peer_quiet(self, peer, quiet)
+    }
+
+    /// Gives the production tasks that have not started back to their owners, if another node can take them.
+    pub fn hand_on_queue(&mut self) {
+        executor::hand_on_queue(self)
+    }
+
+    pub fn on_memory(&mut self, memory: MemoryUse) {
+        executor::on_memory(self, memory)
+    }
+
+    /// After the last of its messages.
+    pub fn on_worker_exit(&mut self, id: WorkerId, how: &str) {
+        executor::on_worker_exit(self, id, how)
+    }
+
+    /// `kept` is what `Host::keep_value` gave for the object, and `moved` is equal to it.
+    pub fn on_value_moved(&mut self, id: ObjectId, kept: &Bytes, moved: Bytes) {
+        objects::on_value_moved(self, id, kept, moved)
+    }
+
+    pub fn on_job_assigned(&mut self, assigned: Assigned) {
+        saved::on_job_assigned(self, assigned)
+    }
+
+    pub fn on_job_status(&mut self, job: JobId, status: JobStatus) {
+        saved::on_job_status(self, job, status)
     }
 }

@@ -69,7 +69,7 @@ pub struct Usage<'a> {
 #[derive(Default)]
 pub struct Lanes {
     all: FxHashMap<LaneId, Lane>,
-    pub now: Duration,
+    now: Duration,
     /// The lanes that have a busy worker or a queue, and those that have a queue.
     active: Vec<LaneId>,
     backlogged: Vec<LaneId>,
@@ -87,6 +87,10 @@ pub enum Listing {
 }
 
 impl Lanes {
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
     /// `is_first` is for an attempt that has had its turn in the queue.
     pub fn push(&mut self, id: LaneId, tenant: &Tenant, depth: u32, ticket: Ticket, is_first: bool) {
         let lane = self.all.entry(id).or_default();

@@ -5,65 +5,62 @@
 //!
 //! A runtime talks to itself as to any other peer, so a local task takes the same path as a remote one.
 
-mod admission;
+/// Lets the other parts read a part's table, as `runtime.objects.get(&id)`. Only the part itself can change it.
+macro_rules! read_only {
+    ($part:ident.$field:ident: $table:ty) => {
+        impl std::ops::Deref for $part {
+            type Target = $table;
+
+            fn deref(&self) -> &$table {
+                &self.$field
+            }
+        }
+
+        // The agent keeps its own records inside the tables' entries.
+        #[cfg(feature = "debugger")]
+        impl std::ops::DerefMut for $part {
+            fn deref_mut(&mut self) -> &mut $table {
+                &mut self.$field
+            }
+        }
+    };
+}
+
 #[cfg_attr(feature = "debugger", path = "agent/mod.rs")]
 #[cfg_attr(not(feature = "debugger"), path = "no_agent.rs")]
 mod agent;
-mod backlog;
-mod backups;
-mod balance;
 mod blobs;
-mod cancel;
-mod copies;
-mod drain;
-mod estate;
+mod cluster;
+mod counts;
 mod executor;
 mod failures;
-mod habits;
 mod host;
 mod input;
-mod intake;
-mod lag;
 mod lanes;
-mod leftovers;
-mod loaded;
-mod loans;
-mod memory;
 mod objects;
-mod outbox;
 mod output;
 mod owner;
-mod peers;
-mod placement;
 mod queue;
 mod requests;
 mod room;
 mod saved;
-mod seal;
-mod shares;
-mod slots;
-mod starting;
-mod succession;
+mod status;
 mod survey;
-mod tempo;
 mod timers;
-mod unread;
-mod usage;
-mod worker;
 mod workers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub use executor::MemoryUse;
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{PeerId, Ticket};
 pub use host::Host;
-pub use memory::MemoryUse;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rustc_hash::FxHashMap;
-pub use usage::Totals;
+pub use survey::Totals;
 
+use crate::cluster::{balance, outbox, peers, tempo};
 use crate::timers::Alarm;
 
 pub struct Settings {
@@ -110,47 +107,30 @@ pub struct Runtime<H> {
     tempo: tempo::Tempo,
     outbox: outbox::Outbox,
     blobs: blobs::Blobs,
-    copies: copies::Copies,
 
-    objects: FxHashMap<ObjectId, objects::Object>,
-    /// Objects to free at the end of the turn, unless something holds them by then.
-    unheld: Vec<ObjectId>,
-    /// The heirlooms that are kept for each lost heir.
-    unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
-    requests: FxHashMap<u64, requests::Request>,
-    seals: FxHashMap<u64, seal::Seal>,
-    saved: saved::Saved,
-
-    owned: FxHashMap<TaskId, Box<owner::Owned>>,
-    owned_bytes: usize,
-    backups: backups::Backups,
-    room: room::Room,
-    /// Owned tasks that have just become free to go.
-    unblocked: VecDeque<TaskId>,
-    /// Owned tasks for which no node has room.
-    backlog: backlog::Backlog,
-
-    attempts: FxHashMap<Ticket, Box<executor::Attempt>>,
-    tickets: FxHashMap<(PeerId, TaskId), Ticket>,
+    owned: owner::Owner,
+    attempts: executor::Executor,
+    objects: objects::Objects,
+    workers: workers::Workers,
+    /// The executor's queues and the workers' lists, which are kept together for each lane.
     lanes: lanes::Lanes,
-    habits: habits::Habits,
-    admission: admission::Admission,
-    intake: intake::Intake,
-    workers: FxHashMap<WorkerId, worker::Worker>,
-    last_worker: u32,
+    requests: requests::Requests,
+    room: room::Room,
+    saved: saved::Saved,
+    seals: saved::Seals,
 
     surveys: survey::Surveys,
-    cancelled_jobs: cancel::CancelledJobs,
+    cancelled_jobs: survey::CancelledJobs,
     failures: failures::Failures,
-    unread: unread::Unread,
-    tally: usage::Tally,
+
+    tally: survey::Tally,
     counters: Stats,
     agent: agent::Agent,
 }
 
 impl<H: Host> Runtime<H> {
     pub fn new(settings: Settings, host: H) -> Self {
-        let mut runtime = Self {
+        Self {
             host,
             me: settings.me,
             name: settings.name,
@@ -166,45 +146,28 @@ impl<H: Host> Runtime<H> {
             tempo: Default::default(),
             outbox: Default::default(),
             blobs: Default::default(),
-            copies: Default::default(),
             objects: Default::default(),
-            unheld: Vec::new(),
-            unclaimed: Default::default(),
             requests: Default::default(),
             seals: Default::default(),
             saved: Default::default(),
             owned: Default::default(),
-            owned_bytes: 0,
-            backups: Default::default(),
             room: Default::default(),
-            unblocked: VecDeque::new(),
-            backlog: Default::default(),
-            attempts: Default::default(),
-            tickets: Default::default(),
+            attempts: executor::Executor::new(settings.me),
             lanes: Default::default(),
-            habits: Default::default(),
-            admission: Default::default(),
-            intake: Default::default(),
-            workers: Default::default(),
-            last_worker: WorkerId::CLIENT.0,
+            workers: workers::Workers::new(settings.me),
             surveys: Default::default(),
             cancelled_jobs: Default::default(),
             failures: Default::default(),
-            unread: Default::default(),
             tally: Default::default(),
             counters: Stats::default(),
             agent: Default::default(),
-        };
-        if runtime.me.is_guest() {
-            runtime.workers.insert(WorkerId::CLIENT, worker::Worker::client());
-            runtime.attempts.insert(Ticket::CLIENT, executor::Attempt::client(runtime.me));
         }
-        runtime
     }
 
     /// Time since any fixed moment. It never goes back.
     pub fn set_time(&mut self, now: Duration) {
-        (self.now, self.lanes.now) = (now, now);
+        self.now = now;
+        self.lanes.set_time(now);
         self.tempo.advance(now, self.slots);
     }
 
@@ -219,43 +182,43 @@ impl<H: Host> Runtime<H> {
             while let Some(message) = self.inbox.pop_front() {
                 self.on_message(self.me, message);
             }
-            self.place_tasks();
+            owner::place_tasks(self);
             if !self.inbox.is_empty() {
                 continue;
             }
-            self.fill_slots();
-            self.balance_load();
-            self.free_unheld();
+            executor::fill_slots(self);
+            balance::balance_load(self);
+            objects::free_unheld(self);
             self.spread_holds();
-            if self.inbox.is_empty() && self.unblocked.is_empty() && self.unheld.is_empty() {
+            if self.inbox.is_empty() && self.owned.is_settled() && self.objects.is_settled() {
                 break;
             }
         }
-        self.release_outbox();
-        self.report_load();
-        self.sweep_blobs();
+        outbox::release_outbox(self);
+        balance::report_load(self);
+        blobs::sweep_blobs(self);
         self.failures.expire(self.now);
     }
 
     fn ring(&mut self, alarm: Alarm) {
         match alarm {
-            Alarm::Request(request) => self.request_timed_out(request),
-            Alarm::Attempt(ticket) => self.attempt_timed_out(ticket),
-            Alarm::Tick => self.tick(),
+            Alarm::Request(request) => requests::request_timed_out(self, request),
+            Alarm::Attempt(ticket) => executor::attempt_timed_out(self, ticket),
+            Alarm::Tick => executor::tick(self),
             // The end of the turn finds it no longer set.
             Alarm::Outbox => {}
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
-            Alarm::Stuck(worker) => self.check_stuck(worker),
-            Alarm::Admission => self.admit_if_stalled(),
-            Alarm::Copies => self.check_copies(),
-            Alarm::Reap => self.reap_workers(),
-            Alarm::Release(object) => self.release(object),
-            Alarm::Unclaimed(heir) => self.release_heirlooms_of(heir),
-            Alarm::Unplaceable(task) => self.place_for_the_last_time(task),
-            Alarm::Executors => self.look_at_executors(),
-            Alarm::Room => self.wake_launchers(),
-            Alarm::Jobs => self.ask_again_for_jobs(),
-            Alarm::Survey(id) => self.end_survey(id),
+            Alarm::Stuck(worker) => workers::check_stuck(self, worker),
+            Alarm::Admission => executor::admit_if_stalled(self),
+            Alarm::Copies => objects::check_copies(self),
+            Alarm::Reap => workers::reap_workers(self),
+            Alarm::Release(object) => objects::release(self, object),
+            Alarm::Unclaimed(heir) => objects::release_heirlooms_of(self, heir),
+            Alarm::Unplaceable(task) => owner::place_for_the_last_time(self, task),
+            Alarm::Executors => owner::look_at_executors(self),
+            Alarm::Room => room::wake_launchers(self),
+            Alarm::Jobs => saved::ask_again_for_jobs(self),
+            Alarm::Survey(id) => survey::end_survey(self, id),
             Alarm::CancelledJob(job) => self.cancelled_jobs.forget(job),
             #[cfg(feature = "debugger")]
             Alarm::Agent(alarm) => self.ring_agent(alarm),
@@ -266,26 +229,11 @@ impl<H: Host> Runtime<H> {
         self.timers.next()
     }
 
-    pub fn stats(&self) -> Stats {
-        let own_process = usize::from(self.me.is_guest());
-        let (sessions, tasks_paused) = self.sessions_and_pauses();
-        Stats {
-            tasks_owned: self.owned.len() as u64,
-            tasks_queued: (self.lanes.queued() + self.admission.deferred()) as u64,
-            tasks_alive: (self.attempts.len() - own_process) as u64,
-            objects: self.objects.len() as u64,
-            workers: (self.workers.len() - own_process) as u64,
-            sessions,
-            tasks_paused,
-            ..self.counters
-        }
-    }
-
     fn send(&mut self, to: PeerId, message: Message) {
         if to == self.me {
             self.inbox.push_back(message);
         } else if !self.peers.is_gone(to) {
-            self.send_now(to, message);
+            outbox::send_now(self, to, message);
         }
     }
 

@@ -17,7 +17,7 @@ use hopstep_protocol::worker::{AskRoom, Reply, ToWorker};
 use hopstep_protocol::{Ticket, WorkerId};
 
 use crate::timers::Alarm;
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, executor, requests};
 
 /// A runtime is overloaded past this many unfinished tasks, or this many bytes of their arguments.
 const MAX_OWNED_TASKS: usize = 200_000;
@@ -83,69 +83,67 @@ impl Room {
     }
 }
 
-impl<H: Host> Runtime<H> {
-    fn is_too_large(&self, crowd: Crowd) -> bool {
-        let held = (self.room.held.tasks.load(Relaxed), self.room.held.bytes.load(Relaxed));
-        let (tasks, bytes) = match crowd {
-            Crowd::Held => held,
-            Crowd::Moving => {
-                (self.owned.len().saturating_sub(held.0), self.owned_bytes.saturating_sub(held.1))
-            }
-        };
-        tasks > MAX_OWNED_TASKS || bytes > MAX_OWNED_BYTES
-    }
-
-    pub fn is_overloaded(&self) -> bool {
-        self.is_too_large(Crowd::Moving) || self.is_too_large(Crowd::Held)
-    }
-
-    /// What keeps the attempt from launching, if anything does.
-    fn crowd_before(&self, by: Ticket) -> Option<Crowd> {
-        let children = &self.attempts.get(&by)?.children;
-        [Crowd::Held, Crowd::Moving].into_iter().find(|&crowd| {
-            let unfinished = children.iter().rev().filter_map(|child| self.owned.get(child));
-            let among = unfinished.filter(|child| child.debug.is_held() == (crowd == Crowd::Held));
-            let mut bytes = 0;
-            self.is_too_large(crowd)
-                && (1..).zip(among).any(|(count, child)| {
-                    bytes += child.spec.call.args.bytes.len();
-                    count >= LAUNCH_RATION || bytes >= LAUNCH_RATION_BYTES
-                })
-        })
-    }
-
-    pub(crate) fn ask_room(&mut self, worker: WorkerId, ask: AskRoom) {
-        // The launches that came with the question may be held.
-        self.spread_holds();
-        let crowd = self.crowd_before(ask.by);
-        if ask.blocks {
-            self.begin_wait(ask.by);
-            self.debugger_launcher_waits(ask.by, crowd);
-            self.block_launcher(worker, ask);
-        } else {
-            self.answer(worker, ask.request, Reply::Room(crowd.is_none()));
+fn is_too_large(rt: &Runtime<impl Host>, crowd: Crowd) -> bool {
+    let held = (rt.room.held.tasks.load(Relaxed), rt.room.held.bytes.load(Relaxed));
+    let (tasks, bytes) = match crowd {
+        Crowd::Held => held,
+        Crowd::Moving => {
+            (rt.owned.len().saturating_sub(held.0), rt.owned.argument_bytes().saturating_sub(held.1))
         }
-    }
+    };
+    tasks > MAX_OWNED_TASKS || bytes > MAX_OWNED_BYTES
+}
 
-    fn block_launcher(&mut self, worker: WorkerId, ask: AskRoom) {
-        self.room.blocked.push((worker, ask));
-        self.timers.set(Alarm::Room, self.now + LOOK_AGAIN);
-    }
+pub(crate) fn is_overloaded(rt: &Runtime<impl Host>) -> bool {
+    is_too_large(rt, Crowd::Moving) || is_too_large(rt, Crowd::Held)
+}
 
-    pub(crate) fn wake_launchers(&mut self) {
-        for (worker, ask) in std::mem::take(&mut self.room.blocked) {
-            if !self.is_working(ask.by) || !self.workers.contains_key(&worker) {
-                continue;
-            }
-            let crowd = self.crowd_before(ask.by);
-            self.debugger_launcher_waits(ask.by, crowd);
-            if crowd.is_some() {
-                self.block_launcher(worker, ask);
-            } else {
-                let AskRoom { request, aside, .. } = ask;
-                self.host.tell(worker, ToWorker::Reply { request, reply: Reply::Room(true), aside });
-                self.end_wait(ask.by);
-            }
+/// What keeps the attempt from launching, if anything does.
+fn crowd_before(rt: &Runtime<impl Host>, by: Ticket) -> Option<Crowd> {
+    let children = &rt.attempts.get(&by)?.children;
+    [Crowd::Held, Crowd::Moving].into_iter().find(|&crowd| {
+        let unfinished = children.iter().rev().filter_map(|child| rt.owned.get(child));
+        let among = unfinished.filter(|child| child.debug.is_held() == (crowd == Crowd::Held));
+        let mut bytes = 0;
+        is_too_large(rt, crowd)
+            && (1..).zip(among).any(|(count, child)| {
+                bytes += child.spec.call.args.bytes.len();
+                count >= LAUNCH_RATION || bytes >= LAUNCH_RATION_BYTES
+            })
+    })
+}
+
+pub(crate) fn ask_room(rt: &mut Runtime<impl Host>, worker: WorkerId, ask: AskRoom) {
+    // The launches that came with the question may be held.
+    rt.spread_holds();
+    let crowd = crowd_before(rt, ask.by);
+    if ask.blocks {
+        executor::begin_wait(rt, ask.by);
+        rt.debugger_launcher_waits(ask.by, crowd);
+        block_launcher(rt, worker, ask);
+    } else {
+        requests::answer(rt, worker, ask.request, Reply::Room(crowd.is_none()));
+    }
+}
+
+fn block_launcher(rt: &mut Runtime<impl Host>, worker: WorkerId, ask: AskRoom) {
+    rt.room.blocked.push((worker, ask));
+    rt.timers.set(Alarm::Room, rt.now + LOOK_AGAIN);
+}
+
+pub(crate) fn wake_launchers(rt: &mut Runtime<impl Host>) {
+    for (worker, ask) in std::mem::take(&mut rt.room.blocked) {
+        if !rt.attempts.is_working(ask.by) || !rt.workers.contains_key(&worker) {
+            continue;
+        }
+        let crowd = crowd_before(rt, ask.by);
+        rt.debugger_launcher_waits(ask.by, crowd);
+        if crowd.is_some() {
+            block_launcher(rt, worker, ask);
+        } else {
+            let AskRoom { request, aside, .. } = ask;
+            rt.host.tell(worker, ToWorker::Reply { request, reply: Reply::Room(true), aside });
+            executor::end_wait(rt, ask.by);
         }
     }
 }

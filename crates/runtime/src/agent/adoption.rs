@@ -227,7 +227,7 @@ impl<H: Host> Runtime<H> {
         let old_owner = std::mem::replace(&mut attempt.owner, owner);
         let old_name = std::mem::replace(&mut attempt.known_as, known_as);
         self.unlist(ticket, old_owner, old_name.0);
-        self.tickets.insert((owner, known_as.0), ticket);
+        self.attempts.list(ticket, owner, known_as.0);
         // An earlier owner of the same task has been evicted, or has given up on this attempt.
         if !is_orphan && old_name.0 != known_as.0 {
             self.send_verdict(old_owner, old_name, ticket, replaced(old_name.0));

@@ -93,7 +93,7 @@ impl<H: Host> Runtime<H> {
         if !self.subscribe(marker.route) {
             return;
         }
-        let next = match self.tickets.get(&(from, task)).copied() {
+        let next = match self.attempts.ticket_of(from, task) {
             Some(ticket) => self.mark_running_attempt(ticket, marker),
             // From an heir: the task is ours to see through.
             None if from != self.me => match self.mark_running_task(task, marker) {

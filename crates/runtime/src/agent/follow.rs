@@ -120,7 +120,12 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn borrowers(&self, id: ObjectId) -> Vec<PeerId> {
-        self.peers.loans.iter().filter(|(_, loans)| loans.contains_key(&id)).map(|(peer, _)| *peer).collect()
+        self.objects
+            .loans()
+            .iter()
+            .filter(|(_, loans)| loans.contains_key(&id))
+            .map(|(peer, _)| *peer)
+            .collect()
     }
 
     pub(super) fn tokens_on_results(&self, task: TaskId) -> Vec<Token> {

@@ -31,7 +31,7 @@ impl<H: Host> Runtime<H> {
         let Some(owned) = self.owned.get(&task) else { return };
         let gated = owned.debug.state.as_ref().is_some_and(|state| state.held || state.asking);
         if gated && owned.state == OwnedState::Ready {
-            self.unblocked.push_back(task);
+            self.owned.unblock(task);
         }
         self.change_task(task, change);
     }
@@ -175,8 +175,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn halt_attempt(&mut self, owner: PeerId, task: TaskId, halt: Halt) {
-        match self.tickets.get(&(owner, task)) {
-            Some(&ticket) => self.halt_here(ticket, halt),
+        match self.attempts.ticket_of(owner, task) {
+            Some(ticket) => self.halt_here(ticket, halt),
             // Its verdict is ahead of this on the way, so the owner will know what became of it.
             None => self.tell_agent(owner, AgentMessage::HaltTask { object: task.result(0), halt }),
         }

@@ -10,7 +10,7 @@ use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rand::RngExt;
 
 use super::Alarm;
-use crate::balance::LIGHT_CLIENT;
+use crate::cluster::balance::LIGHT_CLIENT;
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 

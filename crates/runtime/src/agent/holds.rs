@@ -14,7 +14,7 @@ use crate::objects::{Object, Waiter};
 use crate::owner::OwnedState;
 use crate::requests::Request;
 use crate::room::Crowd;
-use crate::seal::Purpose;
+use crate::saved::Purpose;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 

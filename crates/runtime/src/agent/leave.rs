@@ -44,7 +44,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn take_unmark(&mut self, from: PeerId, session: PeerId, task: TaskId) {
-        let Some(&ticket) = self.tickets.get(&(from, task)) else {
+        let Some(ticket) = self.attempts.ticket_of(from, task) else {
             // From an heir.
             return self.leave_task(session, task);
         };

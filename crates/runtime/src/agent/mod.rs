@@ -39,6 +39,7 @@ mod stored;
 mod strays;
 mod subscriptions;
 mod urge;
+mod view;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -253,7 +254,7 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
         match alarm {
             Alarm::Fence(session) => self.open_fence(session),
-            Alarm::LastWord(task) => self.unblocked.push_back(task),
+            Alarm::LastWord(task) => self.owned.unblock(task),
             Alarm::Clock(session) => self.tell_time_if_paused(session),
             Alarm::Show(id) => self.show(id),
             Alarm::Linger(ticket) => self.end_lingering(ticket),

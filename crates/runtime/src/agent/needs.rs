@@ -40,7 +40,8 @@ impl<H: Host> Runtime<H> {
 
     /// If the object is only kept in case they come back, no other peer can have its reader.
     fn lost_heirs_of(&self, id: ObjectId) -> Vec<PeerId> {
-        let kept = self.unclaimed.iter().flat_map(|(heir, ids)| ids.iter().map(move |it| (*heir, *it)));
+        let kept =
+            self.objects.unclaimed().iter().flat_map(|(heir, ids)| ids.iter().map(move |it| (*heir, *it)));
         let heirs: Vec<_> = kept.filter(|(_, it)| *it == id).map(|(heir, _)| heir).collect();
         let has_no_other_holder = self.objects.get(&id).is_some_and(|it| it.holds as usize <= heirs.len());
         if has_no_other_holder { heirs } else { Vec::new() }

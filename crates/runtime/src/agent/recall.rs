@@ -90,8 +90,9 @@ impl<H: Host> Runtime<H> {
 
     /// Only the peer knew whether its copies had been read.
     pub(super) fn recalls_lost_peer(&mut self, peer: PeerId) {
-        for id in self.peers.loans.get(&peer).into_iter().flat_map(|loans| loans.keys()) {
-            self.objects.entry(*id).and_modify(|it| it.debug.handed_out |= it.debug.has_loose_copies);
+        let lent = self.objects.loans().get(&peer).into_iter().flat_map(|loans| loans.keys().copied());
+        for id in lent.collect::<Vec<_>>() {
+            self.objects.entry(id).and_modify(|it| it.debug.handed_out |= it.debug.has_loose_copies);
         }
         for id in self.agent.recalls.keys().copied().collect::<Vec<_>>() {
             self.take_recalled(peer, id, Vec::new());

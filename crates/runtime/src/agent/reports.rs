@@ -81,7 +81,7 @@ impl<H: Host> Runtime<H> {
 
     /// The probe can make its round while the attempt claims its arguments.
     pub(super) fn expect_landing(&mut self, owner: PeerId, task: TaskId) {
-        let ticket = self.tickets.get(&(owner, task)).copied();
+        let ticket = self.attempts.ticket_of(owner, task);
         if let Some(ticket) = ticket.filter(|ticket| self.route_of(*ticket).is_some()) {
             self.set_floor(ticket, Hold { below: Pace::Stopped, result: Pace::Stopped });
             self.probe_above(ticket);

@@ -77,7 +77,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn urge_producer(&mut self, owner: PeerId, task: TaskId, round: Round) {
-        if let Some(&ticket) = self.tickets.get(&(owner, task)) {
+        if let Some(ticket) = self.attempts.ticket_of(owner, task) {
             self.urge_attempt(ticket, round);
         }
     }

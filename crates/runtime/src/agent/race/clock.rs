@@ -81,7 +81,7 @@ impl<H: Host> Runtime<H> {
         lasts: Duration,
         is_unsure: bool,
     ) {
-        let (now, Some(&ticket)) = (self.now, self.tickets.get(&(owner, task))) else { return };
+        let (now, Some(ticket)) = (self.now, self.attempts.ticket_of(owner, task)) else { return };
         // An adopted attempt keeps the clock that its children go by.
         if self.attempts.get(&ticket).is_none_or(|it| it.known_as != (it.spec.call.task, it.number)) {
             return;

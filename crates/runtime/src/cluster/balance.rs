@@ -1,0 +1,285 @@
+//! What each peer believes about the others' load, and moving queued work to a node that is idle.
+//!
+//! Load rides on batches that are sent anyway. It is sent alone only when it changes what the receiver would
+//! do, so an idle cluster and an evenly busy one both send none.
+
+use std::time::Duration;
+
+use hopstep_protocol::PeerId;
+use hopstep_protocol::peer::{Backlog, Load, Message, Stamp, Verdict};
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
+
+use super::lag::{Lag, Norm};
+use crate::timers::Alarm;
+use crate::{Host, Runtime, executor};
+
+/// The pressure on a node with as many runnable tasks as slots.
+pub const FULL: u64 = 256;
+/// An owner keeps a client's tasks once a node has this many of them for each slot.
+const QUEUE_PER_SLOT: u32 = 64;
+/// A node reports a client's queue apart from this length for each slot, and so many at most.
+const LONG_QUEUE_PER_SLOT: u32 = 8;
+const MOST_LONG_QUEUES: usize = 8;
+/// Stands for any client that has no long queue.
+pub const LIGHT_CLIENT: u64 = 0;
+/// A report counts half as much after each of these, or a node once busy would never be tried again.
+const HALF_LIFE: Duration = Duration::from_millis(20);
+/// An unreported task counts once for each `HALF_LIFE` of the node's silence, up to this. The node may be frozen.
+const MOST_WEIGHT: u64 = 8;
+/// A task that has queued for this long is worth two more messages.
+const PATIENCE: Duration = Duration::from_millis(2);
+/// The same while packets cost more than the tasks in them.
+const PATIENCE_WHILE_BATCHING: Duration = Duration::from_millis(20);
+/// A load that has not changed still rides this often, for its stamp.
+const STAMP_EVERY: Duration = Duration::from_millis(50);
+/// How many more neighbours hear of our queue at each look.
+const OFFERS_AT_ONCE: usize = 2;
+
+#[derive(Default)]
+struct Link {
+    /// Its last report, and how many tasks we have sent it.
+    heard: Load,
+    heard_at: Duration,
+    sent: u32,
+    /// When it was sent the first task that it has yet to report.
+    owes_since: Duration,
+    /// Our last report, and how many tasks it has sent us.
+    told: Load,
+    next_stamp: Duration,
+    received: u32,
+    /// A batch is going there this turn.
+    has_traffic: bool,
+    /// Whether it has work for us, and whether we have told it that we have work for it.
+    has_work: bool,
+    offered_work: bool,
+    lag: Lag,
+}
+
+impl Link {
+    fn unreported(&self) -> u32 {
+        self.sent.wrapping_sub(self.heard.received)
+    }
+}
+
+#[derive(Default)]
+pub struct Balance {
+    links: FxHashMap<PeerId, Link>,
+    with_traffic: Vec<PeerId>,
+    /// Something has happened since the last look.
+    changed: bool,
+    next_look: Duration,
+    norm: Norm,
+}
+
+impl Balance {
+    pub fn note_input(&mut self) {
+        self.changed = true;
+    }
+
+    pub fn note_traffic(&mut self, to: PeerId) {
+        if self.links.get_mut(&to).is_some_and(|link| !std::mem::replace(&mut link.has_traffic, true)) {
+            self.with_traffic.push(to);
+        }
+    }
+
+    pub fn note_sent(&mut self, to: PeerId, now: Duration) {
+        let link = self.links.entry(to).or_default();
+        if link.unreported() == 0 {
+            link.owes_since = now;
+        }
+        link.sent = link.sent.wrapping_add(1);
+    }
+
+    pub fn note_received(&mut self, from: PeerId) {
+        let link = self.links.entry(from).or_default();
+        link.received = link.received.wrapping_add(1);
+    }
+
+    pub fn note_has_work(&mut self, from: PeerId) {
+        self.links.entry(from).or_default().has_work = true;
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.links.remove(&peer);
+    }
+}
+
+fn own_load(rt: &Runtime<impl Host>) -> Load {
+    let in_workers: u32 = executor::busy_in_production(rt).map(|(_, worker)| worker.runnable).sum();
+    let deferred = rt.attempts.deferred() as u32;
+    let mut load = Load { runnable: in_workers + deferred, deferred, ..Load::default() };
+    for (client, is_low, queue) in rt.lanes.client_queues() {
+        let (queued, nested) = (queue.len() as u32, queue.nested() as u32);
+        load.runnable += queued;
+        load.nested += nested;
+        if is_low {
+            let its = executor::busy_in_production(rt).filter(|(_, worker)| worker.profile.client == client);
+            let runnable = queued + its.map(|(_, worker)| worker.runnable).sum::<u32>();
+            load.backlogs.push(Backlog { client, runnable, nested, is_low });
+        } else if queued >= LONG_QUEUE_PER_SLOT * rt.slots {
+            load.backlogs.push(Backlog { client, runnable: queued, nested, is_low });
+        }
+    }
+    if load.backlogs.len() > MOST_LONG_QUEUES {
+        load.backlogs.sort_by_key(|backlog| std::cmp::Reverse(backlog.runnable));
+        load.backlogs.truncate(MOST_LONG_QUEUES);
+    }
+    load
+}
+
+pub(crate) fn is_saturated(rt: &Runtime<impl Host>) -> bool {
+    rt.slots > 0 && executor::busy_in_production(rt).count() >= rt.slots as usize
+}
+
+pub(crate) fn refresh_own_load(rt: &mut Runtime<impl Host>) {
+    let load = own_load(rt);
+    let link = rt.balance.links.entry(rt.me).or_default();
+    (link.heard, link.heard_at) = (Load { received: link.received, ..load }, rt.now);
+}
+
+pub(crate) fn note_load(rt: &mut Runtime<impl Host>, from: PeerId, load: Load, stamp: Stamp) {
+    let has_free_slot = load.runnable < slots_of(rt, from);
+    let link = rt.balance.links.entry(from).or_default();
+    (link.heard, link.heard_at) = (load, rt.now);
+    link.lag.note(stamp, rt.now, &mut rt.balance.norm);
+    link.offered_work &= !has_free_slot;
+}
+
+fn slots_of(rt: &Runtime<impl Host>, peer: PeerId) -> u32 {
+    rt.peers.live.get(&peer).map_or(0, |node| node.slots)
+}
+
+/// How many runnable tasks for each slot a client's next one is likely to meet at a node, where `FULL` is one.
+pub(crate) fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
+    let Some(link) = rt.balance.links.get(&peer) else { return 0 };
+    let halvings = (rt.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
+    let slots = slots_of(rt, peer);
+    // Children go ahead of the deferred, which are only a sign that the node is busy.
+    let passed = if rt.me.is_guest() { 0 } else { link.heard.deferred.saturating_sub(2 * slots) };
+    let ahead = link.heard.before(client, slots).0.saturating_sub(passed);
+    let reported = (u64::from(ahead) * FULL) >> halvings.min(63);
+    let silent = (rt.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
+    let weight = (silent as u64).clamp(1, MOST_WEIGHT);
+    let queued = reported + u64::from(link.unreported()) * weight * FULL;
+    let lag = link.lag.in_tasks(rt.now, &rt.balance.norm) * FULL as f32;
+    queued / u64::from(slots.max(1)) + lag as u64
+}
+
+/// Whether a task would lose more on the way to this peer than it gains by finding it idle.
+pub(crate) fn is_lagging(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
+    let link = rt.balance.links.get(&peer);
+    link.is_some_and(|link| link.lag.in_tasks(rt.now, &rt.balance.norm) >= 1.0)
+}
+
+fn patience(rt: &Runtime<impl Host>) -> Duration {
+    if rt.tempo.is_batching() { PATIENCE_WHILE_BATCHING } else { PATIENCE }
+}
+
+/// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
+pub(crate) fn has_room(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32) -> bool {
+    rt.balance.links.get(&peer).is_none_or(|link| {
+        let slots = slots_of(rt, peer);
+        let (runnable, nested) = link.heard.before(client, slots);
+        // The unreported tasks may be all of a client that has a long queue.
+        let has_batch_beside =
+            link.heard.backlogs.iter().all(|it| it.client != client) && !link.heard.backlogs.is_empty();
+        let room = QUEUE_PER_SLOT * slots * (1 + u32::from(has_batch_beside));
+        link.unreported().saturating_add(if depth == 0 { runnable } else { nested }) < room
+    })
+}
+
+pub(crate) fn balance_load(rt: &mut Runtime<impl Host>) {
+    if !rt.balance.changed || rt.slots == 0 {
+        return;
+    }
+    let load = own_load(rt);
+    if rt.now < rt.balance.next_look {
+        if rt.lanes.has_production_queue()
+            || rt.balance.links.iter().any(|(peer, link)| is_misled(rt, *peer, link, &load))
+        {
+            rt.timers.set(Alarm::Balance, rt.balance.next_look);
+        }
+        return;
+    }
+    rt.balance.changed = false;
+    rt.balance.next_look = rt.now + patience(rt) / 2;
+    let misled = rt.balance.links.iter().filter(|(peer, link)| is_misled(rt, **peer, link, &load));
+    for peer in misled.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+        rt.balance.note_traffic(peer);
+    }
+    if rt.lanes.has_production_queue() {
+        shed_load(rt);
+    }
+}
+
+/// Whether the peer would send us work if it knew our load.
+fn is_misled(rt: &Runtime<impl Host>, peer: PeerId, link: &Link, load: &Load) -> bool {
+    let unreported = link.received.wrapping_sub(link.told.received);
+    let overrated = |told: u32, truth: u32| {
+        let belief = told.saturating_add(unreported);
+        belief >= QUEUE_PER_SLOT * rt.slots / 2 && truth <= belief / 2
+    };
+    let misleads = |client| {
+        let (told, truth) = (link.told.before(client, rt.slots), load.before(client, rt.slots));
+        overrated(told.0, truth.0) || overrated(told.1, truth.1)
+    };
+    let mut clients = link.told.backlogs.iter().map(|backlog| backlog.client).chain([LIGHT_CLIENT]);
+    peer != rt.me && (clients.any(misleads) || link.has_work && load.runnable < rt.slots)
+}
+
+/// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
+fn shed_load(rt: &mut Runtime<impl Host>) {
+    let movable =
+        rt.lanes.production_queues().flat_map(|queue| queue.iter().take(QUEUE_PER_SLOT as usize)).filter(
+            |ticket| {
+                let options = &rt.attempts[ticket].spec.call.options;
+                options.node.is_none() && options.milli_cpus <= 1000
+            },
+        );
+    let (mut waited, fresh): (Vec<_>, Vec<_>) =
+        movable.partition(|ticket| rt.now >= rt.attempts[ticket].arrived + patience(rt));
+    let mut look_again = !fresh.is_empty();
+    rt.peers.choose_neighbours(rt.me);
+    let mut others: Vec<_> =
+        rt.peers.neighbours.iter().copied().filter(|peer| *peer != rt.me && !is_lagging(rt, *peer)).collect();
+    others.shuffle(&mut rt.random);
+    for &peer in &others {
+        let slots = slots_of(rt, peer);
+        let link = rt.balance.links.entry(peer).or_default();
+        let free = slots.saturating_sub(link.heard.runnable.saturating_add(link.unreported()));
+        let moved = waited.split_off(waited.len().saturating_sub(free as usize));
+        link.heard.runnable += moved.len() as u32;
+        moved
+            .into_iter()
+            .for_each(|ticket| executor::give_up(rt, ticket, Some(Verdict::Bounced(Some(peer)))));
+    }
+    others.retain(|peer| !rt.balance.links[peer].offered_work);
+    for peer in others.into_iter().take(waited.len().min(OFFERS_AT_ONCE)) {
+        rt.balance.links.entry(peer).or_default().offered_work = true;
+        rt.send(peer, Message::HasWork);
+        look_again = true;
+    }
+    if look_again {
+        rt.timers.set(Alarm::Balance, rt.now + patience(rt));
+    }
+}
+
+/// Adds our load to each batch that is about to leave.
+pub(crate) fn report_load(rt: &mut Runtime<impl Host>) {
+    if rt.balance.with_traffic.is_empty() {
+        return;
+    }
+    let own = own_load(rt);
+    for peer in rt.balance.with_traffic.drain(..) {
+        let Some(link) = rt.balance.links.get_mut(&peer) else { continue };
+        link.has_traffic = false;
+        let load = Load { received: link.received, ..own.clone() };
+        let answers_offer = link.has_work && load.runnable < rt.slots;
+        link.has_work &= !answers_offer;
+        if load != link.told || answers_offer || rt.now >= link.next_stamp {
+            (link.told, link.next_stamp) = (load.clone(), rt.now + STAMP_EVERY);
+            rt.host.send(peer, Message::Load(load, link.lag.stamp(rt.now, rt.tempo.pace())));
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Which tasks may take a process and memory.
+//!
+//! A task that waits keeps its process. Once a client has many such, one more starts only if no peer of it waits
+//! here already: a call of the same function at the same depth of the same job, or as another job's top. So work
+//! goes on depth first, and a task that anything but its parent waits for starts regardless.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::{Failure, Function, JobId, PeerId, Spec, TaskId, Ticket};
+use rustc_hash::FxHashMap;
+
+use super::habits::Habit;
+use super::{AttemptState, attempts, intake, slots};
+use crate::counts::count_down;
+use crate::lanes::LaneId;
+use crate::timers::Alarm;
+use crate::{Host, MemoryUse, Runtime};
+
+/// What a waiting task costs: a thread of a shared worker, or a process.
+const THREAD: u32 = 1;
+const PROCESS: u32 = 8;
+/// The node is crowded with this much waiting.
+const CROWD: u32 = 512 * PROCESS;
+/// With this many peers waiting for each slot, the next process for one of them is forked only so often. Thousands
+/// that wait for one thing would otherwise take the machine's CPU, and gain nothing by it.
+const PEERS_PER_SLOT: u32 = 16;
+const FORK_GAP: Duration = Duration::from_millis(40);
+/// So many of one kind are queued again at a time.
+const READMITTED: usize = 32;
+/// One job may have this many processes on a node.
+const MAX_PROCESSES: usize = 4096;
+/// With nothing running and nothing ended for this long, one more task starts. It may be the one that all wait for.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Tasks that take turns when the node is crowded.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Peers {
+    depth: u32,
+    client: u64,
+    job: Option<JobId>,
+    function: (hopstep_protocol::BlobId, u32),
+}
+
+impl Peers {
+    fn of(spec: &Spec) -> Self {
+        let (Function { group, index }, client) = (spec.call.function, spec.call.options.tenant.client);
+        Self {
+            depth: spec.depth,
+            client,
+            job: (spec.depth > 0).then_some(spec.job),
+            function: (group, index),
+        }
+    }
+}
+
+/// What an attempt that has blocked counts for, until it ends.
+pub struct Footprint(u32);
+
+/// Which of the reasons to defer an attempt no longer count.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    Ordinary,
+    /// A live task other than its parent waits for it, so it does not take turns with its peers.
+    Awaited,
+    /// Nothing else can run, so it does not wait for memory either.
+    Overdue,
+}
+
+#[derive(Default)]
+pub struct Admission {
+    waiting: u32,
+    by_client: FxHashMap<u64, u32>,
+    by_peers: FxHashMap<Peers, u32>,
+    deferred: BTreeMap<Peers, BTreeSet<Ticket>>,
+    deferred_count: usize,
+    /// Whether something has ended since the deferred were last looked at, and when that last happened.
+    has_changed: bool,
+    changed_at: Duration,
+    next_paced_fork: Duration,
+    /// The sum of `memory=` over the attempts that have a worker.
+    reserved: u64,
+    /// The most that may be reserved. `None` until the node has measured.
+    limit: Option<u64>,
+    /// How many sixteenths of the memory that workers may use they do use.
+    sixteenths: u64,
+    /// How many tasks here are paused, or wait for one that is. Those have an allowance of their own.
+    held_waits: u32,
+}
+
+impl Admission {
+    pub fn deferred(&self) -> usize {
+        self.deferred_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting == 0 && self.deferred.is_empty() && self.reserved == 0
+    }
+
+    fn is_full(&self) -> bool {
+        self.sixteenths >= 15
+    }
+
+    fn allowance(&self) -> u32 {
+        CROWD + self.held_waits.min(MAX_PROCESSES as u32) * PROCESS
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.waiting >= self.allowance() || self.sixteenths >= 12
+    }
+
+    fn has_turn(&self, peers: &Peers) -> bool {
+        let share = self.allowance().min(self.waiting) / self.by_client.len().max(1) as u32;
+        !self.is_crowded()
+            || self.by_client.get(&peers.client).is_none_or(|its| *its < share)
+            || !self.by_peers.contains_key(peers)
+    }
+
+    fn has_memory(&self, spec: &Spec) -> bool {
+        let wanted = spec.call.options.process().memory;
+        wanted == 0 || self.limit.is_none_or(|limit| self.reserved.saturating_add(wanted) <= limit)
+    }
+
+    pub fn reserve(&mut self, spec: &Spec) {
+        // With no limit, nothing bounds the sum.
+        self.reserved = self.reserved.wrapping_add(spec.call.options.process().memory);
+    }
+
+    pub fn note_blocked(&mut self, spec: &Spec, is_shared: bool) -> Footprint {
+        let (peers, cost) = (Peers::of(spec), if is_shared { THREAD } else { PROCESS });
+        self.waiting += cost;
+        *self.by_client.entry(peers.client).or_default() += cost;
+        *self.by_peers.entry(peers).or_default() += 1;
+        Footprint(cost)
+    }
+
+    pub fn release(&mut self, spec: &Spec, footprint: Option<Footprint>, now: Duration) {
+        let memory = spec.call.options.process().memory;
+        self.reserved = self.reserved.wrapping_sub(memory);
+        (self.has_changed, self.changed_at) = (self.has_changed || memory > 0 || footprint.is_some(), now);
+        let Some(Footprint(cost)) = footprint else { return };
+        let peers = Peers::of(spec);
+        self.waiting -= cost;
+        count_down(&mut self.by_peers, peers);
+        let its = self.by_client.entry(peers.client).or_default();
+        *its -= cost;
+        if *its == 0 {
+            self.by_client.remove(&peers.client);
+        }
+    }
+
+    pub fn withdraw(&mut self, spec: &Spec, ticket: Ticket) {
+        let peers = Peers::of(spec);
+        let Some(queue) = self.deferred.get_mut(&peers) else { return };
+        self.deferred_count -= usize::from(queue.remove(&ticket));
+        if queue.is_empty() {
+            self.deferred.remove(&peers);
+        }
+    }
+
+    pub fn note_memory(&mut self, memory: &MemoryUse) {
+        self.sixteenths = 16 * memory.used / (memory.used + memory.left).max(1);
+        (self.limit, self.has_changed) = (Some(memory.limit), true);
+    }
+}
+
+/// Whether the lane's first attempt may start. If not, it is deferred or refused.
+pub(super) fn admit(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ticket, habit: Habit) -> bool {
+    let (attempt, admission) = (&rt.attempts.attempts[&ticket], &rt.attempts.admission);
+    let spec = &attempt.spec;
+    let is_paced = habit.may_block()
+        && (is_paced(rt, lane, ticket)
+            || intake::begins_job(rt, ticket)
+                && intake::has_jobs_enough(rt, spec.call.options.tenant.client));
+    if !admission.is_crowded() && admission.has_memory(spec) && !is_paced {
+        return true;
+    }
+    if let Some(why) = refusal(rt, ticket) {
+        attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
+        return false;
+    }
+    let peers = Peers::of(spec);
+    let has_turn =
+        attempt.need >= Need::Awaited || !habit.may_block() || admission.has_turn(&peers) && !is_paced;
+    if has_turn && admission.has_memory(spec) || attempt.need == Need::Overdue || attempt.debug.is_awaited() {
+        return true;
+    }
+    rt.lanes.remove(lane, ticket);
+    rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Deferred);
+    rt.attempts.admission.deferred.entry(peers).or_default().insert(ticket);
+    rt.attempts.admission.deferred_count += 1;
+    rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
+    false
+}
+
+fn is_paced(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
+    let (spec, admission) = (&rt.attempts.attempts[&ticket].spec, &rt.attempts.admission);
+    let most = PEERS_PER_SLOT * rt.slots + admission.held_waits;
+    rt.now < admission.next_paced_fork
+        && admission.by_peers.get(&Peers::of(spec)).is_some_and(|waiting| *waiting >= most)
+        && !spec.call.options.process().shared
+        && rt.lanes.idle(lane).next().is_none()
+}
+
+pub(super) fn note_fork(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if rt.attempts.admission.by_peers.contains_key(&Peers::of(&rt.attempts.attempts[&ticket].spec)) {
+        rt.attempts.admission.next_paced_fork = rt.now + FORK_GAP;
+    }
+}
+
+/// Why the attempt could never start here, whatever else ended.
+fn refusal(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<String> {
+    let (attempt, admission) = (&rt.attempts.attempts[&ticket], &rt.attempts.admission);
+    let (call, node) = (&attempt.spec.call, &rt.name);
+    let (function, memory) = (rt.blobs.function_name(call), call.options.process().memory);
+    if let Some(limit) = admission.limit.filter(|limit| memory > *limit) {
+        return Some(format!("{function} asks for memory={memory}, and {node} has {limit} bytes for tasks"));
+    }
+    let processes = (admission.waiting / PROCESS).saturating_sub(admission.held_waits) as usize;
+    if call.options.process().shared || processes < MAX_PROCESSES && !admission.is_full() {
+        return None;
+    }
+    let is_its = |(peers, _): &(&Peers, &u32)| peers.job == Some(attempt.spec.job);
+    let its = admission.by_peers.iter().filter(is_its).map(|(_, count)| *count as usize).sum::<usize>();
+    let its = its.saturating_sub(admission.held_waits as usize);
+    (its + 1 >= MAX_PROCESSES || its >= 16 && its * 10 >= rt.workers.len() * 9).then(|| {
+        format!(
+            "{function} cannot start: {its} tasks of its job wait on {node}, each in a process of its own, \
+             and there is no room for more. If they change no process-wide state, give them shares_process=True"
+        )
+    })
+}
+
+/// Queues the deferred attempts whose turn has come.
+pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
+    rt.attempts.admission.held_waits = rt.room.held_processes();
+    if rt.attempts.admission.deferred.is_empty() || !std::mem::take(&mut rt.attempts.admission.has_changed) {
+        return;
+    }
+    let admission = &rt.attempts.admission;
+    let room = (admission.allowance().saturating_sub(admission.waiting) as usize).clamp(1, READMITTED);
+    let open = admission.deferred.iter().filter(|(peers, _)| {
+        admission.has_turn(peers) && (peers.depth > 0 || !intake::has_jobs_enough(rt, peers.client))
+    });
+    let due = open.flat_map(|(_, queue)| {
+        queue.iter().take(room).take_while(|ticket| admission.has_memory(&rt.attempts.attempts[ticket].spec))
+    });
+    for ticket in due.copied().collect::<Vec<_>>() {
+        slots::unschedule(rt, ticket);
+        slots::enqueue(rt, ticket, false);
+    }
+}
+
+pub(crate) fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
+    let deepest = rt.attempts.admission.deferred.last_key_value().and_then(|(_, queue)| queue.first());
+    let Some(&ticket) = deepest else { return };
+    rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
+    rt.attempts.admission.has_changed = true;
+    let is_stalled = rt.lanes.busy().is_empty() && rt.now >= rt.attempts.admission.changed_at + PATIENCE;
+    if is_stalled && rt.workers.len() < MAX_PROCESSES && !rt.attempts.admission.is_full() {
+        rt.attempts.admission.changed_at = rt.now;
+        rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.need = Need::Overdue);
+        slots::unschedule(rt, ticket);
+        slots::enqueue(rt, ticket, true);
+    }
+}
+
+pub(crate) fn take_needed(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
+    let Some(&ticket) = rt.attempts.tickets.get(&(owner, task)) else { return };
+    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+    attempt.need = attempt.need.max(Need::Awaited);
+    if attempt.state == AttemptState::Deferred {
+        slots::unschedule(rt, ticket);
+        slots::enqueue(rt, ticket, true);
+    }
+}

@@ -1,0 +1,354 @@
+//! The executor's side of a task: one attempt, from its arrival to its verdict.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Abort, Dep, Estate, Manner, Message, Resolved, Run, Verdict};
+use hopstep_protocol::worker::{Ending, Seat};
+use hopstep_protocol::{
+    BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId,
+    Ticket, WorkerId,
+};
+
+use super::admission::{Footprint, Need};
+use super::{running, slots};
+use crate::agent::AttemptDebug;
+use crate::cluster::outbox;
+use crate::lanes::LaneId;
+use crate::objects::{MAX_CARGO_BYTES, Waiter, too_large};
+use crate::owner::cancelled;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, blobs, failures, objects, owner};
+
+pub struct Attempt {
+    pub spec: Arc<Spec>,
+    pub number: u32,
+    pub owner: PeerId,
+    /// The task and attempt that the owner knows it as. They differ from its own once it is adopted.
+    pub known_as: (TaskId, u32),
+    pub solo: bool,
+    pub state: AttemptState,
+    /// Its verdict has been sent, but its thread has yet to end.
+    pub given_up: bool,
+    /// How it is to be cancelled, if it is.
+    pub manner: Manner,
+    pub arrived: Duration,
+    /// The values of its ref arguments. A lent one is `None` until it has been fetched.
+    pub deps: Vec<Option<Resolved>>,
+    pub borrowed: Vec<ObjectId>,
+    /// How many of its threads are blocked or paused. It has a slot only while none is.
+    pub waits: u32,
+    /// From when it first blocks.
+    pub(super) footprint: Option<Footprint>,
+    pub(super) need: Need,
+    /// It may list children that have ended.
+    pub children: Vec<TaskId>,
+    /// Its launches and puts so far.
+    #[cfg(feature = "debugger")]
+    pub launches: u32,
+    pub debug: AttemptDebug,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptState {
+    /// It waits for this many blobs, values or answers.
+    Preparing(u32),
+    Queued {
+        lane: LaneId,
+    },
+    /// It waits for a process, or for memory.
+    Deferred,
+    Offered {
+        worker: WorkerId,
+        seat: Seat,
+    },
+    Running(WorkerId),
+}
+
+impl Attempt {
+    fn new(spec: Arc<Spec>, number: u32, owner: PeerId, arrived: Duration) -> Box<Self> {
+        Box::new(Self {
+            known_as: (spec.call.task, number),
+            spec,
+            number,
+            owner,
+            solo: false,
+            state: AttemptState::Preparing(0),
+            given_up: false,
+            manner: Manner::default(),
+            arrived,
+            deps: Vec::new(),
+            borrowed: Vec::new(),
+            waits: 0,
+            footprint: None,
+            need: Need::Ordinary,
+            children: Vec::new(),
+            #[cfg(feature = "debugger")]
+            launches: 0,
+            debug: AttemptDebug::default(),
+        })
+    }
+
+    /// Stands for a client's own code, which launches, waits and can be debugged as a task can.
+    pub(super) fn client(me: PeerId) -> Box<Self> {
+        let (task, nothing) = (TaskId { origin: me.0, serial: 0 }, BlobId([0; 16]));
+        let call = Call {
+            task,
+            code: nothing,
+            function: Function { group: nothing, index: 0 },
+            args: Payload::default(),
+            deps: Vec::new(),
+            options: Options { name: Some("<module>".into()), ..Options::default() },
+        };
+        let mut attempt =
+            Self::new(Arc::new(Spec { call, job: JobId(task), depth: 0 }), 1, me, Duration::ZERO);
+        attempt.state = AttemptState::Running(WorkerId::CLIENT);
+        attempt
+    }
+
+    pub fn lane(&self) -> LaneId {
+        self.debug.lane().map_or(LaneId::Client(self.spec.call.options.tenant.client), LaneId::Session)
+    }
+
+    pub fn worker(&self) -> Option<WorkerId> {
+        match self.state {
+            AttemptState::Offered { worker, .. } | AttemptState::Running(worker) => Some(worker),
+            AttemptState::Preparing(_) | AttemptState::Queued { .. } | AttemptState::Deferred => None,
+        }
+    }
+
+    /// The refs inside its arguments, and inside the values of those that were refs themselves.
+    #[cfg(feature = "debugger")]
+    pub fn given_refs(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        let in_values = self.deps.iter().flatten().flat_map(|value| value.outcome.refs());
+        self.spec.call.args.refs.iter().chain(in_values).copied()
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn count_launch(&mut self) -> u32 {
+        self.launches = self.launches.wrapping_add(1);
+        self.launches
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.waits == 0 && !self.given_up
+    }
+}
+
+pub(crate) fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
+    rt.balance.note_received(owner);
+    rt.tempo.note_arrival(run.spec.job, !rt.attempts.attempts.is_empty());
+    let mut borrowed = Vec::with_capacity(run.loans.len());
+    for &loan in &run.loans {
+        objects::borrow(rt, owner, loan);
+        objects::hold(rt, loan.object);
+        borrowed.push(loan.object);
+    }
+    let ticket = Ticket(rt.next_serial());
+    let call = &run.spec.call;
+    let mut missing = 1;
+    for blob in [call.code, call.function.group] {
+        missing += u32::from(blobs::await_blob(rt, blob, owner, ticket));
+    }
+    let mut deps = Vec::with_capacity(run.deps.len());
+    for (&id, dep) in call.deps.iter().zip(run.deps) {
+        deps.push(match dep {
+            Dep::Inline(value) => Some(value),
+            Dep::Lent => {
+                objects::fetch(rt, id, Some(owner));
+                missing += u32::from(objects::wait_for(rt, id, Waiter::Attempt(ticket)));
+                None
+            }
+        });
+    }
+    rt.attempts.tickets.insert((owner, call.task), ticket);
+    let mut attempt = Attempt::new(run.spec, run.attempt, owner, rt.now);
+    (attempt.solo, attempt.deps, attempt.borrowed) = (run.solo, deps, borrowed);
+    attempt.state = AttemptState::Preparing(missing);
+    rt.attempts.attempts.insert(ticket, attempt);
+    #[cfg(feature = "debugger")]
+    if let Some(marker) = run.marker {
+        rt.mark_arrival(ticket, *marker);
+    }
+    prerequisite_ready(rt, ticket);
+}
+
+pub(crate) fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+    let AttemptState::Preparing(missing) = &mut attempt.state else { return };
+    *missing -= 1;
+    if *missing > 0 {
+        return;
+    }
+    let (mut deps, mut bytes) = (std::mem::take(&mut attempt.deps), attempt.spec.call.args.bytes.len());
+    for (index, dep) in deps.iter_mut().enumerate() {
+        let id = rt.attempts.attempts[&ticket].spec.call.deps[index];
+        let value = dep.get_or_insert_with(|| objects::hand_out(rt, id));
+        bytes += value.outcome.size();
+        // The owner had a value, so this one was lost on the way.
+        if !value.outcome.is_value() {
+            return give_up(rt, ticket, Some(Verdict::LostRef));
+        }
+    }
+    if bytes > MAX_CARGO_BYTES {
+        let why = too_large("a task's arguments", bytes);
+        return give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
+    }
+    rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.deps = deps);
+    slots::enqueue(rt, ticket, false);
+}
+
+pub(crate) fn start_clock(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    running::note_started(rt, ticket);
+    let attempt = rt.attempts.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
+    if let Some(timeout) = attempt.and_then(|attempt| attempt.spec.call.options.timeout) {
+        rt.timers.set(Alarm::Attempt(ticket), rt.now.saturating_add(timeout));
+    }
+    rt.debugger_started(ticket);
+}
+
+pub(crate) fn attempt_timed_out(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.attempts.attempts.get(&ticket) else { return };
+    let (call, seconds) =
+        (&attempt.spec.call, attempt.spec.call.options.timeout.unwrap_or_default().as_secs_f64());
+    let why = format!(
+        "{} (task {}) ran out of its {seconds} s on {}",
+        rt.blobs.function_name(call),
+        call.task,
+        rt.name
+    );
+    give_up(rt, ticket, Some(Verdict::Failed(Failure::TimedOut, why)));
+}
+
+pub(crate) fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, micros: u64) {
+    let Some(attempt) = rt.attempts.attempts.get(&ticket).filter(|_| ticket != Ticket::CLIENT) else {
+        return;
+    };
+    if !attempt.given_up {
+        let verdict = match ending {
+            Ending::Returned(values) => Verdict::Returned(values.into_iter().map(Outcome::Value).collect()),
+            Ending::Raised { error, retry } => Verdict::Raised { error: Outcome::Raised(error), retry },
+            Ending::Interrupted => Verdict::Bystander,
+        };
+        rt.counters.tasks_finished += 1;
+        failures::record_ending(rt, ticket, &verdict, Some(Duration::from_micros(micros)));
+        conclude(rt, ticket, Some(verdict));
+    }
+    running::note_finished(rt, ticket);
+    remove_attempt(rt, ticket);
+}
+
+/// Tells the owner how the attempt ended. Nothing that it does after this counts.
+fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Verdict>) {
+    if !rt.agent.is_dormant() {
+        verdict = rt.debugger_concluding(ticket, verdict);
+    }
+    let Some(attempt) = rt.attempts.attempts.get(&ticket) else { return };
+    let (owner, known_as) = (attempt.owner, attempt.known_as);
+    if attempt.spec.call.options.timeout.is_some() {
+        rt.timers.cancel(Alarm::Attempt(ticket));
+    }
+    unlist(rt, ticket, owner, known_as.0);
+    if let Some(verdict) = verdict {
+        send_verdict(rt, owner, known_as, ticket, verdict);
+    }
+}
+
+/// The owner's messages about the task no longer reach this attempt.
+pub(crate) fn unlist(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId, task: TaskId) {
+    if let Some(newer) = rt.attempts.tickets.remove(&(owner, task)).filter(|listed| *listed != ticket) {
+        rt.attempts.tickets.insert((owner, task), newer);
+    }
+}
+
+pub(crate) fn send_verdict(
+    rt: &mut Runtime<impl Host>,
+    owner: PeerId,
+    (task, attempt): (TaskId, u32),
+    by: Ticket,
+    verdict: Verdict,
+) {
+    let verdict = if objects::leads_to_lost_ref(rt, refs_in(&verdict)) { Verdict::LostRef } else { verdict };
+    let (verdict, estate) = match objects::bequeath(rt, owner, Some(by), outcomes_of(&verdict)) {
+        Ok(estate) => (verdict, estate),
+        Err(why) => (Verdict::Failed(Failure::Refused, why), Estate::default()),
+    };
+    let lane = rt.attempts.attempts.get(&by).map(|attempt| attempt.lane());
+    outbox::send_for(rt, lane, owner, Message::Done { task, attempt, verdict, estate });
+}
+
+pub(crate) fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {
+    let Some(&ticket) = rt.attempts.tickets.get(&(owner, task)) else { return };
+    if !rt.defers_abort(ticket, why) {
+        let verdict = (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
+        give_up(rt, ticket, verdict);
+    }
+}
+
+pub(crate) fn abandon_attempts_of(rt: &mut Runtime<impl Host>, owner: PeerId) {
+    let listed = rt.attempts.tickets.iter().filter(|((its_owner, _), _)| *its_owner == owner);
+    let mut orphans: Vec<_> = listed.map(|((_, task), ticket)| (*ticket, *task)).collect();
+    orphans.sort_unstable();
+    orphans.into_iter().for_each(|(_, task)| abort_attempt(rt, owner, task, Abort::Abandoned));
+}
+
+/// Ends an attempt that has not finished, and its children with it.
+pub(crate) fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verdict>) {
+    if !rt.attempts.is_working(ticket) || ticket == Ticket::CLIENT {
+        return;
+    }
+    let on_purpose = matches!(verdict, Some(Verdict::Failed(Failure::Cancelled, _)));
+    let manner = rt.attempts.attempts[&ticket].manner;
+    verdict.iter().for_each(|verdict| failures::record_ending(rt, ticket, verdict, None));
+    conclude(rt, ticket, verdict);
+    let children = rt.attempts.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
+    let children = children.filter(|_| !(on_purpose && manner.spares_children));
+    // First, or the failure of a child would answer one of its waits.
+    if slots::unschedule(rt, ticket) {
+        remove_attempt(rt, ticket);
+    } else {
+        running::interrupt(rt, ticket);
+    }
+    for child in children.unwrap_or_default() {
+        if rt.owned.get(&child).is_some_and(|owned| owned.launcher == Some(ticket)) {
+            if manner.is_forced {
+                owner::pass_manner_on(rt, rt.me, child.result(0), manner);
+            }
+            owner::abort_task(rt, child, if on_purpose { Abort::Cancelled } else { Abort::Abandoned });
+        }
+    }
+}
+
+pub(crate) fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    running::leave_worker(rt, ticket);
+    let Some(attempt) = rt.attempts.attempts.remove(&ticket) else { return };
+    if matches!(attempt.state, AttemptState::Preparing(_)) {
+        attempt.spec.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Attempt(ticket)));
+    }
+    objects::release_all(rt, attempt.borrowed);
+}
+
+pub(crate) fn add_child(rt: &mut Runtime<impl Host>, launcher: Option<Ticket>, task: TaskId) {
+    let launcher = launcher.filter(|launcher| *launcher != Ticket::CLIENT);
+    let Some(parent) = launcher.and_then(|launcher| rt.attempts.attempts.get_mut(&launcher)) else {
+        return;
+    };
+    // Ended children are dropped in bulk, whenever the list would have to grow.
+    if parent.children.len() >= 64 && parent.children.len() == parent.children.capacity() {
+        parent.children.retain(|child| rt.owned.contains_key(child));
+        parent.children.reserve(parent.children.len());
+    }
+    parent.children.push(task);
+}
+
+pub fn refs_in(verdict: &Verdict) -> impl Iterator<Item = ObjectId> + '_ {
+    outcomes_of(verdict).iter().flat_map(Outcome::refs).copied()
+}
+
+pub fn outcomes_of(verdict: &Verdict) -> &[Outcome] {
+    match verdict {
+        Verdict::Returned(outcomes) => outcomes,
+        Verdict::Raised { error, .. } => std::slice::from_ref(error),
+        Verdict::Failed(..) | Verdict::Bystander | Verdict::LostRef | Verdict::Bounced(_) => &[],
+    }
+}

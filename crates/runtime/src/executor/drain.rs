@@ -1,0 +1,29 @@
+//! A node that is draining gets no new work from any owner, and finishes or hands on what it has.
+//!
+//! It refuses nothing: a task that was sent before its owner had the news is handed on or run like the rest.
+
+use hopstep_protocol::peer::Verdict;
+
+use super::{AttemptState, attempts};
+use crate::{Host, Runtime};
+
+pub(crate) fn hand_on_queue(rt: &mut Runtime<impl Host>) {
+    let others = rt.peers.live.values().filter(|node| !node.is_draining && !node.quiet);
+    let Some(most_slots) = others.map(|node| node.slots).max() else { return };
+    let movable = rt.attempts.attempts.iter().filter(|(_, attempt)| {
+        matches!(attempt.state, AttemptState::Queued { .. })
+            && attempt.debug.lane().is_none()
+            && attempt.spec.call.options.node.is_none()
+            && attempt.spec.call.options.milli_cpus <= most_slots * 1000
+    });
+    let mut movable: Vec<_> = movable.map(|(ticket, _)| *ticket).collect();
+    movable.sort_unstable();
+    movable.into_iter().for_each(|ticket| attempts::give_up(rt, ticket, Some(Verdict::Bounced(None))));
+}
+
+pub(crate) fn has_work(rt: &Runtime<impl Host>) -> bool {
+    !rt.outbox.is_empty()
+        || !rt.attempts.attempts.is_empty()
+        || !rt.owned.is_empty()
+        || rt.saved.unfinished().next().is_some()
+}

@@ -1,0 +1,80 @@
+//! What a node does as its memory runs short: it drops idle workers, then defers tasks, and at last ends one.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::usage::Memory;
+use hopstep_protocol::{Failure, WorkerId};
+
+use super::{attempts, running};
+use crate::workers::Life;
+use crate::{Host, Runtime, workers};
+
+/// How long an idle worker is kept, once workers use half of the memory that they may.
+const PRESSED_IDLE_LIFE: Duration = Duration::from_secs(2);
+/// Ending a task that has less than this would not help.
+const LEAST_VICTIM_BYTES: u64 = 64 << 20;
+
+/// One measurement, in bytes.
+pub struct MemoryUse {
+    /// What tasks may reserve with `memory=`.
+    pub limit: u64,
+    /// By workers.
+    pub used: u64,
+    /// How much more they may use, under the limit and on the machine.
+    pub left: u64,
+    pub workers: Vec<(WorkerId, u64)>,
+}
+
+pub(crate) fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
+    rt.attempts.admission.note_memory(&memory);
+    rt.tally.memory = Some(Memory { used: memory.used, total: memory.used + memory.left });
+    if memory.used <= memory.left {
+        return;
+    }
+    let mut sizes = memory.workers;
+    sizes.retain(|(id, _)| rt.workers.contains_key(id));
+    sizes.sort_by_key(|(id, _)| rt.workers[id].idle_since);
+    let is_leaving = |(id, _): &&(WorkerId, u64)| rt.workers[id].life >= Life::Exiting;
+    let mut freed: u64 = sizes.iter().filter(is_leaving).map(|(_, bytes)| bytes).sum();
+    // Under three quarters, a worker is worth its memory until it has gone unused for a while.
+    let is_pressed = memory.used > 3 * memory.left;
+    for &(id, bytes) in &sizes {
+        let worker = &rt.workers[&id];
+        let is_unused = is_pressed || rt.now >= worker.idle_since + PRESSED_IDLE_LIFE;
+        if worker.alive == 0
+            && worker.life == Life::Serving
+            && is_unused
+            && memory.used > memory.left + 2 * freed
+        {
+            freed += bytes;
+            workers::drain(rt, id);
+        }
+    }
+    if memory.left == 0 && freed < LEAST_VICTIM_BYTES {
+        end_greediest(rt, &sizes, memory.used);
+    }
+}
+
+/// A task's share is its `memory=`, or else its part of the slots. Paused tasks and their waiters are spared.
+fn end_greediest(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u64) {
+    let large = sizes.iter().filter(|(_, bytes)| *bytes >= LEAST_VICTIM_BYTES);
+    let excesses = large.filter_map(|&(id, bytes)| {
+        let ticket = rt.host.running(id).filter(|ticket| rt.attempts.attempts.contains_key(ticket))?;
+        if running::attempts_on(rt, id).iter().any(|it| rt.attempts.attempts[it].debug.is_protected()) {
+            return None;
+        }
+        let options = &rt.attempts.attempts[&ticket].spec.call.options;
+        let share = match options.process().memory {
+            0 => used / u64::from(rt.slots.max(1)) / 1000 * u64::from(options.milli_cpus.min(1000)),
+            reserved => reserved,
+        };
+        Some((bytes as i64 - share as i64, bytes, ticket, id))
+    });
+    let Some((_, bytes, ticket, id)) = excesses.max() else { return };
+    let call = &rt.attempts.attempts[&ticket].spec.call;
+    let (function, task, node, size) = (rt.blobs.function_name(call), call.task, &rt.name, bytes >> 20);
+    let why = format!("{node} ran short of memory, and ended {function} (task {task}), which had {size} MiB");
+    attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::OutOfMemory, why)));
+    workers::kill(rt, id);
+}

@@ -1,0 +1,392 @@
+//! Giving queued attempts to workers.
+//!
+//! A busy worker is offered its next few tasks ahead of time, so that it never waits for the node. Offers are
+//! taken back when a slot is free, or when the task in front blocks or turns out to be long.
+//!
+//! A task that blocks keeps its process. So one that is known to block soon goes to a process of its own at once,
+//! without a slot, and the kernel shares the core meanwhile. That keeps the other tasks back to back in one process.
+
+use std::time::Duration;
+
+use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::wire::SHARED_BYTES;
+use hopstep_protocol::worker::{Offer, Readiness, ToWorker};
+use hopstep_protocol::{Outcome, Ticket, WorkerId};
+
+use super::habits::Habit;
+use super::shares::Share;
+use super::{Attempt, AttemptState, admission, intake, running, shares, starting};
+use crate::lanes::LaneId;
+use crate::timers::Alarm;
+use crate::workers::{Turn, Worker};
+use crate::{Host, Runtime, objects, workers};
+
+const TICK: Duration = Duration::from_millis(1);
+/// A task that keeps its worker for this many ticks has nothing queued behind it, and in a shared worker shares
+/// Python's lock with the tasks that have woken.
+const LONG_TICKS: u32 = 3;
+/// How many brief tasks may be under way for each slot. The node may hear of their blocking only at its next tick.
+const BRIEF_PER_SLOT: u32 = 8;
+/// Slots that a client has lately kept busy.
+const LIGHT_CLIENT: f32 = 0.1;
+const DEADLOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What the workers that share a set of slots are doing.
+#[derive(Default)]
+struct Usage {
+    /// Those that count against the slots.
+    busy: u32,
+    /// Those of them that have not blocked. Any number of the others may have woken at once.
+    leaves: u32,
+    milli_cpus: u64,
+    /// The part of that which will not be over in a moment.
+    lasting_milli_cpus: u64,
+    /// The same for the lane that asks.
+    own_lasting_milli_cpus: u64,
+    /// Whether any may keep its slot for long.
+    has_long_tasks: bool,
+    /// The asking lane's tasks that are under way without a slot.
+    brief: u32,
+}
+
+enum Spot {
+    Idle(WorkerId),
+    /// An idle worker, and no slot.
+    Aside(WorkerId),
+    Behind(WorkerId),
+    NewWorker,
+}
+
+/// `again` is for an attempt that has had its turn in the queue.
+pub(crate) fn enqueue(rt: &mut Runtime<impl Host>, ticket: Ticket, again: bool) {
+    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+    let (lane, awaited) = (attempt.lane(), attempt.debug.is_awaited());
+    attempt.state = AttemptState::Queued { lane };
+    let depth = if awaited { u32::MAX } else { attempt.spec.depth };
+    rt.lanes.push(lane, &attempt.spec.call.options.tenant, depth, ticket, awaited || again);
+}
+
+/// Takes an attempt out of its queue or its seat, so that it is `Preparing`. False if it has started.
+pub(crate) fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let attempt = &rt.attempts.attempts[&ticket];
+    match attempt.state {
+        AttemptState::Preparing(_) => return true,
+        AttemptState::Running(_) => return false,
+        AttemptState::Queued { lane } => rt.lanes.remove(lane, ticket),
+        AttemptState::Deferred => rt.attempts.admission.withdraw(&attempt.spec, ticket),
+        AttemptState::Offered { worker, seat } if rt.host.take_back(worker, seat) => {
+            running::leave_worker(rt, ticket)
+        }
+        AttemptState::Offered { .. } => {
+            running::note_started(rt, ticket);
+            return false;
+        }
+    }
+    rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Preparing(0));
+    true
+}
+
+/// Queues a worker's newest offers again, and says whether any was still to be had.
+pub(crate) fn take_offers_back(rt: &mut Runtime<impl Host>, worker: WorkerId, most: usize) -> bool {
+    let offers = rt.workers[&worker].offers.iter().rev().take(most);
+    let mut taken = false;
+    for ticket in offers.copied().collect::<Vec<_>>() {
+        if unschedule(rt, ticket) {
+            enqueue(rt, ticket, true);
+            taken = true;
+        }
+    }
+    taken
+}
+
+pub(crate) fn fill_slots(rt: &mut Runtime<impl Host>) {
+    admission::readmit(rt);
+    fill_lanes(rt);
+    if !rt.lanes.has_production_queue() && steal(rt) {
+        fill_lanes(rt);
+    }
+    starting::bypass_starting_workers(rt);
+}
+
+fn fill_lanes(rt: &mut Runtime<impl Host>) {
+    if !rt.lanes.has_queue() {
+        return;
+    }
+    let mut shares = shares::shares(rt);
+    while let Some(share) = shares.next() {
+        if !fill_one(rt, share) {
+            let lane = share.lane;
+            shares.close(lane, rt.lanes.peek(lane).is_some());
+        }
+    }
+}
+
+/// Deals with the lane's first attempt. False if that has to wait, or there is none.
+fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
+    let lane = share.lane;
+    let Some(ticket) = rt.lanes.peek(lane) else { return false };
+    #[cfg(feature = "debugger")]
+    if !lane.is_production() {
+        rt.end_spares_unfit_for(ticket);
+    }
+    let habit = rt.attempts.habits.of(rt.attempts.attempts[&ticket].spec.call.function);
+    if !admission::admit(rt, lane, ticket, habit) {
+        return true;
+    }
+    let (usage, attempt) = (usage_of(rt, lane, share.is_low), &rt.attempts.attempts[&ticket]);
+    let must_claim = reads_marked_result(attempt);
+    let mut spot = find_spot(rt, attempt, habit, share, &usage, attempt.debug.is_awaited());
+    if spot.is_none() && running::is_shared(rt, attempt) && may_be_deadlocked(rt, lane, attempt.spec.depth) {
+        spot = find_spot(rt, &rt.attempts.attempts[&ticket], habit, share, &usage, true);
+    }
+    let Some(spot) = spot else { return false };
+    rt.lanes.remove(lane, ticket);
+    if must_claim && rt.must_claim_arguments(ticket) {
+        return true;
+    }
+    if habit.may_block() && intake::begins_job(rt, ticket) {
+        intake::note_job(rt, ticket, lane);
+    }
+    share.running += u32::from(!matches!(spot, Spot::Behind(_)));
+    let worker = match spot {
+        Spot::Idle(worker) | Spot::Aside(worker) | Spot::Behind(worker) => worker,
+        Spot::NewWorker => running::start_worker(rt, lane, ticket),
+    };
+    offer_to(rt, worker, ticket, habit, matches!(spot, Spot::Aside(_)));
+    true
+}
+
+fn busy_workers(rt: &Runtime<impl Host>, lane: LaneId) -> impl Iterator<Item = (WorkerId, &Worker)> + Clone {
+    let busy = rt.lanes.busy().iter().map(|id| (*id, &rt.workers[id]));
+    busy.filter(move |(_, worker)| worker.lane.shares_slots_with(lane))
+}
+
+pub(crate) fn busy_in_production(
+    rt: &Runtime<impl Host>,
+) -> impl Iterator<Item = (WorkerId, &Worker)> + Clone {
+    busy_workers(rt, LaneId::Client(0))
+}
+
+/// Work of low priority holds no slot against other work.
+fn usage_of(rt: &Runtime<impl Host>, lane: LaneId, is_low: bool) -> Usage {
+    let mut usage = Usage::default();
+    for (_, worker) in busy_workers(rt, lane).filter(|(_, worker)| is_low || !worker.profile.is_low) {
+        // An import holds a slot only against its own client, whose other new workers would import too.
+        if worker.readiness == Readiness::Importing && worker.lane != lane {
+            continue;
+        }
+        let is_long = worker.is_in_long_turn(rt.now);
+        if worker.is_aside && !is_long {
+            usage.brief += u32::from(worker.lane == lane);
+            continue;
+        }
+        usage.busy += 1;
+        usage.leaves += u32::from(!worker.may_block);
+        usage.milli_cpus += u64::from(worker.milli_cpus);
+        if is_long || !worker.may_block {
+            usage.lasting_milli_cpus += u64::from(worker.milli_cpus);
+            usage.own_lasting_milli_cpus += u64::from(worker.milli_cpus) * u64::from(worker.lane == lane);
+            usage.has_long_tasks |= is_long || !worker.is_brisk;
+        }
+    }
+    usage
+}
+
+fn has_slot(rt: &Runtime<impl Host>, usage: &Usage, milli_cpus: u32) -> bool {
+    let fits = usage.milli_cpus + u64::from(milli_cpus) <= u64::from(rt.slots) * 1000;
+    // Tasks that ask for little or no CPU get only so many processes.
+    usage.busy == 0 || (fits || milli_cpus == 0) && usage.busy < 4 * rt.slots + 12
+}
+
+/// Whether a lane may start a task though no slot is free. Among short tasks that is always fair, and saves
+/// handing a slot over through the node.
+fn may_borrow(rt: &Runtime<impl Host>, share: &Share, usage: &Usage, milli_cpus: u32) -> bool {
+    // No engineer waits for another's task, which may never end.
+    if !share.lane.is_production() && share.running == 0 {
+        return true;
+    }
+    let is_within_share =
+        usage.own_lasting_milli_cpus + u64::from(milli_cpus) <= u64::from(share.whole_slots()) * 1000;
+    is_within_share
+        && !share.is_low
+        && !share.has_all(rt.slots)
+        && usage.leaves < 2 * rt.slots + 2
+        && (share.is_light() || !usage.has_long_tasks && !share.must_yield)
+}
+
+/// Whether each slot may be waiting for a lock that a blocked task in the same shared worker holds. Only a
+/// deeper task can then be the one that they all wait for.
+fn may_be_deadlocked(rt: &mut Runtime<impl Host>, lane: LaneId, depth: u32) -> bool {
+    let mut still_since = Duration::ZERO;
+    for (id, worker) in busy_workers(rt, lane) {
+        let running = || rt.attempts.attempts.get(&rt.host.running(id)?);
+        if worker.alive == worker.runnable || running().is_some_and(|running| running.spec.depth >= depth) {
+            return false;
+        }
+        still_since = still_since.max(worker.turn_began);
+    }
+    let due = still_since + DEADLOCK_PATIENCE;
+    if rt.now < due {
+        rt.timers.set(Alarm::Deadlock, due);
+    }
+    rt.now >= due && depth > 0
+}
+
+/// With `awaited`, the attempt starts even if there is no free slot.
+fn find_spot(
+    rt: &Runtime<impl Host>,
+    attempt: &Attempt,
+    habit: Habit,
+    share: &Share,
+    usage: &Usage,
+    awaited: bool,
+) -> Option<Spot> {
+    let (lane, call, is_shared) = (attempt.lane(), &attempt.spec.call, running::is_shared(rt, attempt));
+    let (milli_cpus, capacity) = (call.options.milli_cpus, u64::from(rt.slots) * 1000);
+    let fits = |(_, worker): &(WorkerId, &Worker)| worker.profile.fits(call, is_shared);
+    let mut idle = rt.lanes.idle(lane).map(|id| (id, &rt.workers[&id])).filter(fits);
+    let is_over_share = share.is_low || usage.own_lasting_milli_cpus > u64::from(share.whole_slots()) * 1000;
+    let must_shrink =
+        share.must_yield && !share.is_light() || is_over_share && usage.lasting_milli_cpus > capacity;
+    if !is_shared && habit.is_brief() && milli_cpus <= 1000 && !must_shrink {
+        let for_parents = idle.clone().find(|(_, worker)| worker.may_block);
+        if let Some((id, _)) = for_parents.filter(|_| usage.brief < BRIEF_PER_SLOT * rt.slots) {
+            return Some(Spot::Aside(id));
+        }
+    }
+    if awaited
+        || !share.must_yield && has_slot(rt, usage, milli_cpus)
+        || may_borrow(rt, share, usage, milli_cpus)
+    {
+        let idle = if is_shared {
+            // Sharing with blocked tasks delays them when they wake, so it is for when there are enough processes.
+            let may_share =
+                || busy_workers(rt, lane).filter(fits).count() + idle.clone().count() >= rt.slots as usize;
+            idle.clone().min_by_key(|(_, worker)| worker.alive).filter(|(_, it)| it.alive == 0 || may_share())
+        } else {
+            // Parents and leaves keep to their own processes, whose caches are warm for them.
+            idle.clone()
+                .take(16)
+                .find(|(_, worker)| worker.may_block == habit.may_block())
+                .or_else(|| idle.next())
+        };
+        return Some(idle.map_or(Spot::NewWorker, |(id, _)| Spot::Idle(id)));
+    }
+    // In a session's lane, the task in front may pause at any moment.
+    let waits_for_idle = habit.may_block() && !is_shared
+        || !lane.is_production()
+        || call.options.process().memory > 0
+        || reads_marked_result(attempt)
+        || has_large_inputs(attempt);
+    if must_shrink || waits_for_idle {
+        return None;
+    }
+    let open = busy_workers(rt, lane).filter(|(_, it)| it.lane == lane && it.takes_offer_behind(milli_cpus));
+    open.filter(fits).min_by_key(|(_, worker)| worker.runnable).map(|(id, _)| Spot::Behind(id))
+}
+
+/// With a slot free, takes back half of what waits behind production's busiest worker.
+fn steal(rt: &mut Runtime<impl Host>) -> bool {
+    let crowded = busy_in_production(rt).filter(|(_, it)| it.runnable > 1 && !it.offers.is_empty());
+    let Some((id, worker)) = crowded.max_by_key(|(_, worker)| worker.runnable) else { return false };
+    has_slot(rt, &usage_of(rt, worker.lane, worker.profile.is_low), worker.milli_cpus)
+        && take_offers_back(rt, id, worker.runnable as usize / 2)
+}
+
+pub(super) fn offer_to(
+    rt: &mut Runtime<impl Host>,
+    id: WorkerId,
+    ticket: Ticket,
+    habit: Habit,
+    is_aside: bool,
+) {
+    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+    let turn = Turn { may_block: habit.may_block(), is_aside, now: rt.now };
+    let (seat, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
+    rt.attempts.admission.reserve(&attempt.spec);
+    attempt.state = AttemptState::Offered { worker: id, seat };
+    let deps = attempt.deps.iter().flatten().filter_map(|value| Outcome::payload(&value.outcome));
+    let offer = Offer {
+        ticket,
+        seat,
+        spec: attempt.spec.clone(),
+        attempt: attempt.number,
+        deps: deps.cloned().collect(),
+        #[cfg(feature = "debugger")]
+        debug: None,
+    };
+    if worker.runnable > 1 {
+        keep_ticking(rt);
+    }
+    workers::ship_functions(rt, id, offer.spec.call.function.group);
+    for object in offer.spec.call.args.refs.iter().chain(offer.deps.iter().flat_map(|dep| &dep.refs)) {
+        objects::grant(rt, id, *object);
+    }
+    #[cfg(feature = "debugger")]
+    let offer =
+        if rt.agent.is_dormant() { offer } else { Offer { debug: rt.debug_offer(id, ticket), ..offer } };
+    rt.host.tell(id, ToWorker::Run(offer));
+}
+
+pub(crate) fn is_ticking(rt: &Runtime<impl Host>) -> bool {
+    rt.timers.is_set(Alarm::Tick)
+}
+
+pub(crate) fn is_stocked(rt: &Runtime<impl Host>) -> bool {
+    is_ticking(rt)
+        && !has_light_client(rt)
+        && busy_in_production(rt).filter(|(_, it)| it.runnable > 1).count() >= rt.slots as usize
+}
+
+/// Such a client's work is waited for one hop at a time.
+fn has_light_client(rt: &Runtime<impl Host>) -> bool {
+    rt.lanes
+        .active()
+        .any(|(lane, usage)| lane.is_production() && !usage.is_low && usage.recent < LIGHT_CLIENT)
+}
+
+pub(super) fn keep_ticking(rt: &mut Runtime<impl Host>) {
+    rt.timers.set(Alarm::Tick, rt.now + TICK);
+}
+
+/// Sizes each worker's offers to its speed, and frees what is stuck behind a long task.
+pub(crate) fn tick(rt: &mut Runtime<impl Host>) {
+    let crowded = rt.lanes.busy().iter().filter(|id| rt.workers[id].has_work_waiting());
+    for id in crowded.copied().collect::<Vec<_>>() {
+        keep_ticking(rt);
+        let running = rt.host.running(id);
+        if rt.workers.note_tick(id, running) < LONG_TICKS {
+            continue;
+        }
+        if rt.workers.take_woken(id) {
+            rt.host.tell(id, ToWorker::Nudge);
+        }
+        take_offers_back(rt, id, SEATS);
+        rt.balance.note_input();
+    }
+}
+
+impl Worker {
+    fn takes_offer_behind(&self, milli_cpus: u32) -> bool {
+        (1..self.window).contains(&self.runnable)
+            && self.takes_offers()
+            && !self.may_block
+            && self.is_brisk
+            && self.milli_cpus == milli_cpus
+            && self.still_ticks < LONG_TICKS
+    }
+}
+
+/// Such an attempt is not offered early, because its claim must come at the moment when it starts.
+fn reads_marked_result(attempt: &Attempt) -> bool {
+    attempt.deps.iter().flatten().any(crate::agent::needs_claim)
+}
+
+/// Such an attempt is not offered early, because every offer copies its inputs, and one that is taken back is
+/// copied again.
+fn has_large_inputs(attempt: &Attempt) -> bool {
+    // The largest are mapped, not copied.
+    let deps =
+        attempt.deps.iter().flatten().map(|value| value.outcome.size()).filter(|size| *size < SHARED_BYTES);
+    attempt.spec.call.args.bytes.len() + deps.sum::<usize>() > crate::objects::INLINE_BYTES
+}

@@ -1,0 +1,26 @@
+//! Workers that are not yet warm. No task waits for a fork while another process could run it, and no client
+//! waits for another's imports.
+
+use hopstep_protocol::worker::Readiness;
+
+use super::slots;
+use crate::workers::Worker;
+use crate::{Host, Runtime};
+
+/// Moves the first task of each worker that is still being forked to an idle one, if there is any.
+pub(super) fn bypass_starting_workers(rt: &mut Runtime<impl Host>) {
+    let starting = slots::busy_in_production(rt).filter(|(_, it)| it.readiness == Readiness::Starting);
+    for id in starting.map(|(id, _)| id).collect::<Vec<_>>() {
+        let worker = &rt.workers[&id];
+        let can_run_it = |other: &Worker| {
+            other.readiness == Readiness::Ready && other.alive == 0 && other.profile == worker.profile
+        };
+        let idle = rt.lanes.idle(worker.lane).take(16).find(|other| can_run_it(&rt.workers[other]));
+        if let (Some(idle), &[ticket]) = (idle, &worker.offers[..])
+            && slots::unschedule(rt, ticket)
+        {
+            let habit = rt.attempts.habits.of(rt.attempts.attempts[&ticket].spec.call.function);
+            slots::offer_to(rt, idle, ticket, habit, false);
+        }
+    }
+}

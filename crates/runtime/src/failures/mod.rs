@@ -1,0 +1,132 @@
+//! The attempts in which an error began on this node, with what it takes to run them again (journal/151).
+
+mod inputs;
+mod store;
+
+use std::time::Duration;
+
+use hopstep_pickled::Raised;
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::survey::{FailedCall, FailureRow};
+use hopstep_protocol::{Failure, Outcome, Ticket};
+use rustc_hash::FxHashSet;
+pub use store::Failures;
+
+use crate::executor::Attempt;
+use crate::survey::Sample;
+use crate::{Host, Runtime};
+
+const MAX_NAME_BYTES: usize = 256;
+const MAX_MESSAGE_BYTES: usize = 1 << 10;
+const MAX_TRACEBACK_BYTES: usize = 16 << 10;
+const ARGUMENTS_WIDTH: usize = 200;
+/// Reading a pickle takes the node's thread, so larger arguments are shown by their size.
+const MAX_SHOWN_PICKLE_BYTES: usize = 64 << 10;
+
+/// The error as its reader would see it. `None` for a value, and for an end that only follows from another's.
+pub fn error_in(outcome: &Outcome) -> Option<Raised> {
+    let error = match outcome {
+        Outcome::Value(_) | Outcome::Failed(Failure::Cancelled | Failure::Lost, _) => return None,
+        Outcome::Raised(payload) => hopstep_pickled::raised(&payload.bytes)?,
+        Outcome::Failed(failure, why) => {
+            Raised { kind: failure.exception_name().into(), message: why.clone(), ..Raised::default() }
+        }
+    };
+    Some(Raised {
+        kind: shortened(error.kind, MAX_NAME_BYTES),
+        message: shortened(error.message, MAX_MESSAGE_BYTES),
+        traceback: shortened(error.traceback, MAX_TRACEBACK_BYTES),
+        ..error
+    })
+}
+
+fn shortened(text: String, limit: usize) -> String {
+    if text.len() <= limit {
+        return text;
+    }
+    let (head, tail) = (text.floor_char_boundary(limit / 2), text.ceil_char_boundary(text.len() - limit / 2));
+    format!("{} [...] {}", &text[..head], &text[tail..])
+}
+
+/// Counts an attempt that is over, and keeps it if an error began in it. `ran` is by its worker's clock.
+#[inline]
+pub(crate) fn record_ending(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    verdict: &Verdict,
+    ran: Option<Duration>,
+) {
+    let (has_failed, is_passed_on) = match verdict {
+        Verdict::Returned(_) => (false, false),
+        Verdict::Raised { error, retry } => (true, !keep_failure(rt, ticket, error, *retry)),
+        Verdict::Failed(Failure::Cancelled, _) => return,
+        Verdict::Failed(failure, why) => {
+            if *failure != Failure::TimedOut {
+                tracing::warn!("{}", hopstep_protocol::printable(why));
+            }
+            let can_retry = !matches!(failure, Failure::Refused | Failure::Lost);
+            (true, !keep_failure(rt, ticket, &Outcome::Failed(*failure, why.clone()), can_retry))
+        }
+        _ => return,
+    };
+    let Some(attempt) = rt.attempts.get(&ticket) else { return };
+    let call = &attempt.spec.call;
+    let times = ran.map(|ran| ((rt.now - attempt.arrived).saturating_sub(ran), ran));
+    let function = rt.blobs.function_name(call);
+    let tenant = &call.options.tenant;
+    rt.tally.record(Sample { tenant, function, has_failed, is_passed_on, times }, rt.now);
+}
+
+/// True if the error began in this attempt.
+#[cold]
+fn keep_failure(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome, can_retry: bool) -> bool {
+    let Some(attempt) = rt.attempts.get(&ticket) else { return false };
+    // The top-level call says which request a failure deep in the job belongs to.
+    let is_top = attempt.spec.call.task == attempt.spec.job.0;
+    let Some(error) = error_in(error).filter(|error| is_top || !error.is_passed_on) else { return false };
+    let (call, pickle) = (&attempt.spec.call, &attempt.spec.call.args.bytes);
+    let row = FailureRow {
+        task: call.task,
+        job: attempt.spec.job,
+        user: call.options.tenant.user.clone(),
+        function: shortened(rt.blobs.function_name(call).into(), MAX_NAME_BYTES),
+        args: match pickle.len() {
+            ..=MAX_SHOWN_PICKLE_BYTES => hopstep_pickled::arguments(pickle, ARGUMENTS_WIDTH),
+            bytes => format!("<{bytes} bytes>"),
+        },
+        attempt: attempt.number,
+        // Some retries are free, so this can only err towards listing the failure as the last.
+        is_retried: can_retry && attempt.number <= call.options.max_retries,
+        is_passed_on: error.is_passed_on,
+        age: Duration::ZERO,
+        kind: error.kind,
+        message: error.message,
+        traceback: error.traceback,
+    };
+    let call = failed_call(rt, attempt);
+    rt.failures.keep(row, call, rt.now);
+    !error.is_passed_on
+}
+
+/// It takes only the values that are here, which are all that the attempt has read and still holds refs to.
+fn failed_call(rt: &Runtime<impl Host>, attempt: &Attempt) -> Option<FailedCall> {
+    let call = attempt.spec.call.clone();
+    let blobs = [call.code, call.function.group].map(|id| rt.blobs.get(id).cloned());
+    let blobs = blobs.into_iter().collect::<Option<_>>()?;
+    let (mut objects, mut seen) = (Vec::new(), FxHashSet::default());
+    for (index, &id) in call.deps.iter().enumerate() {
+        let value = attempt.deps.get(index)?.as_ref()?;
+        objects.extend(seen.insert(id).then(|| (id, value.outcome.clone())));
+    }
+    let mut unvisited = call.args.refs.clone();
+    unvisited.extend(objects.iter().flat_map(|(_, value)| value.refs()));
+    while let Some(id) = unvisited.pop() {
+        if let Some(value) =
+            rt.objects.outcome(id).filter(|it| !crate::objects::is_lost(it) && seen.insert(id))
+        {
+            unvisited.extend(value.refs());
+            objects.push((id, value.clone()));
+        }
+    }
+    Some(FailedCall { call, attempt: attempt.number, blobs, objects })
+}

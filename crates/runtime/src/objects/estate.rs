@@ -1,0 +1,246 @@
+//! Refs inside a result. Those that the task made pass to its caller's owner, so that they outlive the machine.
+//!
+//! A pending one passes with its call. The old owner sees the task through and sends the value on.
+//! `succession` says what happens if that fails.
+
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Standing};
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
+use rustc_hash::FxHashSet;
+
+use super::{Object, is_lost, loans, receipts, values};
+use crate::{Host, Runtime, blobs, owner};
+
+/// The most bytes of values in one message, which leaves room for all else.
+pub const MAX_CARGO_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
+
+pub fn too_large(what: &str, bytes: usize) -> String {
+    format!("{what} come to {} MiB, and the limit is {} MiB", bytes >> 20, MAX_CARGO_BYTES >> 20)
+}
+
+/// Lends every ref in `outcomes`. Those that `maker` made, and all that they need, go as heirlooms.
+pub(crate) fn bequeath(
+    rt: &mut Runtime<impl Host>,
+    heir: PeerId,
+    maker: Option<Ticket>,
+    outcomes: &[Outcome],
+) -> Result<Estate, String> {
+    let mut bytes = outcomes.iter().map(Outcome::size).sum();
+    let mut unvisited: Vec<_> = outcomes.iter().flat_map(Outcome::refs).copied().collect();
+    let (mut seen, mut made, mut foreign) = (FxHashSet::default(), Vec::new(), Vec::new());
+    while let Some(id) = unvisited.pop() {
+        if !seen.insert(id) {
+            continue;
+        }
+        let ours = rt.objects.table.get(&id).filter(|object| {
+            // A pending ref with no maker is a saved job's, and a task's caller could abandon it.
+            let is_anyones = object.maker.is_none() && object.outcome.is_some();
+            maker.is_some() && object.owner == rt.me && (is_anyones || object.maker == maker)
+        });
+        let pending = ours.and_then(|object| rt.owned.get(&object.task?));
+        if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
+            bytes += outcome.size();
+            unvisited.extend(outcome.refs());
+        } else if let Some(owned) = pending {
+            bytes += owned.spec.call.args.bytes.len();
+            unvisited.extend(owned.spec.call.refs());
+        } else {
+            foreign.push(id);
+            continue;
+        }
+        made.push(id);
+    }
+    if bytes > MAX_CARGO_BYTES {
+        return Err(too_large("a task's results and the values that they refer to", bytes));
+    }
+    let loans = foreign.into_iter().map(|id| loans::lend(rt, heir, id)).collect();
+    let mut estate = Estate { loans, ..Estate::default() };
+    made.into_iter().for_each(|id| add_heirloom(rt, heir, id, &mut estate));
+    Ok(estate)
+}
+
+fn is_lost_here(rt: &Runtime<impl Host>, object: &Object) -> bool {
+    let is_coming = || object.task.is_some_and(|task| rt.owned.contains_key(&task));
+    object.outcome.as_ref().map_or_else(|| object.stranded && !is_coming(), is_lost)
+}
+
+/// Whether these refs, or any that they need, have lost their owner and have no value here.
+pub(crate) fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Item = ObjectId>) -> bool {
+    let mut unvisited: Vec<_> = refs.collect();
+    let mut seen = FxHashSet::default();
+    while let Some(id) = unvisited.pop() {
+        let Some(object) = rt.objects.table.get(&id).filter(|_| seen.insert(id)) else { continue };
+        if is_lost_here(rt, object) {
+            return true;
+        }
+        match (&object.outcome, object.task.and_then(|task| rt.owned.get(&task))) {
+            (Some(outcome), _) => unvisited.extend(outcome.refs()),
+            (None, Some(owned)) => unvisited.extend(owned.spec.call.refs()),
+            (None, None) => {}
+        }
+    }
+    false
+}
+
+fn add_heirloom(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, estate: &mut Estate) {
+    loans::lend(rt, heir, id);
+    let task =
+        rt.objects.table.get(&id).filter(|object| object.outcome.is_none()).and_then(|object| object.task);
+    let state = match task.and_then(|task| rt.owned.get(&task)) {
+        None => HeirloomState::Ready(values::hand_out(rt, id)),
+        Some(owned) => {
+            for blob in [owned.spec.call.code, owned.spec.call.function.group] {
+                if !estate.blobs.iter().any(|included| included.id == blob) {
+                    estate.blobs.extend(rt.blobs.get(blob).cloned());
+                }
+            }
+            let state = HeirloomState::Pending {
+                spec: owned.spec.clone(),
+                line: if owned.line.is_empty() { vec![rt.me] } else { owned.line.clone() },
+                attempt: owned.attempt,
+                #[cfg(feature = "debugger")]
+                debug: (owned.debug.marker().cloned().map(Box::new), rt.object_pace(id)),
+            };
+            if heir != rt.me {
+                receipts::add_heir(rt, heir, id);
+            }
+            state
+        }
+    };
+    estate.heirlooms.push(Heirloom {
+        object: id,
+        state,
+        #[cfg(feature = "debugger")]
+        history: rt.history_of(id).map(Box::new),
+    });
+}
+
+/// Takes over an estate on behalf of `maker`, the attempt that launched `source`, the task that it comes from.
+pub(crate) fn inherit(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    source: Option<TaskId>,
+    maker: Option<Ticket>,
+    estate: Estate,
+) {
+    for loan in estate.loans {
+        loans::borrow(rt, from, loan);
+        // A ref can overtake the value that would have brought its title. No retry mends a client's refs.
+        if rt.me.is_guest() {
+            values::fetch(rt, loan.object, None);
+        }
+    }
+    // Heirlooms refer to each other, so all must exist before any is filled in.
+    let (mut new, mut back) = (estate.heirlooms, Vec::new());
+    new.retain(|Heirloom { object, state, .. }| {
+        owner::extend_line(rt, state);
+        let old_maker = rt.objects.table.get(object).and_then(|object| object.maker);
+        let is_news = take_title(rt, from, maker, *object);
+        let contents = if is_news { Vec::new() } else { retitle_contents(rt, *object, old_maker) };
+        if from != rt.me && matches!(state, HeirloomState::Pending { line, .. } if line.contains(&rt.me)) {
+            back.extend(contents.into_iter().chain([*object]));
+        }
+        is_news
+    });
+    let objects: Vec<_> = new.iter().take_while(|_| !rt.agent.is_dormant()).map(|it| it.object).collect();
+    for heirloom in new {
+        #[cfg(feature = "debugger")]
+        if let Some(history) = heirloom.history {
+            rt.take_history(from, heirloom.object, *history);
+        }
+        fill_heirloom(rt, from, maker, heirloom.object, heirloom.state);
+    }
+    estate.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
+    back.into_iter().for_each(|id| receipts::take_ref_back(rt, id));
+    if let Some(source) = source.filter(|_| !objects.is_empty()) {
+        rt.debugger_inherited(source, &objects);
+    }
+}
+
+/// Becomes the object's owner, and says whether that is news.
+fn take_title(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
+    let me = rt.me;
+    let object = values::object_or_new(rt, id, from);
+    let stranded = object.stranded;
+    let known = object.owner == me && !stranded;
+    // Never take it from an attempt that is still running here: it would then not pass it on.
+    let (old_maker, task) = (object.maker, object.task);
+    let kept = known && old_maker.is_some_and(|old| rt.attempts.is_working(old));
+    let object = if stranded { values::revive(rt, id, me) } else { values::object_or_new(rt, id, from) };
+    if !kept {
+        object.maker = maker;
+    }
+    let spare = if known {
+        Some(from)
+    } else {
+        // Those loans named this sender only if it was the owner. One with a mere copy may come to borrow from here.
+        object.was_lent_on &= object.owner == from && object.standing == Standing::Title;
+        (object.owner, object.standing, object.asked) = (me, Standing::Title, Some(from));
+        // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
+        if from == me { Some(me) } else { object.lender.replace(from) }
+    };
+    if let Some(spare) = spare {
+        rt.send(spare, Message::Repay(id));
+    }
+    if known && !kept {
+        task.into_iter().for_each(|task| owner::change_launcher(rt, task, maker));
+    }
+    !known
+}
+
+/// A ref that comes back as pending may have a value here by now, and the refs inside that go with it.
+fn retitle_contents(rt: &mut Runtime<impl Host>, id: ObjectId, old_maker: Option<Ticket>) -> Vec<ObjectId> {
+    let (maker, mut retitled) = (rt.objects.table[&id].maker, Vec::new());
+    let inner =
+        rt.objects.outcome(id).filter(|_| old_maker.is_some() && old_maker != maker).map(Outcome::refs);
+    let mut unvisited = inner.unwrap_or_default().to_vec();
+    while let Some(id) = unvisited.pop() {
+        // Any other is only lent, and may belong to another job.
+        let is_left = |it: &&Object| it.owner == rt.me && it.maker == old_maker;
+        let Some(object) = rt.objects.table.get(&id).filter(is_left) else { continue };
+        let task = object.task;
+        unvisited.extend(object.outcome.iter().flat_map(Outcome::refs));
+        unvisited.extend(task.and_then(|it| rt.owned.get(&it)).iter().flat_map(|it| it.spec.call.refs()));
+        rt.objects.table.entry(id).and_modify(|object| object.maker = maker);
+        task.into_iter().for_each(|task| owner::change_launcher(rt, task, maker));
+        retitled.push(id);
+    }
+    retitled
+}
+
+fn fill_heirloom(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    maker: Option<Ticket>,
+    id: ObjectId,
+    state: HeirloomState,
+) {
+    match state {
+        HeirloomState::Ready(value) => values::take_resolved(rt, id, value),
+        HeirloomState::Pending {
+            spec,
+            line,
+            attempt,
+            #[cfg(feature = "debugger")]
+                debug: (marker, pace),
+        } => {
+            let task = spec.call.task;
+            values::object_or_new(rt, id, rt.me).task = Some(task);
+            if owner::inherit_task(rt, from, maker, spec, attempt, line) {
+                #[cfg(feature = "debugger")]
+                rt.mark_inherited(task, marker);
+            }
+            #[cfg(feature = "debugger")]
+            rt.take_pace(from, id, pace);
+            owner::prune_inherited(rt, Some(task));
+        }
+    }
+}
+
+/// Repays an estate that came too late to be of use.
+pub(crate) fn decline(rt: &mut Runtime<impl Host>, from: PeerId, estate: Estate) {
+    let lent = estate.loans.iter().map(|loan| loan.object);
+    for id in lent.chain(estate.heirlooms.iter().map(|heirloom| heirloom.object)) {
+        rt.send(from, Message::Repay(id));
+    }
+}

@@ -1,0 +1,187 @@
+//! Keeping refs alive across machines.
+//!
+//! Whoever sends a ref holds it until the receiver repays. No message ever raises a count that could have
+//! reached zero, so order does not matter. A receiver then moves its loan to the owner, so that it does not
+//! depend on a machine in between.
+
+use hopstep_protocol::peer::{Loan, Message, Standing};
+use hopstep_protocol::{ObjectId, Outcome, PeerId};
+
+use super::{Object, estate, lost, values};
+use crate::counts::count_down;
+use crate::{Host, Runtime};
+
+pub(crate) fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
+    if !rt.peers.is_gone(to) {
+        values::hold(rt, id);
+        *rt.objects.loans.entry(to).or_default().entry(id).or_default() += 1;
+    }
+    // A node stands in for a client, which would otherwise have to serve the whole cluster.
+    let object = rt.objects.table.get_mut(&id).filter(|object| !object.owner.is_guest());
+    let owner = object.map(|object| {
+        object.was_lent_on |= object.owner != rt.me;
+        object.owner
+    });
+    Loan { object: id, owner: owner.unwrap_or(rt.me), standing: standing_of(rt, id) }
+}
+
+/// An earlier owner's value is only a copy, and its heir may have made again a ref that is lost in it.
+fn is_spoilt(rt: &Runtime<impl Host>, object: &Object) -> bool {
+    let inner = object.outcome.iter().flat_map(Outcome::refs).copied();
+    object.has_heirs && object.is_readable() && estate::leads_to_lost_ref(rt, inner)
+}
+
+fn standing_of(rt: &Runtime<impl Host>, id: ObjectId) -> Standing {
+    match rt.objects.table.get(&id) {
+        Some(object) if is_spoilt(rt, object) || is_being_mended(rt, object) => Standing::Lost,
+        Some(object) if !object.stranded => object.standing,
+        Some(_) if !estate::leads_to_lost_ref(rt, [id].into_iter()) => Standing::Copy,
+        _ => Standing::Lost,
+    }
+}
+
+/// The object lasts to the end of the turn, and after that for as long as something here holds it.
+pub(crate) fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, standing }: Loan) {
+    let owner_is_gone = rt.peers.is_gone(owner) || owner == rt.me;
+    // The heir of a copy may keep its loan from here, and two loans in a ring would never be repaid.
+    let is_from_heir = || rt.objects.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
+    let is_outranked =
+        |own| standing > own && !(own != Standing::Lost && standing == Standing::Title && is_from_heir());
+    if rt.objects.table.get(&id).is_some_and(|it| is_spoilt(rt, it) || is_being_mended(rt, it)) {
+        if !owner_is_gone && standing != Standing::Lost {
+            mend_spoilt_copy(rt, id, owner);
+        }
+        return rt.send(from, Message::Repay(id));
+    }
+    let own = rt.objects.table.contains_key(&id).then(|| standing_of(rt, id));
+    if own.is_some_and(|own| owner_is_gone || !is_outranked(own)) {
+        if let Some(object) = rt.objects.table.get_mut(&id).filter(|it| it.owner != owner && !owner_is_gone) {
+            object.other_owner = (standing == Standing::Title).then_some(owner).or(object.other_owner);
+        }
+        drop_spoilt_copy(rt, id);
+        return rt.send(from, Message::Repay(id));
+    }
+    let object = values::revive(rt, id, owner);
+    object.standing = standing;
+    let (earlier, wanted) = (object.lender.replace(from), !object.waiters.is_empty());
+    if let Some(earlier) = earlier {
+        rt.send(earlier, Message::Repay(id));
+    }
+    if owner_is_gone {
+        return strand(rt, id);
+    }
+    if owner != from {
+        rt.send(owner, Message::Borrow(id));
+    }
+    if wanted {
+        values::fetch(rt, id, None);
+    }
+}
+
+/// Fetches the value again, for the refs inside it. An earlier owner takes no loan, as its heir may have one from it.
+fn mend_spoilt_copy(rt: &mut Runtime<impl Host>, id: ObjectId, heir: PeerId) {
+    if rt.objects.table[&id].outcome.is_some() {
+        let object = values::revive(rt, id, rt.me);
+        (object.has_heirs, object.asked) = (true, Some(heir));
+        rt.send(heir, Message::Fetch(id));
+    }
+}
+
+fn is_being_mended(rt: &Runtime<impl Host>, object: &Object) -> bool {
+    object.has_heirs && object.outcome.is_none() && object.task.is_none() && object.owner == rt.me
+}
+
+/// The refs inside a value are lent only when it is fetched. If one is lost here, every retry would meet that.
+fn drop_spoilt_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let object = &rt.objects.table[&id];
+    let (owner, standing) = (object.owner, object.standing);
+    let inner = object.outcome.as_ref().map_or(&[][..], Outcome::refs);
+    if owner == rt.me || rt.me.is_guest() || inner.is_empty() {
+        return;
+    }
+    if estate::leads_to_lost_ref(rt, inner.iter().copied()) {
+        let object = values::revive(rt, id, owner);
+        object.standing = standing;
+        if !object.waiters.is_empty() {
+            values::fetch(rt, id, None);
+        }
+    }
+}
+
+/// Even a ref that has been freed is lent, as lost. Loans that stayed with the machines in between could form a ring.
+pub(crate) fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
+    lend(rt, to, id);
+    rt.send(to, Message::Lent(id));
+}
+
+pub(crate) fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {
+    let object = rt.objects.table.get_mut(&id).filter(|object| object.owner == owner);
+    if let Some(spare) = object.map_or(Some(owner), |object| object.lender.replace(owner)) {
+        rt.send(spare, Message::Repay(id));
+    }
+}
+
+pub(crate) fn take_repayment(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
+    if rt.objects.loans.get_mut(&from).is_some_and(|loans| count_down(loans, id)) {
+        values::release(rt, id);
+    }
+}
+
+/// Writes off all that was lent to a lost peer, and all that it lent us.
+pub(crate) fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    for (id, count) in rt.objects.loans.remove(&peer).unwrap_or_default() {
+        values::release_all(rt, std::iter::repeat_n(id, count as usize));
+    }
+    let (mut ownerless, mut unanswered) = (Vec::new(), Vec::new());
+    for (id, object) in &mut rt.objects.table {
+        object.lender.take_if(|lender| *lender == peer);
+        object.waiters.retain(|waiter| waiter.peer() != Some(peer));
+        let asked = object.asked.take_if(|asked| *asked == peer).is_some();
+        if object.owner == peer {
+            ownerless.push(*id);
+        } else if asked {
+            unanswered.push(*id);
+        }
+    }
+    ownerless.into_iter().for_each(|id| turn_to_other_owner(rt, id));
+    for id in unanswered {
+        if is_being_mended(rt, &rt.objects.table[&id]) { strand(rt, id) } else { values::fetch(rt, id, None) }
+    }
+}
+
+/// A task here may have had the ref from a healthy owner, whose loan was repaid as one too many.
+fn turn_to_other_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let Some(object) = rt.objects.table.get_mut(&id) else { return };
+    // Those that stand in for a lost client would only turn to each other.
+    let is_of_use = |other: &PeerId| {
+        *other != object.owner
+            && !object.owner.is_guest()
+            && object.outcome.is_none()
+            && !rt.peers.is_gone(*other)
+    };
+    let Some(other) = object.other_owner.filter(is_of_use) else { return strand(rt, id) };
+    (object.owner, object.other_owner) = (other, None);
+    let is_wanted = !object.waiters.is_empty();
+    rt.send(other, Message::Borrow(id));
+    if is_wanted {
+        values::fetch(rt, id, None);
+    }
+}
+
+/// Goes on without the object's owner: with our copy, if we have one.
+fn strand(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let Some(object) = rt.objects.table.get_mut(&id) else { return };
+    (object.owner, object.stranded) = (rt.me, true);
+    let is_pending = object.outcome.is_none();
+    repay_lender(rt, id);
+    if is_pending {
+        values::resolve(rt, id, lost(id));
+    }
+}
+
+/// For a new owner. The lender may come to borrow from here, and two loans in a ring would never be repaid.
+pub(crate) fn repay_lender(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    if let Some(lender) = rt.objects.table.get_mut(&id).and_then(|object| object.lender.take()) {
+        rt.send(lender, Message::Repay(id));
+    }
+}

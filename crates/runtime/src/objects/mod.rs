@@ -1,0 +1,93 @@
+//! The objects: what each ref resolves to, who holds it and waits for it, and how it passes between peers.
+
+mod copies;
+mod estate;
+mod loans;
+mod receipts;
+mod succession;
+mod unread;
+mod values;
+
+use hopstep_protocol::{ObjectId, Outcome, PeerId};
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::copies::{check_copies, copies_lost_peer, on_copy_message, on_value_moved};
+pub use self::estate::{MAX_CARGO_BYTES, too_large};
+pub(crate) use self::estate::{bequeath, decline, inherit, leads_to_lost_ref};
+pub(crate) use self::loans::{
+    borrow, lend, lend_directly, repay_lender, settle_loans_with, switch_lender, take_repayment,
+};
+pub(crate) use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
+pub(crate) use self::succession::{
+    ask_earlier_owner_for, keep_heirlooms_of, release_heirlooms_of, serve_heir,
+};
+#[cfg(feature = "debugger")]
+pub(crate) use self::unread::tell_client;
+pub(crate) use self::unread::{expect_reader_of_task, report_what_is_left};
+#[cfg(feature = "debugger")]
+pub use self::values::lost_text;
+pub use self::values::{INLINE_BYTES, Object, Waiter, is_lost, lost};
+pub(crate) use self::values::{
+    add_result, fetch, free_unheld, grant, hand_out, hold, object_or_new, put, release, release_all, resolve,
+    resolve_result, restore, revive, serve_value, stop_waiting, take_grant_back, take_resolved, take_value,
+    unseal, wait_for,
+};
+
+#[derive(Default)]
+pub struct Objects {
+    /// An object is here while something holds it, and until the end of that turn.
+    table: FxHashMap<ObjectId, Object>,
+    /// Those to free at the end of the turn, unless something holds them by then.
+    unheld: Vec<ObjectId>,
+    /// What has been lent to each peer, and how often.
+    loans: FxHashMap<PeerId, FxHashMap<ObjectId, u32>>,
+    /// The heirlooms that are kept for each lost heir.
+    unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
+    copies: copies::Copies,
+    unread: unread::Unread,
+}
+
+read_only!(Objects.table: FxHashMap<ObjectId, Object>);
+
+impl Objects {
+    pub fn outcome(&self, id: ObjectId) -> Option<&Outcome> {
+        self.table.get(&id)?.outcome.as_ref()
+    }
+
+    pub fn is_pending(&self, id: ObjectId) -> bool {
+        self.table.get(&id).is_some_and(|object| !object.is_readable())
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn loans(&self) -> &FxHashMap<PeerId, FxHashMap<ObjectId, u32>> {
+        &self.loans
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn unclaimed(&self) -> &FxHashMap<PeerId, Vec<ObjectId>> {
+        &self.unclaimed
+    }
+
+    /// For an object that is pending again, and whose outcome has been asked for already.
+    pub fn add_waiter(&mut self, id: ObjectId, waiter: Waiter) {
+        self.table.entry(id).and_modify(|object| object.waiters.push(waiter));
+    }
+
+    /// No peer is going to send the outcome.
+    pub fn stop_asking(&mut self, id: ObjectId) {
+        self.table.entry(id).and_modify(|object| object.asked = None);
+    }
+
+    /// Whether another peer holds a ref of this one's, which it may have yet to read.
+    pub fn has_loans(&self) -> bool {
+        self.loans.values().any(|loans| !loans.is_empty())
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.unheld.is_empty()
+    }
+
+    pub fn has_leftovers(&self) -> bool {
+        !self.table.is_empty() || !self.copies.is_empty() || !self.unread.is_empty()
+    }
+}

@@ -1,0 +1,406 @@
+//! What refs resolve to: who holds each object, who waits for it, and when it is freed.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Estate, Message, Resolved, Standing};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
+use smallvec::SmallVec;
+
+use super::receipts::Receipts;
+use super::{copies, estate, loans, receipts, unread};
+use crate::agent::ObjectDebug;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, executor, owner, requests, saved};
+
+/// A larger value does not travel inside a submission.
+pub const INLINE_BYTES: usize = 32 << 10;
+/// How long a fetched large value outlasts its last use here, as the next task often wants it too.
+const LINGER: Duration = Duration::from_secs(1);
+
+pub struct Object {
+    /// Grants to workers, loans to peers, and calls and values that contain the ref.
+    pub holds: u32,
+    /// Once set, it holds the refs inside it.
+    pub outcome: Option<Outcome>,
+    pub owner: PeerId,
+    /// Who keeps it alive for us. An owned object has one if it is an heirloom.
+    pub lender: Option<PeerId>,
+    /// Another owner that a later loan named, as many nodes stand in for a client. It is asked if this one is lost.
+    pub(super) other_owner: Option<PeerId>,
+    /// Who is going to send the outcome.
+    pub asked: Option<PeerId>,
+    /// Its owner was lost. The next loan of it is taken up, as an heir may have made it again.
+    pub stranded: bool,
+    /// What its owner has, until it is stranded.
+    pub standing: Standing,
+    /// It was passed on while it was pending.
+    pub has_heirs: bool,
+    /// While any is awaited, the outcome is only for heirs.
+    pub(super) receipts: Option<Box<Receipts>>,
+    /// It was lent from here in another owner's name, and the borrower may have yet to reach that owner.
+    pub(super) was_lent_on: bool,
+    /// The attempt here that made it, and that passes it on by returning it.
+    pub maker: Option<Ticket>,
+    /// The owned task that produces it.
+    pub task: Option<TaskId>,
+    pub waiters: SmallVec<[Waiter; 1]>,
+    pub debug: ObjectDebug,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiter {
+    Request(u64),
+    /// An owned task that takes it as an argument.
+    Task(TaskId),
+    /// An attempt here that takes it as an argument.
+    Attempt(Ticket),
+    Borrower(PeerId),
+    Heir(PeerId),
+    Seal(u64),
+    /// The saved job whose top-level task produces it.
+    Job(JobId),
+    /// The key of an orphan, or of a launch that may adopt one.
+    #[cfg(feature = "debugger")]
+    Key,
+}
+
+impl Waiter {
+    pub fn peer(self) -> Option<PeerId> {
+        match self {
+            Self::Borrower(peer) | Self::Heir(peer) => Some(peer),
+            _ => None,
+        }
+    }
+}
+
+impl Object {
+    pub(super) fn new(owner: PeerId) -> Self {
+        Self {
+            holds: 0,
+            outcome: None,
+            owner,
+            lender: None,
+            other_owner: None,
+            asked: None,
+            stranded: false,
+            standing: Standing::Title,
+            has_heirs: false,
+            receipts: None,
+            was_lent_on: false,
+            maker: None,
+            task: None,
+            waiters: SmallVec::new(),
+            debug: ObjectDebug::default(),
+        }
+    }
+}
+
+pub fn lost(object: ObjectId) -> Outcome {
+    Outcome::Failed(Failure::Lost, lost_text(object))
+}
+
+pub fn lost_text(object: ObjectId) -> String {
+    format!("ref {object} is lost: the client or machine that owned it has gone")
+}
+
+/// Whether the outcome comes from `lost`, here or on another machine, and for this ref or for an argument.
+pub fn is_lost(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Failed(Failure::Lost, why) if why.starts_with("ref "))
+}
+
+/// The object, made if it is new. A new one lasts to the end of the turn unless something holds it.
+pub(crate) fn object_or_new(rt: &mut Runtime<impl Host>, id: ObjectId, owner: PeerId) -> &mut Object {
+    rt.objects.table.entry(id).or_insert_with(|| {
+        rt.objects.unheld.push(id);
+        Object::new(owner)
+    })
+}
+
+/// Makes a stranded object pending again, with a new owner.
+pub(crate) fn revive(rt: &mut Runtime<impl Host>, id: ObjectId, owner: PeerId) -> &mut Object {
+    let stale = object_or_new(rt, id, owner).outcome.take();
+    release_all(rt, stale.iter().flat_map(Outcome::refs).copied());
+    rt.debugger_revived(id);
+    if stale.is_some() {
+        requests::wait_again(rt, id);
+    }
+    let object = object_or_new(rt, id, owner);
+    (object.owner, object.stranded, object.asked) = (owner, false, None);
+    (object.task, object.standing) = (None, Standing::Title);
+    (object.has_heirs, object.was_lent_on) = (false, false);
+    object
+}
+
+pub(crate) fn hold(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    // A ref that nobody lent us must fail, not hang.
+    let unknown = || Object { outcome: Some(lost(id)), stranded: true, ..Object::new(rt.me) };
+    rt.objects.table.entry(id).or_insert_with(unknown).holds += 1;
+}
+
+pub(crate) fn release(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let Some(object) = rt.objects.table.get_mut(&id) else { return };
+    object.holds -= 1;
+    if object.holds == 0 {
+        rt.objects.unheld.push(id);
+    }
+}
+
+pub(crate) fn release_all(rt: &mut Runtime<impl Host>, ids: impl IntoIterator<Item = ObjectId>) {
+    ids.into_iter().for_each(|id| release(rt, id));
+}
+
+pub(crate) fn free_unheld(rt: &mut Runtime<impl Host>) {
+    while let Some(id) = rt.objects.unheld.pop() {
+        let std::collections::hash_map::Entry::Occupied(entry) = rt.objects.table.entry(id) else {
+            continue;
+        };
+        if entry.get().holds > 0 {
+            continue;
+        }
+        let object = entry.remove();
+        copies::drop_own_copy(rt, id);
+        rt.debugger_freed(&object);
+        unread::report_if_unread(rt, id, &object);
+        if let Some(receipts) = &object.receipts {
+            receipts::give_last_receipt(rt, id, receipts);
+        }
+        release_all(rt, object.outcome.iter().flat_map(Outcome::refs).copied());
+        if let Some(lender) = object.lender {
+            rt.send(lender, object.debug.repayment(id));
+            owner::prune_inherited(rt, object.task);
+        }
+    }
+}
+
+pub(crate) fn grant(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
+    if rt.workers.add_grant(worker, id) {
+        hold(rt, id);
+    }
+}
+
+pub(crate) fn take_grant_back(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
+    if rt.workers.remove_grant(worker, id) {
+        release(rt, id);
+    }
+}
+
+pub(crate) fn put(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, id: ObjectId, value: Payload) {
+    object_or_new(rt, id, rt.me).maker = Some(by);
+    grant(rt, worker, id);
+    rt.debugger_put(by, id);
+    resolve(rt, id, Outcome::Value(value));
+}
+
+pub(crate) fn restore(rt: &mut Runtime<impl Host>, worker: WorkerId, objects: Vec<(ObjectId, Outcome)>) {
+    let ids: Vec<_> = objects.iter().map(|(id, _)| *id).collect();
+    unseal(rt, objects);
+    ids.into_iter().for_each(|id| grant(rt, worker, id));
+}
+
+/// Registers a waiter and returns true, unless the outcome can be read already.
+pub(crate) fn wait_for(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) -> bool {
+    let Some(object) = rt.objects.table.get_mut(&id).filter(|object| !object.is_readable()) else {
+        return false;
+    };
+    object.waiters.push(waiter);
+    let (remote, watched) = (object.owner != rt.me, object.debug.is_watched());
+    if remote {
+        fetch(rt, id, None);
+    }
+    if watched {
+        rt.debugger_new_waiter(id, waiter);
+    }
+    true
+}
+
+pub(crate) fn stop_waiting(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
+    if let Some(object) = rt.objects.table.get_mut(&id) {
+        object.waiters.retain(|other| *other != waiter);
+    }
+}
+
+/// Asks for a borrowed object's outcome, from a peer that is known to have it or else from its owner.
+pub(crate) fn fetch(rt: &mut Runtime<impl Host>, id: ObjectId, holder: Option<PeerId>) {
+    let Some(object) = rt.objects.table.get_mut(&id) else { return };
+    if object.outcome.is_none() && object.asked.is_none() && object.owner != rt.me {
+        let source = holder.unwrap_or(object.owner);
+        object.asked = Some(source);
+        if !copies::fetch_own_copy(rt, id, source) {
+            rt.send(source, Message::Fetch(id));
+        }
+    }
+}
+
+/// Sets the outcome, unless there is one: a ref's value never changes.
+pub(crate) fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) {
+    copies::keep_large(rt, id, &mut outcome);
+    let Some(object) = rt.objects.table.get_mut(&id).filter(|object| object.outcome.is_none()) else {
+        return;
+    };
+    let inner = outcome.refs().to_vec();
+    let is_error = !outcome.is_value();
+    object.outcome = Some(outcome);
+    let (waiters, has_receipts) = (std::mem::take(&mut object.waiters), object.receipts.is_some());
+    if object.debug.is_watched() {
+        rt.debugger_resolved(id, &waiters);
+    }
+    inner.into_iter().for_each(|inner| hold(rt, inner));
+    if is_error {
+        unread::expect_reader_of_ref(rt, id);
+    }
+    if has_receipts { receipts::wake_heirs(rt, id, waiters) } else { wake(rt, id, waiters) }
+}
+
+pub(super) fn wake(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {
+    for waiter in waiters {
+        match waiter {
+            Waiter::Request(request) => requests::advance_request(rt, request),
+            Waiter::Task(task) => owner::argument_ready(rt, task),
+            Waiter::Attempt(ticket) => executor::prerequisite_ready(rt, ticket),
+            Waiter::Borrower(peer) => send_value(rt, peer, id, false),
+            Waiter::Heir(peer) => send_value(rt, peer, id, true),
+            Waiter::Seal(seal) => saved::advance_seal(rt, seal),
+            Waiter::Job(job) => saved::seal_result(rt, job),
+            #[cfg(feature = "debugger")]
+            Waiter::Key => rt.debugger_key_changed(),
+        }
+    }
+}
+
+/// The outcome, for someone who may go on to read it.
+pub(crate) fn hand_out(rt: &mut Runtime<impl Host>, id: ObjectId) -> Resolved {
+    resolved(rt, id, false)
+}
+
+fn resolved(rt: &mut Runtime<impl Host>, id: ObjectId, _is_copy: bool) -> Resolved {
+    let object = rt.objects.table.get_mut(&id);
+    object.iter().for_each(|object| rt.objects.unread.note_read(id, object));
+    Resolved {
+        outcome: object.as_ref().and_then(|object| object.outcome.clone()).unwrap_or_else(|| lost(id)),
+        #[cfg(feature = "debugger")]
+        arbiter: object.and_then(|object| object.debug.hand_out(_is_copy)),
+    }
+}
+
+pub(crate) fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
+    if wait_for(rt, id, Waiter::Borrower(to)) {
+        owner::note_needed(rt, id);
+    } else {
+        send_value(rt, to, id, false);
+    }
+}
+
+/// An heir also gets the refs that the object's maker made, as heirlooms.
+pub(super) fn send_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, is_heir: bool) {
+    let maker = if is_heir { rt.objects.table[&id].maker } else { None };
+    // Any other borrower serves only the arguments of its own tasks.
+    let speaks_for_it = |object: &Object| object.owner == rt.me || object.owner.is_guest();
+    let mut value = resolved(rt, id, !is_heir && rt.objects.table.get(&id).is_some_and(speaks_for_it));
+    let estate =
+        estate::bequeath(rt, to, maker, std::slice::from_ref(&value.outcome)).unwrap_or_else(|why| {
+            value.outcome = Outcome::Failed(Failure::Refused, why);
+            Estate::default()
+        });
+    rt.debugger_sent_value(id, to);
+    if is_heir || !copies::serve_copy(rt, to, id, &value) {
+        rt.send(to, Message::Value { object: id, value, estate });
+    }
+}
+
+pub(crate) fn take_value(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    id: ObjectId,
+    value: Resolved,
+    estate: Estate,
+) {
+    let awaited =
+        rt.objects.table.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
+    let Some(object) = awaited else { return estate::decline(rt, from, estate) };
+    let (maker, borrowed) = (object.maker, object.owner != rt.me);
+    let task = object.task;
+    if is_lost(&value.outcome) && owner::takes_over_lost(rt, task, from) {
+        return;
+    }
+    estate::inherit(rt, from, task, maker, estate);
+    let Some(value) = owner::unless_early(rt, from, id, value) else { return };
+    if borrowed
+        && value.outcome.size() > INLINE_BYTES
+        && !rt.objects.copies.has(id)
+        && rt.timers.set(Alarm::Release(id), rt.now + LINGER)
+    {
+        hold(rt, id);
+    }
+    take_resolved(rt, id, value);
+}
+
+/// Resolves a borrowed or inherited object.
+pub(crate) fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved) {
+    let Some(object) = rt.objects.table.get_mut(&id) else { return };
+    let arbitrated = object.debug.arrive(&value);
+    // An heir has no more need of the old owner, unless reads are claimed there, or its heirs or borrowers may ask there.
+    let is_needed = (arbitrated || object.has_heirs || object.was_lent_on) && !is_lost(&value.outcome);
+    let paid_off = object.lender.take_if(|_| object.owner == rt.me && !is_needed);
+    let task = object.task;
+    object.stranded |= (task.is_none() || object.has_heirs) && is_lost(&value.outcome);
+    resolve(rt, id, value.outcome);
+    if let Some(lender) = paid_off {
+        rt.send(lender, Message::Repay(id));
+    }
+    owner::prune_inherited(rt, task);
+}
+
+/// A faulty peer can have named the id already, and what holds that object will still let go of it.
+#[inline]
+pub(crate) fn add_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, maker: Option<Ticket>) {
+    let result = Object { maker, task: Some(task), ..Object::new(rt.me) };
+    if let Some(Object { holds, .. }) = rt.objects.table.insert(id, result) {
+        rt.objects.table.entry(id).and_modify(|result| result.holds = holds);
+    }
+}
+
+/// Gives an owned task's result its outcome.
+#[inline]
+pub(crate) fn resolve_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, outcome: Outcome) {
+    // It may have been freed and then borrowed again, from an heir that has run the task itself.
+    let Some(object) = rt.objects.table.get_mut(&id).filter(|object| object.task == Some(task)) else {
+        return;
+    };
+    // An heir may make it again and lend it here, and an earlier owner may come to borrow it from here.
+    if object.outcome.is_none() && is_lost(&outcome) {
+        object.stranded |= object.has_heirs;
+        loans::repay_lender(rt, id);
+    }
+    resolve(rt, id, outcome);
+}
+
+/// Makes gathered values into objects again. They last the turn unless something holds them.
+pub(crate) fn unseal(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)>) {
+    for (id, _) in &objects {
+        let object = object_or_new(rt, *id, rt.me);
+        if object.stranded || object.standing < Standing::Title {
+            revive(rt, *id, rt.me);
+        }
+        // It needs no other peer now, and that peer may come to borrow it from here.
+        let me = rt.me;
+        let object = object_or_new(rt, *id, me);
+        if object.task.is_none() && object.lender.is_some() {
+            object.owner = me;
+        }
+        // A step may be armed on it for as long as the loan lasts.
+        if let Some(lender) = object.lender.take_if(|_| object.task.is_none() && !object.debug.is_unread()) {
+            let repayment = object.debug.repayment(*id);
+            rt.send(lender, repayment);
+        }
+    }
+    for (id, outcome) in objects {
+        // Its owner may be back, and a loan from there must replace this.
+        rt.objects
+            .table
+            .entry(id)
+            .and_modify(|object| object.stranded |= object.outcome.is_none() && is_lost(&outcome));
+        resolve(rt, id, outcome);
+        // Anyone may have read it from the store.
+        hand_out(rt, id);
+    }
+}

@@ -1,0 +1,160 @@
+//! Backup attempts: a task whose node has fallen silent is also sent to another, long before any eviction.
+//!
+//! The backup becomes the task's current attempt, and the original is only remembered here. If the original's node
+//! speaks first, the two change places. Either way the owner takes one verdict, so the ref has one value.
+//!
+//! Work that the debugger has touched gets no backup, and marking a task withdraws one. An attach marks every
+//! ancestor of a stop at its owner before that stop is shown, so no shown stop has a backup above it.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::{PeerId, TaskId};
+use rustc_hash::FxHashMap;
+
+use super::{Owned, OwnedState, tasks};
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A look visits every owned task. An owner of very many has traffic enough to notice a silence without it.
+const LOOK_LATER_PER_TASK: Duration = Duration::from_micros(10);
+/// A task that has run for longer gains little from a backup, and is not worth the pings.
+const WATCH_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Backups {
+    originals: FxHashMap<TaskId, Original>,
+    /// The number of each task's withdrawn backup, which no retry may use again.
+    withdrawn: FxHashMap<TaskId, u32>,
+    /// When a task was last placed, while the looks go on.
+    placed_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Original {
+    node: PeerId,
+    attempt: u32,
+}
+
+impl Backups {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.originals.is_empty() && self.withdrawn.is_empty()
+    }
+
+    /// The highest number that an attempt of the task has had.
+    pub fn last_attempt(&self, task: TaskId, current: u32) -> u32 {
+        self.withdrawn.get(&task).map_or(current, |number| current.max(*number))
+    }
+
+    fn with_original_on(&self, node: PeerId) -> Vec<TaskId> {
+        let mut tasks: Vec<_> =
+            self.originals.iter().filter(|(_, it)| it.node == node).map(|(task, _)| *task).collect();
+        tasks.sort_unstable();
+        tasks
+    }
+}
+
+impl Owned {
+    /// The node that runs it, if it may have a backup. A task of several slots may fit nowhere else.
+    fn node_to_back_up(&self) -> Option<PeerId> {
+        let (OwnedState::Sent(node), options) = (self.state, &self.spec.call.options) else { return None };
+        let is_free = options.node.is_none() && options.milli_cpus <= 1000 && !self.debug.is_touched();
+        (is_free && !self.cancelled && self.retries_used < options.max_retries).then_some(node)
+    }
+}
+
+/// For a turn that places tasks.
+#[inline]
+pub(super) fn watch_executors(rt: &mut Runtime<impl Host>) {
+    if rt.owned.backups.placed_at.replace(rt.now).is_none() {
+        rt.timers.set(Alarm::Executors, rt.now + LOOK_EVERY);
+    }
+}
+
+/// A node that has acknowledged a task owes no answer until that ends, so it has to be asked if it lives.
+pub(crate) fn look_at_executors(rt: &mut Runtime<impl Host>) {
+    let mut nodes = Vec::new();
+    if rt.owned.backups.placed_at.is_some_and(|at| rt.now < at + WATCH_FOR) {
+        nodes.extend(rt.owned.tasks.values().filter_map(|it| it.node_to_back_up()).filter(|it| *it != rt.me));
+        nodes.sort_unstable();
+        nodes.dedup();
+    }
+    if nodes.is_empty() {
+        rt.owned.backups.placed_at = None;
+    } else {
+        let wait = LOOK_EVERY.max(LOOK_LATER_PER_TASK * rt.owned.tasks.len() as u32);
+        rt.timers.set(Alarm::Executors, rt.now + wait);
+    }
+    rt.host.expect_answers(nodes);
+}
+
+pub(crate) fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
+    let its = rt.owned.tasks.iter().filter(|(_, owned)| owned.node_to_back_up() == Some(node));
+    let mut tasks: Vec<_> =
+        its.map(|(task, _)| *task).filter(|it| !rt.owned.backups.originals.contains_key(it)).collect();
+    tasks.sort_unstable();
+    for task in tasks {
+        let Some(owned) = rt.owned.tasks.get_mut(&task) else { continue };
+        rt.owned.backups.originals.insert(task, Original { node, attempt: owned.attempt });
+        owned.attempt = rt.owned.backups.last_attempt(task, owned.attempt).saturating_add(1);
+        rt.counters.tasks_backed_up += 1;
+        tasks::await_arguments(rt, task);
+    }
+}
+
+/// The node answers again, and its attempts are further on than their backups.
+pub(crate) fn withdraw_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
+    rt.owned.backups.with_original_on(node).into_iter().for_each(|task| withdraw_backup(rt, task));
+}
+
+/// Makes the original the current attempt again, if the task has a backup.
+pub(crate) fn withdraw_backup(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let (Some(original), Some(owned)) =
+        (rt.owned.backups.originals.remove(&task), rt.owned.tasks.get_mut(&task))
+    else {
+        return;
+    };
+    let (backup, is_cancelled) = (owned.peer(), owned.cancelled);
+    debug_assert_ne!(backup, Some(original.node), "a silent node gets no backup");
+    rt.owned.backups.withdrawn.insert(task, owned.attempt);
+    (owned.state, owned.attempt) = (OwnedState::Sent(original.node), original.attempt);
+    backup.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
+    if is_cancelled {
+        tasks::abort_task(rt, task, Abort::Cancelled);
+    }
+}
+
+/// A verdict can come from a node that still seems silent, as when it does not hear.
+#[cold]
+pub(super) fn withdraw_backup_if_beaten(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    task: TaskId,
+    attempt: u32,
+) {
+    if rt.owned.backups.originals.get(&task).is_some_and(|it| (it.node, it.attempt) == (from, attempt)) {
+        withdraw_backup(rt, task);
+    }
+}
+
+/// For a task that has ended.
+#[cold]
+pub(super) fn abandon_original(rt: &mut Runtime<impl Host>, task: TaskId) {
+    rt.owned.backups.withdrawn.remove(&task);
+    if let Some(Original { node, .. }) = rt.owned.backups.originals.remove(&task) {
+        rt.send(node, Message::Abort { task, why: Abort::Abandoned });
+    }
+}
+
+/// Each backup of an attempt that was lost has become its retry.
+pub(crate) fn backups_lost_peer(rt: &mut Runtime<impl Host>, node: PeerId) {
+    for task in rt.owned.backups.with_original_on(node) {
+        rt.owned.backups.originals.remove(&task);
+        let Some(owned) = rt.owned.tasks.get_mut(&task) else { continue };
+        let most = owned.spec.call.options.max_retries;
+        owned.retries_used += u32::from(owned.retries_used < most && most != u32::MAX);
+        rt.counters.tasks_retried += 1;
+    }
+}

@@ -1,0 +1,156 @@
+//! Tasks whose refs were returned to this peer while they were pending. An earlier owner is still running each.
+//!
+//! `objects::succession` has the rule: this peer runs the call again only when no earlier owner can send its results.
+
+use std::sync::Arc;
+
+use hopstep_protocol::peer::{Abort, HeirloomState, Resolved};
+use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
+
+use super::{Mishap, Owned, OwnedState, tasks};
+use crate::{Host, Runtime, objects};
+
+impl Owned {
+    pub fn earlier_owners(&self, me: PeerId) -> &[PeerId] {
+        &self.line[..self.line.iter().position(|owner| *owner == me).unwrap_or(0)]
+    }
+}
+
+/// Takes over a pending call from `from`. False if it is owned here already.
+pub(crate) fn inherit_task(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    launcher: Option<Ticket>,
+    spec: Arc<Spec>,
+    attempt: u32,
+    mut line: Vec<PeerId>,
+) -> bool {
+    if rt.owned.tasks.contains_key(&spec.call.task) {
+        return false;
+    }
+    line.retain(|owner| *owner != rt.me);
+    line.push(rt.me);
+    tasks::own(rt, Owned { attempt, state: OwnedState::Inherited(from), line, ..Owned::new(spec, launcher) });
+    true
+}
+
+/// A ref that comes back has had more owners meanwhile. They may still need it, and then later heirs ask them.
+pub(crate) fn extend_line(rt: &mut Runtime<impl Host>, state: &HeirloomState) {
+    let HeirloomState::Pending { spec, line, .. } = state else { return };
+    let Some(owned) = rt.owned.tasks.get_mut(&spec.call.task) else { return };
+    for owner in [&rt.me].into_iter().chain(line) {
+        if !owned.line.contains(owner) {
+            owned.line.push(*owner);
+        }
+    }
+}
+
+/// Forgets an inherited call once none of its results is awaited here.
+pub(crate) fn prune_inherited(rt: &mut Runtime<impl Host>, task: Option<TaskId>) {
+    task.into_iter().for_each(|task| take_early_results(rt, task));
+    let Some(owned) = task.and_then(|task| rt.owned.tasks.get(&task)) else { return };
+    let call = &owned.spec.call;
+    // A result that is only borrowed does not count, as nothing would look again when that is freed.
+    let is_awaited = |id| rt.objects.get(&id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
+    if owned.is_inherited() && !call.results().any(is_awaited) {
+        tasks::disown(rt, call.task);
+    }
+}
+
+/// Who can still send an inherited task's results: the peer that was going to, or else the nearest before it.
+pub(super) fn source_of(rt: &Runtime<impl Host>, task: TaskId) -> Option<PeerId> {
+    let owned = rt.owned.tasks.get(&task).filter(|owned| owned.is_inherited())?;
+    let earlier = owned.earlier_owners(rt.me);
+    let present = owned.peer().filter(|peer| earlier.contains(peer));
+    present.iter().chain(earlier.iter().rev()).copied().find(|peer| rt.peers.live.contains_key(peer))
+}
+
+/// Asks again for all that was to come over a lost channel.
+pub(crate) fn reclaim_heirlooms_from(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    let cut_off = rt.owned.tasks.iter().filter(|(_, owned)| owned.state == OwnedState::Inherited(peer));
+    let mut cut_off: Vec<_> = cut_off.map(|(task, _)| *task).collect();
+    cut_off.sort_unstable();
+    cut_off.into_iter().for_each(|task| _ = asks_earlier_owner(rt, task));
+}
+
+/// False if none is left, and so the task has to run again.
+fn asks_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
+    let (Some(source), Some(owned)) = (source_of(rt, task), rt.owned.tasks.get_mut(&task)) else {
+        return false;
+    };
+    owned.state = OwnedState::Inherited(source);
+    let (is_cancelled, results, early) =
+        (owned.cancelled, owned.spec.call.results(), std::mem::take(&mut owned.early));
+    release_results(rt, &early);
+    results.for_each(|id| objects::ask_earlier_owner_for(rt, id, task, source));
+    if is_cancelled {
+        tasks::abort_task(rt, task, Abort::Cancelled);
+    }
+    true
+}
+
+/// Gives a result back unless its task has others. Those count together, or some could come from a second run.
+pub(crate) fn unless_early(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    id: ObjectId,
+    value: Resolved,
+) -> Option<Resolved> {
+    let has_more =
+        |it: &&mut Box<Owned>| it.state == OwnedState::Inherited(from) && it.spec.call.options.returns > 1;
+    let task = rt.objects.get(&id).and_then(|object| object.task);
+    let Some(owned) = task.and_then(|task| rt.owned.tasks.get_mut(&task)).filter(has_more) else {
+        return Some(value);
+    };
+    let inner = value.outcome.refs().to_vec();
+    owned.early.push((id, value));
+    inner.into_iter().for_each(|inner| objects::hold(rt, inner));
+    rt.objects.stop_asking(id);
+    prune_inherited(rt, task);
+    None
+}
+
+/// Resolves an inherited task's results, if no more are to come.
+fn take_early_results(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owned.tasks.get_mut(&task).filter(|owned| !owned.early.is_empty()) else {
+        return;
+    };
+    let source = owned.peer();
+    let mut results =
+        (0..owned.spec.call.options.returns).rev().filter_map(|it| rt.objects.get(&task.result(it)));
+    if !results.any(|it| it.task == Some(task) && it.outcome.is_none() && it.asked == source) {
+        let early = std::mem::take(&mut owned.early);
+        release_results(rt, &early);
+        early.into_iter().for_each(|(id, value)| objects::take_resolved(rt, id, value));
+    }
+}
+
+pub(super) fn release_results(rt: &mut Runtime<impl Host>, results: &[(ObjectId, Resolved)]) {
+    objects::release_all(rt, results.iter().flat_map(|(_, value)| value.outcome.refs()).copied());
+}
+
+/// Goes on without an earlier owner that has lost the result or one of the call's refs, if this runtime has not.
+pub(crate) fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker: PeerId) -> bool {
+    let is_asked = |owned: &&mut Box<Owned>| owned.state == OwnedState::Inherited(maker);
+    let Some(owned) = task.and_then(|task| rt.owned.tasks.get_mut(&task)).filter(is_asked) else {
+        return false;
+    };
+    let (task, results) = (owned.spec.call.task, owned.spec.call.results());
+    owned.line.retain(|owner| *owner != maker);
+    if asks_earlier_owner(rt, task) {
+        return true;
+    }
+    if tasks::was_given_lost_ref(rt, task) {
+        return false;
+    }
+    for id in results {
+        // A result that is only borrowed still comes from its owner.
+        if rt.objects.get(&id).is_some_and(|object| object.task == Some(task)) {
+            rt.objects.stop_asking(id);
+            objects::repay_lender(rt, id);
+        }
+    }
+    let why = format!("task {task}, or a ref that it needed, was lost on {}", rt.peers.name_of(maker));
+    tasks::retry_or_fail(rt, task, Mishap::Bystander, Outcome::Failed(Failure::Crashed, why));
+    true
+}

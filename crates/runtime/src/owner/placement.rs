@@ -1,0 +1,291 @@
+//! Choosing a node for each task that is ready, and sending it there.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Dep, Message, Run};
+use hopstep_protocol::{Failure, Outcome, PeerId, Spec, TaskId};
+use rand::RngExt;
+
+use super::{OwnedState, backups, tasks};
+use crate::cluster::balance::FULL;
+use crate::cluster::{balance, outbox};
+use crate::lanes::LaneId;
+use crate::objects::INLINE_BYTES;
+use crate::queue::DepthQueue;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, objects};
+
+/// The most bytes of argument values inside one submission.
+const INLINE_TOTAL_BYTES: usize = 1 << 20;
+/// How long a task waits for a node that it needs to show up, as news of a join takes a moment.
+const JOIN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Work goes beyond the neighbours only once each of them has a queue.
+const STRANGERS_FROM: u64 = 2 * FULL;
+/// While short tasks go in batches, a packet of its own counts as this much pressure. A task that is to be spread
+/// pays half of it for staying here, so it takes a packet that is leaving anyway.
+const PACKET_FARE: u64 = 8 * FULL;
+const HOME_FARE: u64 = PACKET_FARE / 2;
+/// Batches keep to this many neighbours. A packet to another pays double, so it goes only under imbalance.
+const NEAR: usize = 6;
+/// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
+/// many of those that are placed together go to one node.
+const PARENTS_TOGETHER: usize = 2;
+
+enum Choice {
+    Node(PeerId),
+    /// Every neighbour's queue is full.
+    NoRoom,
+    Impossible(String),
+}
+
+pub(crate) fn place_tasks(rt: &mut Runtime<impl Host>) {
+    if rt.owned.unblocked.is_empty() && rt.owned.backlog.is_empty() {
+        return;
+    }
+    rt.peers.choose_neighbours(rt.me);
+    balance::refresh_own_load(rt);
+    while let Some(task) = rt.owned.unblocked.pop_front() {
+        place_unblocked(rt, task);
+    }
+    let mut backlog = std::mem::take(&mut rt.owned.backlog);
+    backlog.queues().for_each(|(client, queue)| place_queue(rt, client, queue));
+    rt.owned.backlog = backlog;
+}
+
+fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<TaskId>) {
+    // The node that the last task went to, and how many more may follow it there.
+    let mut run = None;
+    // Where the latest parents went.
+    let mut parents = Vec::new();
+    while let Some(task) = queue.peek() {
+        if let Some(owned) = rt.owned.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
+            let (depth, call) = (owned.spec.depth + u32::from(owned.is_needed), &owned.spec.call);
+            let is_parent = rt.tempo.is_batching() && rt.attempts.may_block(call.function);
+            let (spread, siblings) = (call.options.spread, if is_parent { &parents[..] } else { &[] });
+            let next = run
+                .filter(|(node, left)| *left > 0 && !is_parent && balance::has_room(rt, *node, client, depth))
+                .filter(|(node, _)| spread || *node != rt.me)
+                .or_else(|| {
+                    Some((least_loaded(rt, client, depth, spread, siblings)?, rt.tempo.longest_run()))
+                });
+            let Some((node, left)) = next else { break };
+            run = Some((node, left - 1));
+            if parents.len() == PARENTS_TOGETHER * (NEAR + 1) {
+                parents.clear();
+            }
+            parents.extend(is_parent.then_some(node));
+            dispatch(rt, task, node);
+        }
+        queue.pop();
+    }
+}
+
+fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owned.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
+        return;
+    };
+    let mut arguments = owned.spec.call.deps.iter().filter_map(|id| rt.objects.outcome(*id));
+    if let Some(error) = arguments.find(|outcome| !outcome.is_value()) {
+        return tasks::fail(rt, task, error.clone());
+    }
+    let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
+    let choice = required_node(rt, &owned.spec);
+    #[cfg(feature = "debugger")]
+    let choice = match choice {
+        _ if rt.agent.is_dormant() => choice,
+        _ if !rt.is_cleared_for_dispatch(task) => return,
+        Choice::NoRoom => rt.choose_haunt(task).map_or(choice, Choice::Node),
+        _ => choice,
+    };
+    match choice {
+        Choice::Node(node) => dispatch(rt, task, node),
+        // New jobs that wait for a process must not crowd out one that they wait for.
+        Choice::NoRoom if rt.owned.tasks[&task].is_needed => rt.owned.backlog.push(client, depth + 1, task),
+        Choice::NoRoom => rt.owned.backlog.push(client, depth, task),
+        Choice::Impossible(_) => _ = rt.timers.set(Alarm::Unplaceable(task), rt.now + JOIN_PATIENCE),
+    }
+}
+
+pub(crate) fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owned.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
+        return;
+    };
+    match required_node(rt, &owned.spec) {
+        Choice::Impossible(why) => tasks::fail(rt, task, Outcome::Failed(Failure::Refused, why)),
+        Choice::Node(_) | Choice::NoRoom => rt.owned.unblocked.push_back(task),
+    }
+}
+
+pub(super) fn place_bounced(rt: &mut Runtime<impl Host>, task: TaskId, idle: Option<PeerId>) {
+    match idle.and_then(|idle| node_in_place_of(rt, idle, task)) {
+        Some(node) => dispatch(rt, task, node),
+        None => tasks::await_arguments(rt, task),
+    }
+}
+
+/// A bounce names a neighbour of the executor's. Following them all would link us to hundreds of nodes.
+/// With `None` the task takes its turn in the backlog.
+fn node_in_place_of(rt: &mut Runtime<impl Host>, idle: PeerId, task: TaskId) -> Option<PeerId> {
+    let owned = rt.owned.tasks.get(&task)?;
+    let (state, depth, client) = (owned.state, owned.spec.depth, owned.spec.call.options.tenant.client);
+    rt.peers
+        .live
+        .get(&idle)
+        .filter(|node| !node.quiet && !node.is_draining && !rt.peers.spared.contains(&idle))?;
+    rt.peers.choose_neighbours(rt.me);
+    balance::refresh_own_load(rt);
+    let neighbours = &rt.peers.neighbours;
+    let idle = Some(idle)
+        .filter(|idle| balance::has_room(rt, *idle, client, depth) && !balance::is_lagging(rt, *idle));
+    if idle.is_some_and(|idle| neighbours.contains(&idle)) {
+        return idle;
+    }
+    let elsewhere = neighbours.iter().filter(|it| **it != rt.me && state != OwnedState::Sent(**it));
+    let open = elsewhere.filter(|it| balance::has_room(rt, **it, client, depth));
+    let best = open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min();
+    let packets_cost_most = rt.tempo.longest_run() > 1;
+    match best {
+        Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
+        _ => idle.filter(|_| !packets_cost_most),
+    }
+}
+
+/// The node that a task's options ask for. A task that can go anywhere takes its turn in the backlog.
+fn required_node(rt: &Runtime<impl Host>, spec: &Spec) -> Choice {
+    let (options, client) = (&spec.call.options, spec.call.options.tenant.client);
+    let fits = |slots: u32| u64::from(slots) * 1000 >= options.milli_cpus.into();
+    let cpus = f64::from(options.milli_cpus) / 1000.0;
+    if let Some(name) = &options.node {
+        match rt.peers.named(name) {
+            None => return Choice::Impossible(format!("the cluster has no node named {name:?}")),
+            Some(Some(node)) if rt.peers.live[&node].is_draining => {}
+            Some(Some(node)) if fits(rt.peers.live[&node].slots) => return Choice::Node(node),
+            Some(Some(_)) => {
+                return Choice::Impossible(format!("node {name} has fewer than {cpus} slots"));
+            }
+            Some(None) => {}
+        }
+    }
+    if fits(1) {
+        return Choice::NoRoom;
+    }
+    // An idle neighbour is as good as any node, and saves looking at them all.
+    let is_idle =
+        |peer: &&PeerId| fits(rt.peers.live[peer].slots) && balance::pressure(rt, **peer, client) == 0;
+    if let Some(&node) = rt.peers.neighbours.iter().find(is_idle) {
+        return Choice::Node(node);
+    }
+    let large = rt.peers.live.iter().filter(|(_, node)| fits(node.slots));
+    let is_spared = |peer| rt.peers.spared.contains(peer);
+    let best = large.min_by_key(|(peer, node)| {
+        (node.quiet, node.is_draining, is_spared(*peer), balance::pressure(rt, **peer, client))
+    });
+    best.map_or_else(
+        || Choice::Impossible(format!("the task needs num_cpus={cpus}, and no node has that many slots")),
+        |(peer, _)| Choice::Node(*peer),
+    )
+}
+
+/// The better of two neighbours. Without `spread`, a task stays here unless that is clearly worse.
+fn least_loaded(
+    rt: &mut Runtime<impl Host>,
+    client: u64,
+    depth: u32,
+    spread: bool,
+    parents: &[PeerId],
+) -> Option<PeerId> {
+    let neighbours = &rt.peers.neighbours;
+    if neighbours.is_empty() {
+        return None;
+    }
+    let stays = !spread && neighbours[0] == rt.me && balance::has_room(rt, rt.me, client, depth);
+    let here = balance::pressure(rt, rt.me, client);
+    if stays && here < FULL {
+        return Some(rt.me);
+    }
+    rt.owned.turn = (rt.owned.turn + 1) % neighbours.len();
+    if outbox::may_batch(rt, LaneId::Client(client)) {
+        return cheapest(rt, client, depth, spread, parents);
+    }
+    let neighbours = &rt.peers.neighbours;
+    // Two different ones, or a node that has fallen silent would now and then have no rival.
+    let other = rt.owned.turn + rt.random.random_range(1..neighbours.len().max(2));
+    let pair = [rt.owned.turn, other].map(|index| neighbours[index % neighbours.len()]);
+    let best = |peers: &[PeerId]| {
+        let open = peers.iter().filter(|peer| balance::has_room(rt, **peer, client, depth));
+        open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
+    };
+    let (there, node) = best(&pair).or_else(|| best(neighbours))?;
+    let worth_the_trip = there < FULL || there * 2 < here;
+    Some(if stays && !worth_the_trip { rt.me } else { node })
+}
+
+/// The neighbour with the least pressure, counting what a packet to it would cost.
+fn cheapest(
+    rt: &Runtime<impl Host>,
+    client: u64,
+    depth: u32,
+    spread: bool,
+    parents: &[PeerId],
+) -> Option<PeerId> {
+    let ranked = rt.peers.neighbours.iter().copied().enumerate();
+    let in_turn = ranked.clone().skip(rt.owned.turn).chain(ranked.take(rt.owned.turn));
+    let fare = |rank, peer| match peer {
+        _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_FARE,
+        _ if peer == rt.me => HOME_FARE * u64::from(spread),
+        _ if rt.outbox.is_holding_for(peer) => 0,
+        _ if rank <= NEAR => PACKET_FARE,
+        _ => 2 * PACKET_FARE,
+    };
+    let open = in_turn.filter(|(_, peer)| balance::has_room(rt, *peer, client, depth));
+    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + fare(rank, peer))
+        .map(|(_, peer)| peer)
+}
+
+fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
+    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    owned.state = OwnedState::Sent(node);
+    let mut run = Run {
+        spec: owned.spec.clone(),
+        attempt: owned.attempt,
+        solo: owned.solo || owned.spec.call.options.max_retries == 0,
+        deps: Vec::with_capacity(owned.spec.call.deps.len()),
+        loans: Vec::new(),
+        #[cfg(feature = "debugger")]
+        marker: owned.debug.marker().cloned().map(Box::new),
+    };
+    let mut lent = run.spec.call.args.refs.clone();
+    let mut room = INLINE_TOTAL_BYTES;
+    for &id in &run.spec.call.deps {
+        let size = rt.objects.outcome(id).map_or(0, Outcome::size);
+        rt.debugger_sent_value(id, node);
+        if size <= INLINE_BYTES.min(room) {
+            room -= size;
+            let value = objects::hand_out(rt, id);
+            lent.extend(value.outcome.refs());
+            run.deps.push(Dep::Inline(value));
+        } else {
+            lent.push(id);
+            run.deps.push(Dep::Lent);
+        }
+    }
+    run.loans = lent.into_iter().map(|id| objects::lend(rt, node, id)).collect();
+    backups::watch_executors(rt);
+    rt.balance.note_sent(node, rt.now);
+    #[cfg(feature = "debugger")]
+    if run.marker.is_some() {
+        rt.marked_task_sent(task, node);
+    }
+    let lane = Some(LaneId::Client(run.spec.call.options.tenant.client));
+    #[cfg(feature = "debugger")]
+    let lane = lane.filter(|_| run.marker.is_none());
+    outbox::send_for(rt, lane, node, Message::Run(run));
+    if rt.owned.tasks[&task].is_needed {
+        rt.send(node, Message::Needed(task));
+    }
+    #[cfg(feature = "debugger")]
+    if !rt.agent.is_dormant() {
+        rt.debugger_dispatched(task, node);
+    }
+}

@@ -1,0 +1,391 @@
+//! The owner's side of a task: its arguments, its attempts and its results.
+
+use std::sync::Arc;
+
+use hopstep_protocol::limits::MAX_DEPTH;
+use hopstep_protocol::peer::{Abort, Estate, Manner, Message, Resolved, Verdict};
+use hopstep_protocol::worker::Launch;
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
+
+use super::{backups, inherited, placement};
+use crate::agent::OwnedDebug;
+use crate::objects::{Waiter, lost};
+use crate::{Host, Runtime, executor, objects};
+
+pub struct Owned {
+    pub spec: Arc<Spec>,
+    pub launcher: Option<Ticket>,
+    /// As `Fingerprint::turn`. Unmarked work keeps it for an attach.
+    #[cfg(feature = "debugger")]
+    pub turn: u32,
+    pub state: OwnedState,
+    /// Its known owners, from the one that sees it through. Empty while this peer is the only one.
+    pub line: Vec<PeerId>,
+    /// The results of an inherited task that have come before the rest. They hold the refs inside them.
+    pub(super) early: Vec<(ObjectId, Resolved)>,
+    /// The current attempt's number.
+    pub attempt: u32,
+    pub retries_used: u32,
+    /// A process has been lost under it, so from now on it runs in one of its own.
+    pub solo: bool,
+    pub cancelled: bool,
+    /// A live task other than its parent waits for it.
+    pub is_needed: bool,
+    pub debug: OwnedDebug,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnedState {
+    /// It waits for this many ref arguments.
+    Needs(u32),
+    Ready,
+    Sent(PeerId),
+    /// This earlier owner is going to send its results.
+    Inherited(PeerId),
+}
+
+/// Why an attempt is over without a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    Raised,
+    TimedOut,
+    Crashed,
+    Bystander,
+    MachineLost,
+}
+
+impl Owned {
+    pub(super) fn new(spec: Arc<Spec>, launcher: Option<Ticket>) -> Self {
+        Self {
+            spec,
+            launcher,
+            #[cfg(feature = "debugger")]
+            turn: 0,
+            state: OwnedState::Ready,
+            line: Vec::new(),
+            early: Vec::new(),
+            attempt: 1,
+            retries_used: 0,
+            solo: false,
+            cancelled: false,
+            is_needed: false,
+            debug: OwnedDebug::default(),
+        }
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        matches!(self.state, OwnedState::Inherited(_))
+    }
+
+    pub fn peer(&self) -> Option<PeerId> {
+        match self.state {
+            OwnedState::Sent(peer) | OwnedState::Inherited(peer) => Some(peer),
+            OwnedState::Needs(_) | OwnedState::Ready => None,
+        }
+    }
+}
+
+pub fn cancelled(task: TaskId) -> String {
+    format!("task {task} was cancelled")
+}
+
+/// A call has its launcher's tenant and `env_vars`. Only a client's own code chooses a priority.
+pub(crate) fn inherit_options(rt: &Runtime<impl Host>, launch: &mut Launch) {
+    let options = &mut launch.call.options;
+    let Some(launcher) = rt.attempts.get(&launch.by).filter(|_| launch.by != Ticket::CLIENT) else {
+        (options.tenant.client, options.tenant.user) = (rt.me.0, rt.user.as_str().into());
+        return;
+    };
+    let inherited = &launcher.spec.call.options;
+    options.tenant.clone_from(&inherited.tenant);
+    for (name, value) in &inherited.process().env {
+        options
+            .change_process(|process| _ = process.env.entry(name.clone()).or_insert_with(|| value.clone()));
+    }
+}
+
+pub(crate) fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch) {
+    inherit_options(rt, &mut launch);
+    let (by, task) = (launch.by, launch.call.task);
+    executor::note_started(rt, by);
+    #[cfg(feature = "debugger")]
+    let turn = rt.attempts.count_launch(by);
+    let parent = rt.attempts.get(&by).filter(|_| by != Ticket::CLIENT);
+    let is_cancelled = |job| rt.cancelled_jobs.covers(job, &launch.call.options.tenant.user);
+    let unwanted = parent.is_some_and(|parent| parent.given_up || is_cancelled(parent.spec.job));
+    let unwanted = unwanted || rt.cancelled_jobs.covers_tenant(&launch.call.options.tenant, rt.now);
+    let (job, depth) = parent.map_or((JobId(task), 0), |parent| (parent.spec.job, parent.spec.depth + 1));
+    for id in launch.call.results() {
+        objects::add_result(rt, id, task, Some(by));
+        objects::grant(rt, worker, id);
+    }
+    own(
+        rt,
+        Owned {
+            #[cfg(feature = "debugger")]
+            turn,
+            ..Owned::new(Arc::new(Spec { call: launch.call, job, depth }), Some(by))
+        },
+    );
+    if unwanted {
+        return abort_task(rt, task, Abort::Cancelled);
+    }
+    if depth > MAX_DEPTH {
+        let why = format!("tasks are nested more than {MAX_DEPTH} deep, which is the limit");
+        return fail(rt, task, Outcome::Failed(Failure::Refused, why));
+    }
+    #[cfg(feature = "debugger")]
+    if launch.debug.is_some() || !rt.agent.is_dormant() {
+        rt.mark_launch(by, task, launch.debug);
+    }
+    await_arguments(rt, task);
+}
+
+pub(super) fn own(rt: &mut Runtime<impl Host>, owned: Owned) {
+    let (task, launcher) = (owned.spec.call.task, owned.launcher);
+    owned.spec.call.refs().for_each(|id| objects::hold(rt, id));
+    rt.owned.argument_bytes += owned.spec.call.args.bytes.len();
+    rt.owned.tasks.entry(task).insert_entry(Box::new(owned)).into_mut().debug.note_launch(rt.now);
+    executor::add_child(rt, launcher, task);
+}
+
+pub(super) fn disown(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<Box<Owned>> {
+    let owned = rt.owned.tasks.remove(&task)?;
+    rt.owned.argument_bytes -= owned.spec.call.args.bytes.len();
+    // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
+    objects::release_all(rt, owned.spec.call.refs());
+    inherited::release_results(rt, &owned.early);
+    if !rt.owned.backups.is_empty() {
+        backups::abandon_original(rt, task);
+    }
+    if !rt.agent.is_dormant() {
+        rt.debugger_disowned(&owned);
+    }
+    Some(owned)
+}
+
+/// A task's ref has been returned to another attempt on this node, which now counts as its parent.
+pub(crate) fn change_launcher(rt: &mut Runtime<impl Host>, task: TaskId, launcher: Option<Ticket>) {
+    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    let old = std::mem::replace(&mut owned.launcher, launcher);
+    executor::add_child(rt, launcher, task);
+    rt.debugger_changed_launcher(task, old);
+}
+
+pub(crate) fn await_arguments(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owned.tasks.get(&task) else { return };
+    let deps = owned.spec.call.deps.clone();
+    let missing = deps.into_iter().filter(|id| objects::wait_for(rt, *id, Waiter::Task(task))).count() as u32;
+    set_missing(rt, task, missing);
+}
+
+pub(crate) fn argument_ready(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if let Some(OwnedState::Needs(missing)) = rt.owned.tasks.get(&task).map(|owned| owned.state) {
+        set_missing(rt, task, missing - 1);
+    }
+}
+
+fn set_missing(rt: &mut Runtime<impl Host>, task: TaskId, missing: u32) {
+    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    owned.state = if missing == 0 { OwnedState::Ready } else { OwnedState::Needs(missing) };
+    if missing == 0 {
+        rt.owned.unblocked.push_back(task);
+    }
+}
+
+pub(crate) fn take_verdict(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    task: TaskId,
+    attempt: u32,
+    verdict: Verdict,
+    estate: Estate,
+) {
+    if !rt.owned.backups.is_empty() {
+        backups::withdraw_backup_if_beaten(rt, from, task, attempt);
+    }
+    let current = |owned: &&mut Box<Owned>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
+    let Some(owned) = rt.owned.tasks.get_mut(&task).filter(current) else {
+        return objects::decline(rt, from, estate);
+    };
+    let launcher = owned.launcher;
+    objects::inherit(rt, from, Some(task), launcher, estate);
+    act_on_verdict(rt, from, task, verdict);
+}
+
+fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdict: Verdict) {
+    let failed = |failure, why: &str| Outcome::Failed(failure, why.into());
+    match verdict {
+        Verdict::Returned(outcomes) => complete(rt, task, outcomes),
+        Verdict::Raised { error, retry: false } => fail(rt, task, error),
+        Verdict::Raised { error, retry: true } => retry_or_fail(rt, task, Mishap::Raised, error),
+        Verdict::Failed(Failure::TimedOut, why) => {
+            retry_or_fail(rt, task, Mishap::TimedOut, failed(Failure::TimedOut, &why))
+        }
+        Verdict::Failed(failure @ (Failure::Crashed | Failure::OutOfMemory), why) => {
+            retry_or_fail(rt, task, Mishap::Crashed, failed(failure, &why))
+        }
+        Verdict::Failed(failure, why) => fail(rt, task, Outcome::Failed(failure, why)),
+        // Only a retry of its parent can give it refs that work, and reading this brings one about.
+        Verdict::LostRef if was_given_lost_ref(rt, task) || keeps_losing_refs(rt, task) => {
+            fail(rt, task, lost(task.result(0)))
+        }
+        Verdict::Bystander | Verdict::LostRef => {
+            let why = format!(
+                "task {task} lost its worker, or a ref that it needed, on {}",
+                rt.peers.name_of(from)
+            );
+            retry_or_fail(rt, task, Mishap::Bystander, failed(Failure::Crashed, &why));
+        }
+        Verdict::Bounced(_) if rt.owned.tasks.get(&task).is_some_and(|owned| owned.cancelled) => {
+            fail(rt, task, failed(Failure::Cancelled, &cancelled(task)))
+        }
+        Verdict::Bounced(idle) => placement::place_bounced(rt, task, idle),
+    }
+}
+
+/// A node that stands in for a ref's owner can lose it without a word to its borrowers. A second loss shows that.
+fn keeps_losing_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
+    let is_again = |owned: &Owned| owned.solo && owned.spec.call.refs().next().is_some();
+    rt.owned
+        .tasks
+        .get(&task)
+        .is_some_and(|owned| owned.spec.depth > 0 && !rt.me.is_guest() && is_again(owned))
+}
+
+pub(super) fn was_given_lost_ref(rt: &Runtime<impl Host>, task: TaskId) -> bool {
+    rt.owned.tasks.get(&task).is_some_and(|owned| objects::leads_to_lost_ref(rt, owned.spec.call.refs()))
+}
+
+fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterator<Item = Outcome>) {
+    let Some(owned) = disown(rt, task) else { return };
+    // Fewer outcomes than results must not leave a reader hanging.
+    let missing = std::iter::repeat_with(|| Outcome::Failed(Failure::Refused, "too few results".into()));
+    for (id, outcome) in owned.spec.call.results().zip(outcomes.into_iter().chain(missing)) {
+        objects::resolve_result(rt, id, task, outcome);
+    }
+}
+
+pub(crate) fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
+    if !rt.agent.is_dormant() {
+        rt.debugger_failing(task, &error);
+    }
+    objects::expect_reader_of_task(rt, task, &error);
+    complete(rt, task, std::iter::repeat(error));
+}
+
+pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, mishap: Mishap, error: Outcome) {
+    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    if owned.cancelled {
+        return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
+    }
+    let max_retries = owned.spec.call.options.max_retries;
+    // Only once, or a child that always crashes would have its parent retried for ever.
+    let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
+    let has_retries = owned.retries_used < max_retries;
+    #[cfg(feature = "debugger")]
+    let free = rt.defers_retry(task, mishap, (!free).then_some(&error)) || free;
+    let retry = free || has_retries;
+    rt.debugger_mishap(task, mishap, &error, retry);
+    let Some(owned) = rt.owned.tasks.get_mut(&task).filter(|_| retry) else {
+        return fail(rt, task, error);
+    };
+    owned.retries_used += u32::from(!free && max_retries != u32::MAX);
+    owned.attempt = rt.owned.backups.last_attempt(task, owned.attempt).saturating_add(1);
+    owned.solo |= matches!(mishap, Mishap::Crashed | Mishap::Bystander);
+    if owned.is_inherited() {
+        owned.line.clear();
+        let early = std::mem::take(&mut owned.early);
+        inherited::release_results(rt, &early);
+    }
+    rt.counters.tasks_retried += 1;
+    await_arguments(rt, task);
+}
+
+pub(crate) fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    let lost = rt.owned.tasks.iter().filter(|(_, owned)| owned.peer() == Some(peer));
+    let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
+    lost.sort_unstable();
+    lost.retain(|task| inherited::source_of(rt, *task).is_none());
+    for task in lost {
+        let why = format!("task {task} was lost with machine {}", rt.peers.name_of(peer));
+        retry_or_fail(rt, task, Mishap::MachineLost, Outcome::Failed(Failure::Crashed, why));
+    }
+}
+
+pub(crate) fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort) {
+    let Some(object) = rt.objects.get(&id).filter(|object| object.outcome.is_none()) else { return };
+    match object.task {
+        Some(task) => abort_task(rt, task, why),
+        None if object.owner != rt.me => rt.send(object.owner, Message::Cancel { object: id, why }),
+        None => {}
+    }
+}
+
+pub(crate) fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
+    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    owned.cancelled = true;
+    let is_sent = owned.peer().is_some();
+    match owned.state {
+        OwnedState::Sent(executor) => rt.send(executor, Message::Abort { task, why }),
+        OwnedState::Inherited(maker) => {
+            if let Some(object) = owned.spec.call.results().find(|id| rt.objects.is_pending(*id)) {
+                rt.send(maker, Message::Cancel { object, why });
+            }
+        }
+        OwnedState::Needs(_) | OwnedState::Ready => {}
+    }
+    match why {
+        Abort::Cancelled if is_sent => {}
+        Abort::Cancelled => fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task))),
+        // Whoever still reads this must be retried, and not take it for an answer.
+        Abort::Abandoned => fail(rt, task, lost(task.result(0))),
+    }
+}
+
+/// At a ref's owner: a live task other than its maker waits for it, so its task must not be deferred.
+pub(crate) fn note_needed(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let mut refs = vec![id];
+    while let Some(id) = refs.pop() {
+        let task = rt.objects.get(&id).filter(|it| it.outcome.is_none()).and_then(|it| it.task);
+        let owned = task.and_then(|task| rt.owned.tasks.get_mut(&task)).filter(|owned| !owned.is_needed);
+        let Some(owned) = owned else { continue };
+        owned.is_needed = true;
+        let task = owned.spec.call.task;
+        match owned.state {
+            OwnedState::Needs(_) => refs.extend(&owned.spec.call.deps),
+            OwnedState::Ready => rt.owned.unblocked.push_back(task),
+            OwnedState::Sent(node) => rt.send(node, Message::Needed(task)),
+            OwnedState::Inherited(_) => {}
+        }
+    }
+}
+
+/// Takes on a saved job's top-level task, which has no launcher.
+pub(crate) fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32) {
+    own(rt, Owned { attempt, ..Owned::new(spec, None) });
+}
+
+pub(crate) fn abandon_owned(rt: &mut Runtime<impl Host>) {
+    for task in rt.owned.tasks.keys().copied().collect::<Vec<_>>() {
+        abort_task(rt, task, Abort::Abandoned);
+    }
+}
+
+/// Towards the attempt that produces the object. An owner names the task's first result to its executor.
+pub(crate) fn pass_manner_on(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, manner: Manner) {
+    if rt.attempts.set_manner(from, id.0, manner) {
+        return;
+    }
+    let object = rt.objects.get(&id);
+    let task = object.and_then(|object| object.task).unwrap_or(id.0);
+    let next = match rt.owned.tasks.get(&task).map(|owned| owned.state) {
+        Some(OwnedState::Sent(executor)) => Some((executor, task.result(0))),
+        Some(OwnedState::Inherited(maker)) => Some((maker, id)),
+        Some(_) => None,
+        None => object.filter(|it| it.outcome.is_none() && it.owner != rt.me).map(|it| (it.owner, id)),
+    };
+    if let Some((peer, next)) = next {
+        rt.send(peer, Message::Manner(next, manner));
+    }
+}

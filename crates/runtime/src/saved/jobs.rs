@@ -1,0 +1,441 @@
+//! Saved jobs: submitting one, running one for the control group, and waiting for its result.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
+use hopstep_protocol::worker::{Launch, Reply, RequestId};
+use hopstep_protocol::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Spec, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::seal;
+use super::seal::Purpose;
+use crate::objects::{MAX_CARGO_BYTES, Waiter, too_large};
+use crate::timers::Alarm;
+use crate::{Host, Runtime, blobs, executor, objects, owner, requests};
+
+/// The wait before asking again, when a job is between owners or a client between nodes.
+const ASK_AGAIN: Duration = Duration::from_millis(50);
+/// The wait before offering a result again to a store that had no room for it.
+const STORE_AGAIN: Duration = Duration::from_secs(1);
+/// How long a result that nobody waits for any more is kept for the next poll.
+const KEPT_FOR_POLLS: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Saved {
+    /// Jobs that this runtime's own processes are submitting.
+    submitting: FxHashMap<JobId, Submitting>,
+    /// Jobs whose results they wait for, and who was asked.
+    opened: FxHashMap<JobId, Option<PeerId>>,
+    /// The results of those for which no wait has timed out yet.
+    unmissed: FxHashSet<ObjectId>,
+    /// Who waits for the control group's next word on a job.
+    askers: FxHashMap<JobId, Vec<Asker>>,
+    running: FxHashMap<JobId, Running>,
+    /// A job leaves out its code bundle if the last one on its channel had the same. These are the two ends of that.
+    code_sent: Option<(PeerId, BlobId)>,
+    code_received: FxHashMap<PeerId, Blob>,
+}
+
+struct Submitting {
+    job: Box<SavedJob>,
+    requests: Vec<(WorkerId, RequestId)>,
+    asked: Option<PeerId>,
+    /// The job has ended, and the answer waits until its result has come.
+    awaits_result: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Asker {
+    peer: PeerId,
+    saving: bool,
+}
+
+#[derive(Default)]
+pub struct Running {
+    pub user: String,
+    #[cfg(feature = "debugger")]
+    pub pace: hopstep_protocol::debug::Pace,
+    pub watchers: Vec<PeerId>,
+    submitter: Option<PeerId>,
+    /// Kept until it is on disk, and whether it has yet to be offered.
+    result: Option<(SavedResult, bool)>,
+}
+
+impl Running {
+    pub fn has_result(&self) -> bool {
+        self.result.is_some()
+    }
+}
+
+impl Saved {
+    pub fn is_empty(&self) -> bool {
+        self.submitting.is_empty()
+            && self.opened.is_empty()
+            && self.unmissed.is_empty()
+            && self.askers.is_empty()
+            && self.running.is_empty()
+    }
+
+    pub fn note_timeout(&mut self, objects: &[ObjectId]) {
+        if !self.unmissed.is_empty() {
+            objects.iter().for_each(|id| _ = self.unmissed.remove(id));
+        }
+    }
+
+    pub fn unfinished(&self) -> impl Iterator<Item = JobId> + '_ {
+        let saving = self.askers.iter().filter(|(_, askers)| askers.iter().any(|asker| asker.saving));
+        self.running.keys().chain(saving.map(|(job, _)| job)).copied()
+    }
+
+    pub fn running_mut(&mut self, job: JobId) -> Option<&mut Running> {
+        self.running.get_mut(&job)
+    }
+
+    /// The clients that get what the job prints.
+    pub fn listeners(&self, job: JobId) -> Vec<PeerId> {
+        let running = self.running.get(&job);
+        let all = running.into_iter().flat_map(|running| running.watchers.iter().chain(&running.submitter));
+        let saving = self.askers.get(&job).into_iter().flatten().filter(|asker| asker.saving);
+        let mut clients: Vec<_> =
+            all.copied().chain(saving.map(|asker| asker.peer)).filter(|peer| peer.is_guest()).collect();
+        clients.sort_unstable();
+        clients.dedup();
+        clients
+    }
+}
+
+fn stored_bytes(objects: &[(ObjectId, Outcome)]) -> usize {
+    objects.iter().map(|(_, outcome)| outcome.size()).sum()
+}
+
+// The submitting and waiting side, in a client or for a task.
+
+pub(crate) fn submit_job(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    request: RequestId,
+    mut launch: Launch,
+) {
+    owner::inherit_options(rt, &mut launch);
+    #[cfg(feature = "debugger")]
+    let marker = rt.marker_to_save(&launch);
+    #[cfg(not(feature = "debugger"))]
+    let marker = None;
+    let call = launch.call;
+    let blobs =
+        [call.code, call.function.group].into_iter().filter_map(|id| rt.blobs.get(id)).cloned().collect();
+    let roots = call.refs().collect();
+    let user = call.options.tenant.user.to_string();
+    let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker });
+    // The tasks that make the job's arguments may need the submitter's slot.
+    executor::begin_wait(rt, launch.by);
+    seal::begin_seal(rt, roots, Purpose::Submit { job, by: launch.by, worker, request });
+}
+
+pub(super) fn save_job(
+    rt: &mut Runtime<impl Host>,
+    job: Box<SavedJob>,
+    worker: WorkerId,
+    request: RequestId,
+) {
+    let bytes = job.call.args.bytes.len() + stored_bytes(&job.objects);
+    if bytes > MAX_CARGO_BYTES {
+        return requests::answer(
+            rt,
+            worker,
+            request,
+            Reply::Saved(Err(too_large("the job's arguments", bytes))),
+        );
+    }
+    let id = JobId(job.call.task);
+    let submitting = rt.saved.submitting.entry(id).or_insert(Submitting {
+        job,
+        requests: Vec::new(),
+        asked: None,
+        awaits_result: false,
+    });
+    submitting.requests.push((worker, request));
+    ask_to_save(rt, id);
+}
+
+fn ask_to_save(rt: &mut Runtime<impl Host>, id: JobId) {
+    let Some(gateway) = live_gateway(rt) else { return };
+    let Some(submitting) = rt.saved.submitting.get_mut(&id).filter(|it| it.asked.is_none()) else {
+        return;
+    };
+    submitting.asked = Some(gateway);
+    let mut job = submitting.job.clone();
+    let code = job.call.code;
+    if gateway != rt.me && rt.saved.code_sent.replace((gateway, code)) == Some((gateway, code)) {
+        job.blobs.retain(|blob| blob.id != code);
+    }
+    #[cfg(feature = "debugger")]
+    rt.lend_beside_store(gateway, id, job.objects.iter().map(|(object, _)| *object).collect());
+    rt.send(gateway, Message::JobRequest(JobRequest::Save(job)));
+}
+
+fn live_gateway(rt: &mut Runtime<impl Host>) -> Option<PeerId> {
+    let gateway = Some(rt.host.gateway()).filter(|gateway| rt.peers.live.contains_key(gateway));
+    if gateway.is_none() {
+        rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
+    }
+    gateway
+}
+
+pub(crate) fn open_job(rt: &mut Runtime<impl Host>, worker: WorkerId, job: JobId) {
+    #[cfg(feature = "debugger")]
+    if let Some(&Some(node)) = rt.saved.opened.get(&job).filter(|_| !rt.objects.contains_key(&job.result())) {
+        rt.debugger_reopened_job(job, node);
+    }
+    let pending = objects::object_or_new(rt, job.result(), rt.me).outcome.is_none();
+    objects::grant(rt, worker, job.result());
+    if pending && !rt.saved.opened.contains_key(&job) {
+        rt.saved.unmissed.insert(job.result());
+        watch_through(rt, job, None);
+    }
+}
+
+fn watch_through(rt: &mut Runtime<impl Host>, job: JobId, owner: Option<PeerId>) {
+    let node = owner.or_else(|| live_gateway(rt));
+    rt.saved.opened.insert(job, node);
+    if let Some(node) = node {
+        rt.send(node, Message::WatchJob(job));
+    }
+    rt.debugger_watching_job(job, node);
+}
+
+pub(crate) fn take_save_answer(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<bool, String>) {
+    // What a poll has kept may be of an earlier job with this key, whose retention is over.
+    if saved.is_ok() && rt.objects.outcome(job.result()).is_some() {
+        objects::revive(rt, job.result(), rt.me);
+        watch_through(rt, job, None);
+        // Or a loop of `submit` and `result(timeout=0)` would never see a result.
+        if let Some(submitting) = rt.saved.submitting.get_mut(&job).filter(|_| saved == Ok(false)) {
+            submitting.awaits_result = true;
+            return;
+        }
+    }
+    answer_submitters(rt, job, saved.map(drop));
+}
+
+fn answer_submitters(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<(), String>) {
+    for (worker, request) in rt.saved.submitting.remove(&job).map(|it| it.requests).unwrap_or_default() {
+        requests::answer(rt, worker, request, Reply::Saved(saved.clone()));
+    }
+}
+
+pub(crate) fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, status: JobStatus) {
+    let is_awaited = rt.saved.opened.get(&job) == Some(&Some(from));
+    let is_done = matches!(status, JobStatus::Done(_));
+    #[cfg(feature = "debugger")]
+    if is_done {
+        rt.settle_stored_loans(job, is_awaited && rt.objects.is_pending(job.result()));
+    }
+    if !is_awaited {
+        return;
+    }
+    rt.saved.opened.remove(&job);
+    if rt.saved.submitting.get(&job).is_some_and(|submitting| submitting.awaits_result) {
+        answer_submitters(rt, job, Ok(()));
+    }
+    // The answer can overtake the `get` that asked for it. That is no poll, and must not outlast the retention.
+    let is_last_word =
+        is_done || matches!(status, JobStatus::Unknown) || !rt.objects.is_pending(job.result());
+    let is_missed = is_last_word && !rt.saved.unmissed.remove(&job.result());
+    if is_done && is_missed {
+        keep_for_polls(rt, job.result());
+    }
+    let outcome = match status {
+        _ if !rt.objects.is_pending(job.result()) => return,
+        JobStatus::Running { owner } if owner != from && rt.peers.live.contains_key(&owner) => {
+            return watch_through(rt, job, Some(owner));
+        }
+        JobStatus::Running { .. } | JobStatus::Refused(_) => {
+            rt.saved.opened.insert(job, None);
+            rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
+            return;
+        }
+        JobStatus::Unknown => {
+            let why = format!(
+                "no saved job has the id {job}: it was never submitted, or is past its retention time"
+            );
+            Outcome::Failed(Failure::Lost, why)
+        }
+        JobStatus::Done(SavedResult { outcome, objects }) => {
+            #[cfg(feature = "debugger")]
+            objects.iter().for_each(|(id, _)| rt.forget_time(*id));
+            objects::unseal(rt, objects);
+            outcome
+        }
+    };
+    objects::resolve(rt, job.result(), outcome);
+}
+
+/// A poll has given up before any answer can come, so only a later one can find it.
+fn keep_for_polls(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let object = objects::object_or_new(rt, id, rt.me);
+    let is_unawaited = object.outcome.is_none() && object.waiters.is_empty();
+    if is_unawaited && rt.timers.set(Alarm::Release(id), rt.now + KEPT_FOR_POLLS) {
+        objects::hold(rt, id);
+    }
+}
+
+pub(crate) fn jobs_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    let saved = &mut rt.saved;
+    saved.code_sent.take_if(|(gateway, _)| *gateway == peer);
+    saved.code_received.remove(&peer);
+    let asked = saved.submitting.values_mut().map(|it| &mut it.asked).chain(saved.opened.values_mut());
+    if asked.filter_map(|asked| asked.take_if(|asked| *asked == peer)).count() > 0 {
+        rt.timers.set(Alarm::Jobs, rt.now);
+    }
+    for running in saved.running.values_mut() {
+        running.watchers.retain(|watcher| *watcher != peer);
+        running.submitter.take_if(|submitter| *submitter == peer);
+    }
+}
+
+pub(crate) fn ask_again_for_jobs(rt: &mut Runtime<impl Host>) {
+    for job in rt.saved.submitting.keys().copied().collect::<Vec<_>>() {
+        ask_to_save(rt, job);
+    }
+    let unasked = rt.saved.opened.iter().filter(|(_, asked)| asked.is_none());
+    for job in unasked.map(|(job, _)| *job).collect::<Vec<_>>() {
+        watch_through(rt, job, None);
+    }
+    let unsaved = rt.saved.running.iter().filter(|(_, it)| matches!(it.result, Some((_, true))));
+    for job in unsaved.map(|(job, _)| *job).collect::<Vec<_>>() {
+        offer_result(rt, job);
+    }
+}
+
+/// A result that a step follows waits for somebody to ask for it.
+fn offer_result(rt: &mut Runtime<impl Host>, job: JobId) {
+    let is_followed = rt.is_result_followed(job);
+    let running = rt.saved.running.get_mut(&job).filter(|it| !is_followed || !it.watchers.is_empty());
+    if let Some((result, is_due @ true)) = running.and_then(|running| running.result.as_mut()) {
+        *is_due = false;
+        rt.host.ask_control(JobRequest::Finish(job, result.clone()));
+    }
+}
+
+// A node's side: speaking to the control group, and owning the jobs that it assigns.
+
+pub(crate) fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request: JobRequest) {
+    let saving = match &mut request {
+        JobRequest::Save(job) => {
+            if let Some(identity) = rt.host.identity(peer).filter(|_| peer.is_guest()) {
+                job.user = identity.user;
+            }
+            let (code, known) = (job.call.code, &mut rt.saved.code_received);
+            match job.blobs.iter().find(|blob| blob.id == code) {
+                Some(blob) => drop(known.insert(peer, blob.clone())),
+                None => job.blobs.extend(known.get(&peer).filter(|blob| blob.id == code).cloned()),
+            }
+            true
+        }
+        JobRequest::Find(_) => false,
+        JobRequest::Finish(..) | JobRequest::Mark(..) => return,
+    };
+    rt.saved.askers.entry(request.job()).or_default().push(Asker { peer, saving });
+    rt.host.ask_control(request);
+}
+
+pub(crate) fn watch_job(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
+    let Some(running) = rt.saved.running.get_mut(&job) else {
+        return relay_job_request(rt, peer, JobRequest::Find(job));
+    };
+    running.watchers.push(peer);
+    if !peer.is_guest() {
+        owner::note_needed(rt, job.0.result(0));
+    }
+    rt.debugger_new_job_watcher(job, peer);
+    if rt.is_result_followed(job) {
+        offer_result(rt, job);
+    }
+}
+
+pub(crate) fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, takeovers }: Assigned) {
+    let (job, task) = (JobId(saved.call.task), saved.call.task);
+    if rt.saved.running.contains_key(&job) {
+        return;
+    }
+    // Format 1 has no tenant, so each such job is a client of its own.
+    let tenant = &mut saved.call.options.tenant;
+    tenant.client = if tenant.client == 0 { task.origin } else { tenant.client };
+    tenant.user = saved.user.as_str().into();
+    let running = rt.saved.running.entry(job).or_default();
+    running.submitter = rt.saved.askers.get(&job).and_then(|askers| Some(askers.first()?.peer));
+    running.user = saved.user;
+    #[cfg(feature = "debugger")]
+    rt.settle_stored_loans(job, true);
+    objects::unseal(rt, saved.objects);
+    objects::add_result(rt, task.result(0), task, None);
+    objects::hold(rt, task.result(0));
+    objects::wait_for(rt, task.result(0), Waiter::Job(job));
+    let spec = Spec { call: saved.call, job, depth: 0 }.into();
+    owner::own_job(rt, spec, takeovers + 1);
+    saved.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
+    #[cfg(feature = "debugger")]
+    rt.mark_saved_job(task, saved.marker);
+    rt.debugger_job_assigned(job);
+    owner::await_arguments(rt, task);
+}
+
+pub(crate) fn seal_result(rt: &mut Runtime<impl Host>, job: JobId) {
+    #[cfg(feature = "debugger")]
+    rt.debugger_job_ended(job);
+    let outcome = seal::read_for_store(rt, Some(job), job.0.result(0));
+    seal::begin_seal(rt, outcome.refs().to_vec(), Purpose::Finish { job, outcome });
+    objects::release(rt, job.0.result(0));
+}
+
+pub(crate) fn save_result(
+    rt: &mut Runtime<impl Host>,
+    job: JobId,
+    outcome: Outcome,
+    objects: Vec<(ObjectId, Outcome)>,
+) {
+    // A cancelled job has its result before its task ends.
+    let Some(running) = rt.saved.running.get_mut(&job).filter(|it| !it.has_result()) else { return };
+    let bytes = outcome.size() + stored_bytes(&objects);
+    let mut result = SavedResult { outcome, objects };
+    if bytes > MAX_CARGO_BYTES {
+        let outcome = Outcome::Failed(Failure::Refused, too_large("the job's results", bytes));
+        result = SavedResult { outcome, objects: Vec::new() };
+    }
+    running.result = Some((result, true));
+    offer_result(rt, job);
+}
+
+pub(crate) fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus) {
+    rt.debugger_job_status(job, &status);
+    // Answers do not say which request they are for, so each asker takes the first that can be its own.
+    let mut askers = rt.saved.askers.remove(&job).unwrap_or_default();
+    askers.retain(|&Asker { peer, saving }| {
+        let answer = match &status {
+            JobStatus::Unknown if saving => return true,
+            JobStatus::Refused(why) if saving => Message::JobSaved(job, Err(why.clone())),
+            _ if saving => Message::JobSaved(job, Ok(matches!(status, JobStatus::Running { .. }))),
+            JobStatus::Refused(_) => return true,
+            _ => Message::JobStatus(job, status.clone()),
+        };
+        rt.send(peer, answer);
+        false
+    });
+    if !askers.is_empty() {
+        rt.saved.askers.insert(job, askers);
+    }
+    match (&status, rt.saved.running.get_mut(&job)) {
+        (JobStatus::Done(_), Some(_)) => {
+            for watcher in rt.saved.running.remove(&job).map(|running| running.watchers).unwrap_or_default() {
+                rt.send(watcher, Message::JobStatus(job, status.clone()));
+            }
+        }
+        (JobStatus::Refused(_), Some(Running { result: Some((_, refused)), .. })) => {
+            *refused = true;
+            rt.timers.set(Alarm::Jobs, rt.now + STORE_AGAIN);
+        }
+        _ => {}
+    }
+}

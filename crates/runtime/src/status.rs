@@ -1,0 +1,73 @@
+//! What a driver can ask of a runtime.
+
+use crate::cluster::balance;
+use crate::{Host, Runtime, Stats, Totals, executor, room, survey};
+
+impl<H: Host> Runtime<H> {
+    /// The tables that are not empty. Some minutes after the last work and the last ref have gone, none is.
+    pub fn leftovers(&self) -> Vec<&'static str> {
+        let stats = self.stats();
+        let tables = [
+            ("tasks", !self.owned.has_leftovers()),
+            ("room", self.room.is_empty()),
+            ("attempts", stats.tasks_alive == 0 && !self.attempts.has_leftovers()),
+            ("objects", !self.objects.has_leftovers()),
+            ("loans", !self.objects.has_loans()),
+            ("workers", stats.workers == 0),
+            ("requests", self.requests.is_empty()),
+            ("saved jobs", self.seals.is_empty() && self.saved.is_empty()),
+            ("timers", self.next_wake().is_none()),
+            ("sessions", stats.sessions == 0),
+            ("steps and claims", self.agent_is_idle()),
+        ];
+        tables.into_iter().filter(|(_, is_empty)| !is_empty).map(|(name, _)| name).collect()
+    }
+
+    /// Whether another peer holds a ref of this one's, which it may have yet to read.
+    pub fn has_loans(&self) -> bool {
+        self.objects.has_loans()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let own_process = usize::from(self.me.is_guest());
+        let (sessions, tasks_paused) = self.sessions_and_pauses();
+        Stats {
+            tasks_owned: self.owned.len() as u64,
+            tasks_queued: (self.lanes.queued() + self.attempts.deferred()) as u64,
+            tasks_alive: (self.attempts.len() - own_process) as u64,
+            objects: self.objects.len() as u64,
+            workers: (self.workers.len() - own_process) as u64,
+            sessions,
+            tasks_paused,
+            ..self.counters
+        }
+    }
+
+    /// Whether every slot is busy, so that a task which arrived now could not start.
+    pub fn is_saturated(&self) -> bool {
+        balance::is_saturated(self)
+    }
+
+    /// Whether this node's end would make any task run again.
+    pub fn has_work(&self) -> bool {
+        executor::has_work(self)
+    }
+
+    /// Whether work waits in a worker, so that the runtime is woken every tick.
+    pub fn is_ticking(&self) -> bool {
+        executor::is_ticking(self)
+    }
+
+    /// Whether every slot has its next task waiting in its worker, so that nothing is gained by waking at once.
+    pub fn is_stocked(&self) -> bool {
+        executor::is_stocked(self)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        room::is_overloaded(self)
+    }
+
+    pub fn totals(&self) -> Totals {
+        survey::totals(self)
+    }
+}

@@ -1,0 +1,152 @@
+//! The keywords of `cancel`, and cancelling a whole job or all of somebody's.
+//!
+//! A job's result is fixed first, so that no task can catch a child's cancellation and return.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hopstep_protocol::peer::Abort;
+use hopstep_protocol::survey::{Answer, Whose};
+use hopstep_protocol::{Failure, Identity, JobId, Outcome, Spec, TaskId, Tenant, Ticket};
+use rustc_hash::FxHashMap;
+
+use super::permits;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, executor, owner, saved};
+
+/// The order reaches the nodes at different times, and meanwhile a task can come to one that has had it.
+const REFUSES_LAUNCHES_FOR: Duration = Duration::from_secs(5);
+
+/// The jobs that were cancelled lately, and by whom. A node with none of a job's tasks cannot check the role until one comes.
+#[derive(Default)]
+pub struct CancelledJobs {
+    jobs: FxHashMap<JobId, Vec<Identity>>,
+    /// Those whose jobs were all cancelled, by whom, and when they may launch again.
+    tenants: Vec<(Whose, Identity, Duration)>,
+}
+
+impl CancelledJobs {
+    #[inline]
+    pub fn covers(&self, job: JobId, user: &str) -> bool {
+        self.jobs.get(&job).is_some_and(|askers| askers.iter().any(|asker| permits(asker, user)))
+    }
+
+    #[inline]
+    pub fn covers_tenant(&mut self, Tenant { client, user, .. }: &Tenant, now: Duration) -> bool {
+        self.tenants.retain(|(.., until)| now < *until);
+        self.tenants.iter().any(|(whose, asker, _)| whose.includes(*client, user) && permits(asker, user))
+    }
+
+    pub fn forget(&mut self, job: JobId) {
+        self.jobs.remove(&job);
+    }
+}
+
+fn cancelled_by(asker: &Identity, job: JobId) -> Outcome {
+    Outcome::Failed(Failure::Cancelled, format!("job {job} was cancelled by {}", asker.user))
+}
+
+fn is_theirs(whose: &Whose, spec: &Spec) -> bool {
+    let Tenant { client, user, .. } = &spec.call.options.tenant;
+    whose.includes(*client, user)
+}
+
+fn forbids(asker: &Identity, spec: &Spec) -> Option<Answer> {
+    let user = &spec.call.options.tenant.user;
+    (!permits(asker, user)).then(|| Answer::Forbidden(user.clone()))
+}
+
+pub(super) fn cancel_result(rt: &mut Runtime<impl Host>, asker: &Identity, job: JobId) -> Answer {
+    if job.client() == Some(rt.me) {
+        let tasks = owned_where(rt, |spec| spec.job == job);
+        if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owned[task].spec)) {
+            return refusal;
+        }
+        for &task in &tasks {
+            // An executor would answer with the value of a task that has just finished, and not at all for a paused one.
+            owner::abort_task(rt, task, Abort::Cancelled);
+            owner::fail(rt, task, cancelled_by(asker, job));
+        }
+        return Answer::Count(tasks.len() as u64);
+    }
+    let Some(running) = rt.saved.running_mut(job) else { return Answer::Unknown };
+    if !permits(asker, &running.user) {
+        return Answer::Forbidden(running.user.as_str().into());
+    }
+    let was_running = !running.has_result();
+    tracing::info!("{:?} cancels job {job}", asker.user);
+    saved::save_result(rt, job, cancelled_by(asker, job), Vec::new());
+    owner::abort_task(rt, job.0, Abort::Cancelled);
+    Answer::Count(was_running.into())
+}
+
+pub(super) fn cancel_tasks(rt: &mut Runtime<impl Host>, asker: &Identity, job: JobId) -> Answer {
+    let answer = abort_where(rt, asker, |spec| spec.job == job);
+    if let Answer::Count(count) = answer {
+        if count > 0 {
+            tracing::info!("{:?} cancels the tasks of job {job}", asker.user);
+        }
+        rt.cancelled_jobs.jobs.entry(job).or_default().push(asker.clone());
+        rt.timers.set(Alarm::CancelledJob(job), rt.now + REFUSES_LAUNCHES_FOR);
+    }
+    answer
+}
+
+/// A client answers for its own jobs, and a node for the saved jobs that it owns.
+pub(super) fn cancel_results_of(rt: &mut Runtime<impl Host>, asker: &Identity, whose: Whose) -> Answer {
+    let tasks = owned_where(rt, |spec| is_theirs(&whose, spec));
+    if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owned[task].spec)) {
+        return refusal;
+    }
+    // A loop that was blocked by its own flood would otherwise start the next at once.
+    rt.cancelled_jobs.tenants.push((whose, asker.clone(), rt.now + REFUSES_LAUNCHES_FOR));
+    let tasks: Vec<_> = tasks.into_iter().map(|task| (task, rt.owned[&task].spec.job)).collect();
+    let mut jobs = BTreeSet::new();
+    for (task, job) in tasks {
+        if job.client() == Some(rt.me) {
+            jobs.insert(job);
+            owner::abort_task(rt, task, Abort::Cancelled);
+            owner::fail(rt, task, cancelled_by(asker, job));
+        } else if rt.saved.running_mut(job).is_some_and(|running| !running.has_result()) {
+            jobs.insert(job);
+            cancel_result(rt, asker, job);
+        }
+    }
+    Answer::Jobs(jobs.into_iter().collect())
+}
+
+pub(super) fn cancel_tasks_of(rt: &mut Runtime<impl Host>, asker: &Identity, whose: Whose) -> Answer {
+    let answer = abort_where(rt, asker, |spec| is_theirs(&whose, spec));
+    if let Answer::Count(count) = answer {
+        tracing::info!("{:?} cancels all work of {whose:?}: {count} tasks here", asker.user);
+        rt.cancelled_jobs.tenants.push((whose, asker.clone(), rt.now + REFUSES_LAUNCHES_FOR));
+    }
+    answer
+}
+
+/// Cancels the tasks that are owned or run here and pass the test. They are all one user's.
+fn abort_where(rt: &mut Runtime<impl Host>, asker: &Identity, test: impl Fn(&Spec) -> bool) -> Answer {
+    let tasks = owned_where(rt, &test);
+    let is_chosen = |ticket: &Ticket| *ticket != Ticket::CLIENT && test(&rt.attempts[ticket].spec);
+    let attempts = rt.attempts.listed().filter(|(_, ticket)| is_chosen(ticket));
+    let mut attempts: Vec<_> = attempts.map(|(name, ticket)| (ticket, name)).collect();
+    attempts.sort_unstable();
+    let owned = tasks.iter().map(|task| &rt.owned[task].spec);
+    let any = owned.chain(attempts.iter().map(|(ticket, _)| &rt.attempts[ticket].spec)).next();
+    if let Some(refusal) = any.and_then(|spec| forbids(asker, spec)) {
+        return refusal;
+    }
+    let count = tasks.len() + attempts.len();
+    attempts
+        .into_iter()
+        .for_each(|(_, (owner, task))| executor::abort_attempt(rt, owner, task, Abort::Cancelled));
+    tasks.into_iter().for_each(|task| owner::abort_task(rt, task, Abort::Cancelled));
+    Answer::Count(count as u64)
+}
+
+fn owned_where(rt: &Runtime<impl Host>, test: impl Fn(&Spec) -> bool) -> Vec<TaskId> {
+    let owned = rt.owned.iter().filter(|(_, owned)| test(&owned.spec));
+    let mut tasks: Vec<_> = owned.map(|(task, _)| *task).collect();
+    tasks.sort_unstable();
+    tasks
+}

@@ -1,0 +1,119 @@
+//! Putting one question to many peers and gathering their answers, and answering one.
+
+use std::collections::BTreeSet;
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::survey::{Answer, Question, Response, Survey, SurveyMessage};
+use hopstep_protocol::worker::{Reply, RequestId};
+use hopstep_protocol::{Identity, PeerId, Role, Ticket, WorkerId};
+use rustc_hash::FxHashMap;
+
+use super::{cancel, usage};
+use crate::timers::Alarm;
+use crate::{Host, Runtime, requests};
+
+#[derive(Default)]
+pub struct Surveys(FxHashMap<u64, Open>);
+
+struct Open {
+    worker: WorkerId,
+    request: RequestId,
+    silent: BTreeSet<PeerId>,
+    /// `None` from a peer that was lost.
+    answers: Vec<(PeerId, Option<Answer>)>,
+}
+
+/// Whether the asker may see and steer this user's work.
+pub fn permits(asker: &Identity, user: &str) -> bool {
+    asker.role >= Role::Oncall || asker.user == user
+}
+
+pub(crate) fn begin_survey(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    by: Ticket,
+    request: RequestId,
+    survey: Survey,
+) {
+    let id = rt.next_serial();
+    let nodes = rt.peers.live.keys().filter(|_| survey.asks_nodes);
+    let silent: BTreeSet<_> = nodes.chain(&survey.clients).copied().collect();
+    let user = rt.attempts.get(&by).map(|it| it.spec.call.options.tenant.user.clone()).unwrap_or_default();
+    for &peer in &silent {
+        let question = survey.question.clone();
+        send_survey(rt, peer, SurveyMessage::Ask { id, question, user: user.clone() });
+    }
+    let within = if silent.is_empty() { Default::default() } else { survey.within };
+    rt.timers.set(Alarm::Survey(id), rt.now.saturating_add(within));
+    rt.surveys.0.insert(id, Open { worker, request, silent, answers: Vec::new() });
+}
+
+fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: SurveyMessage) {
+    rt.send(to, Message::Survey(Box::new(message)));
+}
+
+#[cold]
+pub(crate) fn on_survey(rt: &mut Runtime<impl Host>, from: PeerId, message: SurveyMessage) {
+    match message {
+        SurveyMessage::Answer { id, answer } => take_survey_answer(rt, id, from, Some(answer)),
+        SurveyMessage::Ask { id, question, user } => {
+            let engineer = |user: &str| Identity { user: user.into(), role: Role::Engineer };
+            // A task has its user's own rights, whatever the role of its client.
+            let asker = match from {
+                _ if !from.is_guest() => Some(engineer(&user)),
+                _ if from == rt.me => Some(engineer(&rt.user)),
+                _ => rt.host.identity(from),
+            };
+            if let Some(answer) = asker.map(|asker| answer_question(rt, &asker, question)) {
+                send_survey(rt, from, SurveyMessage::Answer { id, answer });
+            }
+        }
+    }
+}
+
+fn answer_question(rt: &mut Runtime<impl Host>, asker: &Identity, question: Question) -> Answer {
+    match question {
+        Question::Usage => Answer::Usage(Box::new(usage::report_usage(rt))),
+        Question::Failures { bytes } => {
+            let share = bytes / rt.peers.live.len().max(1) as u64;
+            Answer::Failures(rt.failures.list(asker, share as usize, rt.now))
+        }
+        Question::Failure(task) => rt.failures.row(asker, task, rt.now),
+        Question::FailedCall(task) => rt.failures.call(asker, task),
+        Question::KeptRefs(refs) => Answer::Refs(rt.failures.values(asker, &refs).into_keys().collect()),
+        Question::KeptValues(refs) => Answer::Values(rt.failures.values(asker, &refs).into_iter().collect()),
+        Question::SavedWork => {
+            let tasks = rt.owned.values().filter(|owned| owned.spec.job.client().is_none());
+            let jobs = tasks.map(|owned| owned.spec.job).chain(rt.saved.unfinished());
+            Answer::Count(jobs.collect::<BTreeSet<_>>().len() as u64)
+        }
+        Question::CancelResult(job) => cancel::cancel_result(rt, asker, job),
+        Question::CancelTasks(job) => cancel::cancel_tasks(rt, asker, job),
+        Question::CancelResultsOf(whose) => cancel::cancel_results_of(rt, asker, whose),
+        Question::CancelTasksOf(whose) => cancel::cancel_tasks_of(rt, asker, whose),
+    }
+}
+
+fn take_survey_answer(rt: &mut Runtime<impl Host>, id: u64, from: PeerId, answer: Option<Answer>) {
+    let Some(open) = rt.surveys.0.get_mut(&id) else { return };
+    if open.silent.remove(&from) {
+        open.answers.push((from, answer));
+    }
+    if open.silent.is_empty() {
+        end_survey(rt, id);
+    }
+}
+
+pub(crate) fn surveys_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    for id in rt.surveys.0.keys().copied().collect::<Vec<_>>() {
+        take_survey_answer(rt, id, peer, None);
+    }
+}
+
+pub(crate) fn end_survey(rt: &mut Runtime<impl Host>, id: u64) {
+    let Some(Open { worker, request, silent, answers }) = rt.surveys.0.remove(&id) else { return };
+    rt.timers.cancel(Alarm::Survey(id));
+    let all = answers.into_iter().chain(silent.into_iter().map(|peer| (peer, None)));
+    let responses = all.map(|(peer, answer)| Response { peer, name: rt.peers.name_of(peer).into(), answer });
+    requests::answer(rt, worker, request, Reply::Responses(responses.collect()));
+}

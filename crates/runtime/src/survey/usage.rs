@@ -1,0 +1,192 @@
+//! Counts and times of the attempts that have ended here, by client and function.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use hopstep_protocol::usage::{Activity, ClientUsage, FunctionUsage, Latency, Memory, Usage, WINDOW};
+use hopstep_protocol::{Tenant, Ticket};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use smol_str::SmolStr;
+
+use crate::executor::AttemptState;
+use crate::{Host, Runtime};
+
+/// The window moves in steps of this.
+const PERIOD: Duration = Duration::from_secs(5);
+/// Further clients and functions in one period share a row.
+const MAX_ROWS: usize = 1024;
+const OTHERS: &str = "(others)";
+/// An answer has only the busiest clients, and as many functions.
+const MAX_REPORTED: usize = 128;
+
+#[derive(Default)]
+pub struct Tally {
+    /// Oldest first.
+    periods: VecDeque<Period>,
+    /// Of the periods that have been dropped.
+    earlier: Totals,
+    pub memory: Option<Memory>,
+}
+
+/// Since the node's start.
+#[derive(Clone, Default)]
+pub struct Totals {
+    pub failed: u64,
+    pub latency: Latency,
+}
+
+struct Period {
+    began: Duration,
+    /// By a hash of the client and the function, so that a look-up copies no name.
+    rows: FxHashMap<u64, Row>,
+}
+
+#[derive(Default)]
+struct Row {
+    tenant: Tenant,
+    function: SmolStr,
+    activity: Activity,
+    latency: Latency,
+}
+
+impl Row {
+    fn new(tenant: &Tenant, function: &str) -> Self {
+        Self { tenant: tenant.clone(), function: function.into(), ..Self::default() }
+    }
+}
+
+fn key_of(tenant: &Tenant, function: &str) -> u64 {
+    FxBuildHasher.hash_one((tenant.client, function))
+}
+
+impl Totals {
+    fn add(&mut self, period: &Period) {
+        for row in period.rows.values() {
+            self.failed += row.activity.failed;
+            self.latency.add(&row.latency);
+        }
+    }
+}
+
+/// How an attempt ended.
+pub struct Sample<'a> {
+    pub tenant: &'a Tenant,
+    pub function: &'a str,
+    pub has_failed: bool,
+    /// Its error began in another task.
+    pub is_passed_on: bool,
+    /// How long it queued and how long it ran, if its worker has said.
+    pub times: Option<(Duration, Duration)>,
+}
+
+impl Tally {
+    #[inline]
+    pub fn record(
+        &mut self,
+        Sample { tenant, function, has_failed, is_passed_on, times }: Sample,
+        now: Duration,
+    ) {
+        if self.periods.back().is_none_or(|period| now >= period.began + PERIOD) {
+            self.begin_period(now);
+        }
+        let rows = &mut self.periods.back_mut().expect("a period has begun").rows;
+        let key = key_of(tenant, function);
+        let row = if rows.len() < MAX_ROWS || rows.contains_key(&key) {
+            rows.entry(key).or_insert_with(|| Row::new(tenant, function))
+        } else {
+            rows.entry(0).or_insert_with(|| Row::new(&Tenant::default(), OTHERS))
+        };
+        row.activity.finished += 1;
+        row.activity.failed += u64::from(has_failed);
+        row.activity.passed_on += u64::from(is_passed_on);
+        if let Some((queued, ran)) = times {
+            row.latency.queue.record(queued);
+            row.latency.run.record(ran);
+        }
+    }
+
+    #[cold]
+    fn begin_period(&mut self, now: Duration) {
+        while let Some(old) = self.periods.pop_front_if(|period| now >= period.began + WINDOW) {
+            self.earlier.add(&old);
+        }
+        self.periods.push_back(Period { began: now, rows: FxHashMap::default() });
+    }
+
+    pub fn totals(&self) -> Totals {
+        let mut totals = self.earlier.clone();
+        self.periods.iter().for_each(|period| totals.add(period));
+        totals
+    }
+
+    fn window(&self, now: Duration) -> FxHashMap<u64, Row> {
+        let since = |age| self.periods.iter().filter(move |period| now < period.began + age);
+        let recent = since(2 * PERIOD).next().map_or(now, |period| period.began);
+        let seconds = (now - recent).as_secs_f32().max(1.0);
+        let mut sums = FxHashMap::<u64, Row>::default();
+        for period in since(WINDOW) {
+            for (key, row) in &period.rows {
+                let sum = sums.entry(*key).or_insert_with(|| Row::new(&row.tenant, &row.function));
+                let per_second =
+                    if period.began >= recent { row.activity.finished as f32 / seconds } else { 0.0 };
+                sum.activity.add(&Activity { per_second, ..row.activity });
+                sum.latency.add(&row.latency);
+            }
+        }
+        sums
+    }
+}
+
+fn busiest<K, T>(rows: FxHashMap<K, T>, activity: impl Fn(&T) -> &Activity) -> Vec<T> {
+    let mut rows: Vec<_> = rows.into_values().collect();
+    rows.sort_by_key(|row| std::cmp::Reverse(activity(row).weight()));
+    rows.truncate(MAX_REPORTED);
+    rows
+}
+
+pub(crate) fn totals(rt: &Runtime<impl Host>) -> Totals {
+    rt.tally.totals()
+}
+
+pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
+    let mut rows = rt.tally.window(rt.now);
+    for (&ticket, attempt) in rt.attempts.iter().filter(|(ticket, _)| **ticket != Ticket::CLIENT) {
+        let (tenant, function) =
+            (&attempt.spec.call.options.tenant, rt.blobs.function_name(&attempt.spec.call));
+        let row = rows.entry(key_of(tenant, function)).or_insert_with(|| Row::new(tenant, function));
+        let count = match attempt.state {
+            _ if attempt.waits > 0 => &mut row.activity.blocked,
+            AttemptState::Running(_) => &mut row.activity.running,
+            _ if attempt.worker().is_some_and(|it| rt.host.running(it) == Some(ticket)) => {
+                &mut row.activity.running
+            }
+            _ => &mut row.activity.queued,
+        };
+        *count += 1;
+    }
+    let mut clients = FxHashMap::<u64, ClientUsage>::default();
+    let mut functions = FxHashMap::<SmolStr, FunctionUsage>::default();
+    for Row { tenant, function, activity, latency } in rows.into_values() {
+        let client = clients.entry(tenant.client).or_default();
+        (client.client, client.user) = (tenant.client, tenant.user);
+        client.activity.add(&activity);
+        if activity.weight() >= client.busiest.1 {
+            client.busiest = (function.clone(), activity.weight());
+        }
+        let sum = functions.entry(function.clone()).or_default();
+        sum.function = function;
+        sum.activity.add(&activity);
+        sum.latency.add(&latency);
+    }
+    let stats = rt.stats();
+    Usage {
+        slots: rt.slots,
+        workers: stats.workers as u32,
+        paused: stats.tasks_paused,
+        unsent: rt.owned.unsent() as u64,
+        memory: rt.tally.memory,
+        clients: busiest(clients, |row| &row.activity),
+        functions: busiest(functions, |row| &row.activity),
+    }
+}

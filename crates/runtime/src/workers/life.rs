@@ -1,0 +1,142 @@
+//! When a worker process is started and ended.
+
+use std::time::Duration;
+
+use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
+use hopstep_protocol::{BlobId, Mint, Needs, Ticket, WorkerId};
+
+use super::{Life, Worker};
+use crate::lanes::LaneId;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, executor, objects};
+
+const IDLE_LIFE: Duration = Duration::from_secs(60);
+/// A worker keeps every small function that it has loaded, so it is replaced after this many.
+const MAX_WORKER_BLOBS: usize = 4096;
+
+pub(crate) fn fork_worker(rt: &mut Runtime<impl Host>, lane: LaneId, profile: Profile) -> WorkerId {
+    rt.workers.started += 1;
+    let id = WorkerId(WorkerId::CLIENT.0 + rt.workers.started);
+    let code = rt.blobs.get(profile.code).cloned();
+    rt.host.start_worker(id, &profile, code.as_ref().map(|code| Needs::of(&code.bytes)).unwrap_or_default());
+    if let Some(code) = code {
+        let (node, mint) = (rt.name.clone(), Mint::new(rt.me, id));
+        rt.host.tell(id, ToWorker::Setup { node, mint, code, profile: profile.clone() });
+    }
+    rt.lanes.add_worker(lane);
+    let worker = rt.workers.table.entry(id).insert_entry(Worker::new(lane, profile, rt.now)).into_mut();
+    worker.relist(id, &mut rt.lanes);
+    rt.timers.set(Alarm::Reap, rt.now + IDLE_LIFE);
+    id
+}
+
+/// Has an empty worker flush its files and leave.
+fn retire(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    if move_on(rt, id, Life::Exiting) {
+        rt.host.tell(id, ToWorker::Exit);
+        // One that was interrupted has a deadline already. Any other may have threads to wait for.
+        rt.timers.set(Alarm::Stuck(id), rt.now + IDLE_LIFE);
+    }
+}
+
+pub(crate) fn kill(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    if move_on(rt, id, Life::Killed) {
+        rt.host.kill_worker(id);
+    }
+}
+
+/// False if the worker had come that far already.
+fn move_on(rt: &mut Runtime<impl Host>, id: WorkerId, life: Life) -> bool {
+    let Some(worker) = rt.workers.table.get_mut(&id).filter(|worker| worker.life < life) else {
+        return false;
+    };
+    worker.life = life;
+    worker.relist(id, &mut rt.lanes);
+    true
+}
+
+/// The worker finishes what it has started, and takes nothing more.
+pub(crate) fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    let Some(worker) = rt.workers.table.get_mut(&id).filter(|_| id != WorkerId::CLIENT) else { return };
+    worker.drain();
+    worker.relist(id, &mut rt.lanes);
+    if worker.alive == 0 {
+        retire(rt, id);
+    }
+    executor::take_offers_back(rt, id, SEATS);
+}
+
+/// For a client or a session that has gone.
+pub(crate) fn drain_lane(rt: &mut Runtime<impl Host>, lane: LaneId) {
+    if rt.lanes.count_workers(lane) > 0 {
+        workers_where(rt, |worker| worker.lane == lane).into_iter().for_each(|id| drain(rt, id));
+    }
+}
+
+pub(crate) fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
+    let wanted = rt.workers.table.iter().filter(|(_, worker)| is_wanted(worker));
+    let mut ids: Vec<_> = wanted.map(|(id, _)| *id).collect();
+    ids.sort_unstable();
+    ids
+}
+
+pub(crate) fn reap_workers(rt: &mut Runtime<impl Host>) {
+    let unused = workers_where(rt, |worker| worker.alive == 0 && rt.now >= worker.idle_since + IDLE_LIFE);
+    unused.into_iter().for_each(|id| drain(rt, id));
+    if !rt.workers.table.is_empty() {
+        rt.timers.set(Alarm::Reap, rt.now + IDLE_LIFE / 2);
+    }
+}
+
+/// The time to clean up is over. Only a shared worker's other tasks can put the kill off.
+pub(crate) fn check_stuck(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    let Some(worker) = rt.workers.table.get(&id) else { return };
+    let is_protected = |ticket: Ticket| rt.attempts[&ticket].debug.is_protected();
+    if worker.alive == worker.interrupted
+        || worker.is_deaf && !executor::attempts_on(rt, id).into_iter().any(is_protected)
+    {
+        kill(rt, id);
+    } else if worker.interrupted > 0 {
+        rt.timers.set(Alarm::Stuck(id), rt.now + CLEAN_UP_TIME);
+    }
+}
+
+/// For a worker whose last attempt has left it.
+pub(crate) fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    let Some(worker) = rt.workers.table.get_mut(&id) else { return };
+    worker.idle_since = rt.now;
+    if worker.life == Life::Draining {
+        retire(rt, id);
+    }
+}
+
+pub(crate) fn note_exit(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    move_on(rt, id, Life::Exited);
+    rt.timers.cancel(Alarm::Stuck(id));
+}
+
+/// For a worker that has exited, once its attempts have left it. The refs that it held are released.
+pub(crate) fn remove_worker(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    let Some(worker) = rt.workers.table.remove(&id) else { return };
+    debug_assert!(worker.life == Life::Exited && worker.alive == 0);
+    rt.lanes.remove_worker(worker.lane);
+    for (object, count) in worker.grants {
+        objects::release_all(rt, std::iter::repeat_n(object, count as usize));
+    }
+}
+
+pub(crate) fn ship_functions(rt: &mut Runtime<impl Host>, id: WorkerId, group: BlobId) {
+    let Some(worker) = rt.workers.table.get_mut(&id) else { return };
+    let Some(blob) = (!worker.blobs.touch(group)).then(|| rt.blobs.get(group)).flatten() else {
+        return;
+    };
+    let dropped = worker.blobs.insert(group, blob.bytes.len());
+    if worker.blobs.count_ever_sent() > MAX_WORKER_BLOBS {
+        worker.drain();
+    }
+    if !dropped.is_empty() {
+        rt.host.tell(id, ToWorker::DropFunctions(dropped));
+    }
+    rt.host.tell(id, ToWorker::Functions(blob.clone()));
+}

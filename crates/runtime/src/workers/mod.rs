@@ -1,0 +1,64 @@
+//! The workers: the processes of this node, what each holds, and when each starts and ends.
+
+mod life;
+mod loaded;
+mod turns;
+mod worker;
+
+use hopstep_protocol::worker::Readiness;
+use hopstep_protocol::{BlobId, ObjectId, PeerId, WorkerId};
+use rustc_hash::FxHashMap;
+
+#[cfg(feature = "debugger")]
+pub(crate) use self::life::workers_where;
+pub(crate) use self::life::{
+    check_stuck, drain, drain_lane, fork_worker, kill, note_empty, note_exit, reap_workers, remove_worker,
+    ship_functions,
+};
+pub use self::turns::{Leaving, Turn, Waking};
+pub use self::worker::{Life, Worker};
+use crate::counts::count_down;
+
+pub struct Workers {
+    /// A worker is here from its fork until its exit has been dealt with.
+    table: FxHashMap<WorkerId, Worker>,
+    /// How many have ever been started.
+    started: u32,
+}
+
+read_only!(Workers.table: FxHashMap<WorkerId, Worker>);
+
+impl Workers {
+    /// A client's own process counts as a worker.
+    pub fn new(me: PeerId) -> Self {
+        let own_process = me.is_guest().then(|| (WorkerId::CLIENT, Worker::client()));
+        Self { table: own_process.into_iter().collect(), started: 0 }
+    }
+
+    /// The worker gets one more hold on the ref. False if it has exited.
+    pub fn add_grant(&mut self, id: WorkerId, object: ObjectId) -> bool {
+        self.table.get_mut(&id).map(|worker| *worker.grants.entry(object).or_default() += 1).is_some()
+    }
+
+    /// False if the worker had no hold on the ref.
+    pub fn remove_grant(&mut self, id: WorkerId, object: ObjectId) -> bool {
+        self.table.get_mut(&id).is_some_and(|worker| count_down(&mut worker.grants, object))
+    }
+
+    pub fn note_defined(&mut self, id: WorkerId, blob: BlobId) {
+        self.table.entry(id).and_modify(|worker| _ = worker.defined.insert(blob));
+    }
+
+    pub fn note_forgotten(&mut self, id: WorkerId, blob: BlobId) {
+        self.table.entry(id).and_modify(|worker| _ = worker.defined.remove(&blob));
+    }
+
+    pub fn note_readiness(&mut self, id: WorkerId, readiness: Readiness) {
+        self.table.entry(id).and_modify(|worker| worker.readiness = readiness);
+    }
+
+    /// It has answered an interrupt.
+    pub fn note_responsive(&mut self, id: WorkerId) {
+        self.table.entry(id).and_modify(|worker| worker.is_deaf = false);
+    }
+}

@@ -1,0 +1,130 @@
+//! What a worker's attempts do to it. Its counts, and its place in its lane's lists, change together.
+
+use std::time::Duration;
+
+use hopstep_protocol::worker::Seat;
+use hopstep_protocol::{Call, Ticket, WorkerId};
+
+use super::{Worker, Workers};
+use crate::lanes::Lanes;
+
+/// How an offered attempt is to run.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    pub may_block: bool,
+    /// It takes no slot.
+    pub is_aside: bool,
+    pub now: Duration,
+}
+
+/// An attempt of which one thread has stopped waiting.
+#[derive(Clone, Copy)]
+pub struct Waking {
+    pub was_runnable: bool,
+    pub is_runnable: bool,
+    pub milli_cpus: u32,
+    /// It is likely to block again or end at once.
+    pub is_brief: bool,
+}
+
+/// An attempt that has ended, or whose offer was taken back.
+#[derive(Clone, Copy)]
+pub struct Leaving {
+    /// Its offer, unless it is known to have started.
+    pub offer: Option<(Ticket, Seat)>,
+    pub was_runnable: bool,
+    pub was_interrupted: bool,
+}
+
+impl Workers {
+    fn with_attempt(&mut self, id: WorkerId) -> &mut Worker {
+        self.table.get_mut(&id).expect("a worker is removed only after its attempts have left it")
+    }
+
+    pub fn note_offer(
+        &mut self,
+        id: WorkerId,
+        ticket: Ticket,
+        call: &Call,
+        turn: Turn,
+        lanes: &mut Lanes,
+    ) -> (Seat, &Worker) {
+        let worker = self.with_attempt(id);
+        let seat = worker.seat(ticket, call, turn.now);
+        (worker.may_block, worker.is_aside) = (turn.may_block && !worker.profile.is_shared, turn.is_aside);
+        worker.relist(id, lanes);
+        (seat, worker)
+    }
+
+    pub fn note_started(&mut self, id: WorkerId, ticket: Ticket, seat: Seat, lanes: &mut Lanes) {
+        let worker = self.with_attempt(id);
+        worker.vacate(ticket, seat);
+        worker.relist(id, lanes);
+    }
+
+    pub fn note_blocked(
+        &mut self,
+        id: WorkerId,
+        was_runnable: bool,
+        now: Duration,
+        lanes: &mut Lanes,
+    ) -> &Worker {
+        let worker = self.with_attempt(id);
+        worker.runnable -= u32::from(was_runnable);
+        worker.end_turn(now);
+        worker.may_block = !worker.profile.is_shared;
+        worker.relist(id, lanes);
+        worker
+    }
+
+    pub fn note_woken(&mut self, id: WorkerId, waking: Waking, now: Duration, lanes: &mut Lanes) -> &Worker {
+        let worker = self.with_attempt(id);
+        worker.runnable -= u32::from(waking.was_runnable);
+        if worker.runnable > 0 {
+            worker.has_woken_tasks = true;
+        } else {
+            (worker.milli_cpus, worker.still_ticks) = (waking.milli_cpus, 0);
+            (worker.turn_began, worker.is_aside) = (now, waking.is_brief && !worker.profile.is_shared);
+        }
+        worker.runnable += u32::from(waking.is_runnable);
+        worker.relist(id, lanes);
+        worker
+    }
+
+    pub fn note_interrupted(&mut self, id: WorkerId, was_runnable: bool, lanes: &mut Lanes) -> &Worker {
+        let worker = self.with_attempt(id);
+        worker.runnable -= u32::from(was_runnable);
+        worker.interrupted += 1;
+        worker.is_deaf = true;
+        worker.drain();
+        worker.relist(id, lanes);
+        worker
+    }
+
+    pub fn note_left(&mut self, id: WorkerId, leaving: Leaving, lanes: &mut Lanes) -> &Worker {
+        let worker = self.with_attempt(id);
+        if let Some((ticket, seat)) = leaving.offer {
+            worker.vacate(ticket, seat);
+        }
+        worker.alive -= 1;
+        worker.runnable -= u32::from(leaving.was_runnable);
+        worker.interrupted -= u32::from(leaving.was_interrupted);
+        debug_assert!(worker.runnable + worker.interrupted <= worker.alive);
+        worker.relist(id, lanes);
+        worker
+    }
+
+    pub fn end_turn(&mut self, id: WorkerId, now: Duration) {
+        self.with_attempt(id).end_turn(now);
+    }
+
+    /// Gives the number of ticks for which one task has kept the worker's slot.
+    pub fn note_tick(&mut self, id: WorkerId, running: Option<Ticket>) -> u32 {
+        self.with_attempt(id).note_tick(running)
+    }
+
+    /// Whether a task of a shared worker has woken, behind another, since this was last asked.
+    pub fn take_woken(&mut self, id: WorkerId) -> bool {
+        std::mem::take(&mut self.with_attempt(id).has_woken_tasks)
+    }
+}

@@ -1,0 +1,193 @@
+//! What a node knows of one worker process.
+
+use std::time::Duration;
+
+use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::worker::{BRIEF_TURN, Profile, Readiness, Seat};
+use hopstep_protocol::{BlobId, Call, Function, ObjectId, Ticket, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::loaded::LoadedGroups;
+use crate::lanes::{LaneId, Lanes, Listing};
+
+/// A turn that has lasted this long counts against the slots, however it began.
+const LONG_TURN: Duration = BRIEF_TURN.saturating_mul(2);
+const MAX_WINDOW: u32 = SEATS as u32;
+
+/// Where a worker is in its life. It only moves down this list.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Life {
+    Serving,
+    /// It takes no more work, and is told to exit after its last attempt.
+    Draining,
+    Exiting,
+    Killed,
+    Exited,
+}
+
+pub struct Worker {
+    pub lane: LaneId,
+    pub profile: Profile,
+    pub life: Life,
+    pub readiness: Readiness,
+    listing: Listing,
+    pub grants: FxHashMap<ObjectId, u32>,
+    /// The function groups that it has been sent, and the blobs that it has made itself.
+    pub(super) blobs: LoadedGroups,
+    pub(super) defined: FxHashSet<BlobId>,
+    /// Of the functions that have `max_calls`.
+    calls: FxHashMap<Function, u32>,
+    /// Attempts that it has been offered and is not known to have started, oldest first.
+    pub offers: Vec<Ticket>,
+    /// Seats that have been used and are free again. The rest follow those that are taken.
+    free_seats: Vec<usize>,
+    offers_made: u64,
+    /// Its attempts; those that want the slot; and those that were interrupted and have yet to end.
+    pub alive: u32,
+    pub runnable: u32,
+    pub interrupted: u32,
+    pub milli_cpus: u32,
+    /// Its latest task is likely to block or has, so nothing is queued behind it.
+    pub may_block: bool,
+    /// That task has started or resumed without a slot, and has yet to block.
+    pub is_aside: bool,
+    /// It was forked ahead of its first task, which is not to blame for what it imported meanwhile.
+    pub was_spare: bool,
+    /// How many runnable attempts it may have.
+    pub window: u32,
+    /// How often its slot has changed hands since the last tick, and for how many ticks it has not.
+    turns: u32,
+    pub still_ticks: u32,
+    pub turn_began: Duration,
+    /// Its last turn was short, so the next is likely to be.
+    pub is_brisk: bool,
+    last_running: Option<Ticket>,
+    /// In a shared worker: a reply came for a task while another had the slot.
+    pub(super) has_woken_tasks: bool,
+    /// It has yet to answer an interrupt, so something may be stuck holding Python's lock.
+    pub(super) is_deaf: bool,
+    pub idle_since: Duration,
+}
+
+impl Worker {
+    pub(super) fn new(lane: LaneId, profile: Profile, now: Duration) -> Self {
+        let (grants, blobs, defined, calls, offers, free_seats) = Default::default();
+        Self {
+            lane,
+            profile,
+            life: Life::Serving,
+            readiness: Readiness::Starting,
+            listing: Listing::Unlisted,
+            grants,
+            blobs,
+            defined,
+            calls,
+            offers,
+            free_seats,
+            offers_made: 0,
+            alive: 0,
+            runnable: 0,
+            interrupted: 0,
+            milli_cpus: 0,
+            may_block: false,
+            is_aside: false,
+            was_spare: false,
+            window: 4,
+            turns: 0,
+            still_ticks: 0,
+            turn_began: now,
+            is_brisk: false,
+            last_running: None,
+            has_woken_tasks: false,
+            is_deaf: false,
+            idle_since: now,
+        }
+    }
+
+    /// A client's own process. It is in no lane's lists.
+    pub(super) fn client() -> Self {
+        let profile = Profile { is_shared: true, ..Profile::plain(0, BlobId([0; 16])) };
+        Self { alive: 1, runnable: 1, ..Self::new(LaneId::Client(0), profile, Duration::ZERO) }
+    }
+
+    /// The process of a task that is blocked is that task's alone.
+    pub fn takes_offers(&self) -> bool {
+        self.life == Life::Serving
+            && self.offers.len() < SEATS
+            && (self.profile.is_shared || self.runnable == self.alive)
+    }
+
+    pub(super) fn drain(&mut self) {
+        self.life = self.life.max(Life::Draining);
+    }
+
+    /// Call this after any change to its counts or its life.
+    pub(super) fn relist(&mut self, id: WorkerId, lanes: &mut Lanes) {
+        let listing = match self.runnable {
+            _ if id == WorkerId::CLIENT || self.life >= Life::Killed => Listing::Unlisted,
+            1.. => Listing::Busy,
+            0 if self.takes_offers() => Listing::Idle,
+            0 => Listing::Unlisted,
+        };
+        if listing != self.listing {
+            lanes.move_worker(self.lane, id, std::mem::replace(&mut self.listing, listing), listing);
+        }
+    }
+
+    pub fn has_work_waiting(&self) -> bool {
+        self.runnable > 1 && (self.has_woken_tasks || !self.offers.is_empty())
+    }
+
+    pub(super) fn seat(&mut self, ticket: Ticket, call: &Call, now: Duration) -> Seat {
+        assert!(self.takes_offers() && self.profile.fits(call, self.profile.is_shared));
+        self.offers_made += 1;
+        let seat = Seat::new(self.offers_made, self.free_seats.pop().unwrap_or(self.offers.len()));
+        self.offers.push(ticket);
+        if self.runnable == 0 {
+            (self.still_ticks, self.turn_began) = (0, now);
+        }
+        self.alive += 1;
+        self.runnable += 1;
+        self.milli_cpus = call.options.milli_cpus;
+        if let most @ 1.. = call.options.process().max_calls {
+            let calls = self.calls.entry(call.function).or_default();
+            *calls += 1;
+            if *calls >= most {
+                self.drain();
+            }
+        }
+        seat
+    }
+
+    pub(super) fn vacate(&mut self, ticket: Ticket, seat: Seat) {
+        if let Some(index) = self.offers.iter().position(|offer| *offer == ticket) {
+            self.free_seats.push(seat.index());
+            self.offers.remove(index);
+        }
+    }
+
+    pub fn is_in_long_turn(&self, now: Duration) -> bool {
+        now >= self.turn_began + LONG_TURN
+    }
+
+    pub(super) fn end_turn(&mut self, now: Duration) {
+        self.turns += 1;
+        self.is_brisk = !self.is_in_long_turn(now);
+        (self.still_ticks, self.turn_began, self.is_aside) = (0, now, false);
+    }
+
+    /// Gives the number of ticks for which one task has kept the slot.
+    pub(super) fn note_tick(&mut self, running: Option<Ticket>) -> u32 {
+        let turns = std::mem::take(&mut self.turns);
+        // About two ticks' worth of work, as the node may not look in between.
+        self.window = ((self.window + 2 * turns + 3) / 2).clamp(2, MAX_WINDOW);
+        let same = std::mem::replace(&mut self.last_running, running) == running && turns == 0;
+        self.still_ticks = if same { self.still_ticks + 1 } else { 0 };
+        self.still_ticks
+    }
+
+    /// The code and functions that it has, or has made.
+    pub fn blobs_in_use(&self) -> impl Iterator<Item = &BlobId> {
+        self.blobs.held().chain(&self.defined).chain([&self.profile.code])
+    }
+}
