@@ -156,6 +156,14 @@ def test_env_vars_reach_imports_children_and_saved_jobs(run):
     assert found == ["('dry', 'dry')"] * 2
 
 
+def test_an_init_that_is_ignored_changes_no_setting(run):
+    source = """
+        hopstep.init(ignore_reinit_error=True, runtime_env={"env_vars": {"TARIFF_MODE": "wet"}})
+        show(lambda: os.environ["TARIFF_MODE"])
+    """
+    assert run(source, {}, runtime_env={"env_vars": {"TARIFF_MODE": "dry"}}) == ["dry"]
+
+
 @pytest.mark.parametrize(
     ("runtime_env", "words"),
     [

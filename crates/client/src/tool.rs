@@ -77,6 +77,8 @@ impl Surveyor for Tool {
             waiting: Waiting::aside(Ticket::CLIENT, request, job.result(), Some(timeout)),
             count: 1,
         };
-        Ok(matches!(self.ask(wait)?, Reply::Ready(ready) if !ready.is_empty()))
+        let reply = self.ask(wait)?;
+        self.client.note(FromWorker::Release(job.result()));
+        Ok(matches!(reply, Reply::Ready(ready) if !ready.is_empty()))
     }
 }

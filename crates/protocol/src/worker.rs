@@ -57,8 +57,9 @@ impl Profile {
 
     /// Whether this is `Profile::of(call, is_shared)`.
     pub fn fits(&self, call: &Call, is_shared: bool) -> bool {
-        (self.client, self.code, self.threads, self.is_shared)
-            == (call.options.tenant.client, call.code, threads_for(call), is_shared)
+        let tenant = &call.options.tenant;
+        (self.client, self.code, self.threads, self.is_shared, self.is_low)
+            == (tenant.client, call.code, threads_for(call), is_shared, tenant.is_low)
             && self.env == call.options.process().env
     }
 }

@@ -110,8 +110,8 @@ pub fn init(
     if is_new {
         port.has_low_priority.store(priority == "low", SeqCst);
         port.replies.drops_printing.store(drops_printing, SeqCst);
+        runtime_env.into_iter().for_each(bundle::configure);
     }
-    runtime_env.into_iter().for_each(bundle::configure);
     bundle::read_ahead(py);
     Ok(Connection { address: Some(port.cluster_file.clone().into()) })
 }
