@@ -1,0 +1,125 @@
+//! The retries and submits that led to a call. Saved jobs store this.
+//!
+//! Most calls have neither above them, and carry nothing. The rest need it so that a debugger that comes later can
+//! tell which job repeats which.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{JobId, PeerId, TaskId, Ticket};
+
+/// Only the nearest are kept, as each job can submit the next for ever.
+const MAX_ANCESTORS: usize = 8;
+
+/// The attempts above a call that were retries or submitted a job, outermost first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin(Vec<Ancestor>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub job: JobId,
+    pub task: TaskId,
+    pub depth: u32,
+    /// Its number would not name it, as a saved job's next owner can use one again.
+    pub attempt: (PeerId, Ticket),
+    pub is_retry: bool,
+    /// If the line goes on through a job that it submitted.
+    pub submitted: Option<Submission>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    pub function: SmolStr,
+    /// Which of the attempt's submits it is, from 1.
+    pub turn: u32,
+}
+
+impl Origin {
+    pub fn below(above: Option<&Self>, parent: Ancestor) -> Arc<Self> {
+        let above = above.map_or(&[][..], |origin| &origin.0);
+        let kept = &above[above.len().saturating_sub(MAX_ANCESTORS - 1)..];
+        Arc::new(Self(kept.iter().cloned().chain([parent]).collect()))
+    }
+
+    pub fn retries(&self) -> impl Iterator<Item = &Ancestor> {
+        self.0.iter().filter(|it| it.is_retry)
+    }
+
+    /// Innermost first. The first submitted the call's own job.
+    pub fn submitters(&self) -> impl Iterator<Item = &Ancestor> {
+        self.0.iter().rev().filter(|it| it.submitted.is_some())
+    }
+
+    /// The origin of the job's top-level call, unless a client submitted that.
+    pub fn of_job(&self) -> Option<Self> {
+        let submitter = self.0.iter().rposition(|it| it.submitted.is_some())?;
+        Some(Self(self.0[..=submitter].to_vec()))
+    }
+
+    /// For the origins of two jobs: whether a retry may have submitted this one in place of `old`.
+    ///
+    /// First attempts are not listed, so one between the top-level task and the submitter is taken to be shared.
+    pub fn may_repeat(&self, old: &Self) -> bool {
+        fn function(line: &[Ancestor]) -> Option<&SmolStr> {
+            Some(&line.last()?.submitted.as_ref()?.function)
+        }
+        let alike = old.by_job().zip(self.by_job()).take_while(|(old, new)| function(old) == function(new));
+        let Some((old, new)) = alike.into_iter().find(|(old, new)| old[0].job == new[0].job) else {
+            return false;
+        };
+        let shared = old.iter().zip(new).take_while(|(old, new)| old.attempt == new.attempt).count();
+        match (old.get(shared), new.get(shared)) {
+            (Some(old), Some(new)) => new.is_retry && (new.depth < old.depth || new.task == old.task),
+            _ => false,
+        }
+    }
+
+    /// The ancestors in each job, from the innermost job out.
+    fn by_job(&self) -> impl Iterator<Item = &[Ancestor]> {
+        self.0.split_inclusive(|it| it.submitted.is_some()).rev()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each ancestor is its job, task, depth and attempt, and the function that it submitted.
+    fn origin(line: &[(u64, u64, u32, u64, Option<&str>)]) -> Origin {
+        let id = |serial| TaskId { origin: 1, serial };
+        let ancestors = line.iter().map(|&(job, task, depth, number, function)| Ancestor {
+            job: JobId(id(job)),
+            task: id(task),
+            depth,
+            attempt: (PeerId(task), Ticket(number)),
+            is_retry: number > 1,
+            submitted: function.map(|function| Submission { function: function.into(), turn: 1 }),
+        });
+        Origin(ancestors.collect())
+    }
+
+    #[test]
+    fn only_a_retry_above_the_submitter_repeats_a_job() {
+        let old = origin(&[(1, 5, 2, 1, Some("f"))]);
+        assert!(origin(&[(1, 5, 2, 2, Some("f"))]).may_repeat(&old));
+        assert!(origin(&[(1, 1, 0, 2, None), (1, 9, 2, 1, Some("f"))]).may_repeat(&old));
+        assert!(!origin(&[(1, 5, 2, 2, Some("g"))]).may_repeat(&old), "another function");
+        assert!(!origin(&[(1, 6, 2, 2, Some("f"))]).may_repeat(&old), "a sibling's retry");
+        assert!(!origin(&[(2, 2, 0, 2, Some("f"))]).may_repeat(&old), "another job");
+        assert!(!old.may_repeat(&origin(&[(1, 5, 2, 2, Some("f"))])), "the earlier attempt");
+
+        let below_retry = |task| origin(&[(1, 1, 0, 2, None), (1, task, 1, 1, Some("f"))]);
+        assert!(!below_retry(3).may_repeat(&below_retry(3)));
+        assert!(!below_retry(3).may_repeat(&below_retry(4)));
+    }
+
+    #[test]
+    fn a_retry_repeats_the_jobs_that_its_jobs_submit() {
+        let line = |number, job| origin(&[(1, 1, 0, number, Some("f")), (job, job, 0, 1, Some("g"))]);
+        assert!(line(2, 8).may_repeat(&line(1, 7)));
+        assert!(!line(1, 8).may_repeat(&line(1, 7)));
+        assert!(!line(2, 7).may_repeat(&line(2, 7)));
+    }
+}
