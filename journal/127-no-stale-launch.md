@@ -46,3 +46,10 @@ CPU time of the launching thread, in µs, the best of three bursts. Release buil
 **Queues, thread-local values and code.** A queue was a library's object that could not be pickled, so its change was dropped. It is now opened like the program's own
 objects: its items travel and its locks stay. A `threading.local` is compared by the entries of the launching thread, so threads with the same values share a state.
 An entry that cannot be pickled is left out if one of the program's functions sets it, as that is how a thread opens its connection.
+
+**State in native memory.** A client that called `rng.seed(n)` before each launch got the first seed's numbers every time, and a `threading.Event` that it had set was clear in the task.
+The walk cannot see either, so a small table now has a reader for each such class of the standard library and numpy, and the items of an array of objects are walked.
+
+Sending every change of a generator looked like the plain rule, and would have added a wrong answer. A client that draws once from a module's unseeded generator would give each
+worker the same stream, and a Monte Carlo run would count each sample several times. So a module's generator travels only when its state is one that the program chose.
+A Mersenne Twister does not say whether it had a seed, only whether it has been drawn from since. One that is seeded and then drawn from before the launch therefore stays each worker's own.

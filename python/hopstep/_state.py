@@ -21,7 +21,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from hopstep import _core, _logging, _pickler, _unshipped
+from hopstep import _core, _logging, _native, _pickler, _unshipped
 
 
 class Unset:
@@ -87,6 +87,7 @@ def _pickled(edits: list[Edit], refs: list[object], imported: list[str]) -> byte
     def dumps(edits: list[Edit]) -> bytes:
         return _dumps([tuple(_with_copy(edit)) for edit in edits], refs)
 
+    edits = [it for it in edits if not (it.how == "whole" and _native.is_drawn_from(it.target))]
     with contextlib.suppress(Exception):
         return dumps(edits)
     errors = {}
@@ -261,7 +262,8 @@ def queued(simple: "queue.SimpleQueue[object]") -> list[object]:
 
 def _read(how: str, target: Any, key: Any) -> Any:
     if how == "whole":
-        return copy.copy(target)
+        # A shallow copy of numpy's generators shares their state.
+        return (copy.deepcopy if hasattr(target, "_bit_generator") else copy.copy)(target)
     if how == "contents" and isinstance(target, queue.SimpleQueue):
         return queued(target)
     if how == "contents":
@@ -310,6 +312,8 @@ def _fill(target: Any, value: Any) -> None:
         is_writeable, target.flags.writeable = target.flags.writeable, True
         target[...] = value
         target.flags.writeable = is_writeable
+    elif _native.restore(target, value):
+        pass
     elif hasattr(target, "__dict__") and target is not value:
         vars(target).clear()
         vars(target).update(vars(value))

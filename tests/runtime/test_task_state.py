@@ -164,6 +164,51 @@ CASES = [
         )
         for kind in ("queue.Queue", "queue.PriorityQueue", "queue.SimpleQueue", "asyncio.Queue")
     ),
+    *(
+        case(
+            kind,
+            f"import asyncio, threading\nR = {kind}()",
+            "R.is_set()",
+            "",
+            "app.R.set()",
+            "app.R.clear()",
+        )
+        for kind in ("threading.Event", "asyncio.Event")
+    ),
+    *(
+        case(
+            kind,
+            f"import copy, random, numpy.random\nR = {kind}()",
+            "copy.deepcopy(R).random()",
+            "app.R.seed(1)",
+            "app.R.seed(2)",
+        )
+        for kind in ("random.Random", "numpy.random.RandomState")
+    ),
+    case(
+        "seeded generator",
+        "import copy, numpy.random\nR = numpy.random.default_rng(4)",
+        "copy.deepcopy(R).random()",
+        "",
+        "app.R.random()",
+        "app.R.random()",
+    ),
+    case(
+        "file in memory",
+        "import io\nR = io.StringIO()",
+        "R.getvalue()",
+        "",
+        "app.R.write('a')",
+        "app.R.write('b')",
+    ),
+    case(
+        "objects in an array",
+        "import numpy\nR = numpy.array([{}, 'a'], dtype=object)",
+        "R.tolist()",
+        "",
+        "app.R[0]['north'] = 1",
+        "app.R[0]['north'] = 2",
+    ),
     case(
         "new queue",
         f"import queue\nR = None\n{PEEK}",
@@ -427,3 +472,29 @@ def test_a_scripts_cached_function_travels(run):
         print(hopstep.get(hopstep.remote(lambda: (fib(80), fib.cache_info().maxsize)).remote()))
     """).stdout
     assert out == "(23416728348467685, 99)\n"
+
+
+@pytest.mark.parametrize("kind", ["random.Random", "numpy.random.default_rng"])
+def test_a_clients_draws_do_not_give_workers_the_same_numbers(shared_cluster, write_script, kind):
+    write_script(
+        f"import random, numpy.random\nR = {kind}()\ndef draw(): return R.random()", "dice.py"
+    )
+    source = """
+        import dice, hopstep
+        dice.draw()
+        draw = hopstep.remote(dice.draw)
+        print(len(set(hopstep.get([draw.options(node=it).remote() for it in ("n0", "n1")]))))
+    """
+    assert run_script(write_script(source), cluster=shared_cluster).stdout == "2\n"
+
+
+def test_a_scripts_generator_is_sent_again_once_it_is_seeded(shared_cluster, write_script):
+    source = """
+        import random, hopstep
+        dice = random.Random()
+        draw = hopstep.remote(lambda: dice.random())
+        for seed in range(3):
+            dice.seed(seed)
+            print(hopstep.get(draw.remote()) == random.Random(seed).random())
+    """
+    assert run_script(write_script(source), cluster=shared_cluster).stdout == "True\n" * 3

@@ -1,6 +1,6 @@
 //! A digest of all that an object holds, for one that is too large to copy or whose insides are a library's.
 //!
-//! State that native code keeps to itself, such as a generator of random numbers, is unseen.
+//! State that native code keeps to itself is seen only if `hopstep._native` has a reader for it.
 
 use std::ffi::{c_int, c_void};
 use std::hash::Hasher;
@@ -8,9 +8,9 @@ use std::mem::MaybeUninit;
 use std::sync::{Arc, LazyLock, Weak};
 
 use parking_lot::Mutex;
-use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PyList, PyModule, PyTuple, PyType};
+use pyo3::{ffi, intern};
 use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
 
 use super::code::is_function;
@@ -111,6 +111,7 @@ impl Reading {
         let (mut is_flat, mut value_classes) = (true, FxHashMap::default());
         let logger = imported!(root.py(), "logging", "Logger")?.cast::<PyType>()?;
         let (mut hasher, mut seen, mut code) = (FxHasher::default(), FxHashSet::default(), Vec::new());
+        let mut readers = FxHashMap::default();
         let mut stack = vec![root.clone()];
         while let Some(object) = stack.pop() {
             hasher.write_usize(object.as_ptr() as usize);
@@ -162,6 +163,13 @@ impl Reading {
                     // A view with gaps, or one that is read-only, changes with the array that it is of.
                     None => stack.extend(base_array(&object)),
                 }
+                if !is_container {
+                    let reader = readers.entry(class.as_ptr()).or_insert_with(|| native_reader(&class));
+                    if let Some(reader) = reader {
+                        hasher.write_isize(reader.call1((&object,))?.hash()?);
+                    }
+                    stack.extend(objects_in_array(&object).filter(|item| !is_constant(item)));
+                }
                 push_referents(&object, &mut stack);
             }
         }
@@ -170,10 +178,26 @@ impl Reading {
     }
 }
 
+fn native_reader<'py>(class: &Bound<'py, PyType>) -> Option<Bound<'py, PyAny>> {
+    imported!(class.py(), "hopstep._native", "reader").ok()?.call1((class,)).ok().filter(|it| !it.is_none())
+}
+
+/// The collector does not know what an array of objects holds.
+fn objects_in_array<'py>(object: &Bound<'py, PyAny>) -> impl Iterator<Item = Bound<'py, PyAny>> {
+    let py = object.py();
+    let items = || {
+        // SAFETY: it is a live object.
+        (unsafe { ffi::PyObject_CheckBuffer(object.as_ptr()) } != 0).then_some(())?;
+        let kind = object.getattr_opt(intern!(py, "dtype")).ok()??.getattr(intern!(py, "kind")).ok()?;
+        kind.eq("O").ok()?.then(|| object.getattr(intern!(py, "flat")).ok()?.try_iter().ok())?
+    };
+    items().into_iter().flatten().map_while(Result::ok)
+}
+
 fn base_array<'py>(object: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
     // SAFETY: it is a live object.
     let has_buffer = unsafe { ffi::PyObject_CheckBuffer(object.as_ptr()) } != 0;
-    has_buffer.then(|| object.getattr_opt(pyo3::intern!(object.py(), "base")).ok()?).flatten()
+    has_buffer.then(|| object.getattr_opt(intern!(object.py(), "base")).ok()?).flatten()
 }
 
 fn is_mapped(object: &Bound<'_, PyAny>) -> bool {

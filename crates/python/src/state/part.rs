@@ -146,6 +146,10 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
         parts.push(Part::links(object, [class.into_any()].into_iter()));
     } else if is_a(imported!(py, "_queue", "SimpleQueue")?) {
         parts.push(Part::container(object, Kind::Sequence)?);
+    } else if is_event(&class) {
+        parts.extend(
+            dict_of(object).map(|dict| Part::globals(&dict, |name| ["_flag", "_value"].contains(&name))),
+        );
     } else if is_a(imported!(py, "types", "CellType")?) {
         parts.push(fields(&["cell_contents"])?);
     } else if is_a(imported!(py, "types", "MethodType")?) {
@@ -168,6 +172,12 @@ pub fn parts(object: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
         parts.push(Part::whole(object)?);
     }
     Ok(parts)
+}
+
+/// An event's flag travels. Its lock and its waiters are each process's own.
+fn is_event(class: &Bound<'_, PyType>) -> bool {
+    home(class).is_some_and(|home| ["threading", "asyncio.locks"].contains(&&*home))
+        && class.name().is_ok_and(|name| name == "Event")
 }
 
 fn container_kind(object: &Bound<'_, PyAny>) -> PyResult<Option<Kind>> {
