@@ -2,12 +2,14 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smol_str::SmolStr;
 
+use crate::Origin;
 use crate::limits::{MAX_RETURNS, at_most};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub struct Options {
     pub process: Option<Box<ProcessOptions>>,
     /// The runtime that takes the launch sets this.
     pub tenant: Tenant,
+    /// And this.
+    pub origin: Option<Arc<Origin>>,
 }
 
 /// What a task asks of the process that runs it.
@@ -79,6 +83,7 @@ impl Default for Options {
             timeout: None,
             process: None,
             tenant: Tenant::default(),
+            origin: None,
         }
     }
 }
@@ -101,14 +106,28 @@ struct Encoded<'a> {
 enum Rest<'a> {
     Format1,
     Format1Spread,
-    Format2 { spread: bool, process: Cow<'a, Option<Box<ProcessOptions>>>, tenant: Cow<'a, Tenant> },
+    Format2 {
+        spread: bool,
+        process: Cow<'a, Option<Box<ProcessOptions>>>,
+        tenant: Cow<'a, Tenant>,
+    },
+    /// A variant of its own, so that other calls spend no byte on it.
+    Format2WithOrigin {
+        spread: bool,
+        process: Cow<'a, Option<Box<ProcessOptions>>>,
+        tenant: Cow<'a, Tenant>,
+        origin: Arc<Origin>,
+    },
 }
 
 impl Serialize for Options {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let &Self { max_retries, returns, milli_cpus, spread, timeout, .. } = self;
-        let tenant = Cow::Borrowed(&self.tenant);
-        let rest = Rest::Format2 { spread, process: Cow::Borrowed(&self.process), tenant };
+        let (process, tenant) = (Cow::Borrowed(&self.process), Cow::Borrowed(&self.tenant));
+        let rest = match self.origin.clone() {
+            None => Rest::Format2 { spread, process, tenant },
+            Some(origin) => Rest::Format2WithOrigin { spread, process, tenant, origin },
+        };
         let (retry_exceptions, node, name) =
             (Cow::Borrowed(&self.retry_exceptions), Cow::Borrowed(&self.node), Cow::Borrowed(&self.name));
         Encoded { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout }
@@ -120,10 +139,15 @@ impl<'de> Deserialize<'de> for Options {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let Encoded { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } =
             Encoded::deserialize(from)?;
-        let (spread, process, tenant) = match rest {
-            Rest::Format1 => (false, None, Tenant::default()),
-            Rest::Format1Spread => (true, None, Tenant::default()),
-            Rest::Format2 { spread, process, tenant } => (spread, process.into_owned(), tenant.into_owned()),
+        let (spread, process, tenant, origin) = match rest {
+            Rest::Format1 => (false, None, Tenant::default(), None),
+            Rest::Format1Spread => (true, None, Tenant::default(), None),
+            Rest::Format2 { spread, process, tenant } => {
+                (spread, process.into_owned(), tenant.into_owned(), None)
+            }
+            Rest::Format2WithOrigin { spread, process, tenant, origin } => {
+                (spread, process.into_owned(), tenant.into_owned(), Some(origin))
+            }
         };
         let (retry_exceptions, node, name) =
             (retry_exceptions.into_owned(), node.into_owned(), name.into_owned());
@@ -138,6 +162,7 @@ impl<'de> Deserialize<'de> for Options {
             timeout,
             process,
             tenant,
+            origin,
         })
     }
 }
@@ -153,6 +178,8 @@ mod tests {
         assert_eq!(decode_one::<Options>(&[3, 0, 1, 0xe8, 7, 1, 1, 1, b'n', 0, 0]).unwrap(), spread);
         let mut full = Options { tenant: Tenant { client: 7, user: "ada".into(), is_low: true }, ..spread };
         full.change_process(|process| process.memory = 1 << 40);
+        assert_eq!(decode_one::<Options>(&encode_one(&full)).unwrap(), full);
+        full.origin = Some(Arc::default());
         assert_eq!(decode_one::<Options>(&encode_one(&full)).unwrap(), full);
     }
 }

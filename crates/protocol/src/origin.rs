@@ -22,9 +22,9 @@ pub struct Ancestor {
     pub job: JobId,
     pub task: TaskId,
     pub depth: u32,
-    /// Its number would not name it, as a saved job's next owner can use one again.
     pub attempt: (PeerId, Ticket),
-    pub is_retry: bool,
+    /// It does not name the attempt, as a saved job's next owner can use one again.
+    pub number: u32,
     /// If the line goes on through a job that it submitted.
     pub submitted: Option<Submission>,
 }
@@ -44,7 +44,7 @@ impl Origin {
     }
 
     pub fn retries(&self) -> impl Iterator<Item = &Ancestor> {
-        self.0.iter().filter(|it| it.is_retry)
+        self.0.iter().filter(|it| it.number > 1)
     }
 
     /// Innermost first. The first submitted the call's own job.
@@ -71,7 +71,7 @@ impl Origin {
         };
         let shared = old.iter().zip(new).take_while(|(old, new)| old.attempt == new.attempt).count();
         match (old.get(shared), new.get(shared)) {
-            (Some(old), Some(new)) => new.is_retry && (new.depth < old.depth || new.task == old.task),
+            (Some(old), Some(new)) => new.number > 1 && (new.depth < old.depth || new.task == old.task),
             _ => false,
         }
     }
@@ -94,7 +94,7 @@ mod tests {
             task: id(task),
             depth,
             attempt: (PeerId(task), Ticket(number)),
-            is_retry: number > 1,
+            number: number as u32,
             submitted: function.map(|function| Submission { function: function.into(), turn: 1 }),
         });
         Origin(ancestors.collect())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopstep_protocol::debug::{CallKey, RefValue};
-use hopstep_protocol::{JobId, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
+use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 
 use super::renaming::{GivenRefs, Use, search_for};
 use crate::objects::{Waiter, is_lost};
@@ -98,7 +98,8 @@ impl Inputs {
         let function = digest(&self.function, &call.args.refs);
         let arguments = || [&call.args].into_iter().chain(&self.deps);
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&wire::encode_one(&(call.code, function, call.function.index, &call.options)));
+        let options = Options { origin: None, ..call.options.clone() };
+        hasher.update(&wire::encode_one(&(call.code, function, call.function.index, options)));
         hasher.update(&digest(&call.args.bytes, &call.args.refs));
         call.deps.iter().zip(&self.deps).for_each(|(id, dep)| _ = hasher.update(&digests.of(*id, dep)));
 

@@ -46,6 +46,8 @@ pub struct Attempt {
     /// Its launches and puts so far.
     #[cfg(feature = "debugger")]
     pub launches: u32,
+    #[cfg(feature = "debugger")]
+    pub submits: u32,
     pub debug: AttemptDebug,
 }
 
@@ -85,6 +87,8 @@ impl Attempt {
             children: Vec::new(),
             #[cfg(feature = "debugger")]
             launches: 0,
+            #[cfg(feature = "debugger")]
+            submits: 0,
             debug: AttemptDebug::default(),
         })
     }

@@ -84,6 +84,14 @@ impl Executor {
         self.attempts.get_mut(&by).filter(|_| by != Ticket::CLIENT).map_or(0, |parent| parent.count_launch())
     }
 
+    /// The same for a submit.
+    #[cfg(feature = "debugger")]
+    pub fn count_submit(&mut self, by: Ticket) -> Option<u32> {
+        let submitter = self.attempts.get_mut(&by).filter(|_| by != Ticket::CLIENT)?;
+        submitter.submits = submitter.submits.wrapping_add(1);
+        Some(submitter.submits)
+    }
+
     /// Says how the attempt is to be cancelled, if it is. False if there is no such attempt here.
     pub fn set_manner(&mut self, owner: PeerId, task: TaskId, manner: Manner) -> bool {
         let attempt = self.ticket_of(owner, task).and_then(|ticket| self.attempts.get_mut(&ticket));

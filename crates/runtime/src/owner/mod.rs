@@ -3,6 +3,8 @@
 mod backlog;
 mod backups;
 mod inherited;
+#[cfg(feature = "debugger")]
+mod origins;
 mod placement;
 mod tasks;
 
@@ -17,6 +19,8 @@ pub(crate) use self::backups::{backups_lost_peer, look_at_executors, start_backu
 pub(crate) use self::inherited::{
     extend_line, inherit_task, prune_inherited, reclaim_heirlooms_from, takes_over_lost, unless_early,
 };
+#[cfg(feature = "debugger")]
+pub(crate) use self::origins::set_origin_of_job;
 pub(crate) use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{Mishap, Owned, OwnedState, cancelled};
 pub(crate) use self::tasks::{

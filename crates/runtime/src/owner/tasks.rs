@@ -89,18 +89,24 @@ pub fn cancelled(task: TaskId) -> String {
     format!("task {task} was cancelled")
 }
 
-/// A call has its launcher's tenant and `env_vars`. Only a client's own code chooses a priority.
+/// A call has its launcher's tenant, origin and `env_vars`. Only a client's own code chooses a priority.
 pub(crate) fn inherit_options(rt: &Runtime<impl Host>, launch: &mut Launch) {
     let options = &mut launch.call.options;
     let Some(launcher) = rt.attempts.get(&launch.by).filter(|_| launch.by != Ticket::CLIENT) else {
         (options.tenant.client, options.tenant.user) = (rt.me.0, rt.user.as_str().into());
+        options.origin = None;
         return;
     };
     let inherited = &launcher.spec.call.options;
     options.tenant.clone_from(&inherited.tenant);
+    options.origin.clone_from(&inherited.origin);
     for (name, value) in &inherited.process().env {
         options
             .change_process(|process| _ = process.env.entry(name.clone()).or_insert_with(|| value.clone()));
+    }
+    #[cfg(feature = "debugger")]
+    if launcher.number > 1 {
+        super::origins::add_launcher(rt, launch, None);
     }
 }
 

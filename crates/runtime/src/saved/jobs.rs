@@ -119,6 +119,8 @@ pub(crate) fn submit_job(
 ) {
     owner::inherit_options(rt, &mut launch);
     #[cfg(feature = "debugger")]
+    owner::set_origin_of_job(rt, &mut launch);
+    #[cfg(feature = "debugger")]
     let marker = rt.marker_to_save(&launch);
     #[cfg(not(feature = "debugger"))]
     let marker = None;
