@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hopstep_net::{Cluster, Event, Net};
 use hopstep_node::admin;
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{Member, PeerId};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::survey::{Answer, Question, Response, Survey, Whose};
 use hopstep_protocol::{JobId, PeerId, TaskId};
 

@@ -4,23 +4,24 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use hopstep_net::{Authority, Credential, Listener};
+use hopstep_protocol::timing::LONGEST_BEAT_ROUND;
 use hopstep_protocol::{Identity, Member, PeerId, Role};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::member::LONGEST_ROUND;
 use crate::wire::{Beat, Connection, Hello, Pulse, Purpose, Service, Welcome};
 use crate::{Config, Control, DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, serve};
 
 /// This many reach the first voter by TCP and TLS. All other links are in memory, as a process has only so many files.
 const WITH_SOCKETS: usize = 9000;
 const JOINING_AT_ONCE: usize = 64;
-const BEAT_EVERY: Duration = LONGEST_ROUND;
+const BEAT_EVERY: Duration = LONGEST_BEAT_ROUND;
 
 #[derive(Default)]
 struct StandIn {

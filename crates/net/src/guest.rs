@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::timing::{
+    CHECK_AFTER, DOUBT_GATEWAY_AFTER, GATEWAY_STALLED_AFTER, LEAVE_GATEWAY_AFTER,
+};
 use hopstep_protocol::{GuestKind, Member, PeerId};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rustc_hash::FxHashMap;
@@ -17,15 +20,9 @@ use crate::handshake::{Hello, Welcome, guest_id};
 use crate::link::{Input, LinkId};
 use crate::members::Members;
 use crate::node::LOOK_UP_EVERY;
-use crate::peers::CHECK_AFTER;
 use crate::shared::Shared;
 use crate::shortcuts::Shortcuts;
 
-/// A gateway that leaves a frame unanswered for this long is no longer relied on to judge other peers.
-const DOUBT_AFTER: Duration = Duration::from_millis(500);
-/// Longer than the tick that a receipt may wait for.
-const STALLED_AFTER: Duration = Duration::from_millis(200);
-const LEAVE_AFTER: Duration = Duration::from_secs(1);
 /// The next candidate is dialled this long after the last, which goes on trying. The first to answer wins.
 const STAGGER: Duration = Duration::from_millis(240);
 /// The head start of a node that the user named.
@@ -345,17 +342,20 @@ impl Guest {
         if let Some((id, _)) = link.filter(|(_, link)| now - link.answered >= CHECK_AFTER) {
             shared.links.ping(id);
         }
-        if waited.is_none_or(|waited| waited >= DOUBT_AFTER) {
+        if waited.is_none_or(|waited| waited >= DOUBT_GATEWAY_AFTER) {
             (self.steady_since, self.doubted) = (now, now);
         }
-        if waited.is_none_or(|waited| waited >= STALLED_AFTER) {
+        if waited.is_none_or(|waited| waited >= GATEWAY_STALLED_AFTER) {
             shared.peers.gateway_stalled = now;
         }
         // All of a client's work waits for its gateway.
-        let leave_after =
-            if self.kind == GuestKind::Client && !is_full { shared.peers.patience() } else { LEAVE_AFTER };
+        let leave_after = if self.kind == GuestKind::Client && !is_full {
+            shared.peers.patience()
+        } else {
+            LEAVE_GATEWAY_AFTER
+        };
         // One that has just taken over may need a detour before it reaches a node.
-        let is_reliable = now - self.steady_since >= DOUBT_AFTER && now - self.doubted >= STAY_FOR;
+        let is_reliable = now - self.steady_since >= DOUBT_GATEWAY_AFTER && now - self.doubted >= STAY_FOR;
         let findings = shared.peers.on_tick(is_reliable);
         if self.stopped {
             return false;

@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::timing::{CALM_NET_TICK, IDLE_NET_TICK, NET_TICK};
 use hopstep_protocol::{GuestKind, Identity, Member, PeerId, wire};
 use serde::Serialize;
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -23,11 +24,6 @@ use crate::node::Node;
 use crate::peers::Peers;
 use crate::shared::Shared;
 
-const TICK: Duration = Duration::from_millis(125);
-/// A node with nothing in flight ticks this rarely.
-const IDLE_TICK: Duration = Duration::from_secs(1);
-/// The same for a guest. It sets how often its gateway, and the peers that it watches, are pinged while they answer.
-const CALM_TICK: Duration = Duration::from_millis(500);
 /// A tick that is later than this shows that we were frozen. That time is not held against any peer.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
 const CONNECT_WITHIN: Duration = Duration::from_secs(15);
@@ -94,8 +90,8 @@ impl Net {
             shared: Shared { links: Links::default(), peers: Peers::new(me), members: Members::default() },
             side,
             inputs: VecDeque::new(),
-            timer: Box::pin(sleep(TICK)),
-            tick: TICK,
+            timer: Box::pin(sleep(NET_TICK)),
+            tick: NET_TICK,
             clock_read: Instant::now(),
             traffic: 0,
             messages_sent: 0,
@@ -244,8 +240,8 @@ impl Net {
 
     /// Replaces the sorted set of nodes that are pinged often, so that `Quiet` comes though they owe no answer.
     pub fn expect_answers(&mut self, nodes: Vec<PeerId>) {
-        if !nodes.is_empty() && self.tick > TICK {
-            self.set_tick(TICK);
+        if !nodes.is_empty() && self.tick > NET_TICK {
+            self.set_tick(NET_TICK);
         }
         self.shared.peers.expected = nodes;
     }
@@ -349,14 +345,14 @@ impl Net {
 
     fn on_tick(&mut self) {
         let (busy, rest) = match &mut self.side {
-            Side::Node(node) => (node.on_tick(&mut self.shared), IDLE_TICK),
-            Side::Guest(guest) => (guest.on_tick(&mut self.shared), CALM_TICK),
+            Side::Node(node) => (node.on_tick(&mut self.shared), IDLE_NET_TICK),
+            Side::Guest(guest) => (guest.on_tick(&mut self.shared), CALM_NET_TICK),
         };
         // Packets first, so that receipts ride on them.
         self.transmit();
         let busy = self.shared.links.on_tick() || busy;
         self.traffic = self.shared.links.bytes_sent + self.shared.links.bytes_received;
-        self.set_tick(if busy { TICK } else { rest });
+        self.set_tick(if busy { NET_TICK } else { rest });
     }
 
     fn transmit(&mut self) {
@@ -370,8 +366,9 @@ impl Net {
         self.transmit();
         self.shared.links.flush();
         let has_traffic = self.shared.links.bytes_sent + self.shared.links.bytes_received != self.traffic;
-        if self.tick > TICK && (has_traffic || matches!(&self.side, Side::Guest(it) if it.is_searching())) {
-            self.set_tick(TICK);
+        if self.tick > NET_TICK && (has_traffic || matches!(&self.side, Side::Guest(it) if it.is_searching()))
+        {
+            self.set_tick(NET_TICK);
         }
     }
 

@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::{Guest, Member, PeerId, Role};
 use rustc_hash::FxHashMap;
 

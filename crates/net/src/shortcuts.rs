@@ -7,20 +7,18 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
+use hopstep_protocol::timing::{KEEP_SHORTCUT_ALIVE_AFTER, PROBE_EVERY};
 use rustc_hash::FxHashMap;
 
 use crate::credential::Credential;
 use crate::frame::{Frame, Packet};
 use crate::handshake::Hello;
 use crate::link::{Input, LinkId, Links};
-use crate::peers::PROBE_EVERY;
 use crate::shared::Shared;
 
 const MAX_SHORTCUTS: usize = 16;
 /// A shortcut outlasts the watch on its node by this long, as the next step may well come back there.
 const KEEP_FOR: Duration = Duration::from_secs(60);
-/// Well within the time after which a node drops a silent guest's link.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(5);
 
 struct Shortcut {
     /// `None` once it has failed. It is not tried again until it is forgotten.
@@ -92,12 +90,12 @@ impl Shortcuts {
             let Some((id, link)) = shortcut.link.and_then(|id| Some((id, links.get(id)?))) else {
                 return is_kept;
             };
-            if !is_kept || link.waited(now) >= Some(KEEP_ALIVE_AFTER) {
+            if !is_kept || link.waited(now) >= Some(KEEP_SHORTCUT_ALIVE_AFTER) {
                 links.close(id);
                 shortcut.link = None;
             } else if link.is_open() {
                 let is_missed = peers.note_direct_answer(*node, link.answered);
-                if is_missed || now - link.answered >= KEEP_ALIVE_AFTER {
+                if is_missed || now - link.answered >= KEEP_SHORTCUT_ALIVE_AFTER {
                     links.ping(id);
                 }
             }

@@ -14,6 +14,7 @@ pub mod saved;
 pub mod survey;
 mod task;
 mod text;
+pub mod timing;
 pub mod usage;
 pub mod wire;
 pub mod worker;

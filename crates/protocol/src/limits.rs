@@ -1,6 +1,4 @@
-//! Limits and times that more than one crate relies on.
-
-use std::time::Duration;
+//! Limits that more than one crate relies on.
 
 use serde::de::{Deserialize, Deserializer, Error};
 
@@ -22,16 +20,7 @@ pub const LAUNCH_RATION_BYTES: usize = 16 << 20;
 /// The most tasks that one worker has been offered and has not yet started.
 pub const SEATS: usize = 256;
 
-/// A node that is silent for this long is evicted, and a session reports it lost.
-pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
-/// How long a session's word lets a node without a lease move paused threads. No retry follows it sooner.
-pub const ASSURANCE: Duration = Duration::from_secs(1);
-/// How long a session still gives that word once it has begun to end.
-pub const VOUCHES_AFTER_END: Duration = Duration::from_secs(1);
-/// How long a session's order to move a thread holds, unless it is renewed. No `MachineLost` for it comes sooner.
-pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
-/// A channel that is silent for this long ends. A session's does not, and its silence is reported to the voters.
-pub const GRACE: Duration = Duration::from_secs(15);
+pub use crate::timing::{ASSURANCE, GRACE, MOVE_WITHIN, SUSPECT_AFTER, VOUCHES_AFTER_END};
 
 /// For a count that a runtime works through or adds to. A message that has it past its limit is malformed.
 pub(crate) fn at_most<'de, const LIMIT: u32, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {

@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_protocol::timing::LEASE;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::lease::{LEASE, boot_time};
+use super::lease::boot_time;
 use super::rota::{Rota, beat_every};
 use crate::command::SeatId;
 use crate::life::Life;

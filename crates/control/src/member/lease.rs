@@ -7,15 +7,12 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::timing::LEASE;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
 use crate::command::{SeatId, Seating, is_majority};
-
-/// The margin covers the grain of a voter's clock, and drift.
-pub const LEASE: Duration = SUSPECT_AFTER.saturating_sub(Duration::from_millis(500));
 
 /// Unlike `Instant`, it counts the time that the machine was suspended.
 pub fn boot_time() -> Duration {

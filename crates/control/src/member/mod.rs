@@ -12,8 +12,6 @@ use hopstep_protocol::saved::JobRequest;
 pub use join::{finds_cluster, known_addresses};
 pub use lease::{Lease, boot_time};
 pub use orders::{list_guests, order};
-#[cfg(test)]
-pub use rota::LONGEST_ROUND;
 use tokio::sync::mpsc;
 
 use crate::Event;

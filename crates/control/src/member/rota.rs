@@ -5,18 +5,17 @@
 
 use std::time::Duration;
 
+use hopstep_protocol::timing::LONGEST_BEAT_ROUND;
 use tokio::time::Instant;
 
 /// Up to 800 nodes, a voter gets at most this many beats a second. Each can cost it 0.3 ms between machines.
 const BEATS_PER_S: u32 = 480;
 const SHORTEST_ROUND: Duration = Duration::from_millis(500);
-/// It still renews a lease in good time when only three voters are left.
-pub const LONGEST_ROUND: Duration = Duration::from_micros(1_666_666);
 /// A turn that is less than this much of a round away is the one just taken, moved by a change of pace.
 const JUST_TAKEN: f64 = 0.05;
 
 pub fn beat_every(nodes: usize) -> Duration {
-    (Duration::from_secs(nodes as u64) / BEATS_PER_S).clamp(SHORTEST_ROUND, LONGEST_ROUND)
+    (Duration::from_secs(nodes as u64) / BEATS_PER_S).clamp(SHORTEST_ROUND, LONGEST_BEAT_ROUND)
 }
 
 /// Places in a round go from 0 to 1, so the turns stay evenly spaced when its length changes.
@@ -39,8 +38,9 @@ impl Rota {
 
 #[cfg(test)]
 mod tests {
+    use hopstep_protocol::timing::LEASE;
+
     use super::*;
-    use crate::member::lease::LEASE;
 
     /// A minute of beats to these of five voters, each answered in 20 ms. Gives the beats a second that each gets,
     /// and the longest time for which fewer than three had been sent one.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::timing::{GRACE, REPEAT_LAPSE_AFTER};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -21,8 +21,6 @@ use crate::wire::{Backoff, Connection, Report, Service, within};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-/// The reports go on naming a lapse until the news has reached its nodes, and their beats the voters.
-const REPEAT_LAPSE_AFTER: Duration = Duration::from_secs(5);
 
 type Reports = BTreeMap<SeatId, Report>;
 

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::timing::GRACE;
 use tokio::time::{Instant, sleep_until};
 
 use super::Replica;

@@ -6,10 +6,9 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
+use hopstep_protocol::timing::SESSION_UNLISTED_FOR;
 use hopstep_protocol::{Demand, Guest, GuestKind, Lapse, PeerId, Silence};
 
-/// A session that moves to another gateway is listed again within this time.
-const UNLISTED_FOR: Duration = Duration::from_secs(2);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// When each session was last listed, or else first reported silent.
@@ -34,7 +33,7 @@ impl Leases {
             Demand::End => Some(Lapse::Expired(session)),
             Demand::Release if listed.contains(&session) => Some(Lapse::Released { session, peer }),
             _ if listed.contains(&session) => None,
-            _ => (now >= *self.0.entry(session).or_insert(now) + UNLISTED_FOR)
+            _ => (now >= *self.0.entry(session).or_insert(now) + SESSION_UNLISTED_FOR)
                 .then_some(Lapse::Expired(session)),
         });
         lapses.collect::<BTreeSet<_>>().into_iter().collect()

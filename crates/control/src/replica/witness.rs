@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::timing::{LONGEST_VOTER_TICK, RECENTLY_HEARD, SUSPECT_AFTER};
 use hopstep_protocol::{Guest, Member, PeerId, Silence};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -13,15 +13,11 @@ use crate::roster::{Record, Roster};
 use crate::wire::Report;
 
 const TICK: Duration = Duration::from_millis(100);
-/// The most that one tick counts for. A voter that was frozen or starved did not hear silence.
-const LONGEST_TICK: Duration = Duration::from_millis(250);
 /// A voter that no leader has asked for this long was itself cut off, and starts counting afresh.
 const ISOLATED_AFTER: Duration = Duration::from_millis(2500);
 /// Extra time for a new node's first beat, as hundreds may be shaking hands at once.
 const FIRST_BEAT_GRACE: Duration = Duration::from_secs(5);
 const KNOCK_EVERY: Duration = Duration::from_secs(1);
-/// Longer than the time between any two beats.
-const RECENTLY: Duration = Duration::from_secs(2);
 
 /// Times are on the witness's own clock.
 #[derive(Default)]
@@ -63,7 +59,7 @@ impl Witness {
     }
 
     fn tick(&self, elapsed: Duration) {
-        self.0.lock().now += elapsed.min(LONGEST_TICK);
+        self.0.lock().now += elapsed.min(LONGEST_VOTER_TICK);
     }
 
     pub fn listen(&self, peer: PeerId) -> Listening<'_> {
@@ -76,7 +72,11 @@ impl Witness {
 
     pub fn has_just_heard(&self, peer: PeerId) -> bool {
         let notes = self.0.lock();
-        notes.files.get(&peer).and_then(|file| file.heard_at).is_some_and(|at| notes.now < at + RECENTLY)
+        notes
+            .files
+            .get(&peer)
+            .and_then(|file| file.heard_at)
+            .is_some_and(|at| notes.now < at + RECENTLY_HEARD)
     }
 
     pub fn note_gone(&self, peer: PeerId) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::timing::{CHANGE_RELAY_AFTER, PROBE_EVERY, SUSPECT_AFTER};
 use rand::seq::IteratorRandom;
 
 use super::allowance::BURST;
@@ -11,10 +11,6 @@ use super::{Detour, Mesh, is_sound};
 use crate::frame::{Frame, Packet, Place, Signal};
 use crate::link::{LinkId, Links};
 use crate::members::Members;
-use crate::peers::PROBE_EVERY;
-
-/// A relay through which no echo returns for this long is replaced.
-const CHANGE_RELAY_AFTER: Duration = Duration::from_millis(700);
 
 impl Mesh {
     /// Begins, checks or ends the detour of a path that is in trouble.

@@ -8,6 +8,7 @@ mod warm;
 use std::io;
 use std::time::Duration;
 
+use hopstep_protocol::timing::{CLOSE_IDLE_AFTER, CLOSE_STALLED_AFTER, LINK_STALLED_AFTER};
 use hopstep_protocol::{Member, PeerId};
 use rustc_hash::FxHashMap;
 
@@ -20,13 +21,7 @@ use crate::handshake::Hello;
 use crate::link::{Link, LinkId, Links};
 use crate::members::Members;
 
-/// A link whose frames have no receipt for this long is routed around.
-const STALLED_AFTER: Duration = Duration::from_millis(600);
-/// A stalled link is then closed, as a proxy on the way can hide its losses from TCP.
-const CLOSE_STALLED_AFTER: Duration = Duration::from_secs(5);
 const REDIAL_FAILED_AFTER: Duration = Duration::from_millis(500);
-/// Overlay networks and NATs may forget a path after half a minute, so no link stays idle for that long.
-const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(25);
 /// A detour that carries nothing for this long is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 
@@ -87,7 +82,7 @@ impl Path {
 
     fn is_cut(&self, links: &Links) -> bool {
         match self.best(links).and_then(|id| links.get(id)) {
-            Some(link) => link.waited(links.now) >= Some(STALLED_AFTER),
+            Some(link) => link.waited(links.now) >= Some(LINK_STALLED_AFTER),
             None => self.failure.is_some(),
         }
     }
@@ -106,7 +101,7 @@ impl Path {
 }
 
 fn is_sound(links: &Links, id: LinkId) -> bool {
-    links.get(id).is_some_and(|link| link.is_open() && link.waited(links.now) < Some(STALLED_AFTER))
+    links.get(id).is_some_and(|link| link.is_open() && link.waited(links.now) < Some(LINK_STALLED_AFTER))
 }
 
 impl Mesh {

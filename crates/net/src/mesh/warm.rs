@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
+use hopstep_protocol::timing::KEEP_WARM_AFTER;
 use rand::seq::IteratorRandom;
 
 use super::allowance::BURST;
@@ -12,7 +13,6 @@ use crate::frame::Packet;
 use crate::link::{Link, LinkId, Links};
 use crate::members::Members;
 
-const KEEP_WARM_AFTER: Duration = Duration::from_secs(20);
 /// The backbone follows the membership this much later, so that a crowd of joins rebuilds it only once.
 const REBUILD_AFTER: Duration = Duration::from_secs(3);
 const BACKBONE_DIALS_PER_TICK: usize = 2;

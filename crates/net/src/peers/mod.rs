@@ -9,10 +9,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::timing::QUIET_AFTER;
 use hopstep_protocol::wire::Batch;
 use hopstep_protocol::{Identity, PeerId};
 use rustc_hash::{FxHashMap, FxHashSet};
-pub(crate) use timers::{CHECK_AFTER, PROBE_EVERY};
 
 use crate::channel::{Channel, Segment};
 use crate::event::Event;
@@ -236,7 +236,7 @@ impl Peers {
         };
         if peer.channel.answered > answered {
             if let Some(waited) = waited.filter(|_| !id.is_guest()) {
-                self.usual_wait = self.usual_wait - self.usual_wait / 8 + waited.min(timers::QUIET_AFTER) / 8;
+                self.usual_wait = self.usual_wait - self.usual_wait / 8 + waited.min(QUIET_AFTER) / 8;
             }
             peer.recover(id, &mut self.events);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::{Identity, PeerId, Role, wire};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;

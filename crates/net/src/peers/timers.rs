@@ -3,28 +3,19 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::limits::{GRACE, SUSPECT_AFTER};
+use hopstep_protocol::timing::{
+    BENEFIT_OF_DOUBT, CHECK_AFTER, EXPECTED_WITHIN, GRACE, KEEP_ALIVE_AFTER, PROBE_EVERY, QUIET_AFTER,
+    SOONEST_QUIET, SUSPECT_AFTER,
+};
 
 use super::routes::DOUBT_ROUTE_AFTER;
 use super::{Peer, Peers};
 use crate::event::Event;
 
-/// A gateway or a watched peer is pinged at the first tick that comes this long after its last answer.
-pub(crate) const CHECK_AFTER: Duration = Duration::from_millis(360);
-/// Between pings of a peer that owes an answer.
-pub(crate) const PROBE_EVERY: Duration = Duration::from_millis(240);
 /// The same, once it has been silent for `SUSPECT_AFTER`.
 const SLOW_PROBE_EVERY: Duration = Duration::from_secs(1);
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
 /// Two nodes stop pinging after this long without data, so that their link can close. Eviction covers them.
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
-pub(super) const QUIET_AFTER: Duration = Duration::from_secs(1);
-/// Where answers are prompt, a node from which nothing at all has come is quiet this soon. It is three ticks.
-const SOONEST_QUIET: Duration = Duration::from_millis(370);
-/// An expected node is pinged at the first tick that comes this long after it was last heard.
-const EXPECTED_WITHIN: Duration = Duration::from_millis(120);
-/// Added to `SUSPECT_AFTER` while the silence may be our own gateway's. A session waits 4 s for a verdict.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(750);
 const HINT_LIFE: Duration = Duration::from_secs(600);
 /// While a node has been silent for this long, the fault may lie with our own gateway.
 const TRY_ELSEWHERE: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(5);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_net::{Cluster, Error, Event, Net};
-use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::{Guest, GuestKind, Identity, Member, PeerId, Role};
 
 use crate::proxy::{Flow, Proxy};

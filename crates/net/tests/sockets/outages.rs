@@ -1,7 +1,7 @@
 //! Connections whose packets are lost, so that TCP backs off.
 
 use hopstep_net::{Event, Net};
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{GuestKind, Role};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

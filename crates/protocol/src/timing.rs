@@ -1,0 +1,137 @@
+//! The times that depend on each other, and their relations, which are checked at compile time.
+//!
+//! A time that no other depends on stays beside the code that uses it.
+
+use std::time::Duration;
+
+/// Whether these times in a row are shorter than `limit`.
+pub const fn is_shorter(times: &[Duration], limit: Duration) -> bool {
+    match times {
+        [] => !limit.is_zero(),
+        [first, rest @ ..] => is_shorter(rest, limit.saturating_sub(*first)),
+    }
+}
+
+/// The promise to an engineer: a step lands, or says why not, within this time of its command or of a failure.
+pub const ERROR_WITHIN: Duration = Duration::from_secs(5);
+/// A node that is silent for this long is evicted, and a session reports it lost.
+pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
+/// How long a session's word lets a node without a lease move paused threads. No retry follows it sooner.
+pub const ASSURANCE: Duration = Duration::from_secs(1);
+/// How long a session still gives that word once it has begun to end.
+pub const VOUCHES_AFTER_END: Duration = Duration::from_secs(1);
+/// How long a session's order to move a thread holds, unless it is renewed. No `MachineLost` for it comes sooner.
+pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
+/// A channel that is silent for this long ends. A session's does not, and its silence is reported to the voters.
+pub const GRACE: Duration = Duration::from_secs(15);
+
+// The voters and their heartbeats.
+
+/// How long a node is safe from eviction, from when it sent a heartbeat that a majority answered.
+pub const LEASE: Duration = SUSPECT_AFTER.saturating_sub(Duration::from_millis(500));
+/// The longest time between two heartbeats of a node to one voter.
+pub const LONGEST_BEAT_ROUND: Duration = Duration::from_micros(1_666_666);
+/// The most that one tick counts for. A voter that was frozen or starved did not hear silence.
+pub const LONGEST_VOTER_TICK: Duration = Duration::from_millis(250);
+/// A voter counts a node as alive for this long after its heartbeat.
+pub const RECENTLY_HEARD: Duration = Duration::from_secs(2);
+/// The voters expire a silent session once no node has listed it as a guest for this long.
+pub const SESSION_UNLISTED_FOR: Duration = Duration::from_secs(2);
+/// The voters announce a session's expiry again if nodes still report it after this long.
+pub const REPEAT_LAPSE_AFTER: Duration = Duration::from_secs(5);
+
+const _: () = {
+    assert!(is_shorter(&[LEASE, LONGEST_VOTER_TICK], SUSPECT_AFTER), "a lease ends before any eviction");
+    assert!(is_shorter(&[LONGEST_BEAT_ROUND], LEASE), "a lease is renewed before it ends");
+    assert!(
+        is_shorter(&[LONGEST_BEAT_ROUND], RECENTLY_HEARD),
+        "a node counts as alive between its heartbeats"
+    );
+    assert!(is_shorter(&[LONGEST_BEAT_ROUND], SESSION_UNLISTED_FOR), "a new gateway lists a session in time");
+    assert!(
+        is_shorter(&[LONGEST_BEAT_ROUND], REPEAT_LAPSE_AFTER),
+        "a report can be withdrawn before it counts twice"
+    );
+    assert!(is_shorter(&[SUSPECT_AFTER], GRACE), "a silent node is evicted before its channels end");
+};
+
+// What a peer makes of another's silence.
+
+/// How often the network looks at its timers, while anything is in flight.
+pub const NET_TICK: Duration = Duration::from_millis(125);
+/// A node with nothing in flight ticks this rarely.
+pub const IDLE_NET_TICK: Duration = Duration::from_secs(1);
+/// The same for a guest. It sets how often its gateway, and the peers that it watches, are pinged while they answer.
+pub const CALM_NET_TICK: Duration = Duration::from_millis(500);
+/// A gateway or a watched peer is pinged at the first tick that comes this long after its last answer.
+pub const CHECK_AFTER: Duration = Duration::from_millis(360);
+/// Between pings of a peer that owes an answer.
+pub const PROBE_EVERY: Duration = Duration::from_millis(240);
+/// An expected node is pinged at the first tick that comes this long after it was last heard.
+pub const EXPECTED_WITHIN: Duration = Duration::from_millis(120);
+/// A node that owes an answer for this long is quiet: it gets no new work, and its tasks get backups.
+pub const QUIET_AFTER: Duration = Duration::from_secs(1);
+/// Where answers are prompt, a node from which nothing at all has come is quiet this soon. It is three ticks.
+pub const SOONEST_QUIET: Duration = Duration::from_millis(370);
+/// Added to `SUSPECT_AFTER` while the silence may be our own gateway's.
+pub const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(750);
+/// A channel that is in use is pinged after this long a silence.
+pub const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
+/// The same for a session's shortcut.
+pub const KEEP_SHORTCUT_ALIVE_AFTER: Duration = Duration::from_secs(5);
+
+const _: () = {
+    assert!(is_shorter(&[EXPECTED_WITHIN], NET_TICK), "an expected node is pinged at the next tick");
+    assert!(is_shorter(&[PROBE_EVERY], NET_TICK.saturating_mul(2)), "a probe goes at every second tick");
+    assert!(is_shorter(&[CHECK_AFTER], CALM_NET_TICK), "a calm guest checks at every tick");
+    assert!(is_shorter(&[SOONEST_QUIET], NET_TICK.saturating_mul(3)), "three ticks can find a node quiet");
+    assert!(is_shorter(&[SOONEST_QUIET], QUIET_AFTER), "they bound the patience with a quiet node");
+    assert!(is_shorter(&[QUIET_AFTER], SUSPECT_AFTER), "backups start before an eviction");
+    assert!(is_shorter(&[KEEP_ALIVE_AFTER, IDLE_NET_TICK], GRACE), "a live channel does not end");
+    assert!(is_shorter(&[KEEP_SHORTCUT_ALIVE_AFTER, CALM_NET_TICK], GRACE), "a live shortcut does not end");
+    assert!(
+        is_shorter(&[SUSPECT_AFTER, BENEFIT_OF_DOUBT, CALM_NET_TICK], ERROR_WITHIN),
+        "a session reports a silent machine in time"
+    );
+};
+
+// Getting round a bad link or gateway.
+
+/// A link whose frames have no receipt for this long is routed around.
+pub const LINK_STALLED_AFTER: Duration = Duration::from_millis(600);
+/// A relay through which no echo returns for this long is replaced.
+pub const CHANGE_RELAY_AFTER: Duration = Duration::from_millis(700);
+/// A stalled link is then closed, as a proxy on the way can hide its losses from TCP.
+pub const CLOSE_STALLED_AFTER: Duration = Duration::from_secs(5);
+/// A link of the backbone is used at least this often.
+pub const KEEP_WARM_AFTER: Duration = Duration::from_secs(20);
+/// Overlay networks and NATs may forget a path after half a minute, so no link stays idle for that long.
+pub const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(25);
+/// A gateway that leaves a frame unanswered for this long may be why another node seems quiet.
+pub const GATEWAY_STALLED_AFTER: Duration = Duration::from_millis(200);
+/// A gateway that leaves a frame unanswered for this long is no longer relied on to judge other peers.
+pub const DOUBT_GATEWAY_AFTER: Duration = Duration::from_millis(500);
+/// After this long at most, the guest moves to another gateway.
+pub const LEAVE_GATEWAY_AFTER: Duration = Duration::from_secs(1);
+
+const _: () = {
+    assert!(
+        is_shorter(&[LINK_STALLED_AFTER, CHANGE_RELAY_AFTER], SUSPECT_AFTER),
+        "two relays are tried before a node is suspected"
+    );
+    assert!(
+        is_shorter(&[LINK_STALLED_AFTER], CLOSE_STALLED_AFTER),
+        "a link has a detour before it is closed"
+    );
+    assert!(is_shorter(&[CLOSE_STALLED_AFTER], GRACE), "a link is dialled afresh before its channel ends");
+    assert!(is_shorter(&[KEEP_WARM_AFTER, IDLE_NET_TICK], CLOSE_IDLE_AFTER), "the backbone stays open");
+    assert!(is_shorter(&[NET_TICK], GATEWAY_STALLED_AFTER), "a receipt may wait for a tick");
+    assert!(
+        is_shorter(&[DOUBT_GATEWAY_AFTER], LEAVE_GATEWAY_AFTER),
+        "a gateway is doubted before it is left"
+    );
+    assert!(
+        is_shorter(&[LEAVE_GATEWAY_AFTER], SUSPECT_AFTER),
+        "a dead gateway is left before other nodes are suspected"
+    );
+};
