@@ -121,6 +121,18 @@ def test_a_lost_machine_is_reported_at_the_prompt(terminal, make_cluster):
     assert "result 1" in debugger.exits_with(0)
 
 
+def test_a_stop_on_a_lost_machine_still_has_its_backtrace(terminal, make_cluster):
+    cluster = make_cluster(3, connect=False)
+    debugger = terminal(TROUBLE, "hostile", cluster=cluster)
+    debugger.run("tbreak hostile")
+    debugger.run("continue")
+    cluster.freeze("n1")
+    debugger.expect(r"\[machine lost\].*n1")
+    debugger.sendline("bt")
+    debugger.expect(r"#0 .*hostile")
+    debugger.expect("launched by the script")
+
+
 def test_a_second_task_is_reported_at_the_prompt(terminal, make_cluster):
     cluster = make_cluster(3, connect=False)
     debugger = terminal(TROUBLE, "fickle", cluster=cluster)

@@ -32,8 +32,8 @@ impl Engine {
         if standing != Standing::Counts {
             return self.drop_stale(&stop, standing);
         }
-        self.note_caught(&stop);
-        if self.is_wanted(&stop) { self.hold(stop) } else { self.let_go(from, id) }
+        let is_caught = self.note_caught(&stop);
+        if self.is_wanted(&stop, is_caught) { self.hold(stop) } else { self.let_go(from, id) }
     }
 
     fn drop_stale(&mut self, stop: &Stop, standing: Standing) {
@@ -55,7 +55,7 @@ impl Engine {
         }
     }
 
-    fn is_wanted(&mut self, stop: &Stop) -> bool {
+    fn is_wanted(&mut self, stop: &Stop, is_caught: bool) -> bool {
         let hit = match &stop.reason {
             Reason::Breakpoint(ids) => self.points.hit(ids),
             _ => Vec::new(),
@@ -63,11 +63,11 @@ impl Engine {
         let counts = match stop.reason {
             Reason::Breakpoint(_) => !hit.is_empty(),
             Reason::Hardcoded | Reason::Caught | Reason::Entry => true,
-            Reason::Raised(_) => !self.is_beside_a_replay(stop),
+            Reason::Raised(_) => is_caught || !self.is_beside_a_replay(stop),
             // The landing of a step that has ended.
             Reason::Step | Reason::Into | Reason::Follow | Reason::Pause | Reason::Ambiguous(_) => false,
         };
-        if stop.step.is_none() && counts && self.stops.held.len() >= MAX_PAUSED {
+        if stop.step.is_none() && !is_caught && counts && self.stops.held.len() >= MAX_PAUSED {
             self.points.pass(&hit);
             self.report_pause_limit(stop);
             return false;

@@ -12,15 +12,13 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 use super::Engine;
 use super::attach::Begun;
 use crate::limits::{MATCH_ROUND, MATCH_WAITS, MAX_PAUSED};
-use crate::{Error, EventKind, Result, Stop, StopKey};
+use crate::{Error, EventKind, Result, Stop};
 
 #[derive(Default)]
 pub(super) struct Matches {
     /// Oldest first.
     waiting: BTreeMap<u64, Match>,
     next_round: Duration,
-    /// The latest stop that was a match's.
-    caught: Option<(StopKey, AttemptAt)>,
 }
 
 struct Match {
@@ -175,18 +173,14 @@ impl Engine {
         }
     }
 
-    /// Does nothing unless the stop is a match's.
-    pub(super) fn note_caught(&mut self, stop: &Stop) {
+    /// Says whether the stop is a match's. It has then spent its catch, and so must be shown.
+    pub(super) fn note_caught(&mut self, stop: &Stop) -> bool {
         let keys = self.matches.matching(|it| it.at == stop.at());
-        let Some(it) = keys.first().and_then(|key| self.matches.waiting.remove(key)) else { return };
-        self.matches.caught = Some((stop.key, stop.at()));
+        let Some(it) = keys.first().and_then(|key| self.matches.waiting.remove(key)) else { return false };
         self.note_attached(it.job);
         self.spend_catch(it.catch, stop);
         self.review_matches();
-    }
-
-    pub(super) fn was_caught(&self, stop: &Stop) -> bool {
-        self.matches.caught == Some((stop.key, stop.at()))
+        true
     }
 
     /// These stops must not just fail to come. `None` is all on the node.

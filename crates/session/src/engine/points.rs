@@ -147,7 +147,7 @@ impl Engine {
     pub(super) fn is_beside_a_replay(&self, stop: &Stop) -> bool {
         let Points { on_raise, replays, .. } = &self.points;
         let is_wanted = *on_raise || replays.is_empty() || replays.contains(&stop.job);
-        !is_wanted && stop.at().ticket != Ticket::CLIENT && !self.was_caught(stop)
+        !is_wanted && stop.at().ticket != Ticket::CLIENT
     }
 
     pub(super) fn on_subscribe(&mut self, from: PeerId) {

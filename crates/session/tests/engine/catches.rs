@@ -1,5 +1,6 @@
-use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::*;
+use hopstep_protocol::{JobId, PeerId};
+use hopstep_session::limits::MAX_PAUSED;
 use hopstep_session::{CatchSpec, Error, EventKind, Reply, Request};
 
 use crate::bench::*;
@@ -145,4 +146,23 @@ fn a_bad_condition_is_reported_only_while_its_catch_is_set() {
     bench.ask(Request::RemovePoint(id));
     bench.tell(N2, Notice::CatchFailed(id, "late".into()));
     assert_eq!(bench.events(), [EventKind::BadCondition]);
+}
+
+#[test]
+fn a_match_stops_past_the_limit_and_no_later_pause_is_taken_for_it() {
+    let mut bench = matched_on(&[N1]);
+    attach_reaches(&mut bench, N1);
+    bench.ask(Request::Replay { job: JobId(who(9, N1).task), of: who(8, N1).task });
+    for serial in 0..MAX_PAUSED as u32 {
+        bench.tell(N2, paused(&[who(2, N2)], serial, Reason::Hardcoded, None));
+    }
+    let raises = |bench: &mut Bench, serial| {
+        bench.tell(N1, paused(&[who(1, N1)], serial, Reason::Raised("boom".into()), None));
+        bench.engine.stops().iter().any(|stop| stop.node == "n1" && stop.id().serial == serial)
+    };
+    let is_caught = raises(&mut bench, 1);
+    for serial in 0..2 {
+        bench.tell(N2, Notice::Resumed(StopId { ticket: who(2, N2).at.ticket, serial }));
+    }
+    assert_eq!((is_caught, raises(&mut bench, 2)), (true, false));
 }

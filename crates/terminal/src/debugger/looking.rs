@@ -47,11 +47,13 @@ impl Debugger {
         Ok(focus.stop.backtrace().swap_remove(focus.frame))
     }
 
-    /// The whole backtrace, for which the ancestors may have to be asked.
+    /// The whole backtrace, for which the ancestors may have to be asked. A lost stop has the frames that it came with.
     fn frames(&self) -> Result<Vec<Frame>> {
         let stop = &self.focus()?.stop;
-        answer(self.session.find_ancestors(stop.key))?;
-        Ok(stop.backtrace())
+        match answer(self.session.find_ancestors(stop.key)) {
+            Err(interrupt) if !interrupt.is::<hopstep_session::Error>() => Err(interrupt),
+            _ => Ok(stop.backtrace()),
+        }
     }
 
     pub(super) fn backtrace(&self) -> Result<()> {
