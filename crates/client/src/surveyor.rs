@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::survey::{Answer, Question, Response, Survey, Whose};
+use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 /// A node that is silent for longer has been evicted.

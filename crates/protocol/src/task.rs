@@ -29,12 +29,14 @@ pub enum Failure {
     Crashed,
     TimedOut,
     Cancelled,
-    /// The ref's owner is gone, or the job is unknown.
-    Lost,
+    /// The value is gone for good, as that of an unknown job is. Releases up to 0.3.0 stored `Lost` as this too.
+    Missing,
     /// The task can never run here, or is past a limit.
     Refused,
     /// Its node ran short, and it was the furthest over its share.
     OutOfMemory,
+    /// The ref's owner is gone. A task does not get this error: it is retried, with refs that work.
+    Lost,
 }
 
 impl Failure {
@@ -44,7 +46,7 @@ impl Failure {
             Self::Crashed => "WorkerCrashedError",
             Self::TimedOut => "TaskTimeoutError",
             Self::Cancelled => "TaskCancelledError",
-            Self::Lost => "ObjectLostError",
+            Self::Lost | Self::Missing => "ObjectLostError",
             Self::Refused => "RefusedError",
             Self::OutOfMemory => "OutOfMemoryError",
         }
@@ -169,5 +171,15 @@ impl PrintGate {
                 "\nhopstep: tasks print faster than it is read, so some text is dropped here\n".into();
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_earlier_releases_stored_as_lost_is_gone_for_good() {
+        assert_eq!(postcard::from_bytes::<Failure>(&[3]), Ok(Failure::Missing));
     }
 }

@@ -18,7 +18,7 @@ pub fn of_failure(failure: Failure, why: String) -> PyErr {
         Failure::Crashed => WorkerCrashedError::new_err(why),
         Failure::TimedOut => TaskTimeoutError::new_err(why),
         Failure::Cancelled => TaskCancelledError::new_err(why),
-        Failure::Lost => ObjectLostError::new_err(why),
+        Failure::Lost | Failure::Missing => ObjectLostError::new_err(why),
         Failure::OutOfMemory => OutOfMemoryError::new_err(why),
         Failure::Refused => RefusedError::new_err(why),
     }

@@ -32,6 +32,9 @@ pub enum Error {
     /// The expression raised or ran out of time.
     #[error("{0}")]
     Evaluation(String),
+    /// The same, where the text is not Python or has an undefined name.
+    #[error("{0}")]
+    NotUnderstood(String),
     /// The request makes no sense: a bad id, an unknown breakpoint, a limit.
     #[error("{0}")]
     Invalid(String),

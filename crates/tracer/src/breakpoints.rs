@@ -244,7 +244,7 @@ impl Piece {
         };
         match question.in_place(py, scope).unwrap_or_else(in_sandbox) {
             Answer::Value(value) => shorten(&value.display),
-            Answer::Error(error) => format!("<{error}>"),
+            Answer::Error(error) | Answer::NotUnderstood(error) => format!("<{error}>"),
             _ => String::new(),
         }
     }

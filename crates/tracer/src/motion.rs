@@ -165,7 +165,9 @@ impl Departure {
                 send(FromTracer::Follow { ticket, step, object: value.object });
             }
             Answer::Value(value) => self.refuse(format!("{text} is of type {}, not a ref", value.type_name)),
-            Answer::Error(error) => self.refuse(format!("cannot follow {text}: {error}")),
+            Answer::Error(error) | Answer::NotUnderstood(error) => {
+                self.refuse(format!("cannot follow {text}: {error}"))
+            }
             _ => self.refuse(format!("{text} is not a ref")),
         });
     }

@@ -144,6 +144,8 @@ pub enum Answer {
     Source(String),
     /// The expression raised or ran out of time, or there is no such file.
     Error(String),
+    /// The same, where the text is not Python or has an undefined name.
+    NotUnderstood(String),
     /// The stop, frame or attempt no longer exists.
     Gone,
 }

@@ -116,7 +116,7 @@ pub(super) fn raise(py: Python<'_>, error: Error) -> PyErr {
         Error::StillWaiting(_) => "StillWaiting",
         Error::Taken(_) => "JobTaken",
         Error::Forbidden(_) => "Forbidden",
-        Error::Evaluation(_) => "EvaluationError",
+        Error::Evaluation(_) | Error::NotUnderstood(_) => "EvaluationError",
         Error::NotPaused(_) => "NotPaused",
         Error::Cancelled => "StepCancelled",
         Error::Closed(_) => "SessionClosed",

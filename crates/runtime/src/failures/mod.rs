@@ -26,7 +26,9 @@ const MAX_SHOWN_PICKLE_BYTES: usize = 64 << 10;
 /// The error as its reader would see it. `None` for a value, and for an end that only follows from another's.
 pub fn error_in(outcome: &Outcome) -> Option<Raised> {
     let error = match outcome {
-        Outcome::Value(_) | Outcome::Failed(Failure::Cancelled | Failure::Lost, _) => return None,
+        Outcome::Value(_) | Outcome::Failed(Failure::Cancelled | Failure::Lost | Failure::Missing, _) => {
+            return None;
+        }
         Outcome::Raised(payload) => hopstep_pickled::raised(&payload.bytes)?,
         Outcome::Failed(failure, why) => {
             Raised { kind: failure.exception_name().into(), message: why.clone(), ..Raised::default() }
@@ -64,7 +66,7 @@ pub(crate) fn record_ending(
             if *failure != Failure::TimedOut {
                 tracing::warn!("{}", hopstep_protocol::printable(why));
             }
-            let can_retry = !matches!(failure, Failure::Refused | Failure::Lost);
+            let can_retry = !matches!(failure, Failure::Refused | Failure::Lost | Failure::Missing);
             (true, !keep_failure(rt, ticket, &Outcome::Failed(*failure, why.clone()), can_retry))
         }
         _ => return,

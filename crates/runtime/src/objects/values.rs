@@ -105,7 +105,7 @@ pub fn lost_text(object: ObjectId) -> String {
 
 /// Whether the outcome comes from `lost`, here or on another machine, and for this ref or for an argument.
 pub fn is_lost(outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Failed(Failure::Lost, why) if why.starts_with("ref "))
+    matches!(outcome, Outcome::Failed(Failure::Lost, _))
 }
 
 /// The object, made if it is new. A new one lasts to the end of the turn unless something holds it.

@@ -262,7 +262,7 @@ pub(crate) fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: Jo
             let why = format!(
                 "no saved job has the id {job}: it was never submitted, or is past its retention time"
             );
-            Outcome::Failed(Failure::Lost, why)
+            Outcome::Failed(Failure::Missing, why)
         }
         JobStatus::Done(SavedResult { outcome, objects }) => {
             #[cfg(feature = "debugger")]

@@ -173,6 +173,7 @@ fn answer(mut gathered: Gathered) -> Option<Result<Reply>> {
         Answer::Ran(outcome) => Some(Ok(Reply::Ran(outcome))),
         Answer::Source(text) => Some(Ok(Reply::Source(text))),
         Answer::Error(why) => Some(Err(Error::Evaluation(why))),
+        Answer::NotUnderstood(why) => Some(Err(Error::NotUnderstood(why))),
         Answer::Stack(_) | Answer::Gone => None,
     }
 }

@@ -193,8 +193,8 @@ impl Debugger {
         let ran = self.focus().and_then(|focus| answer(self.session.exec(focus.stop.key, focus.frame, text)));
         let is_words = text.chars().all(|letter| letter.is_alphanumeric() || " _.:".contains(letter));
         let scope = ran.map_err(|error| {
-            let is = |kind| error.to_string().starts_with(kind);
-            if is_words && (is("SyntaxError") || is("NameError")) || self.focus.is_none() {
+            let is_misread = matches!(error.downcast_ref(), Some(hopstep_session::Error::NotUnderstood(_)));
+            if is_words && is_misread || self.focus.is_none() {
                 anyhow!("{error}\nThat is not a command either: see `help`.")
             } else {
                 error

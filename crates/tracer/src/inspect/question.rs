@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hopstep_protocol::debug::{Answer, Input, Outcome, Variable};
+use pyo3::exceptions::{PyNameError, PySyntaxError};
 use pyo3::prelude::*;
 
 use super::display::{Reprs, Width, exception, variable};
@@ -43,7 +44,7 @@ impl Question {
     pub fn in_place(&self, py: Python<'_>, scope: &Scope) -> Result<Answer, String> {
         match self.answer(py, scope, |expression| expression.in_place(py, scope), |_| Reprs::Refuse) {
             Ok(answer) => Ok(answer),
-            Err(Failure::Raised(error)) => Ok(Answer::Error(exception(py, &error))),
+            Err(Failure::Raised(error)) => Ok(raised(py, &error, exception(py, &error))),
             Err(Failure::NeedsSandbox(why)) => Err(why),
         }
     }
@@ -60,8 +61,11 @@ impl Question {
                 Self::Pickle(expression) => pickle(py, scope, expression).map_err(Failure::Raised),
                 _ => self.answer(py, scope, |expression| Ok(expression.run(py, scope)?), reprs),
             };
-            answer.map_err(|failure| match failure {
-                Failure::Raised(error) => printed(py, &error),
+            answer.or_else(|failure| match failure {
+                Failure::Raised(error) => match raised(py, &error, printed(py, &error)) {
+                    Answer::Error(why) => Err(why),
+                    answer => Ok(answer),
+                },
                 Failure::NeedsSandbox(_) => unreachable!("nothing is refused in the sandbox"),
             })
         };
@@ -118,6 +122,13 @@ impl Question {
     }
 }
 
+fn raised(py: Python<'_>, error: &PyErr, text: String) -> Answer {
+    let error = error.value(py);
+    let is_misread =
+        error.is_exact_instance_of::<PySyntaxError>() || error.is_exact_instance_of::<PyNameError>();
+    if is_misread { Answer::NotUnderstood(text) } else { Answer::Error(text) }
+}
+
 fn exec(py: Python<'_>, scope: &Scope, input: &Input, reprs: impl Fn(Duration) -> Reprs) -> PyResult<Answer> {
     let (value, outcome) = statements::run(py, scope, input)?;
     let value = value.and_then(|value| variable("", &value, Width::EXPRESSION, reprs(REPRS_LIMIT)));
@@ -139,7 +150,9 @@ pub(crate) fn with_printed((answer, printed): (Answer, String)) -> Answer {
         Answer::Ran(outcome) => {
             Answer::Ran(Box::new(Outcome { printed: printed + &outcome.printed, ..*outcome }))
         }
-        Answer::Error(error) => Answer::Error(format!("{error}\nIt printed:\n{}", printed.trim_end())),
+        Answer::Error(error) | Answer::NotUnderstood(error) => {
+            Answer::Error(format!("{error}\nIt printed:\n{}", printed.trim_end()))
+        }
         other => other,
     }
 }
