@@ -326,23 +326,6 @@ def misses_a_deadline_when_retried():
     return or_late(hopstep.get, ref, timeout=1)
 
 
-@hopstep.remote(num_cpus=0)
-def reads_when_retried(refs):
-    if hopstep.current().attempt == 1:
-        _pid = os.getpid()
-        breakpoint()
-        time.sleep(60)
-    return or_late(hopstep.get, refs[0], timeout=1)
-
-
-def test_a_retry_after_a_crash_is_not_charged_for_a_result_that_is_ready(s):
-    ref = launch(s, reads_when_retried, [launch(s, sleep, "ready", SLOW)])
-    stop = s.wait(PATIENCE)
-    time.sleep(PAUSE)
-    os.kill(int(stop.eval("_pid")), signal.SIGKILL)
-    assert hopstep.get(ref) == "ready"
-
-
 def test_a_retry_after_a_crash_misses_the_deadline_of_its_own_child(s):
     ref = launch(s, misses_a_deadline_when_retried)
     for _ in range(2):

@@ -1,10 +1,8 @@
 //! Messages between agents.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
-use super::{Adoption, Marker, Reason, SessionRoute, StepId};
+use super::{Adoption, Elapsed, History, Marker, Reason, SessionRoute, Start, StepId, Time};
 use crate::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 /// How fast the timers that depend on a task run.
@@ -43,13 +41,6 @@ pub struct Hold {
     pub below: Pace,
     /// The slowest of the attempt and all that it waits for. Waits for its result run at this pace.
     pub result: Pace,
-}
-
-/// What a race needs to know of a result that is passed on.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct History {
-    /// How long ago it would have ended with no debugger, or have got as far as it has.
-    pub lag: Duration,
 }
 
 /// A step, anywhere in the cluster.
@@ -108,8 +99,7 @@ pub enum AgentMessage {
         task: TaskId,
         attempt: u32,
         hold: Hold,
-        /// How long ago the attempt would have got this far with no debugger.
-        lag: Duration,
+        lag: Elapsed,
     },
     /// From the owner of a task whose parent has ended, to a node that runs ancestors of it: its `Hold::below`.
     Below {
@@ -147,18 +137,20 @@ pub enum AgentMessage {
         object: ObjectId,
         pace: Pace,
         /// If the sender keeps count.
-        lag: Option<Duration>,
+        lag: Option<History>,
     },
     /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
     AskPace(JobId),
-    /// Owner to executor, after a `Run` that is late by as much as `behind`.
-    /// What it launches unmarked is timed too, for as long as this `lasts`.
+    /// Owner to executor, after an `Adopt`, or after a `Run` that is late or that follows a fault.
     KeepTime {
         task: TaskId,
-        behind: Duration,
-        lasts: Duration,
-        /// It or an ancestor is a retry after a fault.
-        is_unsure: bool,
+        attempt: u32,
+        start: Start,
+    },
+    /// Owner to executor: an ancestor has been adopted by a launch that comes later `by` this much.
+    Renewed {
+        task: TaskId,
+        by: Time,
     },
     /// Lender to borrower, on being asked for a debugged result, and before its value.
     History {
@@ -240,10 +232,10 @@ pub enum AgentMessage {
         session: PeerId,
         task: TaskId,
     },
-    /// To an adopter: the attempt had run for this long, its pauses left out. That must not win it a race.
+    /// To an adopter: the attempt had run for this long, its pauses and faults left out. That must not win it a race.
     HeadStart {
         task: TaskId,
-        by: Duration,
+        by: Elapsed,
     },
     Adopt(Box<Adoption>),
     /// The session's next step may land on the receiver: subscribe, and have a debug worker ready.

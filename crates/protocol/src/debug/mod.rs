@@ -6,6 +6,7 @@ mod launches;
 mod marker;
 mod session;
 mod step;
+mod time;
 mod tracer;
 
 pub use agent::*;
@@ -15,6 +16,7 @@ pub use marker::*;
 use serde::{Deserialize, Serialize};
 pub use session::*;
 pub use step::*;
+pub use time::*;
 pub use tracer::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

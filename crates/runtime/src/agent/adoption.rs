@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Adoption, AgentMessage, Halt, LaunchNotice, Reason, Token};
+use hopstep_protocol::debug::{Adoption, AgentMessage, Elapsed, Halt, LaunchNotice, Reason, Token};
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::keys::{Digests, Inputs};
+use super::pace::ZERO;
 use super::renaming::rename_in;
 use crate::executor::{outcomes_of, refs_in};
 use crate::objects::lost_text;
@@ -39,7 +40,7 @@ struct Kept {
     was_sent: bool,
     verdict: Verdict,
     inputs: Inputs,
-    took: Duration,
+    took: Elapsed,
 }
 
 /// The last key that the session was sent.
@@ -139,7 +140,7 @@ impl<H: Host> Runtime<H> {
             };
             if let Some(inputs) = inputs.flatten().filter(|inputs| is_orphan || can_be_copied(inputs)) {
                 refs_in(result).for_each(|id| self.hold(id));
-                let took = self.undebugged_age(ticket);
+                let took = self.head_start(ticket);
                 let kept = Kept { session, was_sent: !is_orphan, verdict: result.clone(), inputs, took };
                 self.agent.adoptions.kept.insert(ticket, kept);
                 self.set_alarm(Alarm::Kept(ticket), ADOPTION_PATIENCE);
@@ -182,7 +183,8 @@ impl<H: Host> Runtime<H> {
             _ if !is_current || self.renews_orphan_key(ticket) => (Verdict::Bounced(None), None),
             true => self.adopt_verdict(&adoption),
             false => {
-                let by = self.undebugged_age(ticket);
+                self.renew(ticket, ZERO);
+                let by = self.head_start(ticket);
                 self.tell_agent(owner, AgentMessage::HeadStart { task, by });
                 self.change_hands(ticket, owner, (task, attempt));
                 self.give_refs(ticket, renames);
@@ -198,7 +200,7 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Gives the verdict for the adopter, and how long it took to reach.
-    fn adopt_verdict(&mut self, Adoption { ticket, renames, .. }: &Adoption) -> (Verdict, Option<Duration>) {
+    fn adopt_verdict(&mut self, Adoption { ticket, renames, .. }: &Adoption) -> (Verdict, Option<Elapsed>) {
         if let Some(Kept { mut verdict, took, .. }) = self.take_kept(*ticket) {
             let outcomes = match &mut verdict {
                 Verdict::Returned(outcomes) => &mut outcomes[..],
@@ -232,12 +234,10 @@ impl<H: Host> Runtime<H> {
         if !is_orphan && old_name.0 != known_as.0 {
             self.send_verdict(old_owner, old_name, ticket, replaced(old_name.0));
         }
-        let now = self.now;
         // A cancellation that waits for the resume was the old owner's wish.
         [Alarm::Orphan(ticket), Alarm::Cancel(ticket)].into_iter().for_each(|alarm| self.cancel_alarm(alarm));
         self.change_attempt(ticket, |state| {
             (state.orphan, state.cancelled, state.unwanted, state.unreported) = (false, false, false, true);
-            state.time.unsure_lag = Some(state.time.clock.lag(now));
         });
     }
 

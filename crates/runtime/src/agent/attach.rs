@@ -74,6 +74,7 @@ impl<H: Host> Runtime<H> {
     /// For the refs in a marked task's result. An attach can pass that result on its way here, and so miss them.
     #[cold]
     pub(crate) fn debugger_inherited(&mut self, source: TaskId, objects: &[ObjectId]) {
+        self.time_returned_refs(source, objects);
         let Some(source) = self.owned.get(&source) else { return };
         let Some(Marker { route, passive, lineage, .. }) = source.debug.marker().cloned() else { return };
         let (job, marker) = (source.spec.job, Marker { passive, lineage, ..Marker::new(route) });

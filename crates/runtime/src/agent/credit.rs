@@ -2,15 +2,17 @@
 //!
 //! A pending result has a clock, and cannot end before the time that this reads. The clock goes at the pace that its
 //! source last gave, and each word from the source sets it. The last word comes just before the value.
-//! Only lags are sent, so machines' clocks need not agree.
+
+mod owner;
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, History, Pace};
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
+use hopstep_protocol::debug::{AgentMessage, History, Pace, Timeline};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
 
 use super::holds::Timed;
-use super::pace::{Clock, LONG_AGO, NEGLIGIBLE, Time, ZERO, duration, time};
+use super::pace::{Clock, LONG_AGO, NEGLIGIBLE, Time, ZERO, time};
+use super::race::Reader;
 use crate::objects::Waiter;
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
@@ -25,22 +27,18 @@ pub struct ResultTime {
     pub inherited: Time,
     /// The part of its lag that its source does not know of. `None` until a new source has spoken.
     untold: Option<Time>,
-    dispatched: Option<Time>,
-    /// The age of the attempt that its launch adopted. It is never further ahead of the real time.
-    head_start: Time,
-    /// Its task has lost an attempt to a fault.
-    met_fault: bool,
+    /// It comes from work whose lag nobody counted.
+    is_misdated: bool,
+    pub timeline: Timeline,
+    pub saved_job: Option<JobId>,
+    /// The attempt that launched it, until that is renewed.
+    pub launcher: Option<Ticket>,
+    attempts: owner::Attempts,
     /// The lag of the client's thread that last waited for it. A client has no clock to keep that on.
     pub waiters_lag: Time,
 }
 
 impl ResultTime {
-    fn starting_behind(lag: Time, now: Duration) -> Self {
-        let mut clock = Clock::default();
-        clock.set(time(now) - lag, now);
-        Self { clock, is_known: true, inherited: lag, ..Self::default() }
-    }
-
     pub fn end(&mut self, now: Duration) {
         self.clock.set_pace(Pace::Normal, now);
         self.ended = Some(self.clock.read(now));
@@ -51,6 +49,8 @@ impl ResultTime {
 #[derive(Clone, Copy)]
 pub struct Arrival {
     pub at: Time,
+    /// How much of that faults took.
+    pub lost: Time,
     pub is_known: bool,
 }
 
@@ -61,11 +61,16 @@ impl Arrival {
     }
 }
 
+pub fn saved_job_of(spec: &Spec) -> Option<JobId> {
+    spec.job.client().is_none().then_some(spec.job)
+}
+
 impl<H: Host> Runtime<H> {
     pub(super) fn result_time(&self, id: ObjectId) -> Option<&ResultTime> {
         Some(&self.objects.get(&id)?.debug.watch.as_ref()?.time)
     }
 
+    /// By a clock that was never adopted. Readers go by `arrival_for`.
     pub(super) fn arrival(&self, id: ObjectId) -> Arrival {
         let result = self.result_time(id);
         let at = match self.outcome(id) {
@@ -77,7 +82,10 @@ impl<H: Host> Runtime<H> {
         // A saved job counts only its own pauses, and not those before its `submit`.
         let is_job =
             JobId::with_result(id).is_some() && self.objects.get(&id).is_some_and(|it| it.task.is_none());
-        Arrival { at, is_known: !is_cut_short && !is_job && result.is_some_and(|it| it.is_known) }
+        let known = result.filter(|it| it.is_known && !it.is_misdated && !is_cut_short && !is_job);
+        let Timeline { lost, shift, .. } = known.map(|it| it.timeline).unwrap_or_default();
+        let at = if at == LONG_AGO { at } else { at + shift };
+        Arrival { at, lost: lost + shift, is_known: known.is_some() }
     }
 
     pub(super) fn is_late(&self, id: ObjectId) -> bool {
@@ -85,8 +93,12 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The earliest that any of the pending ones can end, if that is in the past.
-    pub(super) fn earliest_pending(&self, objects: &[ObjectId]) -> Option<Time> {
-        objects.iter().filter(|id| self.is_late(**id)).map(|id| self.arrival(*id).at).min()
+    pub(super) fn earliest_pending(&self, reader: Reader, objects: &[ObjectId]) -> Option<Time> {
+        let pending = objects.iter().filter(|id| self.is_pending(**id));
+        let arrivals = pending.map(|id| (self.arrival_for(reader, *id), self.is_late(*id)));
+        let is_past = |it: &Arrival| it.is_known && it.at < time(self.now) - NEGLIGIBLE;
+        let late = arrivals.filter(|(it, is_late)| it.at != LONG_AGO && (*is_late || is_past(it)));
+        late.map(|(it, _)| it.at).min()
     }
 
     /// Has the end of a pending result noted.
@@ -99,21 +111,11 @@ impl<H: Host> Runtime<H> {
             Some(by) => self.attempts.get(&by).map(|it| it.spec.depth + 1),
         };
         let is_known = depth.is_some() && depth == childs_depth && object.lender.is_none();
-        self.objects.entry(id).and_modify(|object| object.debug.watch_mut().time.is_known |= is_known);
-    }
-
-    pub(super) fn note_fault(&mut self, task: TaskId) {
-        for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
-            if let Some(watch) = self.existing_watch(id) {
-                watch.time.met_fault = true;
-            }
+        let job = object.task.and_then(|task| saved_job_of(&self.owned.get(&task)?.spec));
+        let Some(result) = self.objects.get_mut(&id).map(|it| &mut it.debug.watch_mut().time) else { return };
+        if is_known {
+            (result.is_known, result.saved_job) = (true, job);
         }
-    }
-
-    /// A reader knows what befell its own children only.
-    pub(super) fn may_have_met_fault(&self, id: ObjectId, reader: Ticket) -> bool {
-        self.objects.get(&id).is_none_or(|it| it.maker != Some(reader) || it.lender.is_some())
-            || self.result_time(id).is_some_and(|it| it.met_fault)
     }
 
     /// A saved job's clock starts afresh, so times inside it mean nothing outside.
@@ -123,98 +125,29 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// A launch after a pause is late by as much, even if the session has detached since.
-    pub(super) fn inherit_lag(&mut self, launcher: Ticket, task: TaskId) {
-        let now = self.now;
-        let parent = self.attempt_state(launcher).filter(|state| state.ordered).map(|state| &state.time);
-        let (lag, timed_until) = parent.map(|it| (it.clock.lag(now), it.passes_on_until(now))).unzip();
-        let is_unsure = parent.is_some_and(|it| it.unsure_lag.is_some());
-        let spec = self.owned[&task].spec.clone();
-        let argument = self.earliest_pending(&spec.call.deps);
-        if lag.is_none() && argument.is_none() {
-            return;
-        }
-        if let Some(until) = timed_until.filter(|until| now < *until) {
-            self.change_task(task, |state| (state.timed_until, state.is_time_unsure) = (until, is_unsure));
-        }
-        spec.call.deps.iter().for_each(|id| self.time_result(*id));
-        for id in spec.call.results() {
-            let mut result = ResultTime::starting_behind(lag.unwrap_or_default(), now);
-            result.clock.set(argument.into_iter().fold(result.clock.read(now), Ord::min), now);
-            self.objects.entry(id).and_modify(|object| object.debug.watch_mut().time = result);
-        }
-    }
-
-    /// With no debugger the task would have set out when its last argument came. Its executor counts on from there.
-    #[cold]
-    pub(crate) fn debugger_dispatched(&mut self, task: TaskId, executor: PeerId) {
-        let (now, Some(owned)) = (self.now, self.owned.get(&task)) else { return };
-        let Some(result) = owned.spec.call.results().find_map(|id| self.result_time(id)) else { return };
-        let arguments = owned.spec.call.deps.iter().map(|id| self.arrival(*id).earliest(result.inherited));
-        // An heir's retry was launched long before it came here.
-        let launched =
-            if owned.attempt == 1 { time(owned.debug.launched_at) - result.inherited } else { LONG_AGO };
-        let start = arguments.fold(result.clock.read(now).min(time(now)).max(launched), Ord::max);
-        let (lag, state) = (time(now) - start, owned.debug.state.as_deref());
-        let lasts = state.map_or(Duration::ZERO, |state| state.timed_until.saturating_sub(now));
-        let is_unsure = state.is_some_and(|state| state.is_time_unsure);
-        let tells = lag > NEGLIGIBLE && (owned.debug.marker().is_some() || !lasts.is_zero());
-        let untold = Some(if tells { ZERO } else { lag });
-        self.set_results(task, |result| {
-            (result.untold, result.dispatched, result.head_start) = (untold, Some(start), ZERO);
-            start
-        });
-        if tells {
-            self.tell_agent(
-                executor,
-                AgentMessage::KeepTime { task, behind: duration(lag), lasts, is_unsure },
-            );
-        }
-    }
-
-    pub(super) fn hear_executors_lag(&mut self, task: TaskId, lag: Duration) {
-        let now = self.now;
-        self.set_results(task, |result| {
-            // With no dispatch noted, the task was not late when it left.
-            let by_clock = result.dispatched.map(|_| result.clock.lag(now) - time(lag));
-            let untold = *result.untold.get_or_insert(by_clock.unwrap_or_default());
-            (time(now) - untold - time(lag)).min(time(now) + result.head_start)
-        });
-    }
-
-    /// An adopted attempt counts as having begun with its new launch, and as being this old.
-    pub(super) fn take_head_start(&mut self, task: TaskId, age: Duration) {
-        let now = time(self.now);
-        self.set_results(task, |result| {
-            (result.untold, result.head_start) = (None, time(age));
-            *result.dispatched.get_or_insert(now) + time(age)
-        });
-    }
-
-    fn set_results(&mut self, task: TaskId, time_of: impl Fn(&mut ResultTime) -> Time) {
-        for id in self.owned.get(&task).map(|owned| owned.spec.call.results()).into_iter().flatten() {
-            self.set_result(id, &time_of);
-        }
-    }
-
     /// Each of a saved job's owners counts from its own start, so its first figure takes no lag away.
-    pub(super) fn hear_jobs_lag(&mut self, owner: PeerId, id: ObjectId, lag: Option<Duration>) {
+    pub(super) fn hear_jobs_lag(&mut self, owner: PeerId, id: ObjectId, history: Option<History>) {
         let watch = self.existing_watch(id);
         if let Some(watch) = watch.filter(|watch| watch.paced_by != Some(owner)) {
             watch.time.untold = None;
         }
-        let (now, Some(lag)) = (self.now, lag.map(time)) else { return };
+        let (now, Some(History { lag, .. })) = (self.now, history) else { return };
         self.set_result(id, |result| {
             let by_clock = (result.clock.lag(now) - lag).max(ZERO);
             time(now) - *result.untold.get_or_insert(by_clock) - lag
         });
     }
 
-    pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, lag: Duration) {
+    pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, history: History) {
+        let History { lag, lost, saved_job } = history;
         let (now, Some(object)) = (self.now, self.objects.get(&id)) else { return };
         let task = object.task.and_then(|task| self.owned.get(&task));
         if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {
-            self.set_result(id, |_| time(now) - time(lag));
+            self.set_result(id, |result| {
+                (result.timeline.lost, result.saved_job) = (lost, saved_job);
+                result.note_earlier_owners_word(time(now) - lag);
+                time(now) - lag
+            });
         }
     }
 
@@ -238,21 +171,27 @@ impl<H: Host> Runtime<H> {
             return readers;
         };
         let result = &mut object.debug.watch_mut().time;
-        let (old, new) = (result.clock.read(self.now), time_of(result));
+        let (old, old_lost) = (result.clock.read(self.now), result.timeline.lost);
+        let new = time_of(result);
+        let has_lost_more = result.timeline.lost > old_lost + NEGLIGIBLE;
         result.clock.set(new, self.now);
         result.is_known = true;
-        if (new - old).abs() <= NEGLIGIBLE {
+        if (new - old).abs() <= NEGLIGIBLE && !has_lost_more {
             return readers;
         }
         let waiters = object.waiters.clone();
         // A borrower passes on only steps forward, as one back could go round between two of them for ever.
-        if new > old || object.task.is_some() {
+        if new > old + NEGLIGIBLE || has_lost_more && new >= old - NEGLIGIBLE || object.task.is_some() {
             self.tell_borrowers_lag(id, &waiters);
         }
         for waiter in waiters {
             match waiter {
-                Waiter::Request(key) if new > old => self.agent.unsettled.push_back(Timed::Request(key)),
-                Waiter::Request(key) => self.wait_from_behind(key, new),
+                Waiter::Request(key) => {
+                    if new < old || has_lost_more {
+                        self.wait_from_behind(key);
+                    }
+                    self.agent.unsettled.push_back(Timed::Request(key));
+                }
                 Waiter::Task(task) if new < old => {
                     let results = self.owned.get(&task).map(|owned| owned.spec.call.results());
                     readers.extend(results.into_iter().flatten().map(|id| (id, new)));
@@ -263,14 +202,10 @@ impl<H: Host> Runtime<H> {
         readers
     }
 
-    /// How long ago the result would have got this far, or ended.
-    pub(super) fn lag_of(&self, id: ObjectId) -> Option<Duration> {
-        let arrival = Some(self.arrival(id)).filter(|it| it.is_known && it.at != LONG_AGO)?;
-        Some(duration(time(self.now) - arrival.at))
-    }
-
     pub(crate) fn history_of(&self, id: ObjectId) -> Option<History> {
-        self.lag_of(id).map(|lag| History { lag })
+        let arrival = Some(self.arrival(id)).filter(|it| it.is_known && it.at != LONG_AGO)?;
+        let saved_job = self.result_time(id)?.saved_job;
+        Some(History { lag: time(self.now) - arrival.at, lost: arrival.lost, saved_job })
     }
 
     /// A borrower may ask long after a pause, or after the result has come.
@@ -282,7 +217,7 @@ impl<H: Host> Runtime<H> {
 
     pub(crate) fn take_history(&mut self, from: PeerId, id: ObjectId, history: History) {
         if self.objects.get(&id).is_some_and(|it| it.asked == Some(from)) {
-            self.hear_lenders_lag(from, id, history.lag);
+            self.hear_lenders_lag(from, id, history);
         }
     }
 
@@ -298,6 +233,6 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn tell_pace(&mut self, peer: PeerId, id: ObjectId, pace: Pace) {
-        self.tell_agent(peer, AgentMessage::Pace { object: id, pace, lag: self.lag_of(id) });
+        self.tell_agent(peer, AgentMessage::Pace { object: id, pace, lag: self.history_of(id) });
     }
 }

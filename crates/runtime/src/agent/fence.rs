@@ -120,7 +120,9 @@ impl<H: Host> Runtime<H> {
         } else {
             // No pause is left, so the callers' timers run meanwhile.
             self.change_task(task, |state| state.reported = Default::default());
-            self.set_alarm(Alarm::LastWord(task), left);
+            if self.timers.set(crate::timers::Alarm::Agent(Alarm::LastWord(task)), self.now + left) {
+                self.credit_delay(task, left);
+            }
         }
         !left.is_zero()
     }

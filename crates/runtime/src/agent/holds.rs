@@ -4,9 +4,7 @@
 //! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
 //! have fired with no debugger too.
 
-use std::time::Duration;
-
-use hopstep_protocol::debug::{AgentMessage, Hold, Pace};
+use hopstep_protocol::debug::{AgentMessage, Elapsed, History, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
 use super::pace::stands_still;
@@ -84,20 +82,21 @@ impl<H: Host> Runtime<H> {
             self.linger_if_landing(ticket);
             self.change_attempt(ticket, |state| {
                 // Its timeout has just been set, at the normal pace.
-                (state.timer, state.time.is_overdue) = Default::default();
+                state.timer = Default::default();
+                state.time.start();
                 state.setting_up = false;
                 state.entry = None;
             });
         }
     }
 
-    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold, lag: Duration) {
+    pub(super) fn take_hold(&mut self, from: PeerId, task: TaskId, attempt: u32, hold: Hold, lag: Elapsed) {
         if self
             .owned
             .get(&task)
             .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
         {
-            self.hear_executors_lag(task, lag);
+            self.hear_executors_lag(task, attempt, lag);
             self.change_task(task, |state| state.reported = hold);
         }
     }
@@ -165,7 +164,7 @@ impl<H: Host> Runtime<H> {
         self.agent.unsettled.push_back(Timed::Task(task));
     }
 
-    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<Duration>) {
+    pub(super) fn hear_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace, lag: Option<History>) {
         // Only the peer that is to send a value speaks for it. An adoption may have given the ref another source.
         let has_other_source = |object: &Object| object.task.is_none() && object.asked != Some(from);
         if JobId::with_result(id).is_none() && self.objects.get(&id).is_some_and(has_other_source) {
@@ -289,7 +288,7 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn tell_job_pace(&mut self, job: JobId, watcher: PeerId) {
         if let Some(pace) = self.saved.running_mut(job).map(|running| running.pace) {
-            let lag = self.lag_of(job.0.result(0));
+            let lag = self.history_of(job.0.result(0));
             self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace, lag });
         }
     }

@@ -192,9 +192,8 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Silent { session, wants_release } => {
                 self.relay_silence(from, session, wants_release)
             }
-            AgentMessage::KeepTime { task, behind, lasts, is_unsure } => {
-                self.keep_time(from, task, behind, lasts, is_unsure)
-            }
+            AgentMessage::KeepTime { task, attempt, start } => self.keep_time(from, (task, attempt), start),
+            AgentMessage::Renewed { task, by } => self.take_renewed(from, task, by),
             AgentMessage::History { object, history } => self.take_history(from, object, history),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),

@@ -4,16 +4,16 @@ use std::num::Saturating;
 use std::time::Duration;
 
 use hopstep_protocol::debug::Pace;
+pub use hopstep_protocol::debug::Time;
 
 use crate::timers::{Alarm, Timers};
-
-/// Nanoseconds. It is signed, as an undebugged time can be earlier than this runtime's start.
-pub type Time = Saturating<i64>;
 
 pub const ZERO: Time = Saturating(0);
 pub const LONG_AGO: Time = Saturating(i64::MIN);
 /// A smaller correction is not worth a message or a wait.
 pub const NEGLIGIBLE: Time = Saturating(10_000_000);
+/// Marked work is a little slower in ways that are not measured, which must neither cause a timeout nor pass for a fault.
+pub const TOLERANCE: Time = Saturating(100_000_000);
 
 pub fn time(duration: Duration) -> Time {
     Saturating(duration.as_nanos().try_into().unwrap_or(i64::MAX))
@@ -86,7 +86,8 @@ impl Clock {
 #[derive(Default)]
 pub struct PacedTimer {
     pub pace: Pace,
-    left_while_stopped: Option<Duration>,
+    /// Negative once it is overspent.
+    left_while_stopped: Option<Time>,
 }
 
 impl PacedTimer {
@@ -101,19 +102,22 @@ impl PacedTimer {
     /// Takes `spent` off what is left, which may be negative. True if that uses it up.
     pub fn spend(&mut self, spent: Time, alarm: Alarm, timers: &mut Timers, now: Duration) -> bool {
         let Some(left) = self.take_left(alarm, timers, now) else { return false };
-        self.set_left(duration(time(left) - spent), alarm, timers, now);
-        spent > time(left)
+        self.set_left(left - spent, alarm, timers, now);
+        spent > left
     }
 
-    fn take_left(&mut self, alarm: Alarm, timers: &mut Timers, now: Duration) -> Option<Duration> {
+    fn take_left(&mut self, alarm: Alarm, timers: &mut Timers, now: Duration) -> Option<Time> {
         let slowdown = if self.pace == Pace::Slow { Pace::SLOWDOWN } else { 1 };
-        timers.cancel(alarm).map(|due| due.saturating_sub(now) / slowdown).or(self.left_while_stopped.take())
+        let running = timers.cancel(alarm).map(|due| time(due.saturating_sub(now) / slowdown));
+        running.or(self.left_while_stopped.take())
     }
 
-    pub fn set_left(&mut self, left: Duration, alarm: Alarm, timers: &mut Timers, now: Duration) {
+    pub fn set_left(&mut self, left: Time, alarm: Alarm, timers: &mut Timers, now: Duration) {
         match self.pace {
-            Pace::Normal => _ = timers.set(alarm, now.saturating_add(left)),
-            Pace::Slow => _ = timers.set(alarm, now.saturating_add(left.saturating_mul(Pace::SLOWDOWN))),
+            Pace::Normal => _ = timers.set(alarm, now.saturating_add(duration(left))),
+            Pace::Slow => {
+                _ = timers.set(alarm, now.saturating_add(duration(left).saturating_mul(Pace::SLOWDOWN)))
+            }
             Pace::Sleeping | Pace::Stopped | Pace::Paused => self.left_while_stopped = Some(left),
         }
     }

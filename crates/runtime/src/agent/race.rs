@@ -7,19 +7,21 @@ mod clock;
 mod deadlines;
 mod futures;
 mod stalls;
+mod timelines;
 
 use std::time::Duration;
 
 pub use clock::AttemptTime;
-use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::{Reply, Waiting};
+use hopstep_protocol::{ObjectId, Outcome, Ticket};
 pub use stalls::Stalls;
+pub use timelines::Reader;
 
-use self::deadlines::TOLERANCE;
 use self::futures::is_future;
 use super::Alarm;
-use super::pace::{LONG_AGO, NEGLIGIBLE, Time, ZERO, duration, stands_still, time};
+use super::credit::Arrival;
+use super::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use super::state::RequestDebug;
 use crate::requests::{Goal, Request};
 use crate::{Host, Runtime};
@@ -33,8 +35,8 @@ pub struct Order {
     lag: Time,
     /// The part of that for which the asker is known to have stood still.
     sure_lag: Time,
-    /// The part that counts only against results which were launched with it.
-    unsure_lag: Time,
+    /// How much of its asker's time faults had taken.
+    lost: Time,
     timeout: Option<Time>,
     /// Another of the attempt's threads was held as it began, so it says nothing of the attempt's clock.
     is_beside_a_hold: bool,
@@ -115,7 +117,7 @@ impl<H: Host> Runtime<H> {
             asked_at: time(self.now),
             lag,
             sure_lag: ZERO,
-            unsure_lag: ZERO,
+            lost: ZERO,
             timeout: timeout.map(time),
             is_beside_a_hold: false,
             queued: None,
@@ -125,7 +127,7 @@ impl<H: Host> Runtime<H> {
             order.is_beside_a_hold = stands_still(state.waits.slowest()) || !state.pauses.is_empty();
             let is_alone = !request.aside && (request.by != Ticket::CLIENT || state.time.requests.is_empty());
             order.sure_lag = if is_alone { state.time.sure_lag(self.now) } else { ZERO };
-            order.unsure_lag = state.time.unsure_lag.unwrap_or_default();
+            order.lost = state.time.timeline.lost;
             state.time.requests.insert(key);
         }
         request.debug.0.get_or_insert_default().order = Some(order);
@@ -142,15 +144,15 @@ impl<H: Host> Runtime<H> {
         let Some(request) = self.requests.get(&key).filter(|it| it.debug.keeps_order()) else { return };
         let objects = request.objects.clone();
         objects.iter().for_each(|id| self.time_result(*id));
-        if let Some(earliest) = self.earliest_pending(&objects) {
-            self.wait_from_behind(key, earliest);
-        }
+        self.wait_from_behind(key);
     }
 
     /// Whoever waits for a result may turn out to be as late. `catch_up` settles that.
-    pub(super) fn wait_from_behind(&mut self, key: u64, earliest: Time) {
+    pub(super) fn wait_from_behind(&mut self, key: u64) {
+        let Some(request) = self.requests.get(&key).filter(|it| it.blocks) else { return };
+        let by = request.by;
+        let Some(earliest) = self.earliest_pending(self.reader(by), &request.objects) else { return };
         self.order_late_request(key);
-        let Some(by) = self.requests.get(&key).filter(|it| it.blocks).map(|it| it.by) else { return };
         if self.clock_of(by).is_some_and(|clock| earliest < clock.read(self.now)) {
             self.set_clock(by, earliest);
         }
@@ -159,31 +161,35 @@ impl<H: Host> Runtime<H> {
     /// With no debugger the asker would have waited until these results came, or until its timeout, and no longer.
     pub(super) fn catch_up(&mut self, key: u64, request: &Request) {
         let Some(order) = order_of(request) else { return };
+        self.cancel_alarm(Alarm::Order(key));
         let (objects, needed) = match request.goal {
             // It ends at the first error.
-            Goal::Values { next } => (&request.objects[..request.objects.len().min(next + 1)], usize::MAX),
+            Goal::Values { .. } => {
+                let is_last = |id: &ObjectId| !self.outcome(*id).is_some_and(Outcome::is_value);
+                (request.objects.split_inclusive(is_last).next().unwrap_or_default(), usize::MAX)
+            }
             Goal::Ready { count, .. } => (&request.objects[..], count as usize),
         };
         let came = objects.iter().filter(|id| !self.is_pending(**id) && !self.is_too_late(request, **id));
-        let mut times: Vec<_> = came.map(|id| self.arrival(*id).earliest(order.lag)).collect();
-        let ended = match needed.min(objects.len()).checked_sub(1).filter(|last| *last < times.len()) {
-            Some(last) => Some(*times.select_nth_unstable(last).1),
-            None if request.debug.0.as_ref().is_some_and(|state| state.has_timed_out) => {
-                order.timeout.map(|timeout| order.began() + timeout)
-            }
-            None => None,
+        let reader = self.reader(request.by);
+        let arrivals: Vec<_> = came.map(|id| self.arrival_for(reader, *id)).collect();
+        let has_timed_out = request.debug.0.as_ref().is_some_and(|state| state.has_timed_out);
+        let end = |began: Time, mut times: Vec<Time>| match needed
+            .min(objects.len())
+            .checked_sub(1)
+            .filter(|last| *last < times.len())
+        {
+            Some(last) => began.max(*times.select_nth_unstable(last).1),
+            None => began + order.timeout.filter(|_| has_timed_out).unwrap_or_default(),
         };
-        let ended = ended.unwrap_or(LONG_AGO).max(order.began()).min(time(self.now));
+        let ended = end(order.began(), arrivals.iter().map(|it| it.earliest(order.lag)).collect());
         if self.clock_of(request.by).is_some() {
-            // What came at once, such as a borrowed `put`, holds no fault's delay.
-            let mut awaited = objects
-                .iter()
-                .filter(|id| self.arrival(**id).earliest(order.lag) > order.began() + TOLERANCE);
-            if awaited.any(|id| self.may_have_met_fault(*id, request.by)) {
-                self.change_attempt(request.by, |state| state.time.read_past_fault = true);
-            }
+            // Of an unknown result, nothing says that a fault delayed it any less than its reader.
+            let lost = |it: &Arrival| if it.is_known { it.lost } else { order.lost };
+            let clean = arrivals.iter().map(|it| it.earliest(order.lag) - lost(it)).collect();
+            let lost = ended - end(order.began() - order.lost, clean);
             self.forget_future(request.by, key, order);
-            self.end_request_at(request.by, key, ended, is_future(request), order.is_beside_a_hold);
+            self.end_request_at(request.by, key, (ended, lost), is_future(request), order.is_beside_a_hold);
         } else if self.holds_out(request) {
             let lag = Some(time(self.now) - ended).filter(|lag| *lag > NEGLIGIBLE).unwrap_or_default();
             for id in &request.objects {
@@ -205,9 +211,10 @@ impl<H: Host> Runtime<H> {
             return self.queue_future(key);
         }
         let holds_out = self.holds_out(request) && request.debug.0.as_ref().is_some_and(|it| !it.urged);
+        let reader = self.reader(request.by);
         let mut runners = Vec::with_capacity(request.objects.len());
         for (index, &id) in (0u32..).zip(&request.objects) {
-            let (arrival, is_pending) = (self.arrival(id), self.is_pending(id));
+            let (arrival, is_pending) = (self.arrival_for(reader, id), self.is_pending(id));
             if is_pending && !holds_out || self.is_too_late(request, id) {
                 continue;
             }

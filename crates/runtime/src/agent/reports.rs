@@ -132,7 +132,7 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let Some(state) = &mut attempt.debug.0 else { return };
-        let (hold, lag) = (state.hold_to_report(), state.time.lag(self.now));
+        let (hold, lag) = (state.hold_to_report(), state.time.elapsed(attempt.arrived, self.now));
         let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
         state.report.note(hold, owner, self.now);
         if let Some((owner, (task, attempt))) = owner {

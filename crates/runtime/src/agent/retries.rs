@@ -57,11 +57,8 @@ impl<H: Host> Runtime<H> {
         let was_evicted = mishap == Mishap::MachineLost && on.is_some_and(|on| self.peers.is_gone(on));
         if let Some(state) = &mut owned.debug.state {
             state.was_evicted = was_evicted;
-            state.is_time_unsure |= loss;
         }
-        if loss {
-            self.note_fault(task);
-        }
+        self.time_failure(task, loss);
         let Some(marker) = self.owned.get_mut(&task).and_then(|it| it.debug.marker_mut()) else { return };
         marker.step = None;
         let session = marker.route.session;

@@ -109,8 +109,6 @@ pub struct TaskRecord {
     pub owed: Option<Outcome>,
     /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
     pub was_evicted: bool,
-    /// It or an ancestor has lost an attempt to a fault. See `AttemptTime::unsure_lag`.
-    pub is_time_unsure: bool,
     /// Until when the word of a session that has ended may still move that attempt.
     pub vouched_until: Duration,
     /// If it is sent unmarked before this, its executor measures its lag all the same.
@@ -138,6 +136,10 @@ impl OwnedDebug {
     /// It is or was marked, or something below it has been held.
     pub fn is_touched(&self) -> bool {
         self.state.is_some()
+    }
+
+    pub(super) fn is_adopting(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| matches!(state.inquiry, Inquiry::Adopting))
     }
 
     pub fn is_held(&self) -> bool {

@@ -199,6 +199,10 @@ pub(crate) fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         return give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
     }
     rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.deps = deps);
+    #[cfg(feature = "debugger")]
+    if !rt.agent.is_dormant() {
+        rt.debugger_prepared(ticket);
+    }
     slots::enqueue(rt, ticket, false);
 }
 

@@ -216,6 +216,10 @@ pub(crate) fn take_verdict(
     };
     let launcher = owned.launcher;
     objects::inherit(rt, from, Some(task), launcher, estate);
+    #[cfg(feature = "debugger")]
+    if !rt.agent.is_dormant() {
+        rt.debugger_verdict(task, attempt);
+    }
     act_on_verdict(rt, from, task, verdict);
 }
 

@@ -1,10 +1,11 @@
 //! A client that waits, in marked work, for the first of two tasks on a node.
 
+use std::num::Saturating;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, FromTracer, Hold, LaunchDebug, Notice, Pace, Round, SessionRoute, StepId,
-    Token,
+    AgentMessage, Command, Debug, Elapsed, FromTracer, Hold, LaunchDebug, Notice, Pace, Round, SessionRoute,
+    StepId, Token,
 };
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -65,6 +66,7 @@ impl Scene {
 
     fn goes(&mut self, racer: usize, pace: Pace, lag: Duration) {
         let (task, hold) = (self.tasks[racer], Hold { below: pace, result: pace });
+        let lag = Elapsed { lag: Saturating(lag.as_nanos() as i64), ..Elapsed::default() };
         self.hear_agent(AgentMessage::Hold { task, attempt: self.attempt, hold, lag });
     }
 

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Pace, ToTracer};
+use hopstep_protocol::debug::{Elapsed, Pace, Start, Timeline, ToTracer};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
-use crate::agent::pace::{Clock, NEGLIGIBLE, Tally, Time, ZERO, duration, time};
+use crate::agent::holds::Timed;
+use crate::agent::pace::{Clock, NEGLIGIBLE, TOLERANCE, Tally, Time, ZERO, time};
 use crate::executor::AttemptState;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
@@ -30,11 +31,10 @@ pub struct AttemptTime {
     pub blocked: Tally,
     /// Its waits would have used up its timeout.
     pub is_overdue: bool,
-    /// Its lag when it was adopted, or began as or below a retry after a fault. One clock may have stood still through
-    /// a fault that others were charged for. So this lag sets order, and with `read_past_fault` no jump is charged.
-    pub unsure_lag: Option<Time>,
-    /// It has waited for a result that a fault may have delayed. Only then is its clock's jump not its own doing.
-    pub(super) read_past_fault: bool,
+    pub(super) timeline: Timeline,
+    /// What faults had taken before it came here, and before its timeout began to run.
+    lost_at_arrival: Time,
+    pub(super) lost_at_start: Time,
     /// Its worker has yet to hear of a change.
     has_changed: bool,
     /// Its ordered requests.
@@ -44,17 +44,24 @@ pub struct AttemptTime {
 }
 
 impl AttemptTime {
-    pub fn passes_on_until(&self, now: Duration) -> Duration {
+    fn passes_on_until(&self, now: Duration) -> Duration {
         self.timed_until.unwrap_or(now.saturating_add(AFTERMATH))
     }
 
     pub(super) fn sure_lag(&self, now: Duration) -> Time {
-        (self.clock.lag(now) - self.guessed.lag(now) - self.unsure_lag.unwrap_or_default()).max(ZERO)
+        self.clock.lag(now) - self.guessed.lag(now)
     }
 
-    /// The lag of its result.
-    pub fn lag(&self, now: Duration) -> Duration {
-        duration(time(now) - self.latest.into_iter().fold(self.clock.read(now), Ord::max))
+    /// Its timeout has just been set.
+    pub fn start(&mut self) {
+        (self.is_overdue, self.lost_at_start) = (false, self.timeline.lost);
+    }
+
+    /// The reading for its result.
+    pub fn elapsed(&self, arrived: Duration, now: Duration) -> Elapsed {
+        let at = self.latest.into_iter().fold(self.clock.read(now), Ord::max);
+        let lost = self.timeline.lost - self.lost_at_arrival;
+        Elapsed { lag: time(now) - at, age: at - (time(arrived) - self.inherited) - lost }
     }
 
     /// `own` is what the debugger does to the attempt itself, and `pace` includes what it waits for.
@@ -68,37 +75,48 @@ impl AttemptTime {
 }
 
 impl<H: Host> Runtime<H> {
-    pub(super) fn clock_of(&self, ticket: Ticket) -> Option<Clock> {
+    pub(in crate::agent) fn clock_of(&self, ticket: Ticket) -> Option<Clock> {
         self.attempt_state(ticket).filter(|state| state.ordered).map(|state| state.time.clock)
     }
 
-    /// The attempt has been launched by one that was late.
-    pub(in crate::agent) fn keep_time(
-        &mut self,
-        owner: PeerId,
-        task: TaskId,
-        behind: Duration,
-        lasts: Duration,
-        is_unsure: bool,
-    ) {
-        let (now, Some(ticket)) = (self.now, self.attempts.ticket_of(owner, task)) else { return };
-        // An adopted attempt keeps the clock that its children go by.
-        if self.attempts.get(&ticket).is_none_or(|it| it.known_as != (it.spec.call.task, it.number)) {
-            return;
+    /// Until when what the attempt launches unmarked is timed.
+    pub(in crate::agent) fn passes_time_on_until(&self, ticket: Ticket) -> Option<Duration> {
+        self.attempt_state(ticket).filter(|state| state.ordered).map(|it| it.time.passes_on_until(self.now))
+    }
+
+    /// The attempt has been launched by one that was late, or has been adopted.
+    pub(in crate::agent) fn keep_time(&mut self, owner: PeerId, known_as: (TaskId, u32), start: Start) {
+        let (now, Some(ticket)) = (self.now, self.attempts.ticket_of(owner, known_as.0)) else { return };
+        let Some(attempt) = self.attempts.get(&ticket).filter(|it| it.known_as == known_as) else { return };
+        let Start { lag, timeline, lasts } = start;
+        if known_as != (attempt.spec.call.task, attempt.number) {
+            // It keeps the clock that its children go by, and notes how far off that is.
+            let (own, shift) = (self.head_start(ticket), timeline.shift - self.reader(ticket).timeline.shift);
+            return self.renew(ticket, own.lag + own.age - lag + shift);
         }
         self.change_attempt(ticket, |state| {
             let it = &mut state.time;
-            it.unsure_lag = is_unsure.then_some(time(behind));
-            it.clock.set(it.clock.read(now) + it.inherited - time(behind), now);
-            (it.inherited, it.timed_until) = (time(behind), Some(now.saturating_add(lasts.min(AFTERMATH))));
+            it.clock.set(it.clock.read(now) + it.inherited - lag, now);
+            (it.inherited, it.timed_until) = (lag, Some(now.saturating_add(lasts.min(AFTERMATH))));
+            (it.timeline, it.lost_at_arrival, it.lost_at_start) = (timeline, timeline.lost, timeline.lost);
         });
         self.begin_keeping_order(ticket);
     }
 
-    /// For how long an attempt would have run by now with no debugger.
-    pub(in crate::agent) fn undebugged_age(&self, ticket: Ticket) -> Duration {
-        let lost = self.attempt_state(ticket).map(|it| it.time.clock.lag(self.now) - it.time.inherited);
-        duration(time(self.now - self.attempts[&ticket].arrived) - lost.unwrap_or_default())
+    /// Its lag, and for how long a new launch of its call would have run to get as far.
+    pub(in crate::agent) fn head_start(&self, ticket: Ticket) -> Elapsed {
+        let Some(it) = self.attempt_state(ticket).map(|state| &state.time) else { return Elapsed::default() };
+        let Elapsed { lag, age } = it.elapsed(self.attempts[&ticket].arrived, self.now);
+        Elapsed { lag, age: (age + (it.timeline.lost - it.lost_at_arrival).min(ZERO)).max(ZERO) }
+    }
+
+    /// It has its code and its arguments. Only a fault keeps those from it for long.
+    #[cold]
+    pub(crate) fn debugger_prepared(&mut self, ticket: Ticket) {
+        let waited = self.head_start(ticket).age;
+        if waited > TOLERANCE {
+            self.change_attempt(ticket, |state| state.time.timeline.lost += waited);
+        }
     }
 
     /// Its timeout goes by its clock, so what the clock skips is spent.
@@ -109,25 +127,28 @@ impl<H: Host> Runtime<H> {
             return;
         };
         let skipped = to - state.time.clock.read(now);
-        if skipped != ZERO {
-            state.time.clock.set(to, now);
-            let is_excused = state.time.unsure_lag.is_some() && state.time.read_past_fault;
-            let spent = if is_excused { skipped.min(ZERO) } else { skipped };
-            state.time.is_overdue = state.timer.spend(spent, Alarm::Attempt(ticket), &mut self.timers, now);
-            let is_news = skipped.abs() > NEGLIGIBLE;
-            self.change_attempt(ticket, |state| {
-                state.unreported |= is_news;
-                state.time.has_changed |= is_news;
-            });
+        state.time.clock.set(to, now);
+        let is_news = skipped.abs() > NEGLIGIBLE;
+        state.unreported |= is_news;
+        state.time.has_changed |= is_news;
+        self.spend_timeout(ticket, skipped);
+    }
+
+    pub(super) fn spend_timeout(&mut self, ticket: Ticket, spent: Time) {
+        let state = self.attempts.get_mut(&ticket).and_then(|it| it.debug.0.as_mut());
+        if let Some(state) = state.filter(|_| spent != ZERO) {
+            let alarm = Alarm::Attempt(ticket);
+            state.time.is_overdue = state.timer.spend(spent, alarm, &mut self.timers, self.now);
+            self.agent.unsettled.push_back(Timed::Attempt(ticket));
         }
     }
 
-    /// With no debugger, one of the attempt's requests would have been answered at `ended`.
+    /// With no debugger, one of the attempt's requests would have been answered at `ended`, of which faults took `lost`.
     pub(super) fn end_request_at(
         &mut self,
         ticket: Ticket,
         key: u64,
-        ended: Time,
+        (ended, lost): (Time, Time),
         is_future: bool,
         is_beside_a_hold: bool,
     ) {
@@ -140,11 +161,15 @@ impl<H: Host> Runtime<H> {
         }
         let (current, latest) = (it.clock.read(self.now), it.latest.into_iter().fold(ended, Ord::max));
         it.latest = Some(latest);
+        if ended == latest {
+            it.timeline.lost = lost;
+        }
         let mut target = if is_future { ended } else { latest };
         // The clock must not pass a result that the attempt still waits for.
         if target > current + NEGLIGIBLE {
             let others = self.attempt_state(ticket).into_iter().flat_map(|state| &state.time.requests);
-            let pending = others.filter_map(|key| self.earliest_pending(&self.requests.get(key)?.objects));
+            let awaited = others.filter_map(|key| Some(&self.requests.get(key)?.objects));
+            let pending = awaited.filter_map(|objects| self.earliest_pending(self.reader(ticket), objects));
             target = pending.fold(target, Ord::min).max(current);
         } else if is_future || !it.requests.is_empty() {
             target = current;

@@ -3,18 +3,13 @@
 //! A request's timer stands still while a result that it waits for does, so nothing times out during a pause.
 //! The results' own times have the last word, as the others go on meanwhile.
 
-use std::num::Saturating;
-
 use hopstep_protocol::ObjectId;
 
 use super::order_of;
-use crate::agent::pace::{NEGLIGIBLE, Time, duration};
+use crate::agent::pace::{NEGLIGIBLE, TOLERANCE};
 use crate::requests::{Goal, Request};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
-
-/// Marked work is a little slower in ways that are not measured, which must not cause a timeout.
-pub const TOLERANCE: Time = Saturating(100_000_000);
 
 impl<H: Host> Runtime<H> {
     /// Whether a result is here, but with no pause would have missed the request's timeout.
@@ -24,9 +19,8 @@ impl<H: Host> Runtime<H> {
         };
         let Some(result) = self.result_time(id).filter(|_| !self.is_pending(id)) else { return false };
         // In any thread, no more time can have passed since the launch than really did.
-        let shared = result.inherited.min(order.lag);
-        let began = order.asked_at - shared.max(order.sure_lag + order.unsure_lag.min(shared));
-        self.arrival(id).earliest(order.lag) > began + timeout + TOLERANCE
+        let began = order.asked_at - result.inherited.max(order.sure_lag).min(order.lag);
+        self.arrival_for(self.reader(request.by), id).earliest(order.lag) > began + timeout + TOLERANCE
     }
 
     /// For a `get` that has all its values, or its first error.
@@ -49,12 +43,12 @@ impl<H: Host> Runtime<H> {
             return false;
         };
         let pending = request.objects.iter().filter(|id| self.is_pending(**id));
-        let clocks = pending.map(|id| self.arrival(*id).earliest(order.lag));
+        let clocks = pending.map(|id| self.arrival_for(self.reader(request.by), *id).earliest(order.lag));
         let decisive = if matches!(request.goal, Goal::Values { .. }) { clocks.max() } else { clocks.min() };
         let left = decisive.map(|clock| order.began() + timeout - clock).filter(|left| *left > NEGLIGIBLE);
         let state = self.requests.get_mut(&key).and_then(|request| request.debug.0.as_mut());
         if let Some((state, left)) = state.zip(left) {
-            state.timer.set_left(duration(left), Alarm::Request(key), &mut self.timers, self.now);
+            state.timer.set_left(left, Alarm::Request(key), &mut self.timers, self.now);
         }
         left.is_some()
     }

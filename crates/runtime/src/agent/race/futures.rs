@@ -28,7 +28,7 @@ impl<H: Host> Runtime<H> {
         if request.debug.0.as_ref().is_some_and(|state| state.urged) {
             self.reply(key, Reply::Ready(vec![0]));
         } else if order.queued.is_none() {
-            let due = self.arrival(request.objects[0]).earliest(order.lag);
+            let due = self.arrival_for(self.reader(by), request.objects[0]).earliest(order.lag);
             if let Some(state) = self.requests.get_mut(&key).and_then(|it| it.debug.0.as_mut()) {
                 state.order = Some(Order { queued: Some(due), ..order });
             }

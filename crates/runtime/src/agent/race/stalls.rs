@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use hopstep_protocol::Ticket;
 
-use super::deadlines::TOLERANCE;
 use crate::agent::Alarm;
-use crate::agent::pace::time;
+use crate::agent::pace::{TOLERANCE, time};
 use crate::{Host, Runtime};
 
 /// The start of a stall is known to within this.
@@ -54,7 +53,9 @@ impl<H: Host> Runtime<H> {
         let Some(due) = missed else { return };
         for ticket in self.agent.stalls.worked_on.clone() {
             if let Some(clock) = self.clock_of(ticket) {
-                self.set_clock(ticket, time(now) - clock.lag(due));
+                let to = time(now) - clock.lag(due);
+                self.change_attempt(ticket, |state| state.time.timeline.lost += time(now - due));
+                self.set_clock(ticket, to);
             }
         }
     }

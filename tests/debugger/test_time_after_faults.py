@@ -1,0 +1,160 @@
+"""A pause and a fault together give the answer that the fault gives alone."""
+
+import os
+import signal
+import time
+
+import pytest
+
+import hopstep
+from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
+from support import PATIENCE, eventually, launch
+
+SLOW = 4.0
+
+
+def sign_in(folder, name):
+    (folder / "pid").with_suffix(f".{name}").write_text(str(os.getpid()))
+    (folder / "pid").with_suffix(f".{name}").rename(folder / name)
+
+
+def kill(folder, *names, after=0.0):
+    """Kills these tasks' workers together, once the last has run for a while."""
+    eventually(lambda: all((folder / name).exists() for name in names), PATIENCE)
+    time.sleep(after)
+    for pid in [int((folder / name).read_text()) for name in names]:
+        os.kill(pid, signal.SIGKILL)
+
+
+@hopstep.remote(num_cpus=0)
+def quick():
+    return "quick"
+
+
+@hopstep.remote(num_cpus=0)
+def slow(folder):
+    sign_in(folder, "slow")
+    time.sleep(SLOW)
+    return "slow"
+
+
+@hopstep.remote(num_cpus=0)
+def relay(function, *args):
+    return hopstep.get(function.remote(*args))
+
+
+@hopstep.remote(num_cpus=0, max_retries=0)
+def both(folder, source):
+    ref = source[0] if isinstance(source, list) else source(folder)
+    return hopstep.get([quick.remote(), ref])
+
+
+def child(folder):
+    return slow.remote(folder)
+
+
+def grandchild(folder):
+    return relay.remote(slow, folder)
+
+
+@hopstep.remote(num_cpus=0)
+def top(folder, source, timeout, between=None):
+    sign_in(folder, "top")
+    source = [slow.remote(folder)] if source == "lent by top" else source
+    timed = both.options(timeout=timeout)
+    try:
+        hopstep.get(between.remote(timed, folder, source) if between else timed.remote(folder, source))
+    except TaskTimeoutError:
+        return "missed"
+    return "met"
+
+
+@pytest.mark.parametrize("source", [child, grandchild])
+@pytest.mark.parametrize(
+    ("killed", "between", "answer"),
+    [(["top", "slow"], None, "met"), (["top", "slow"], relay, "met"), (["slow"], None, "missed")],
+    ids=["adopted", "below an adopted task", "not adopted"],
+)
+def test_only_a_fault_since_its_launch_counts_against_a_task(s, tmp_path, source, killed, between, answer):
+    s.break_at("quick")
+    ref = launch(s, top, tmp_path, source, SLOW + 2.5, between)
+    stop = s.wait(PATIENCE)
+    kill(tmp_path, *killed, after=SLOW - 0.8)
+    time.sleep(SLOW + 2)
+    stop.resume()
+    assert hopstep.get(ref) == answer
+
+
+@pytest.mark.parametrize("source", ["lent by the client", "lent by top", child, grandchild])
+@pytest.mark.parametrize("killed", [["top"], ["top", "slow"]], ids=" and ".join)
+def test_an_adoption_excuses_no_result_that_is_slow_anyway(s, tmp_path, source, killed):
+    s.break_at("quick")
+    source = [launch(s, slow, tmp_path)] if source == "lent by the client" else source
+    ref = launch(s, top, tmp_path, source, 1.0)
+    stop = s.wait(PATIENCE)
+    kill(tmp_path, *killed, after=0.5)
+    time.sleep(SLOW + 2)
+    stop.resume()
+    assert hopstep.get(ref) == "missed"
+
+
+def or_late(ref, timeout):
+    try:
+        return hopstep.get(ref, timeout=timeout)
+    except GetTimeoutError:
+        return "late"
+
+
+@hopstep.remote(num_cpus=0)
+def reader(folder, refs, timeout):
+    sign_in(folder, "reader")
+    if hopstep.current().attempt == 1:
+        breakpoint()
+    return or_late(refs[0], timeout)
+
+
+def test_a_crash_in_a_pause_lets_no_retry_meet_a_deadline(s, tmp_path):
+    lent = launch(s, slow, tmp_path)
+    ref = launch(s, reader, tmp_path, [lent], 1.0)
+    s.wait(PATIENCE)
+    hopstep.get(lent)
+    kill(tmp_path, "reader")
+    assert hopstep.get(ref) == "late"
+
+
+def test_a_retry_is_not_charged_for_a_crash_that_came_before_it(s, tmp_path):
+    lent = launch(s, slow, tmp_path)
+    ref = launch(s, reader, tmp_path, [lent], SLOW + 2.5)
+    s.wait(PATIENCE)
+    kill(tmp_path, "slow", after=SLOW - 0.8)
+    hopstep.get(lent)
+    kill(tmp_path, "reader")
+    assert hopstep.get(ref) == "slow"
+
+
+@hopstep.remote(num_cpus=0)
+def pauses_at_its_end():
+    time.sleep(SLOW)
+    breakpoint()
+
+
+@hopstep.remote(num_cpus=0)
+def middle(folder):
+    sign_in(folder, "middle")
+    hopstep.get(pauses_at_its_end.remote())
+    return "in time"
+
+
+@hopstep.remote(num_cpus=0)
+def hurried_when_retried(folder):
+    sign_in(folder, "top")
+    return or_late(middle.remote(folder), None if hopstep.current().attempt == 1 else SLOW - 1)
+
+
+def test_an_adopted_task_takes_its_whole_time_however_soon_it_ends(s, tmp_path):
+    ref = launch(s, hurried_when_retried, tmp_path)
+    stop = s.wait(PATIENCE)
+    kill(tmp_path, "top", "middle")
+    eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
+    stop.resume()
+    assert hopstep.get(ref) == "late"
