@@ -290,6 +290,7 @@ impl World {
             let is_dead = worker.is_dead;
             for message in worker.take_output() {
                 trace!(cx, "{me} <- w{} {}", id.0, trace::from_worker(&message));
+                cx.oracle.note_from_worker(me, id, &message);
                 runtime.on_worker(id, message);
             }
             if is_dead {
@@ -300,6 +301,7 @@ impl World {
         }
         runtime.settle();
         post_orders(me, &mut runtime.host, cx);
+        cx.oracle.check_holds(me, runtime);
         runtime.host.workers.values().for_each(|worker| worker.schedule(cx));
         runtime.next_wake().into_iter().for_each(|at| cx.schedule(Event::Turn(me), at));
         let (sent, asked) = (std::mem::take(&mut runtime.host.sent), std::mem::take(&mut runtime.host.asked));
@@ -371,6 +373,10 @@ impl World {
         self.cx.oracle.note_cuts(cuts.collect());
         let silent = self.peers.iter().filter(|(_, peer)| !peer.is_reachable() && !peer.has_left);
         self.cx.oracle.tick(silent.map(|(id, _)| *id).collect(), self.harms());
+        self.cx.oracle.note_holds(|peer| match &self.peers[&peer].machine {
+            Some(Machine::Runtime(runtime)) => Some(&**runtime),
+            _ => None,
+        });
         let is_stirred = !self.faults.are_over() || self.peers.values().any(Peer::is_session);
         if is_stirred {
             self.calm_since = now;
@@ -417,6 +423,7 @@ impl World {
 fn post_orders(me: PeerId, host: &mut SimHost, cx: &mut Context) {
     for (id, message) in std::mem::take(&mut host.told) {
         trace!(cx, "{me} -> w{} {}", id.0, trace::to_worker(&message));
+        cx.oracle.note_to_worker(me, id, &message);
         host.workers.get_mut(&id).into_iter().for_each(|worker| worker.post(message.clone(), cx));
     }
 }

@@ -139,8 +139,8 @@ pub enum AgentMessage {
         /// If the sender keeps count.
         lag: Option<History>,
     },
-    /// To a saved job's owner, from a watcher that takes the job to be held. Answered by `Pace`.
-    AskPace(JobId),
+    /// To a result's new source, from a waiter that takes it to be held until it has the answer, a `Pace`.
+    AskPace(ObjectId),
     /// Owner to executor, after an `Adopt`, or after a `Run` that is late or that follows a fault.
     KeepTime {
         task: TaskId,

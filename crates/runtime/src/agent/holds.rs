@@ -96,8 +96,11 @@ impl<H: Host> Runtime<H> {
             .get(&task)
             .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
         {
+            if self.is_redoing(task) {
+                self.leave_out_redone_work(task, lag);
+            }
             self.hear_executors_lag(task, attempt, lag);
-            self.change_task(task, |state| state.reported = hold);
+            self.change_task(task, |state| state.reported = state.inquiry.take_hold(hold));
         }
     }
 
@@ -180,6 +183,20 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// A result has a new source. A hold ends only on a source's word, so it lasts until this one has spoken.
+    pub(crate) fn ask_if_held(&mut self, source: PeerId, id: ObjectId) {
+        if self.object_pace(id) != Pace::Normal {
+            self.tell_agent(source, AgentMessage::AskPace(id));
+        }
+    }
+
+    pub(super) fn answer_pace(&mut self, asker: PeerId, id: ObjectId) {
+        match JobId::with_result(id) {
+            Some(job) => self.tell_job_pace(job, asker),
+            None => self.tell_pace(asker, id, self.object_pace(id)),
+        }
+    }
+
     pub(crate) fn take_pace(&mut self, from: PeerId, id: ObjectId, pace: Pace) {
         let Some(task) = self.objects.get(&id).and_then(|object| object.task) else {
             return self.set_object_pace(id, pace);
@@ -196,6 +213,17 @@ impl<H: Host> Runtime<H> {
             .get(&id)
             .and_then(|object| object.debug.watch.as_ref())
             .map_or(Pace::Normal, |watch| watch.time.clock.pace)
+    }
+
+    /// Whether the timers that wait for a result stand still. `None` unless it is pending.
+    pub fn is_result_held(&self, id: ObjectId) -> Option<bool> {
+        self.is_pending(id).then(|| stands_still(self.object_pace(id)))
+    }
+
+    /// Whether an attempt's timeout stands still. `None` unless it works for an owner.
+    pub fn is_attempt_held(&self, ticket: Ticket) -> Option<bool> {
+        let state = self.attempt_state(ticket).filter(|it| self.is_working(ticket) && !it.orphan)?;
+        Some(stands_still(state.timer.pace))
     }
 
     pub(super) fn set_object_pace(&mut self, id: ObjectId, pace: Pace) {
@@ -286,7 +314,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    pub(super) fn tell_job_pace(&mut self, job: JobId, watcher: PeerId) {
+    fn tell_job_pace(&mut self, job: JobId, watcher: PeerId) {
         if let Some(pace) = self.saved.running_mut(job).map(|running| running.pace) {
             let lag = self.history_of(job.0.result(0));
             self.tell_agent(watcher, AgentMessage::Pace { object: job.result(), pace, lag });
@@ -299,13 +327,13 @@ impl<H: Host> Runtime<H> {
             self.set_object_pace(job.result(), self.object_pace(job.result()).max(Pace::Stopped));
         }
         if let Some(node) = node.filter(|_| self.object_pace(job.result()) != Pace::Normal) {
-            self.tell_agent(node, AgentMessage::AskPace(job));
+            self.tell_agent(node, AgentMessage::AskPace(job.result()));
         }
     }
 
     /// The job is still being watched, but the ref that knew its pace has been freed.
     pub(crate) fn debugger_reopened_job(&mut self, job: JobId, node: PeerId) {
-        self.tell_agent(node, AgentMessage::AskPace(job));
+        self.tell_agent(node, AgentMessage::AskPace(job.result()));
     }
 
     fn settle_request(&mut self, key: u64) {

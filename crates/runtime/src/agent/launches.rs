@@ -13,6 +13,7 @@ use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::keys::Inputs;
+use super::pace::stands_still;
 use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
 
@@ -29,12 +30,33 @@ pub enum Inquiry {
     Keyed(Option<Box<Inputs>>),
     /// It has gone to an orphan's node, and asks again if it comes back.
     Adopting,
+    /// It is cleared, and redoes the work of an attempt that was lost while it waited for a pause.
+    Redoing,
     Cleared,
 }
 
 impl Inquiry {
     fn is_open(&self) -> bool {
         matches!(self, Self::Asked | Self::Keyed(_))
+    }
+
+    fn is_cleared(&self) -> bool {
+        matches!(self, Self::Redoing | Self::Cleared)
+    }
+
+    /// The hold that the owner goes by, given the executor's word.
+    ///
+    /// The callers of a lost attempt were waiting for the pause, and have been charged for the work that led to it.
+    /// So they wait for as long as a pause is below the retry, which may take any time to come back to its own wait.
+    pub fn take_hold(&mut self, hold: Hold) -> Hold {
+        match self {
+            Self::Redoing if stands_still(hold.below) => {
+                return Hold { result: hold.result.max(Pace::Stopped), ..hold };
+            }
+            Self::Redoing => *self = Self::Cleared,
+            _ => {}
+        }
+        hold
     }
 }
 
@@ -60,6 +82,12 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// Its callers wait only because of what its last attempt was waiting for.
+    pub(super) fn is_redoing(&self, task: TaskId) -> bool {
+        let state = self.owned.get(&task).and_then(|owned| owned.debug.state.as_ref());
+        state.is_some_and(|it| matches!(it.inquiry, Inquiry::Redoing) && it.reported.result != Pace::Paused)
+    }
+
     fn has_asked(&self, session: PeerId, task: TaskId) -> bool {
         let owned =
             self.owned.get(&task).filter(|it| it.debug.session() == Some(session) && it.peer().is_none());
@@ -69,8 +97,7 @@ impl<H: Host> Runtime<H> {
     /// For a task that is ready to be sent. If this returns true, it waits for the session's answer.
     pub(super) fn asks_first(&mut self, task: TaskId) -> bool {
         let owned = &self.owned[&task];
-        let Some(state) = owned.debug.state.as_ref().filter(|it| !matches!(it.inquiry, Inquiry::Cleared))
-        else {
+        let Some(state) = owned.debug.state.as_ref().filter(|it| !it.inquiry.is_cleared()) else {
             return false;
         };
         let Some(marker) =
@@ -133,7 +160,9 @@ impl<H: Host> Runtime<H> {
         match clearance {
             Clearance::Run { is_caught, version } => {
                 self.open_gates(task, |state| {
-                    (state.asking, state.inquiry) = (false, Inquiry::Cleared);
+                    let was_held = version > 0 && stands_still(state.reported.result);
+                    state.asking = false;
+                    state.inquiry = if was_held { Inquiry::Redoing } else { Inquiry::Cleared };
                     state.reported = hold_if(version > 0, Pace::Stopped);
                     if let Some(marker) = &mut state.marker {
                         marker.version = version.max(marker.version);

@@ -185,7 +185,7 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Probed(id) => self.take_probed(id),
             AgentMessage::MayLand(task) => self.expect_landing(from, task),
             AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
-            AgentMessage::AskPace(job) => self.tell_job_pace(job, from),
+            AgentMessage::AskPace(object) => self.answer_pace(from, object),
             AgentMessage::Ended(_) | AgentMessage::Released(_) if from.is_guest() => {}
             AgentMessage::Ended(session) => self.take_end(session),
             AgentMessage::Released(session) => self.take_release(session),

@@ -215,6 +215,14 @@ impl<H: Host> Runtime<H> {
                 self.rename_in_request(key, renames);
             }
         }
+        // What it waits for may be paused, and only the lender knows.
+        for &id in renames.values() {
+            let pending = self.objects.get(&id).filter(|it| it.outcome.is_none() && it.task.is_none());
+            if let Some(lender) = pending.and_then(|it| it.asked) {
+                self.set_object_pace(id, self.object_pace(id).max(Pace::Stopped));
+                self.ask_if_held(lender, id);
+            }
+        }
         self.resume_lost_reads(ticket);
     }
 

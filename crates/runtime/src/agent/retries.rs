@@ -1,6 +1,6 @@
 //! The owner's side of a marked task's failure, which the session hears of before the next attempt.
 
-use hopstep_protocol::debug::{Fate, Hold, Notice, StepError};
+use hopstep_protocol::debug::{Fate, Hold, Notice, Pace, StepError};
 use hopstep_protocol::{Outcome, PeerId, TaskId};
 
 use super::launches::Inquiry;
@@ -89,7 +89,13 @@ impl<H: Host> Runtime<H> {
         let (session, passive) = (marker.route.session, marker.passive);
         self.tell_evictions(session);
         self.notify(session, Notice::Retrying { task, failed, on, fate, why, passive });
-        self.change_task(task, |state| (state.asking, state.inquiry) = (true, Inquiry::Unasked));
+        self.change_task(task, |state| {
+            (state.asking, state.inquiry) = (true, Inquiry::Unasked);
+            // A saved job's next owner has had no word, so the job may have been waiting for a pause.
+            if on.is_none() && fate == Fate::Ownerless {
+                state.reported = Hold { below: Pace::Stopped, result: Pace::Stopped };
+            }
+        });
     }
 
     pub(super) fn allow_retry(&mut self, session: PeerId, task: TaskId, last: u32) {
@@ -97,7 +103,14 @@ impl<H: Host> Runtime<H> {
             |owned: &&mut Box<Owned>| owned.debug.session() == Some(session) && owned.peer().is_none();
         if let Some(owned) = self.owned.get_mut(&task).filter(is_asking) {
             owned.attempt = owned.attempt.max(last.saturating_add(1));
-            self.open_gates(task, |state| (state.asking, state.reported) = (false, Hold::default()));
+            // One that is ready asks in this turn, and the answer says whether its last hold still stands.
+            let needs_arguments = owned.state != OwnedState::Ready;
+            self.open_gates(task, |state| {
+                state.asking = false;
+                if needs_arguments {
+                    state.reported = Hold::default();
+                }
+            });
         }
     }
 

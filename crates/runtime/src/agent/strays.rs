@@ -160,5 +160,14 @@ impl<H: Host> Runtime<H> {
                 }
             });
         }
+        // A peer that has lost only its channel has just done the same with this one's strays.
+        let has_told_it =
+            |told: &Told| told.pace != Pace::Normal && told.ancestors.iter().any(|at| at.peer == peer);
+        if !self.peers.is_gone(peer) {
+            for task in self.tasks_where(|it| it.debug.state.as_ref().is_some_and(|it| has_told_it(&it.told)))
+            {
+                self.change_task(task, |state| state.told.pace = Pace::Normal);
+            }
+        }
     }
 }

@@ -74,5 +74,5 @@ pub(crate) fn ask_earlier_owner_for(rt: &mut Runtime<impl Host>, id: ObjectId, t
     rt.objects.table.entry(id).and_modify(|it| (it.asked, it.lender) = (Some(source), Some(source)));
     rt.send(source, Message::Inherit(id));
     #[cfg(feature = "debugger")]
-    rt.take_pace(source, id, Default::default());
+    rt.ask_if_held(source, id);
 }

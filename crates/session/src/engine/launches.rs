@@ -378,9 +378,16 @@ impl Engine {
     }
 
     fn publish_replaying(&mut self, in_hand: &InHand) {
-        let paused =
-            self.retries.orphans.all.iter().filter(|(at, it)| in_hand.own.contains(at) && !it.is_relaunched);
-        let replaying: BTreeSet<_> = paused.flat_map(|(_, orphan)| &orphan.awaited_by).copied().collect();
+        let (fates, mut replaying) = (&self.retries.fates, BTreeSet::new());
+        for (_, orphan) in self.retries.orphans.all.iter().filter(|(at, _)| in_hand.own.contains(at)) {
+            // An attempt whose launch waits for the orphan has come to it. That attempt's own retry has not.
+            let is_twin = |it: &&Launch| orphan.is_relaunched && orphan.awaited_by.contains(&it.task);
+            let twins = self.retries.launches.waiting.iter().filter(is_twin);
+            let above = twins.flat_map(|it| fates.chain(&it.question.chain));
+            let arrived: BTreeSet<_> =
+                above.filter(|who| fates.of(who).is_none()).map(|who| who.task).collect();
+            replaying.extend(orphan.awaited_by.difference(&arrived));
+        }
         if replaying != self.retries.launches.replaying {
             self.retries.launches.replaying = replaying;
             self.push_config(|_| {});

@@ -165,6 +165,8 @@ impl Oracle {
             Harm::Control | Harm::Cluster => false,
         };
         let mut recent = self.harms.times.iter().filter(|(_, times)| times.last() >= Some(&since));
-        (!named.is_empty()).then(|| recent.any(|(harm, _)| blames(harm)))
+        // A client that has died stays lost, though it holds up nothing more.
+        let is_away = named.iter().any(|peer| peer.is_guest() && self.silent_since.contains_key(peer));
+        (!named.is_empty()).then(|| is_away || recent.any(|(harm, _)| blames(harm)))
     }
 }

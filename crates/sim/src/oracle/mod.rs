@@ -233,6 +233,12 @@ impl Oracle {
             if matches!(**debug, Debug::Notice(Notice::Overdue(_))) && !self.has_had_faults() {
                 self.broken("with no fault, no step takes a second round trip", format!("{debug:?}"));
             }
+            match &**debug {
+                _ if self.checks_only_answers => {}
+                Debug::Notice(Notice::GaveUp { task, why }) => self.check_failed_task(from, *task, why),
+                Debug::Notice(Notice::Launch(notice)) => self.note_launch_notice(to, notice),
+                _ => {}
+            }
             self.count("debug messages");
             self.note_debug_message();
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, TaskId};
 use hopstep_session::{Error, EventKind, Reply, Request, Stop, Update};
 
 use super::{DEADLINE, Harm, Launch, Oracle, Run, RunId};
@@ -20,6 +20,8 @@ const MATCH_HELD_FOR: Duration = Duration::from_secs(10);
 pub struct Pauses {
     /// Every script that has ever paused or matched a catch, and until when that may have held it.
     pub touched: BTreeMap<ScriptId, Duration>,
+    /// When each of those was last in a step.
+    pub stepped: BTreeMap<ScriptId, Duration>,
     /// The sessions that have traced each script.
     pub traced: BTreeSet<(ScriptId, PeerId)>,
     /// The runs that are paused, and when each run last paused.
@@ -31,6 +33,7 @@ pub struct Pauses {
     retries: Vec<Duration>,
     /// When the channel between each two peers was last lost, under both orders of the two.
     lost_channels: BTreeMap<(PeerId, PeerId), Duration>,
+    pub gaps: super::timers::gaps::Gaps,
     pub attached: BTreeMap<JobId, (PeerId, Duration)>,
 }
 
@@ -183,7 +186,7 @@ impl Oracle {
     }
 
     /// Whether it is paused before the eyes of a session that its node has not lost touch with.
-    fn is_in_safe_hands(&self, id: RunId) -> bool {
+    pub(super) fn is_in_safe_hands(&self, id: RunId) -> bool {
         let run = &self.runs[id];
         let is_sound = |session| {
             let paused_at = self.pauses.paused_at[&id];
@@ -247,7 +250,13 @@ impl Oracle {
     /// The fault must have come after the stop was shown, or the task may have failed before it paused.
     pub(super) fn check_failure(&mut self, reader: RunId, object: ObjectId, outcome: &Outcome) {
         let Outcome::Failed(Failure::Crashed, why) = outcome else { return };
-        let Some(task) = self.producer_of(object) else { return };
+        if let Some(task) = self.producer_of(object) {
+            self.check_failed_task(self.runs[reader].peer, task, why);
+        }
+    }
+
+    /// A peer has given the task up, or has heard that another did.
+    pub(super) fn check_failed_task(&mut self, peer: PeerId, task: TaskId, why: &str) {
         let is_its_run = |run: &RunId| self.runs[*run].task.is_some_and(|it| it.1 == task);
         let Some(paused) = self.live.iter().copied().find(|it| is_its_run(it) && self.is_in_safe_hands(*it))
         else {
@@ -255,7 +264,7 @@ impl Oracle {
         };
         let Some((session, shown)) = self.runs[paused].first_shown else { return };
         let line = self.hosts(self.line_of(self.runs[paused].script));
-        let is_excused = self.evicted.contains(&self.runs[reader].peer)
+        let is_excused = self.evicted.contains(&peer)
             || line
                 .peers()
                 .any(|peer| !self.evicted.contains(&peer) && self.lost_touch(session, peer).is_some())

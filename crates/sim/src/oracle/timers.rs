@@ -1,8 +1,11 @@
 //! Timers stop for a pause and for nothing else, and a pause decides no race.
 
+pub(super) mod gaps;
+
 use std::ops::Range;
 use std::time::Duration;
 
+use hopstep_protocol::debug::LaunchNotice;
 use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
@@ -89,13 +92,31 @@ impl Oracle {
         self.sessions.keys().nth(index).copied()
     }
 
-    /// Below a retry, a launch may wait for any paused task of its function, and its callers wait with it.
+    /// A launch that asks its session is that session's, even if nothing has traced it or its parent.
+    pub(super) fn note_launch_notice(&mut self, session: PeerId, notice: &LaunchNotice) {
+        if let LaunchNotice::Asks(question) = notice {
+            let script = question.chain.last().and_then(|who| self.script_of(who.task));
+            self.sent_marked.extend(script.map(|script| (script, session)));
+        }
+    }
+
+    /// Below a retry, a launch waits to hear from the machine of any task of its function that is above a pause.
+    fn held_for_orphans_key(&self, script: ScriptId) -> Option<Duration> {
+        let above = self.pauses.touched.keys().flat_map(|paused| self.line_of(*paused));
+        let alike = above.filter(|it| self.plan.scripts[*it].function == self.plan.scripts[script].function);
+        self.last_harm(&self.hosts(alike)).filter(|_| self.may_be_retried(script))
+    }
+
+    /// Below a retry, a launch may wait for any task of its function that is paused or in a step, and its callers
+    /// wait with it.
     fn held_for_twin(&self, script: ScriptId) -> Option<Duration> {
         let scripts = &self.plan.scripts;
         let runs_of = |script| self.runs.iter().filter(move |it| it.script == script);
         let alike =
             self.pauses.touched.iter().filter(|(it, _)| scripts[**it].function == scripts[script].function);
-        let until = alike.map(|(_, at)| at.saturating_add(TWIN_PATIENCE)).max();
+        let in_hand =
+            alike.map(|(it, at)| self.pauses.stepped.get(it).map_or(*at, |stepped| *stepped.max(at)));
+        let until = in_hand.max().map(|at| at.saturating_add(TWIN_PATIENCE));
         let launched = self.launches.values().filter(|it| it.script == script).map(|it| it.at).max()?;
         let started = runs_of(script).map(|it| it.started).find(|at| *at >= launched).unwrap_or(self.now);
         until.filter(|_| self.may_be_retried(script)).map(|until| until.min(started))
@@ -117,6 +138,7 @@ impl Oracle {
         let own_pause = self.pauses.touched.get(&self.runs[run].script);
         let mut times =
             vec![silent.copied(), paused, unheard, own_pause.copied(), self.held_for_twin(script)];
+        times.push(self.held_for_orphans_key(script));
         // Setting up for a session that has gone silent counts as the debugger's time, and so does its last word.
         let launched = self.launches.values().filter_map(|it| Some((it.script, it.marked_by?)));
         // An attach marks a task that is still with its owner, as it traces the task's parent.
@@ -138,6 +160,9 @@ impl Oracle {
     }
 
     pub(super) fn check_timers(&mut self) {
+        let stepped = self.pauses.touched.keys().filter(|it| !self.held_by_steps(**it, **it).is_zero());
+        let stepped: Vec<_> = stepped.map(|script| (*script, self.now)).collect();
+        self.pauses.stepped.extend(stepped);
         for id in self.live.clone() {
             let run = &self.runs[id];
             let times_out = self.plan.scripts[run.script].options.timeout == Some(BRIEF);

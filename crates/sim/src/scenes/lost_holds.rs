@@ -81,6 +81,37 @@ fn it_does_so_for_an_owner_that_had_not_heard_of_the_pause() {
     assert!(!get_times_out(Pace::Normal, true));
 }
 
+/// Whether a `get` times out once a retry above a paused task has said each of these `(below, result)`.
+fn get_of_retry_times_out(last_word: Pace, words: &[(Pace, Pace)]) -> bool {
+    let (mut client, task) = (a_client(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+    let say = |client: &mut Runtime<SimHost>, attempt, (below, result)| {
+        let (hold, lag) = (Hold { below, result }, Default::default());
+        hear(client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt, hold, lag }));
+    };
+    launch_marked(&mut client, task);
+    get(&mut client, task.result(0));
+    say(&mut client, 1, (Pace::Paused, last_word));
+    client.on_peer_lost(NODE);
+    hear(&mut client, SESSION, Debug::Command(Command::Retry(task, 1)));
+    hear(&mut client, SESSION, Debug::Command(super::clear(task, None, true)));
+    words.iter().for_each(|word| say(&mut client, 2, *word));
+    times_out(client)
+}
+
+#[test]
+fn a_retry_holds_its_callers_before_it_waits_for_the_pause_again() {
+    let (adopted, paused_itself) = ((Pace::Paused, Pace::Normal), (Pace::Paused, Pace::Paused));
+    assert!(!get_of_retry_times_out(Pace::Paused, &[adopted]));
+    assert!(!get_of_retry_times_out(Pace::Paused, &[paused_itself, adopted]));
+}
+
+#[test]
+fn it_holds_them_neither_past_the_resume_nor_if_they_were_not_held_before() {
+    let (adopted, resumed) = ((Pace::Paused, Pace::Normal), (Pace::Normal, Pace::Normal));
+    assert!(get_of_retry_times_out(Pace::Paused, &[adopted, resumed]));
+    assert!(get_of_retry_times_out(Pace::Normal, &[adopted]));
+}
+
 /// A client in a `get` of a retry that it has sent to adopt an orphan, and has heard nothing of.
 fn adopter(is_paused: bool) -> (Runtime<SimHost>, TaskId) {
     let (mut client, task) = (a_client(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));

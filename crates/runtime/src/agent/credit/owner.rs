@@ -119,6 +119,15 @@ impl<H: Host> Runtime<H> {
         });
     }
 
+    /// The result's clock has stood still since the executor's last word, and this one must not move it on.
+    pub(in crate::agent) fn leave_out_redone_work(&mut self, task: TaskId, elapsed: Elapsed) {
+        let now = self.now;
+        self.set_results(task, |result| {
+            result.untold = result.untold.max(Some(result.clock.lag(now) - elapsed.lag));
+            result.clock.read(now)
+        });
+    }
+
     /// An adopted attempt counts as having begun with its new launch, and as being `age` old when it was `lag` behind.
     pub(in crate::agent) fn take_head_start(&mut self, task: TaskId, Elapsed { lag, age }: Elapsed) {
         let (now, attempt) = (time(self.now), self.owned.get(&task).map(|owned| owned.attempt));
