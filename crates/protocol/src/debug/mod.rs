@@ -8,6 +8,7 @@ mod session;
 mod step;
 mod time;
 mod tracer;
+mod twin_jobs;
 
 pub use agent::*;
 pub use inspect::*;
@@ -18,6 +19,7 @@ pub use session::*;
 pub use step::*;
 pub use time::*;
 pub use tracer::*;
+pub use twin_jobs::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Debug {

@@ -7,10 +7,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Breakpoints, Catch, Hop, LaunchCommand, LaunchNotice, Motion, Paused, Progress, Query, Remark,
-    StepId, StopId, Submitters, Who,
+    Answer, Breakpoints, Catch, Guard, GuardNotice, Hop, LaunchCommand, LaunchNotice, Motion, Paused,
+    Progress, Query, Remark, StepId, StopId, Submitters, Who,
 };
-use crate::{Identity, JobId, ObjectId, PeerId, TaskId, Ticket};
+use crate::{Identity, JobId, ObjectId, Origin, PeerId, TaskId, Ticket};
 
 /// All that an agent needs to run a session's work. Each edit sends the whole of it to every subscriber.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +107,11 @@ pub enum Command {
         /// One that is full tests only these jobs, in which its matches have yet to stop.
         catches: Vec<(Catch, Option<Vec<JobId>>)>,
         lasts: Duration,
+    },
+    /// Replaces the session's guards on this node. Answered by `Guarded`.
+    Guard {
+        id: u64,
+        guards: Vec<Guard>,
     },
     /// Answers `Matched`. If `take`, the task is marked and stops with `Reason::Caught`.
     Take {
@@ -215,6 +220,8 @@ pub enum Notice {
     CatchSeen(u32),
     /// This catch's condition raised, or could not be judged.
     CatchFailed(u32, String),
+    Guard(GuardNotice),
+    Guarded(u64),
     Tasks(u64, Vec<TaskRow>),
     HasWork(u64, bool),
     /// The step follows this job's result, which nobody has asked for.
@@ -252,6 +259,7 @@ pub struct Stopped {
     /// Outermost first.
     pub lineage: Vec<Arc<Hop>>,
     pub submitters: Submitters,
+    pub origin: Option<Arc<Origin>>,
     /// The job was not marked before this stop. The session must attach to it.
     pub unattached: bool,
 }

@@ -29,7 +29,7 @@ impl<H: Host> Runtime<H> {
     /// Changes what keeps a task from being sent, and has it looked at again.
     pub(super) fn open_gates(&mut self, task: TaskId, change: impl FnOnce(&mut TaskRecord)) {
         let Some(owned) = self.owned.get(&task) else { return };
-        let gated = owned.debug.state.as_ref().is_some_and(|state| state.held || state.asking);
+        let gated = owned.debug.state.as_ref().is_some_and(|state| state.is_gated());
         if gated && owned.state == OwnedState::Ready {
             self.owned.unblock(task);
         }

@@ -55,7 +55,7 @@ impl<H: Host> Runtime<H> {
         let Some(state) = &mut attempt.debug.0 else { return };
         state.pause_share = (!state.pauses.is_empty()).then(|| self.room.pauses.clone());
         let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
-        let is_kept_back = state.replaying || state.caught_by.is_some() || state.cancelled;
+        let is_kept_back = state.replaying || state.is_twin || state.caught_by.is_some() || state.cancelled;
         let held = paused.max(pace_if(is_kept_back, Pace::Stopped));
         let work = pace_if(state.setting_up, Pace::Stopped).max(state.tracing);
         let own = held.max(work);
@@ -110,7 +110,7 @@ impl<H: Host> Runtime<H> {
         // A step is on its way to the task, and its machine's silence must end that step before any timer does.
         let is_awaited = matches!(owned.state, OwnedState::Sent(_))
             && state.marker.as_ref().is_some_and(|it| it.step.is_some());
-        let gate = pace_if(state.held || state.asking || is_awaited, Pace::Stopped);
+        let gate = pace_if(state.is_gated() || is_awaited, Pace::Stopped);
         let hold = Hold {
             below: gate.max(state.reported.below),
             result: gate.max(state.reported.result).max(state.arguments.slowest()),

@@ -32,6 +32,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn debugger_job_assigned(&mut self, job: JobId) {
+        self.hold_job_if_twin(job);
         if let Some(halt) = self.agent.coming_jobs.remove(&job) {
             self.halt_task(job.0.result(0), halt);
         }

@@ -157,6 +157,7 @@ impl<H: Host> Runtime<H> {
             owned.debug.session() == Some(session) && owned.debug.state.as_ref().is_some_and(|it| it.asking)
         };
         self.agent.sessions.get(&session).is_some_and(|it| !it.waiting.is_empty())
+            || self.agent.guards.holds_work_for(session)
             || !self.tasks_where(is_asking).is_empty()
     }
 

@@ -109,9 +109,7 @@ impl<H: Host> Runtime<H> {
 
     fn owned_row(&self, asker: PeerId, owned: &Owned) -> TaskRow {
         let state = match owned.state {
-            _ if owned.debug.state.as_ref().is_some_and(|state| state.held || state.asking) => {
-                TaskState::Held
-            }
+            _ if owned.debug.state.as_ref().is_some_and(|state| state.is_gated()) => TaskState::Held,
             OwnedState::Needs(_) => TaskState::NeedsArguments,
             OwnedState::Ready => TaskState::Queued,
             OwnedState::Sent(_) | OwnedState::Inherited(_) => TaskState::Sent,

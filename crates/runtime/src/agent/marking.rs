@@ -93,6 +93,7 @@ impl<H: Host> Runtime<H> {
         for id in self.owned[&task].spec.call.results() {
             self.objects.entry(id).and_modify(|object| object.debug.watch_mut().arbiter = Some(self.me));
         }
+        self.tell_leaves_if_submitted(marker.route.session, task);
         self.change_task(task, |state| state.marker = Some(marker));
     }
 

@@ -38,6 +38,7 @@ mod stops;
 mod stored;
 mod strays;
 mod subscriptions;
+mod twin_jobs;
 mod urge;
 mod view;
 
@@ -85,6 +86,7 @@ pub struct Agent {
     recalls: BTreeMap<u64, recall::Recall>,
     adoptions: adoption::Adoptions,
     catches: Vec<catch::Catching>,
+    guards: twin_jobs::Guards,
     reservations: reservations::Reservations,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
@@ -166,6 +168,7 @@ impl<H: Host> Runtime<H> {
             Command::Sure(nonce) => self.take_assurance(session, nonce),
             Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
             Command::Take { ticket, take } => self.take_caught(session, ticket, take),
+            Command::Guard { id, guards } => self.set_guards(session, id, guards),
             Command::Keep(ticket) => self.keep_match(session, ticket),
             Command::List { id, job } => self.list_tasks(session, id, job),
             Command::AnyWork(id) => self.tell_if_working(session, id),
@@ -300,6 +303,7 @@ impl<H: Host> Runtime<H> {
             && claims.is_empty()
             && adoptions.is_empty()
             && catches.is_empty()
+            && self.agent.guards.is_empty()
     }
 
     fn route_to(&self, session: PeerId) -> SessionRoute {

@@ -140,6 +140,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(crate) fn marker_to_save(&mut self, launch: &Launch) -> Option<Bytes> {
+        self.note_submit(&launch.call);
         let route = launch.debug.as_ref().and_then(|debug| debug.marking).or(self.route_of(launch.by));
         let route = route.filter(|route| self.subscribe(*route))?;
         self.agent.sessions.get_mut(&route.session)?.submitted.insert(JobId(launch.call.task));

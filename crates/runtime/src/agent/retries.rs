@@ -118,7 +118,7 @@ impl<H: Host> Runtime<H> {
     #[cold]
     pub(crate) fn is_cleared_for_dispatch(&mut self, task: TaskId) -> bool {
         let Some(state) = &self.owned[&task].debug.state else { return true };
-        if state.held || state.asking || self.waits_out_last_word(task) || self.asks_first(task) {
+        if state.is_gated() || self.waits_out_last_word(task) || self.asks_first(task) {
             return false;
         }
         if self.owned[&task].debug.session().is_none() {

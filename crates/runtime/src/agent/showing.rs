@@ -125,12 +125,13 @@ impl<H: Host> Runtime<H> {
         }
         let (Some(attempt), Some(who)) = (self.attempts.get(&ticket), self.who(ticket)) else { return };
         let (job, marker) = (attempt.spec.job, attempt.debug.marker());
+        let origin = attempt.spec.call.options.origin.clone();
         let (lineage, submitters, unattached) =
             marker.map(|it| (it.lineage.clone(), it.submitters.clone(), it.unattached)).unwrap_or_default();
         self.route_of(ticket).into_iter().for_each(|route| self.tell_time(route.session));
         self.relay(
             ticket,
-            Notice::Paused(Box::new(Stopped { paused, who, job, lineage, submitters, unattached })),
+            Notice::Paused(Box::new(Stopped { paused, who, job, lineage, submitters, origin, unattached })),
         );
     }
 }

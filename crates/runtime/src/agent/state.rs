@@ -105,6 +105,8 @@ pub struct TaskRecord {
     /// It waits for the session: to allow its retry, or to answer its question.
     pub asking: bool,
     pub inquiry: Inquiry,
+    /// It is the top-level task of a job that a `Guard` holds back.
+    pub is_twin: bool,
     /// It has yet to pay for a retry that may adopt its last attempt, and fails with this if it cannot.
     pub owed: Option<Outcome>,
     /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
@@ -122,6 +124,13 @@ pub struct TaskRecord {
     pub hold: Hold,
     pub share: Option<HeldShare>,
     pub told: Told,
+}
+
+impl TaskRecord {
+    /// The debugger keeps it from being sent.
+    pub fn is_gated(&self) -> bool {
+        self.held || self.asking || self.is_twin
+    }
 }
 
 impl OwnedDebug {
@@ -189,6 +198,8 @@ pub struct AttemptRecord {
 
     pub tracing: Pace,
     pub setting_up: bool,
+    /// A `Guard` keeps it from starting.
+    pub is_twin: bool,
     /// It is a retry, and has yet to reach a descendant that is paused.
     pub replaying: bool,
     pub children: Tally,

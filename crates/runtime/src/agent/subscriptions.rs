@@ -129,6 +129,7 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn has_work_of(&self, session: PeerId) -> bool {
         self.agent.catches.iter().any(|catching| catching.session == session)
+            || self.agent.guards.has_any_of(session)
             || self.agent.reservations.has_any_of(session)
             || !self.attempts_where(|state| state.is_marked_by(session)).is_empty()
             || !self.tasks_where(|owned| owned.debug.session() == Some(session)).is_empty()
@@ -227,6 +228,7 @@ impl<H: Host> Runtime<H> {
     pub(super) fn drop_subscription(&mut self, session: PeerId) {
         debug_assert!(self.agent.leases.has_ended(session) || !self.has_work_of(session));
         self.end_catches(session);
+        self.end_guards(session);
         let Some(subscription) = self.agent.sessions.remove(&session) else { return };
         self.host.hold_open(session, false);
         for ticket in self.attempts_where(|state| state.is_marked_by(session)) {

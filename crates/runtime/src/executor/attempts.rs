@@ -174,6 +174,8 @@ pub(crate) fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
     if let Some(marker) = run.marker {
         rt.mark_arrival(ticket, *marker);
     }
+    #[cfg(feature = "debugger")]
+    rt.hold_attempt_if_twin(ticket);
     prerequisite_ready(rt, ticket);
 }
 

@@ -100,7 +100,7 @@ impl Engine {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
         }
         if !unattached {
-            return self.show(key, landing);
+            return self.show_when_guarded(key, landing);
         }
         let late = landing.clone();
         self.attach_unasked(job, move |engine, error| match error {
@@ -108,7 +108,7 @@ impl Engine {
             Some(Error::Taken(why)) => {
                 engine.give_back(key, Error::TaskFinished, format!("{why}, so the task runs on"))
             }
-            Some(Error::Forbidden(_) | Error::TaskFinished(_)) => engine.show(key, landing),
+            Some(Error::Forbidden(_) | Error::TaskFinished(_)) => engine.show_when_guarded(key, landing),
             _ => engine.show_if_reached(key, landing),
         });
         self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show_if_reached(key, late));
@@ -121,7 +121,7 @@ impl Engine {
             return;
         };
         if !stop.raw.unattached || self.stops.lost.contains_key(&key) {
-            return self.show(key, landing);
+            return self.show_when_guarded(key, landing);
         }
         let why = format!("a task that launched {stop} is out of reach, so it runs on");
         self.give_back(key, Error::MachineLost, why);
@@ -157,10 +157,10 @@ impl Engine {
         let landing = self.claim_landing(&mut stop);
         self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
         self.waiters.unqueue(key);
-        self.show(key, landing);
+        self.show_when_guarded(key, landing);
     }
 
-    fn show(&mut self, key: StopKey, landing: Option<Landing>) {
+    pub(super) fn show_now(&mut self, key: StopKey, landing: Option<Landing>) {
         let Some(held) = self.stops.held.get_mut(&key).filter(|held| !held.shown) else { return };
         held.shown = true;
         let stop = held.stop.clone();

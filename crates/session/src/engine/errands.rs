@@ -28,6 +28,7 @@ pub(super) enum Heard {
 pub(super) enum Expect {
     Configured(u64),
     Ended,
+    Guarded(u64),
     Tasks(u64),
     /// An `Answer` or an `Object`, from any peer, unless this stop is lost first.
     Answer(u64, Option<StopKey>),
@@ -55,6 +56,7 @@ impl Expect {
             (Self::Configured(wanted), Heard::Notice(Notice::Configured(has))) if has >= wanted => {
                 Bearing::SenderDone
             }
+            (Self::Guarded(asked), Heard::Notice(Notice::Guarded(id))) if id == asked => Bearing::SenderDone,
             (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _) | Notice::HasWork(id, _)))
                 if id == asked =>
             {

@@ -26,6 +26,7 @@ mod retries;
 mod steps;
 mod stops;
 mod sweeps;
+mod twin_jobs;
 mod twins;
 mod vouching;
 mod waiters;
@@ -57,6 +58,7 @@ pub struct Engine {
     points: points::Points,
     catches: catches::Catches,
     matches: matches::Matches,
+    guards: twin_jobs::Guards,
     stops: stops::Stops,
     steps: BTreeMap<StepId, steps::Step>,
     permits: permits::Permits,
@@ -84,6 +86,7 @@ impl Engine {
             points: points::Points::default(),
             catches: catches::Catches::default(),
             matches: matches::Matches::default(),
+            guards: twin_jobs::Guards::default(),
             stops: stops::Stops::default(),
             steps: BTreeMap::new(),
             permits: permits::Permits::default(),
@@ -131,6 +134,7 @@ impl Engine {
         self.expire_waiters();
         self.urge_steps();
         self.finish_errands();
+        self.review_guards();
         self.review_launches();
         self.refresh_watches();
     }
@@ -147,6 +151,7 @@ impl Engine {
             self.catches.next_deadline(),
             self.matches.next_deadline(),
             self.retries.launches.next_review,
+            self.guards.next_review,
         ];
         errands.chain(urges).chain(others.into_iter().flatten()).min()
     }
@@ -240,6 +245,7 @@ impl Engine {
             }
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
             Notice::Unasked(step, job) => self.on_unasked(step, job),
+            Notice::Guard(notice) => self.on_guard_notice(from, notice),
             Notice::CatchSeen(catch) => self.catches.note_seen(catch),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {
@@ -260,6 +266,7 @@ impl Engine {
             | Notice::Answer(..)
             | Notice::AttachRefused(..)
             | Notice::Swept(..)
+            | Notice::Guarded(_)
             | Notice::Tasks(..)
             | Notice::HasWork(..)
             | Notice::Object(..) => self.hear(from, Heard::Notice(notice)),

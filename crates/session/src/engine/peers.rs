@@ -91,6 +91,7 @@ impl Engine {
         }
         if member.up && is_new {
             self.send_catches_to_newcomer(member.peer);
+            self.send_guards_to_newcomer(member.peer);
         } else if !member.up {
             self.on_evicted(member.peer);
         }
@@ -180,6 +181,7 @@ impl Engine {
         let had_subscribed = self.peers.subscribers.remove(&peer);
         if lives && !peer.is_guest() && self.ending.is_none() {
             self.send_catches_to_newcomer(peer);
+            self.send_guards_to_newcomer(peer);
             self.probe(had_subscribed.then_some(peer), |_, _| {});
         }
     }

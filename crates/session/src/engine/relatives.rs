@@ -57,10 +57,6 @@ impl Engine {
         }
         let submitter = fates.chain(submitter);
         let is_alike = |old_top: &Who| old_top.task != top.task && old_top.function == top.function;
-        // Nothing says who submitted a job before an attach.
-        if submitters.is_empty() && stop.job.client().is_none() && self.attached.contains(&stop.job) {
-            return submitter.iter().any(|who| who.attempt > 1) && stop.chain().next().is_some_and(is_alike);
-        }
         let tops = submitters.iter().skip(1).filter_map(|chain| chain.first()).chain(stop.chain().next());
         submitters.iter().zip(tops).any(|(old, old_top)| {
             let old = fates.chain(old);

@@ -48,6 +48,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         job: JOB,
         lineage: ancestors.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect(),
         submitters: Default::default(),
+        origin: None,
         unattached: false,
     }))
 }

@@ -27,6 +27,8 @@ pub struct Pauses {
     /// The runs that are paused, and when each run last paused.
     paused: BTreeSet<RunId>,
     pub paused_at: BTreeMap<RunId, Duration>,
+    /// When each run's latest stop was shown.
+    shown_at: BTreeMap<RunId, Duration>,
     /// The pauses that are over.
     spans: Vec<(RunId, Range<Duration>)>,
     /// When a session has heard of a retry.
@@ -130,6 +132,7 @@ impl Oracle {
                 run.first_shown = run.first_shown.filter(|it| it.0 == session).or(Some((session, self.now)));
                 (run.shown, run.seen_by) =
                     (Some((session, stop.key)), (run.ended.is_none() && is_paused).then_some(session));
+                self.pauses.shown_at.insert(run_of(stop), self.now);
                 self.check_copies(self.runs[run_of(stop)].script);
             }
             Update::Resumed(stop) => {
@@ -203,21 +206,14 @@ impl Oracle {
         };
         let is_rival = |run: &&RunId| self.replaces(**run, paused);
         if let Some(&copy) = copies.iter().find(is_rival) {
-            if excuse!(self, "copies in another saved job", self.has_unknown_submitter(paused, copy))
-                || excuse!(self, "copies that precede an attach", self.was_replaced_unseen(paused, copy))
+            if self.share_a_job(copy, paused)
+                && excuse!(self, "copies that precede an attach", self.was_replaced_unseen(paused, copy))
             {
                 return;
             }
             let detail = format!("run {copy} repeats {}, {}", self.name(paused), self.describe(paused));
             self.broken("a paused task is never duplicated", detail);
         }
-    }
-
-    /// Each `submit` with no key begins a job, and the debugger has no hold on a submitter that it does not debug.
-    fn has_unknown_submitter(&self, paused: RunId, copy: RunId) -> bool {
-        let is_shared = |launch: &&Launch| self.ancestry(copy).any(|it| std::ptr::eq(it, *launch));
-        let mut own = self.ancestry(paused).take_while(|launch| !is_shared(launch));
-        own.any(|it| self.plan.scripts[it.script].is_saved && it.marked_by != self.runs[paused].seen_by)
     }
 
     /// The retry was running before the session came to the job, so the paused task was a leftover by then.
@@ -227,6 +223,10 @@ impl Oracle {
         let Run { seen_by, first_shown, .. } = self.runs[paused];
         self.ancestry(paused).any(|launch| launch.marked_by != seen_by)
             && first_shown.is_some_and(|(_, shown)| self.runs[retry].started < shown)
+    }
+
+    fn share_a_job(&self, one: RunId, other: RunId) -> bool {
+        self.runs[one].task.map(|it| it.0) == self.runs[other].task.map(|it| it.0)
     }
 
     /// The run and those above it, outermost first.
@@ -306,7 +306,12 @@ impl Oracle {
         let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
         let is_informed = self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started).contains(at))
             || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
-        is_informed && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
+        // Another saved job is not the debugger's to end, so a twin in one must only not start during the pause.
+        let is_due = match self.share_a_job(copy, paused) {
+            true => is_informed,
+            false => self.runs[copy].started > self.pauses.shown_at[&paused],
+        };
+        is_due && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
     }
 
     /// The run was interrupted, or its worker was killed.

@@ -1,0 +1,39 @@
+//! What keeps a retry's saved job from starting beside the paused job that it repeats.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{JobId, Origin};
+
+/// A standing order to every node, for a job that a task submitted and that has a stop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guard {
+    pub job: JobId,
+    pub origin: Origin,
+    /// Of its top-level call. Empty if that had ended before the session came.
+    pub leaves: Leaves,
+    /// The twins that had started before their owners had this order.
+    pub started: BTreeSet<JobId>,
+    /// The depth and function of each task that must not start in those.
+    pub tasks: BTreeSet<(u32, String)>,
+}
+
+/// Hashes of the numbers and strings in a call, and one of the whole call.
+pub type Leaves = BTreeSet<u32>;
+
+/// What one node has of a guarded job's twins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Twins {
+    pub started: BTreeSet<JobId>,
+    /// One that it holds back, or a task of which it does.
+    pub waiting: Option<JobId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GuardNotice {
+    /// From a job's owner, as the session first marks it.
+    Leaves(JobId, Leaves),
+    /// Whenever that changes.
+    Twins(JobId, Twins),
+}

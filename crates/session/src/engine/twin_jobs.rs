@@ -1,0 +1,147 @@
+//! The guards on saved jobs that tasks have submitted. A retry of such a task makes a new job, which must wait.
+//!
+//! Invariant: a stop in such a job is shown only once every node that answers has its guard. A twin that had started
+//! by then runs on, but starts no task that repeats a paused one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Command, Guard, GuardNotice, Leaves, Twins};
+use hopstep_protocol::{JobId, Origin, PeerId};
+
+use super::Engine;
+use super::errands::Expect;
+use super::steps::Landing;
+use crate::limits::{GUARD_WITHIN, MAX_PAUSED, REPORT_TWIN_AFTER};
+use crate::{EventKind, Stop, StopKey};
+
+#[derive(Default)]
+pub(super) struct Guards {
+    /// As the nodes were last told.
+    sent: Vec<Guard>,
+    /// The id of that order, until they have answered it.
+    unanswered: Option<u64>,
+    /// Of the latest jobs that were marked, newest first.
+    leaves: VecDeque<(JobId, Leaves)>,
+    twins: BTreeMap<(JobId, PeerId), Twins>,
+    /// The guarded jobs of whose twins the user has heard.
+    reported: BTreeSet<JobId>,
+    /// Stops that wait for the nodes' answers, and until when.
+    unshown: Vec<(StopKey, Option<Landing>, Duration)>,
+    /// When a guard or a wait ends by the clock.
+    pub next_review: Option<Duration>,
+}
+
+impl Engine {
+    /// The origin of the stop's job, if that needs a guard.
+    ///
+    /// While nothing has failed, work that was marked from its start needs none: its retries ask before they launch.
+    /// That keeps a question to every node out of a step into a saved job.
+    fn origin_to_guard(&self, stop: &Stop) -> Option<Origin> {
+        let origin = stop.raw.origin.as_ref()?.of_job()?;
+        let is_all_marked =
+            self.attached.is_empty() && origin.submitters().count() <= stop.raw.submitters.len();
+        (!is_all_marked || !self.retries.fates.is_empty()).then_some(origin)
+    }
+
+    pub(super) fn show_when_guarded(&mut self, key: StopKey, landing: Option<Landing>) {
+        if self.stops.held.get(&key).is_some_and(|held| self.origin_to_guard(&held.stop).is_some()) {
+            self.guards.unshown.push((key, landing, self.now + 2 * GUARD_WITHIN));
+        } else {
+            self.show_now(key, landing);
+        }
+    }
+
+    pub(super) fn review_guards(&mut self) {
+        if self.ending.is_some() {
+            self.guards = Guards::default();
+            return;
+        }
+        let (guards, runs_out) = self.needed_guards();
+        if guards != self.guards.sent {
+            self.push_guards(guards);
+        }
+        let (is_answered, now) = (self.guards.unanswered.is_none(), self.now);
+        let due = self.guards.unshown.extract_if(.., |(.., until)| is_answered || *until <= now);
+        for (key, landing, _) in due.collect::<Vec<_>>() {
+            self.show_now(key, landing);
+        }
+        self.guards.next_review = self.guards.unshown.iter().map(|(.., until)| *until).chain(runs_out).min();
+    }
+
+    fn needed_guards(&self) -> (Vec<Guard>, Option<Duration>) {
+        let (mut guards, mut runs_out) = (BTreeMap::new(), None);
+        for (stop, until) in self.stops_in_play() {
+            let (job, Some(origin)) = (stop.job, self.origin_to_guard(stop)) else { continue };
+            runs_out = runs_out.into_iter().chain(until).min();
+            let guard = guards.entry(job).or_insert_with(|| self.guard_of(job, origin));
+            if !guard.started.is_empty() {
+                guard.tasks.insert((stop.raw.who.depth, stop.raw.who.function.clone()));
+            }
+        }
+        (guards.into_values().collect(), runs_out)
+    }
+
+    fn guard_of(&self, job: JobId, origin: Origin) -> Guard {
+        let leaves = self.guards.leaves.iter().find(|it| it.0 == job).map(|it| it.1.clone());
+        let started = self.twins_of(job).flat_map(|twins| &twins.started).copied().collect();
+        Guard { job, origin, leaves: leaves.unwrap_or_default(), started, tasks: BTreeSet::new() }
+    }
+
+    fn twins_of(&self, job: JobId) -> impl Iterator<Item = &Twins> {
+        self.guards.twins.range((job, PeerId(0))..=(job, PeerId(u64::MAX))).map(|(_, twins)| twins)
+    }
+
+    fn push_guards(&mut self, guards: Vec<Guard>) {
+        let jobs: BTreeSet<_> = guards.iter().map(|guard| guard.job).collect();
+        self.guards.twins.retain(|(job, _), _| jobs.contains(job));
+        self.guards.reported.retain(|job| jobs.contains(job));
+        let (id, nodes) = (self.next_serial(), self.peers.live_nodes().collect::<Vec<_>>());
+        nodes.iter().for_each(|node| self.command(*node, Command::Guard { id, guards: guards.clone() }));
+        (self.guards.sent, self.guards.unanswered) = (guards, Some(id));
+        self.gather(nodes, Expect::Guarded(id), GUARD_WITHIN, move |engine, _| {
+            engine.guards.unanswered.take_if(|latest| *latest == id);
+        });
+    }
+
+    pub(super) fn send_guards_to_newcomer(&mut self, node: PeerId) {
+        if !self.guards.sent.is_empty() {
+            self.command(node, Command::Guard { id: 0, guards: self.guards.sent.clone() });
+        }
+    }
+
+    pub(super) fn on_guard_notice(&mut self, from: PeerId, notice: GuardNotice) {
+        match notice {
+            GuardNotice::Leaves(job, leaves) => {
+                self.guards.leaves.retain(|it| it.0 != job);
+                // A guarded job keeps its own, however many others are marked meanwhile.
+                let is_spare = |it: &(JobId, Leaves)| self.guards.sent.iter().all(|guard| guard.job != it.0);
+                if self.guards.leaves.len() >= MAX_PAUSED
+                    && let Some(oldest) = self.guards.leaves.iter().rposition(is_spare)
+                {
+                    self.guards.leaves.remove(oldest);
+                }
+                self.guards.leaves.push_front((job, leaves));
+            }
+            GuardNotice::Twins(job, twins) if self.guards.sent.iter().any(|guard| guard.job == job) => {
+                // A sibling is often let go a moment later, when the twin itself comes.
+                if twins.waiting.is_some() {
+                    self.after(REPORT_TWIN_AFTER, move |engine| engine.report_twin_job(job));
+                }
+                self.guards.twins.insert((job, from), twins);
+            }
+            GuardNotice::Twins(..) => {}
+        }
+    }
+
+    fn report_twin_job(&mut self, job: JobId) {
+        let twin = self.twins_of(job).find_map(|twins| twins.waiting);
+        let stop = self.stops_in_hand().find(|stop| stop.job == job).cloned();
+        if let Some((twin, stop)) = twin.zip(stop)
+            && self.guards.reported.insert(job)
+        {
+            let what = format!("keeps job {twin} waiting, which a retry of its submitter has submitted");
+            self.report_orphan(&stop, EventKind::Relaunched, &what);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+"""The job that a retry submits in place of a paused one waits, though nobody debugs the submitter."""
+
+import random
+import time
+import uuid
+
+import pytest
+from debuggees import await_file, note, notes
+from debugging import assert_no_stop, at, event, result
+
+import hopstep
+from support import PATIENCE, eventually, launch
+
+CITIES = ["oslo", "rome", "bern"]
+NOISE = {"none": lambda: 0, "time": time.time, "dice": lambda: random.SystemRandom().randint(1, 6)}
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=4, node="n0")
+
+
+@pytest.fixture
+def fails(tmp_path):
+    """The first attempt of a submitter raises once this file appears."""
+    return tmp_path / "fails"
+
+
+def is_retry():
+    return hopstep.current().attempt > 1
+
+
+def raise_once(fails):
+    if not is_retry():
+        await_file(fails)
+        raise OSError("the database hiccuped")
+
+
+@hopstep.remote(node="n2", num_cpus=0.25)
+def ship(log, city, noise=0):
+    note(log, city)
+    return city
+
+
+@hopstep.remote(node="n1", retry_exceptions=True)
+def ships_all(log, fails, noise="none", key=lambda city: None):
+    cities = CITIES[::-1] if is_retry() else CITIES
+    jobs = {it: hopstep.submit(ship, log, it, NOISE[noise](), key=key(it)) for it in cities}
+    raise_once(fails)
+    return [jobs[city].result(timeout=2) for city in CITIES]
+
+
+def catch_oslo(s, function, *args, **kwargs):
+    s.catch("ship", "city == 'oslo'")
+    ref = function.remote(*args, **kwargs)
+    return ref, s.wait(PATIENCE)
+
+
+@pytest.mark.parametrize("noise", NOISE)
+@pytest.mark.parametrize("failure", ["raise", "machine"])
+def test_a_caught_jobs_twin_waits_and_its_siblings_run(s, cluster, log, fails, noise, failure):
+    ref, stop = catch_oslo(s, ships_all, log, fails, noise)
+    eventually(lambda: len(notes(log)) == 2)
+    if failure == "raise":
+        fails.touch()
+    else:
+        cluster.kill("n1")
+    assert event(s, "relaunched").task_id == stop.task_id
+    eventually(lambda: notes(log).count("rome") >= 2 and notes(log).count("bern") >= 2)
+    # This outlasts the submitter's timeout.
+    assert_no_stop(s, 3)
+    assert "oslo" not in notes(log)
+    s.detach()
+    assert result(ref) == CITIES
+
+
+def test_a_key_that_changes_is_as_good_as_none(s, log, fails):
+    ref, stop = catch_oslo(s, ships_all, log, fails, key=lambda city: str(uuid.uuid4()))
+    fails.touch()
+    event(s, "relaunched")
+    assert_no_stop(s, 1)
+    assert "oslo" not in notes(log)
+    stop.resume()
+    assert result(ref) == CITIES
+    eventually(lambda: notes(log).count("oslo") == 2)
+
+
+@hopstep.remote(node="n1", retry_exceptions=True)
+def ships_with_keys(log, fails):
+    first = hopstep.submit(ship, log, "oslo", key="oslo")
+    raise_once(fails)
+    return hopstep.submit(ship, log, "rome", key="rome").result(), first
+
+
+def test_a_retry_that_gives_the_same_key_has_no_twin(s, log, fails):
+    ref, _ = catch_oslo(s, ships_with_keys, log, fails)
+    fails.touch()
+    assert (result(ref)[0], notes(log)) == ("rome", ["rome"])
+
+
+@hopstep.remote(node="n3")
+def agent(log):
+    return hopstep.submit(ship, log, "oslo", time.time()).result()
+
+
+@hopstep.remote(node="n3")
+def branch(log):
+    return hopstep.get(agent.remote(log))
+
+
+@hopstep.remote(node="n1", retry_exceptions=True)
+def delegates(log, fails, is_saved):
+    get = hopstep.submit(branch, log).result if is_saved else branch.remote(log).future().result
+    raise_once(fails)
+    return get(timeout=5)
+
+
+@pytest.mark.parametrize("is_saved", [False, True], ids=["tasks between", "a job between"])
+def test_the_retry_of_an_ancestor_of_the_submitter_makes_no_copy(s, log, fails, is_saved):
+    ref, stop = catch_oslo(s, delegates, log, fails, is_saved)
+    fails.touch()
+    assert event(s, "relaunched").task_id == stop.task_id
+    assert_no_stop(s, 6)
+    assert notes(log) == []
+    s.detach()
+    assert result(ref) == "oslo"
+
+
+@hopstep.remote(node="n1", retry_exceptions=True)
+def dispatches(log, fails):
+    for order in range(1, 20) if is_retry() else [0]:
+        hopstep.submit(ship, log, "oslo" if order == 0 else f"order-{order}")
+    raise_once(fails)
+
+
+def test_a_retry_that_goes_on_to_other_jobs_has_only_one_held(s, log, fails):
+    catch_oslo(s, dispatches, log, fails)
+    fails.touch()
+    eventually(lambda: len(notes(log)) == 18)
+    s.detach()
+    eventually(lambda: len(notes(log)) == 20)
+
+
+def test_the_jobs_of_other_submitters_are_not_held(s, log, fails, tmp_path):
+    catch_oslo(s, ships_all, log, fails)
+    (tmp_path / "now").touch()
+    assert result(ships_all.remote(log, tmp_path / "now")) == CITIES
+
+
+@hopstep.remote(node="n2", num_cpus=0.25)
+def leg(log, attempt):
+    note(log, f"leg-{attempt}")  # @leg
+
+
+@hopstep.remote(node="n2", num_cpus=0.25)
+def tour(log, gates):
+    attempt = len(notes(log)) + 1
+    note(log, f"tour-{attempt}")
+    await_file(gates / str(attempt))
+    hopstep.get(ship.remote(log, f"ship-{attempt}"))
+    hopstep.get(leg.remote(log, attempt), timeout=2)
+    return attempt
+
+
+@hopstep.remote(node="n1", retry_exceptions=True)
+def books_a_tour(log, fails, gates):
+    job = hopstep.submit(tour, log, gates)
+    note(gates / "jobs", job.id)
+    raise_once(fails)
+    return job.result()
+
+
+@pytest.mark.parametrize("is_marked", [False, True], ids=["attached", "marked"])
+def test_a_twin_that_began_before_the_stop_does_not_repeat_the_paused_task(
+    s, log, fails, tmp_path, is_marked
+):
+    args = log, fails, tmp_path
+    ref = launch(s, books_a_tour, *args) if is_marked else books_a_tour.remote(*args)
+    eventually(lambda: notes(log) == ["tour-1"])
+    fails.touch()
+    eventually(lambda: notes(log) == ["tour-1", "tour-2"])
+    if not is_marked:
+        s.attach(notes(tmp_path / "jobs")[0])
+    s.break_at(at("leg", __file__), "attempt == 1")
+    (tmp_path / "1").touch()
+    stop = s.wait(PATIENCE)
+    (tmp_path / "2").touch()
+    assert event(s, "relaunched").task_id == stop.task_id
+    assert_no_stop(s, 3)
+    assert notes(log)[2:] == ["ship-1", "ship-2"]
+    stop.resume()
+    assert result(ref) == 2
