@@ -29,12 +29,24 @@ pub struct Reliance {
     peers: Peers,
     /// On the control group, and on whichever node a client asks it through.
     is_saved: bool,
+    /// On the control group alone.
+    is_behind_a_submit: bool,
 }
 
 impl Reliance {
     pub fn and(mut self, peers: impl IntoIterator<Item = PeerId>) -> Self {
         self.peers.extend(peers);
         self
+    }
+
+    /// A task that shares a process waits for its turn while a neighbour's `submit` waits for the control group.
+    pub fn behind_submits(self, oracle: &Oracle, script: ScriptId) -> Self {
+        let scripts = &oracle.plan.scripts;
+        let is_shared = |id: ScriptId| scripts[id].options.process().shared;
+        let submitters = scripts.iter().filter(|it| it.is_saved).filter_map(|it| it.parent);
+        let hosts = oracle.hosts(submitters.filter(|it| is_shared(*it))).peers;
+        let is_behind_a_submit = is_shared(script) && !hosts.is_disjoint(&oracle.hosts([script]).peers);
+        Self { is_behind_a_submit, ..self }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {
@@ -46,7 +58,7 @@ impl Reliance {
         match harm {
             Harm::Peer(peer) => has(peer),
             Harm::Link(one, other) => has(one) && has(other),
-            Harm::Control => self.is_saved,
+            Harm::Control => self.is_saved || self.is_behind_a_submit,
             Harm::Cluster => true,
         }
     }

@@ -49,9 +49,23 @@ impl Oracle {
         }
     }
 
+    /// When the run began that the script's last launch has adopted, if it has run none of its own.
+    ///
+    /// Nothing tells a stall in a task's own code from slow code, so the stalls that this run met are in its result.
+    fn adopted_start(&self, script: ScriptId) -> Option<Duration> {
+        let launches = self.launches.iter().filter(|(_, it)| it.script == script);
+        let (task, launch) = launches.max_by_key(|(_, it)| it.at)?;
+        let run = self.runs.iter().rfind(|it| it.script == script)?;
+        let is_adopted = run.task.is_some_and(|it| it.1 != *task) && run.started < launch.at;
+        let is_above_a_pause = self.pauses.touched.keys().any(|it| self.line_of(*it).any(|it| it == script));
+        (is_adopted && is_above_a_pause).then_some(run.started)
+    }
+
     /// Whether faults have cost these scripts enough time since then for a run's generous timeout to fire.
     fn faults_explain(&self, run: RunId, scripts: Vec<ScriptId>, since: Duration) -> bool {
         let Run { peer, task, .. } = self.runs[run];
+        let needed = self.plan.needed_by(scripts.clone());
+        let since = needed.iter().filter_map(|it| self.adopted_start(*it)).fold(since, Ord::min);
         // A job's refs come to belong to its client, so nothing in it need finish while that is away.
         let client = task.and_then(|(job, _)| job.client());
         self.time_harmed(&self.reliance_of(scripts).and([peer]), since) > GENEROUS / 2
@@ -194,7 +208,8 @@ impl Oracle {
         let is_in_pause = |spell: &Range<Duration>| {
             !is_lost && self.pauses_of(fast).any(|it| it.start + TICK < spell.start && spell.end < it.end)
         };
-        let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]), launch.at);
+        let since = self.adopted_start(fast).unwrap_or(launch.at);
+        let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]).behind_submits(self, fast), since);
         let cost: Duration = spells.iter().filter(|it| !is_in_pause(it)).map(|it| it.end - it.start).sum();
         cost > lead / 2 || self.evicted.contains(&self.runs[run].peer)
     }
