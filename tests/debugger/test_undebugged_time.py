@@ -10,6 +10,7 @@ import time
 import pytest
 
 import hopstep
+from hopstep.debug import Session, StillWaiting
 from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
 from support import PATIENCE, launch
 
@@ -364,3 +365,63 @@ def test_an_adoption_excuses_no_slow_child(s, tmp_path, pause, killed):
     time.sleep(SLOW + 1)
     stop.resume()
     assert hopstep.get(ref) == "missed"
+
+
+@hopstep.remote(num_cpus=0)
+def pauses_after_a_submit(seconds):
+    job = hopstep.submit(sleep, "in time", seconds)
+    breakpoint()
+    return or_late(job.result, timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize("pause", [SLOW - 1, PAUSE])
+@pytest.mark.parametrize(("seconds", "answer"), [(SLOW, "late"), (0.1, "in time")])
+def test_a_saved_jobs_time_counts_from_its_submit(s, pause, seconds, answer):
+    ref = launch(s, pauses_after_a_submit, seconds)
+    stop = s.wait(PATIENCE)
+    time.sleep(pause)
+    stop.resume()
+    assert hopstep.get(ref) == answer
+
+
+@hopstep.remote(num_cpus=0, timeout=TIMEOUT, max_retries=0)
+def submits_and_then_waits(refs):
+    hopstep.submit(take, refs[0])
+    return hopstep.get(refs[1])
+
+
+def test_an_unmarked_task_whose_submit_a_pause_held_back_keeps_its_lag(s):
+    s.break_at("quick")
+    paused = [(launch(s, quick), s.wait(PATIENCE)) for _ in range(2)]
+    ref = submits_and_then_waits.remote([ref for ref, _ in paused])
+    for _, stop in paused:
+        time.sleep(TIMEOUT + 1)
+        stop.resume()
+    assert hopstep.get(ref) == "quick"
+
+
+@hopstep.remote(num_cpus=0, shares_process=True, node="n1")
+def races_in_a_shared_process():
+    (first,), _ = hopstep.wait([sleep.remote("slow", 1), quick.remote()])
+    return hopstep.get(first), os.getpid()
+
+
+@hopstep.remote(num_cpus=0, shares_process=True, node="n1")
+def holds_a_ref_beside_a_race():
+    followed, racer = take.remote(), races_in_a_shared_process.remote()
+    hopstep.get(sleep.remote("paused", 0))
+    return hopstep.get([followed, racer])[1], os.getpid()
+
+
+def test_a_follow_decides_no_race_of_a_task_that_only_shares_its_readers_process(make_cluster):
+    make_cluster(2, 1)
+    with Session() as s:
+        s.break_at("take")
+        s.break_at("quick")
+        s.break_at("sleep", "name == 'paused'")
+        ref = launch(s, holds_a_ref_beside_a_race)
+        stops = {stop.function: stop for stop in [s.wait(PATIENCE) for _ in range(3)]}
+        with pytest.raises(StillWaiting):
+            stops["take"].follow(timeout=PAUSE)
+    raced, process = hopstep.get(ref)
+    assert raced == ("quick", process)

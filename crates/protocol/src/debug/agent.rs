@@ -152,6 +152,12 @@ pub enum AgentMessage {
         task: TaskId,
         by: Time,
     },
+    /// A marked job's owner to its submitter: how long it has taken with no debugger and no fault.
+    JobTook {
+        job: JobId,
+        ticket: Ticket,
+        took: Time,
+    },
     /// Lender to borrower, on being asked for a debugged result, and before its value.
     History {
         object: ObjectId,

@@ -52,12 +52,18 @@ pub struct Arrival {
     /// How much of that faults took.
     pub lost: Time,
     pub is_known: bool,
+    /// A bound on an unknown result's time, by its reader's clock.
+    pub not_before: Time,
 }
 
 impl Arrival {
+    pub fn unknown(at: Time) -> Self {
+        Self { at, lost: ZERO, is_known: false, not_before: LONG_AGO }
+    }
+
     /// An unknown result may have been held up by all the pauses that gave its reader this `lag`.
     pub fn earliest(self, lag: Time) -> Time {
-        if self.is_known { self.at } else { self.at - lag }
+        if self.is_known { self.at } else { self.not_before.max(self.at - lag) }
     }
 }
 
@@ -85,7 +91,7 @@ impl<H: Host> Runtime<H> {
         let known = result.filter(|it| it.is_known && !it.is_misdated && !is_cut_short && !is_job);
         let Timeline { lost, shift, .. } = known.map(|it| it.timeline).unwrap_or_default();
         let at = if at == LONG_AGO { at } else { at + shift };
-        Arrival { at, lost: lost + shift, is_known: known.is_some() }
+        Arrival { at, lost: lost + shift, is_known: known.is_some(), not_before: LONG_AGO }
     }
 
     pub(super) fn is_late(&self, id: ObjectId) -> bool {
@@ -118,13 +124,6 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// A saved job's clock starts afresh, so times inside it mean nothing outside.
-    pub(crate) fn forget_time(&mut self, id: ObjectId) {
-        if let Some(watch) = self.existing_watch(id) {
-            (watch.time.is_known, watch.time.ended) = (false, None);
-        }
-    }
-
     /// Each of a saved job's owners counts from its own start, so its first figure takes no lag away.
     pub(super) fn hear_jobs_lag(&mut self, owner: PeerId, id: ObjectId, history: Option<History>) {
         let watch = self.existing_watch(id);
@@ -140,6 +139,7 @@ impl<H: Host> Runtime<H> {
 
     pub(super) fn hear_lenders_lag(&mut self, from: PeerId, id: ObjectId, history: History) {
         let History { lag, lost, saved_job } = history;
+        let lost = lost + self.stall_just_ended();
         let (now, Some(object)) = (self.now, self.objects.get(&id)) else { return };
         let task = object.task.and_then(|task| self.owned.get(&task));
         if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {

@@ -197,6 +197,7 @@ impl<H: Host> Runtime<H> {
             }
             AgentMessage::KeepTime { task, attempt, start } => self.keep_time(from, (task, attempt), start),
             AgentMessage::Renewed { task, by } => self.take_renewed(from, task, by),
+            AgentMessage::JobTook { job, ticket, took } => self.hear_job_took(job, ticket, took),
             AgentMessage::History { object, history } => self.take_history(from, object, history),
             AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
             AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),

@@ -6,6 +6,7 @@
 mod clock;
 mod deadlines;
 mod futures;
+mod jobs;
 mod stalls;
 mod timelines;
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Notice, Pace, ReaderSearch, Round, StepId, Token};
 use hopstep_protocol::limits::ASSURANCE;
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
 use super::state::{AttemptRecord, RequestRecord};
@@ -120,10 +120,9 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// Whether a worker has the ref, or one to a value with it inside.
-    fn can_reach(&self, worker: WorkerId, id: ObjectId) -> bool {
-        let Some(grants) = self.workers.get(&worker).map(|worker| &worker.grants) else { return false };
-        let (mut unvisited, mut seen) = (Vec::from_iter(grants.keys().copied()), FxHashSet::default());
+    /// Whether one of these is the ref, or leads to a value with it inside.
+    fn leads_to(&self, refs: impl Iterator<Item = ObjectId>, id: ObjectId) -> bool {
+        let (mut unvisited, mut seen) = (Vec::from_iter(refs), FxHashSet::default());
         while let Some(other) = unvisited.pop().filter(|_| !seen.contains(&id)) {
             if seen.insert(other) {
                 unvisited.extend(self.outcome(other).into_iter().flat_map(Outcome::refs));
@@ -132,14 +131,25 @@ impl<H: Host> Runtime<H> {
         seen.contains(&id)
     }
 
+    /// A shared worker's refs are those of all its tasks. Each task has only what it was given or has made.
+    fn may_keep(&self, ticket: Ticket, attempt: &Attempt, id: ObjectId) -> bool {
+        let Some(worker) = attempt.worker().and_then(|worker| self.workers.get(&worker)) else {
+            return false;
+        };
+        let granted = || worker.grants.keys().copied();
+        let made = granted().filter(|id| self.objects.get(id).is_some_and(|it| it.maker == Some(ticket)));
+        let is_own = || self.leads_to(made.chain(attempt.given_refs()), id);
+        self.leads_to(granted(), id) && (ticket == Ticket::CLIENT || !worker.profile.is_shared || is_own())
+    }
+
     /// The attempts and the unsent tasks here that have the ref, and so may come to read it.
     fn holders(&self, id: ObjectId) -> (Vec<Ticket>, Vec<TaskId>) {
         let maker = self.objects.get(&id).and_then(|object| object.maker);
         let has_it = |ticket: Ticket, attempt: &Attempt| {
             let was_given = attempt.debug.0.as_ref().is_some_and(|state| state.refs.is_new_name(id));
-            let may_keep = || attempt.worker().is_some_and(|worker| self.can_reach(worker, id));
             was_given
-                || (maker == Some(ticket) || attempt.debug.marker().is_some()) && may_keep()
+                || (maker == Some(ticket) || attempt.debug.marker().is_some())
+                    && self.may_keep(ticket, attempt, id)
                 || attempt.spec.call.refs().any(|other| other == id)
         };
         // No step lands in a client that is not under `hopstep debug`.

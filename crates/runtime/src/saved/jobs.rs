@@ -265,8 +265,6 @@ pub(crate) fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: Jo
             Outcome::Failed(Failure::Missing, why)
         }
         JobStatus::Done(SavedResult { outcome, objects }) => {
-            #[cfg(feature = "debugger")]
-            objects.iter().for_each(|(id, _)| rt.forget_time(*id));
             objects::unseal(rt, objects);
             outcome
         }

@@ -76,6 +76,8 @@ pub(crate) fn advance_seal(rt: &mut Runtime<impl Host>, key: u64) {
                 }
                 return;
             }
+            #[cfg(feature = "debugger")]
+            rt.debugger_submitting(by, JobId(job.call.task), &seal.gathered);
             job.objects = seal.gathered;
             jobs::save_job(rt, job, worker, request);
         }

@@ -106,13 +106,17 @@ impl Scene {
         })
     }
 
-    fn retry_elsewhere(&mut self) {
+    fn lose_the_node(&mut self) {
         (self.node, self.attempt) = (PeerId::node(2), 2);
         self.client.on_member(&Member { name: "other".into(), peer: self.node, slots: 2, ..the_node() });
         self.client.on_member(&Member { up: false, ..the_node() });
         self.client.settle();
+    }
+
+    fn retry_elsewhere(&mut self, is_held: bool) {
+        self.lose_the_node();
         for task in self.tasks {
-            for command in [Command::Retry(task, 1), super::clear(task, None, false)] {
+            for command in [Command::Retry(task, 1), super::clear(task, None, is_held)] {
                 self.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
                 self.client.settle();
             }
@@ -145,7 +149,7 @@ fn late_word_of_the_end_of_set_up_is_no_head_start() {
 fn a_death_during_set_up_is_no_head_start() {
     let mut scene = Scene::new();
     scene.goes(SLOW, Pace::Stopped, Duration::ZERO);
-    scene.at(3).retry_elsewhere();
+    scene.at(3).retry_elsewhere(false);
     scene.goes(SLOW, Pace::Normal, Duration::ZERO);
     scene.goes(QUICK, Pace::Paused, Duration::ZERO);
     scene.at(5).returns(SLOW);
@@ -161,6 +165,29 @@ fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
     scene.at(3).returns(SLOW);
     scene.at(9).goes(QUICK, Pace::Normal, SECOND * 9);
     scene.at(11).returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn a_hold_that_the_executor_never_spoke_of_is_no_head_start() {
+    let mut scene = Scene::new();
+    scene.retry_elsewhere(true);
+    scene.goes(QUICK, Pace::Paused, Duration::ZERO);
+    scene.at(2).returns(SLOW);
+    scene.at(9).goes(QUICK, Pace::Normal, SECOND * 8);
+    scene.returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn the_wait_for_an_ended_sessions_last_word_is_not_charged_to_a_retry() {
+    let mut scene = Scene::new();
+    scene.goes(QUICK, Pace::Paused, Duration::ZERO);
+    scene.at(1).returns(SLOW);
+    scene.lose_the_node();
+    scene.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::End))));
+    scene.client.settle();
+    scene.at(3).returns(QUICK);
     assert_eq!(scene.winner(), Some(QUICK));
 }
 

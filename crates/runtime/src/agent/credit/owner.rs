@@ -74,17 +74,18 @@ impl<H: Host> Runtime<H> {
             timeline: result.timeline,
             saved_job: saved_job_of(&owned.spec),
         };
+        let launched = time(owned.debug.launched_at) - result.inherited;
         // An heir's retry was launched long before it came here.
-        let launched =
-            if owned.attempt == 1 { time(owned.debug.launched_at) - result.inherited } else { LONG_AGO };
-        let (mut start, mut clean) = (result.clock.read(now).max(launched), launched - result.timeline.lost);
+        let mut start = result.clock.read(now).max(if owned.attempt == 1 { launched } else { LONG_AGO });
+        let (mut clean, mut is_renewed) = (launched.min(start) - result.timeline.lost, false);
         for id in &owned.spec.call.deps {
             let argument = self.arrival_for(reader, *id);
             let at = argument.earliest(result.inherited);
             (start, clean) = (start.max(at), clean.max(at - argument.lost));
+            // It sets out after that fault, as the retry did.
+            is_renewed |= self.result_time(*id).is_some_and(|it| it.timeline.is_renewed);
         }
-        let first = (owned.attempt == 1).then_some(clean);
-        let clean = result.attempts.clean_start.or(first).unwrap_or(start - result.timeline.lost);
+        let clean = result.attempts.clean_start.unwrap_or(clean);
 
         let (lag, attempt) = (time(now) - start, owned.attempt);
         let own = owned.debug.state.as_ref().map(|state| state.timed_until);
@@ -95,6 +96,7 @@ impl<H: Host> Runtime<H> {
         let is_adopting = owned.debug.is_adopting();
         self.set_results(task, |result| {
             result.count_faults(start, clean);
+            result.timeline.is_renewed |= is_renewed;
             result.untold = Some(if is_timed && is_late { ZERO } else { lag });
             let (clean_start, dispatched) = (Some(clean), Some((start, lag)));
             result.attempts =
@@ -109,10 +111,11 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(in crate::agent) fn hear_executors_lag(&mut self, task: TaskId, attempt: u32, elapsed: Elapsed) {
-        let now = self.now;
+        let (now, first_launch) = (self.now, self.launch_before_retries(task));
         self.set_results(task, |result| {
             let at = time(now) - result.untold.unwrap_or_default() - elapsed.lag;
-            let clean = *result.attempts.clean_start.get_or_insert(at - result.timeline.lost - elapsed.age);
+            let began = at - result.timeline.lost - elapsed.age;
+            let clean = *result.attempts.clean_start.get_or_insert(first_launch.unwrap_or(began).min(began));
             result.count_faults(at, clean + elapsed.age);
             result.attempts.heard_from = Some(attempt);
             at
@@ -132,9 +135,10 @@ impl<H: Host> Runtime<H> {
     pub(in crate::agent) fn take_head_start(&mut self, task: TaskId, Elapsed { lag, age }: Elapsed) {
         let (now, attempt) = (time(self.now), self.owned.get(&task).map(|owned| owned.attempt));
         self.set_results(task, |result| {
-            let at = result.attempts.dispatched.get_or_insert((now, ZERO)).0 + age;
-            (result.untold, result.attempts.heard_from) = (Some(now - at - lag), attempt);
-            at
+            let (start, late_by) = *result.attempts.dispatched.get_or_insert((now, ZERO));
+            // As of the dispatch, since this word may have been slower to come than the next.
+            (result.untold, result.attempts.heard_from) = (Some(late_by - age - lag), attempt);
+            start + age
         });
     }
 
@@ -148,9 +152,25 @@ impl<H: Host> Runtime<H> {
     #[cold]
     pub(crate) fn debugger_verdict(&mut self, task: TaskId, attempt: u32) {
         if self.time_of_task(task).is_some_and(|it| it.is_known && it.attempts.heard_from != Some(attempt)) {
-            let now = time(self.now);
-            self.set_results(task, |result| now - result.attempts.dispatched.map_or(ZERO, |(_, lag)| lag));
+            let (now, stall) = (time(self.now), self.stall_just_ended());
+            let first_launch = self.launch_before_retries(task);
+            self.set_results(task, |result| {
+                result.timeline.lost += match (result.attempts.dispatched, first_launch) {
+                    (None, Some(launched)) => now - launched,
+                    _ => stall,
+                };
+                now - result.attempts.dispatched.map_or(ZERO, |(_, lag)| lag)
+            });
         }
+        if let Some((result, owned)) = self.time_of_task(task).zip(self.owned.get(&task)) {
+            let clean = result.clock.read(self.now) - result.timeline.lost;
+            self.tell_submitter(task, clean - time(owned.debug.launched_at));
+        }
+    }
+
+    /// For a task that was retried before anybody timed it. Any of the time since may be a fault's.
+    fn launch_before_retries(&self, task: TaskId) -> Option<Time> {
+        self.owned.get(&task).filter(|it| it.attempt > 1).map(|it| time(it.debug.launched_at))
     }
 
     /// `is_fault` is false for a failure that the program would have met anyway, whose time is the program's own.

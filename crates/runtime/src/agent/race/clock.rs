@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Elapsed, Pace, Start, Timeline, ToTracer};
-use hopstep_protocol::{PeerId, TaskId, Ticket};
-use rustc_hash::FxHashSet;
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::jobs::Submitted;
 use crate::agent::holds::Timed;
 use crate::agent::pace::{Clock, NEGLIGIBLE, TOLERANCE, Tally, Time, ZERO, time};
 use crate::executor::AttemptState;
@@ -39,6 +40,7 @@ pub struct AttemptTime {
     has_changed: bool,
     /// Its ordered requests.
     pub(super) requests: FxHashSet<u64>,
+    pub(super) jobs: FxHashMap<JobId, Submitted>,
     /// Its futures whose results are here, by when they would have come.
     pub(super) ready: BTreeSet<(Time, u64)>,
 }
@@ -69,6 +71,8 @@ impl AttemptTime {
         let is_sure = own.max(self.blocked.slowest()) >= Pace::Stopped;
         self.guessed.set_pace(if is_sure { Pace::Normal } else { pace }, now);
         self.has_changed |= pace != self.clock.pace;
+        // The aftermath begins when the last hold ends.
+        self.timed_until.take_if(|_| self.clock.pace != Pace::Normal);
         self.clock.set_pace(pace, now);
         self.timed_until = (!is_marked).then(|| self.passes_on_until(now));
     }
@@ -180,7 +184,14 @@ impl<H: Host> Runtime<H> {
     /// The attempt's pace has been worked out.
     pub(in crate::agent) fn clock_settled(&mut self, ticket: Ticket) {
         let Some(attempt) = self.attempts.get_mut(&ticket) else { return };
-        let Some(state) = attempt.debug.0.as_mut().filter(|state| state.ordered) else { return };
+        let Some(state) = attempt.debug.0.as_mut() else { return };
+        if !state.ordered {
+            // Whatever has held a task back, all that it does afterwards is late.
+            if ticket != Ticket::CLIENT && state.time.clock.pace != Pace::Normal {
+                self.begin_keeping_order(ticket);
+            }
+            return;
+        }
         if state.time.is_overdue && state.timer.pace == Pace::Normal {
             return self.attempt_timed_out(ticket);
         }

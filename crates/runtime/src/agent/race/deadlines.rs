@@ -17,10 +17,11 @@ impl<H: Host> Runtime<H> {
         let Some((order, timeout)) = order_of(request).and_then(|it| Some((it, it.timeout?))) else {
             return false;
         };
-        let Some(result) = self.result_time(id).filter(|_| !self.is_pending(id)) else { return false };
+        let inherited = self.result_time(id).map(|result| result.inherited).unwrap_or_default();
         // In any thread, no more time can have passed since the launch than really did.
-        let began = order.asked_at - result.inherited.max(order.sure_lag).min(order.lag);
-        self.arrival_for(self.reader(request.by), id).earliest(order.lag) > began + timeout + TOLERANCE
+        let began = order.asked_at - inherited.max(order.sure_lag).min(order.lag);
+        let came = self.arrival_for(self.reader(request.by), id).earliest(order.lag);
+        !self.is_pending(id) && came > began + timeout + TOLERANCE
     }
 
     /// For a `get` that has all its values, or its first error.

@@ -31,11 +31,12 @@ impl<H: Host> Runtime<H> {
     /// A result's time, by a reader's clock.
     pub(in crate::agent) fn arrival_for(&self, reader: Reader, id: ObjectId) -> Arrival {
         let (arrival, Timeline { lost, shift, is_renewed }) = (self.arrival(id), reader.timeline);
-        let Some(result) = self.result_time(id).filter(|_| arrival.is_known) else { return arrival };
+        let Some(result) = self.result_time(id).filter(|_| arrival.is_known) else {
+            return Arrival { not_before: self.end_of_own_job(reader, id).unwrap_or(LONG_AGO), ..arrival };
+        };
         if result.saved_job != reader.saved_job {
             // A value goes into or out of a saved job only once it is ready.
-            let at = if self.is_pending(id) { time(self.now) } else { LONG_AGO };
-            return Arrival { at, lost: ZERO, is_known: false };
+            return Arrival::unknown(if self.is_pending(id) { time(self.now) } else { LONG_AGO });
         }
         if !is_renewed {
             return arrival;
