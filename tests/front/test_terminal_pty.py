@@ -143,7 +143,7 @@ def test_a_stop_that_is_lost_during_bt_shows_the_frames_that_it_has(
     task = eventually(lambda: began.exists() and began.read_text())
     debugger = terminal(cluster=cluster)
     assert "Paused in spins" in debugger.run(f"pause {task}")
-    cluster.freeze("n1")
+    cluster.kill("n1")
     debugger.sendline("bt")
     # On a slow host the loss is reported first, and then no stop is selected.
     debugger.expect(r"#1 .*awaits_spinner|no task is paused")
