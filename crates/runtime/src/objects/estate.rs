@@ -160,6 +160,7 @@ pub(crate) fn inherit(
 /// Becomes the object's owner, and says whether that is news.
 fn take_title(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
     let me = rt.me;
+    let has_lent_it = rt.objects.loans.get(&from).is_some_and(|loans| loans.contains_key(&id));
     let object = values::object_or_new(rt, id, from);
     let stranded = object.stranded;
     let known = object.owner == me && !stranded;
@@ -177,7 +178,9 @@ fn take_title(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, 
         object.was_lent_on &= object.owner == from && object.standing == Standing::Title;
         (object.owner, object.standing, object.asked) = (me, Standing::Title, Some(from));
         // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
-        if from == me { Some(me) } else { object.lender.replace(from) }
+        // Nor would two in a ring, and a sender that had the value from the store may keep its loan from here.
+        let needs_no_loan = from == me || has_lent_it && object.outcome.is_some();
+        if needs_no_loan { Some(from) } else { object.lender.replace(from) }
     };
     if let Some(spare) = spare {
         rt.send(spare, Message::Repay(id));

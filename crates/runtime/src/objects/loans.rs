@@ -7,7 +7,7 @@
 use hopstep_protocol::peer::{Loan, Message, Standing};
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
 
-use super::{Object, estate, lost, values};
+use super::{Object, estate, is_lost, lost, values};
 use crate::counts::count_down;
 use crate::{Host, Runtime};
 
@@ -47,7 +47,14 @@ pub(crate) fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: i
     let is_from_heir = || rt.objects.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
     let is_outranked =
         |own| standing > own && !(own != Standing::Lost && standing == Standing::Title && is_from_heir());
-    if rt.objects.table.get(&id).is_some_and(|it| is_spoilt(rt, it) || is_being_mended(rt, it)) {
+    let was_dropped =
+        |it: &Object| it.has_heirs && it.outcome.as_ref().is_some_and(is_lost) && is_from_heir();
+    if rt
+        .objects
+        .table
+        .get(&id)
+        .is_some_and(|it| is_spoilt(rt, it) || is_being_mended(rt, it) || was_dropped(it))
+    {
         if !owner_is_gone && standing != Standing::Lost {
             mend_spoilt_copy(rt, id, owner);
         }

@@ -266,3 +266,17 @@ fn a_maker_whose_copy_holds_a_lost_ref_reads_its_heirs() {
     let is_repaid = |it: &_| matches!(it, (HEIR, Message::Repay(id)) if *id == returned);
     assert!(scene.node.host.sent.iter().any(is_repaid), "the two must not borrow from each other");
 }
+
+#[test]
+fn an_owner_that_has_dropped_a_value_takes_no_loan_of_it_from_its_own_borrower() {
+    let mut scene = Scene::new();
+    let object = scene.returned;
+    scene.hear(READER, Message::Borrow(object));
+    scene.child_ends();
+    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.node.host.sent.clear();
+    let loan = Loan { object, owner: READER, standing: Standing::Title };
+    scene.hear(READER, super::run(&mut Mint::new(READER, WorkerId(1)), loan));
+    let sent = &scene.node.host.sent;
+    assert!(matches!(sent[..], [(READER, Message::Fetch(_)), (READER, Message::Repay(_)), ..]), "{sent:?}");
+}
