@@ -182,7 +182,7 @@ impl Engine {
         if lives && !peer.is_guest() && self.ending.is_none() {
             self.send_catches_to_newcomer(peer);
             self.send_guards_to_newcomer(peer);
-            self.probe(had_subscribed.then_some(peer), |_, _| {});
+            self.ask_if_expired(had_subscribed.then_some(peer));
         }
     }
 

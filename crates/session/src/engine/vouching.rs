@@ -15,6 +15,8 @@ pub(super) struct Vouching {
     assured_until: BTreeMap<PeerId, Duration>,
     /// After that, owners hold back retries only for a time.
     ended_at: Option<Duration>,
+    /// How many nodes have ended their channels, and have yet to say whether the session has expired.
+    doubts: usize,
 }
 
 impl Vouching {
@@ -31,6 +33,12 @@ impl Engine {
         lost.map(|(_, until)| *until).max().unwrap_or_default()
     }
 
+    /// An expired session holds back no retry, so it gives no word until it knows.
+    pub(super) fn ask_if_expired(&mut self, node: Option<PeerId>) {
+        self.vouching.doubts += 1;
+        self.probe(node, |engine, _| engine.vouching.doubts -= 1);
+    }
+
     pub(super) fn on_unsure(&mut self, peer: PeerId, serial: u64) {
         // After a freeze, news of an eviction may be further down the same backlog.
         self.after(Duration::ZERO, move |engine| engine.vouch(peer, serial));
@@ -38,9 +46,9 @@ impl Engine {
 
     /// Any attempt of this peer's that was replaced has been discarded, earlier on the same channel.
     fn vouch(&mut self, peer: PeerId, serial: u64) {
-        let Vouching { assured_until, ended_at, .. } = &mut self.vouching;
+        let Vouching { assured_until, ended_at, doubts } = &mut self.vouching;
         let is_too_late = ended_at.is_some_and(|at| self.now >= at + VOUCHES_AFTER_END);
-        if !is_too_late && !self.peers.is_evicted(peer) {
+        if !is_too_late && *doubts == 0 && !self.peers.is_evicted(peer) {
             assured_until.insert(peer, self.now + ASSURANCE);
             self.command(peer, Command::Sure(serial));
         }

@@ -60,3 +60,17 @@ fn a_subscriber_whose_channel_has_ended_is_asked_whether_the_session_has_expired
     bench.engine.on_peer_lost(N2);
     assert!(matches!(bench.sent()[..], [(N2, Command::List { .. })]));
 }
+
+#[test]
+fn a_session_that_may_have_expired_gives_no_word() {
+    let mut bench = Bench::new();
+    bench.engine.on_peer_lost(N2);
+    bench.tell(N3, Notice::Unsure(1));
+    bench.acknowledge(&[N2]);
+    bench.tell(N3, Notice::Unsure(2));
+    let words = bench.sent().into_iter().filter_map(|(_, command)| match command {
+        Command::Sure(nonce) => Some(nonce),
+        _ => None,
+    });
+    assert_eq!(words.collect::<Vec<_>>(), [2]);
+}
