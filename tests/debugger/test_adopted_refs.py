@@ -9,6 +9,7 @@ from debuggees import await_file, note, notes
 from debugging import at, event, result
 
 import hopstep
+from hopstep.debug import TaskFinished
 from support import PATIENCE, eventually, launch
 
 
@@ -233,3 +234,80 @@ def test_a_task_that_is_paused_in_submit_saves_no_job_with_a_lost_ref(s, cluster
 
     mine, saved = result(ref)
     assert mine == saved
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def reads_again(boxed, has_read):
+    inner = boxed[0]
+    first = hopstep.get(inner) if has_read else "fixed"
+    second = hopstep.get(inner)  # @reads_again
+    return first + second
+
+
+@hopstep.remote(node="n1")
+def has_it_read(gate, has_read):
+    return hopstep.get(reads_again.remote([draws.remote(gate, False)], has_read))
+
+
+@pytest.mark.parametrize("has_read", [False, True], ids=["unread", "read"])
+def test_follow_knows_what_a_task_read_before_its_adoption(s, cluster, gate, has_read):
+    gate.touch()
+    point = s.break_at(at("reads_again", __file__))
+    ref = launch(s, has_it_read, gate, has_read)
+    stop = s.wait(PATIENCE)
+    point.remove()
+    cluster.kill("n1")
+    event(s, "adopted")
+    if has_read:
+        with pytest.raises(TaskFinished, match="already"):
+            stop.follow("inner", timeout=PATIENCE)
+    else:
+        stop = stop.follow("inner", timeout=PATIENCE)
+        assert (stop.function, stop.reason) == ("reads_again", "follow")
+    stop.resume()
+    assert result(ref) == "fixedfixed"
+
+
+@hopstep.remote(node="n4")
+def names_it(boxed, may_look, has_looked):
+    await_file(may_look)
+    name = boxed[0].hex()
+    has_looked.touch()
+    return name
+
+
+@hopstep.remote(node="n2")
+def has_it_named(boxed, may_look, has_looked):
+    named = names_it.remote(boxed, may_look, has_looked)
+    return hopstep.get(named)  # @has_it_named
+
+
+@hopstep.remote(node="n1")
+def compares_names(gate, may_look, has_looked):
+    drawn = draws.remote(gate, False)
+    hopstep.get(drawn)
+    return drawn.hex(), hopstep.get(has_it_named.remote([drawn], may_look, has_looked))
+
+
+@pytest.mark.parametrize("is_early", [True, False], ids=["before", "after"])
+def test_an_id_that_a_child_of_the_paused_task_sees_is_its_callers(
+    s, cluster, gate, tmp_path, is_early
+):
+    may_look, has_looked = tmp_path / "may_look", tmp_path / "has_looked"
+    gate.touch()
+    point = s.break_at(at("has_it_named", __file__))
+    ref = launch(s, compares_names, gate, may_look, has_looked)
+    stop = s.wait(PATIENCE)
+    point.remove()
+    if is_early:
+        may_look.touch()
+        eventually(has_looked.exists)
+    cluster.kill("n1")
+    event(s, "relaunched" if is_early else "adopted")
+    may_look.touch()
+    eventually(has_looked.exists)
+    assert "ObjectRef(" in stop.eval("named")
+    stop.resume()
+
+    mine, theirs = result(ref)
+    assert mine == theirs

@@ -8,7 +8,7 @@ from debuggees import await_file
 
 import hopstep
 from hopstep.debug import StillWaiting, TaskFinished
-from support import PATIENCE, launch
+from support import PATIENCE, eventually, launch
 
 
 @hopstep.remote
@@ -185,3 +185,36 @@ def test_a_client_gets_a_followed_jobs_result(s, gate, ending):
     if ending == "read":
         with pytest.raises(TaskFinished, match="client"):
             s.wait(PATIENCE)
+
+
+@hopstep.remote(node="n1")
+def polls_and_asks_late(gate, polled):
+    job = hopstep.submit(producer)
+    with pytest.raises(TimeoutError):
+        job.result(timeout=0.01)
+    polled.touch()
+    await_file(gate)
+    return job.result() + 1
+
+
+@pytest.mark.parametrize("first", ["task", "client"])
+def test_a_reader_that_goes_to_the_store_comes_before_one_that_polled(s, gate, tmp_path, first):
+    s.break_at("producer")
+    ref = launch(s, polls_and_asks_late, gate, tmp_path / "polled")
+    stop = s.wait(PATIENCE)
+    job = hopstep.job(stop.job_id)
+    eventually((tmp_path / "polled").exists)
+    with pytest.raises(StillWaiting):
+        stop.follow(timeout=2)
+    if first == "task":
+        other = awaits.options(node="n2").remote(job)
+        stop = s.wait(PATIENCE)
+        assert stop.function == "awaits"
+        stop.resume()
+        assert hopstep.get(other, timeout=PATIENCE) == 2
+    else:
+        assert job.result(PATIENCE) == 1
+        with pytest.raises(TaskFinished, match="client"):
+            s.wait(PATIENCE)
+    gate.touch()
+    assert hopstep.get(ref, timeout=PATIENCE) == 2

@@ -63,7 +63,9 @@ def top(folder, source, timeout, between=None):
     source = [slow.remote(folder)] if source == "lent by top" else source
     timed = both.options(timeout=timeout)
     try:
-        hopstep.get(between.remote(timed, folder, source) if between else timed.remote(folder, source))
+        hopstep.get(
+            between.remote(timed, folder, source) if between else timed.remote(folder, source)
+        )
     except TaskTimeoutError:
         return "missed"
     return "met"
@@ -75,7 +77,9 @@ def top(folder, source, timeout, between=None):
     [(["top", "slow"], None, "met"), (["top", "slow"], relay, "met"), (["slow"], None, "missed")],
     ids=["adopted", "below an adopted task", "not adopted"],
 )
-def test_only_a_fault_since_its_launch_counts_against_a_task(s, tmp_path, source, killed, between, answer):
+def test_only_a_fault_since_its_launch_counts_against_a_task(
+    s, tmp_path, source, killed, between, answer
+):
     s.break_at("quick")
     ref = launch(s, top, tmp_path, source, SLOW + 2.5, between)
     stop = s.wait(PATIENCE)

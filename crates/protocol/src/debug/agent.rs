@@ -205,6 +205,14 @@ pub enum AgentMessage {
         job: JobId,
         arbiters: Vec<(ObjectId, PeerId)>,
     },
+    /// To every node, and from a gateway to a client: whoever takes this out of the store must claim its reads.
+    FollowedInStore {
+        job: JobId,
+        object: ObjectId,
+        arbiter: PeerId,
+        /// False once the step is over.
+        is_followed: bool,
+    },
     /// To the arbiter: the sender is about to hand the object to user code.
     Claim {
         claim: u64,
@@ -244,6 +252,16 @@ pub enum AgentMessage {
         by: Elapsed,
     },
     Adopt(Box<Adoption>),
+    /// Executor to owner, ahead of `Done`: the task, or one below it, has looked at the id of a ref that it was given.
+    SawId {
+        task: TaskId,
+        object: ObjectId,
+    },
+    /// To an adopter: the attempt has its arguments, and has used the refs that it had in place of these.
+    AdoptedReads {
+        task: TaskId,
+        refs: Vec<ObjectId>,
+    },
     /// The session's next step may land on the receiver: subscribe, and have a debug worker ready.
     Prepare {
         route: SessionRoute,

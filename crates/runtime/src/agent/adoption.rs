@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Adoption, AgentMessage, Elapsed, Halt, LaunchNotice, Reason, Token};
 use hopstep_protocol::peer::Verdict;
-use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
+use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::keys::{Digests, Inputs};
@@ -52,6 +52,11 @@ struct Watched {
 }
 
 impl Adoptions {
+    /// The session then counts on hearing of an adoption or an end, and a launch may wait for that.
+    pub fn is_watched_by(&self, session: PeerId) -> bool {
+        self.watched.values().any(|watched| watched.session == session)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.kept.is_empty() && self.watched.is_empty()
     }
@@ -181,11 +186,13 @@ impl<H: Host> Runtime<H> {
         let is_current = self.agent.adoptions.watched.get(&ticket).is_some_and(|it| it.version == version);
         let (verdict, by) = match self.agent.adoptions.kept.contains_key(&ticket) {
             _ if !is_current || self.renews_orphan_key(ticket) => (Verdict::Bounced(None), None),
-            true => self.adopt_verdict(&adoption),
+            true => self.adopt_verdict(owner, &adoption),
             false => {
                 self.renew(ticket, ZERO);
                 let by = self.head_start(ticket);
                 self.tell_agent(owner, AgentMessage::HeadStart { task, by });
+                let used = self.inputs_of_attempt(ticket).map(|inputs| inputs.used).unwrap_or_default();
+                self.tell_reads(owner, &adoption, &used);
                 self.change_hands(ticket, owner, (task, attempt));
                 self.give_refs(ticket, renames);
                 if let (Some(step), Some(route)) = (step, self.route_of(ticket)) {
@@ -200,8 +207,12 @@ impl<H: Host> Runtime<H> {
     }
 
     /// Gives the verdict for the adopter, and how long it took to reach.
-    fn adopt_verdict(&mut self, Adoption { ticket, renames, .. }: &Adoption) -> (Verdict, Option<Elapsed>) {
-        if let Some(Kept { mut verdict, took, .. }) = self.take_kept(*ticket) {
+    fn adopt_verdict(
+        &mut self,
+        owner: PeerId,
+        adoption @ Adoption { ticket, renames, .. }: &Adoption,
+    ) -> (Verdict, Option<Elapsed>) {
+        if let Some(Kept { mut verdict, took, inputs, .. }) = self.take_kept(*ticket) {
             let outcomes = match &mut verdict {
                 Verdict::Returned(outcomes) => &mut outcomes[..],
                 Verdict::Raised { error, .. } => std::slice::from_mut(error),
@@ -213,12 +224,20 @@ impl<H: Host> Runtime<H> {
                 }
             }
             if !self.leads_to_lost_ref(refs_in(&verdict)) {
+                self.tell_reads(owner, adoption, &inputs.used);
                 self.end_watch(*ticket, LaunchNotice::Adopted);
                 return (verdict, Some(took));
             }
         }
         self.end_watch(*ticket, LaunchNotice::Over);
         (Verdict::Bounced(None), None)
+    }
+
+    /// A `follow` of one of the adopter's refs must not take a later reader for the first.
+    fn tell_reads(&mut self, owner: PeerId, Adoption { task, renames, .. }: &Adoption, used: &[ObjectId]) {
+        let refs =
+            used.iter().filter_map(|old| renames.get(old).filter(|new| *new != old)).copied().collect();
+        self.tell_agent(owner, AgentMessage::AdoptedReads { task: *task, refs });
     }
 
     fn change_hands(&mut self, ticket: Ticket, owner: PeerId, known_as: (TaskId, u32)) {

@@ -3,7 +3,7 @@
 use hopstep_protocol::debug::{AgentMessage, Reason, StepError, StepId, Token};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::worker::Reply;
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::executor::AttemptState;
@@ -38,6 +38,8 @@ enum Reader {
     Peer(Claimant, ObjectId),
     /// Anything here, unannounced, as the channel to the arbiter was lost.
     Unknown,
+    /// An adopted task, which had the equal ref of a lost attempt.
+    Adopted,
 }
 
 pub fn needs_claim(value: &Resolved) -> bool {
@@ -78,6 +80,14 @@ impl<H: Host> Runtime<H> {
         if let Some(arbiter) = value.arbiter {
             self.claim(vec![(id, arbiter)], Reader::Store(job, id));
         }
+    }
+
+    /// An adopted task is the first reader of its arguments, and of the refs whose old values it has used.
+    pub(super) fn take_adopted_reads(&mut self, task: TaskId, mut read: Vec<ObjectId>) {
+        read.extend(self.owned.get(&task).iter().flat_map(|owned| &owned.spec.call.deps));
+        let hand_out = |id| Some((id, self.objects.get_mut(&id)?.debug.hand_out(false)?));
+        let arbiters = read.into_iter().filter_map(hand_out).collect();
+        self.claim(arbiters, Reader::Adopted);
     }
 
     /// A read from the store asks nobody, so the arbiter must hear of it before a value is saved.
@@ -129,6 +139,10 @@ impl<H: Host> Runtime<H> {
                 format!("the reader to stop on {}", self.peers.name_of(reader)),
             );
         }
+        // Another peer hears of the token before any claim that is passed on to it. So must this one.
+        if reader == self.me && is_for_store && token.is_some() {
+            return self.take_claimed(reader, claim, id, token);
+        }
         self.tell_agent(reader, AgentMessage::Claimed { claim, object: id, token });
     }
 
@@ -149,6 +163,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn claims_lost_peer(&mut self, peer: PeerId) {
+        self.agent.stored.forget_arbiter(peer);
         let mut readable = Vec::new();
         for (id, object) in self.objects.iter_mut().filter(|(_, object)| object.debug.arbiter() == Some(peer))
         {
@@ -183,7 +198,7 @@ impl<H: Host> Runtime<H> {
         match reader {
             Reader::Get { request, .. } => self.requests.get(request).map(|request| request.by),
             Reader::Arguments(ticket) => Some(*ticket),
-            Reader::Store(..) | Reader::Peer(..) | Reader::Unknown => None,
+            Reader::Store(..) | Reader::Peer(..) | Reader::Unknown | Reader::Adopted => None,
         }
     }
 
@@ -204,6 +219,9 @@ impl<H: Host> Runtime<H> {
                     continue;
                 }
                 Reader::Unknown => Some("the result may have been read, on a machine that was out of touch"),
+                Reader::Adopted => {
+                    Some("the result's first reader is an adopted task, which had its value already")
+                }
                 _ if landing.is_some() => {
                     Some("the result has been read, by a task that stopped for another step")
                 }
@@ -221,7 +239,7 @@ impl<H: Host> Runtime<H> {
             (Reader::Get { request, outcomes }, None) => self.reply(request, Reply::Got(outcomes)),
             (Reader::Arguments(ticket), _) => self.start_reader(ticket, landing),
             (Reader::Store(_, id), _) => self.advance_seals_with(id),
-            (Reader::Peer(..) | Reader::Unknown, _) => {}
+            (Reader::Peer(..) | Reader::Unknown | Reader::Adopted, _) => {}
         }
     }
 

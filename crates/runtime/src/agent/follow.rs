@@ -5,7 +5,7 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
 use super::recall::Asker;
 use super::showing::Probe;
-use crate::objects::Object;
+use crate::objects::{Object, is_lost};
 use crate::{Host, Runtime};
 
 impl<H: Host> Runtime<H> {
@@ -114,6 +114,11 @@ impl<H: Host> Runtime<H> {
     pub(super) fn report_if_produced(&mut self, token: Token) {
         let objects = self.agent.followed.get(&(token.route.session, token.step));
         if let Some(objects) = objects.filter(|it| !it.iter().any(|id| self.is_pending(*id))).cloned() {
+            // Whatever reads a lost ref ends before it can claim the read.
+            if objects.iter().all(|id| self.outcome(*id).is_some_and(is_lost)) {
+                let why = "the result was lost, or a retry has taken its task over";
+                return self.fail_step(token, StepError::MachineLost, why);
+            }
             self.report(token, Progress::Produced);
             self.report_needs(token.route.session, token.step, &objects);
         }
@@ -174,7 +179,7 @@ impl<H: Host> Runtime<H> {
         for id in self.agent.followed.remove(&(session, step)).unwrap_or_default() {
             self.objects.entry(id).and_modify(|object| object.debug.watch_mut().token = None);
         }
-        self.release_stored(|_, token| (token.route.session, token.step) == (session, step));
+        self.unfollow_stored(session, step);
     }
 
     pub(crate) fn debugger_freed(&mut self, object: &Object) {

@@ -331,11 +331,6 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    /// The job is still being watched, but the ref that knew its pace has been freed.
-    pub(crate) fn debugger_reopened_job(&mut self, job: JobId, node: PeerId) {
-        self.tell_agent(node, AgentMessage::AskPace(job.result()));
-    }
-
     fn settle_request(&mut self, key: u64) {
         self.order_late_request(key);
         let Some(request) = self.requests.get_mut(&key) else { return };

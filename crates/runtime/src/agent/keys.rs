@@ -30,6 +30,8 @@ pub struct Inputs {
     values: BTreeMap<ObjectId, Option<Outcome>>,
     /// The refs whose values may still come.
     pending: Vec<ObjectId>,
+    /// Those that the attempt or its children may have read.
+    pub used: Vec<ObjectId>,
 }
 
 /// A ref counts by its index among `refs`.
@@ -163,7 +165,8 @@ impl<H: Host> Runtime<H> {
                 }
             }
         }
-        Some(Inputs { spec: spec.clone(), function, deps, refs, values, pending })
+        let used = seen.into_iter().filter_map(|(id, used)| used.map(|_| id)).collect();
+        Some(Inputs { spec: spec.clone(), function, deps, refs, values, pending, used })
     }
 
     /// Has `Alarm::Keys` ring when one of the missing values comes.

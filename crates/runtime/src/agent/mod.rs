@@ -207,6 +207,9 @@ impl<H: Host> Runtime<H> {
             }
             AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
             AgentMessage::Stored { job, arbiters } => self.take_stored(from, job, arbiters),
+            AgentMessage::FollowedInStore { job, object, arbiter, is_followed } => {
+                self.agent.stored.hear(job, object, arbiter, is_followed)
+            }
             AgentMessage::Claim { claim, object, is_for_store } => {
                 self.arbitrate(Claimant { peer: from, claim, is_for_store }, object)
             }
@@ -217,6 +220,8 @@ impl<H: Host> Runtime<H> {
             AgentMessage::Unmark { session, task } => self.take_unmark(from, session, task),
             AgentMessage::HeadStart { task, by } => self.take_head_start(task, by),
             AgentMessage::Adopt(adoption) => self.adopt(from, *adoption),
+            AgentMessage::AdoptedReads { task, refs } => self.take_adopted_reads(task, refs),
+            AgentMessage::SawId { task, object } => self.take_seen_id(task, object),
             AgentMessage::Prepare { route, spare } => self.expect_step(from, route, spare),
             AgentMessage::Describe { id, object, route } => self.describe(route, id, object),
         }
@@ -304,6 +309,7 @@ impl<H: Host> Runtime<H> {
             && claims.is_empty()
             && adoptions.is_empty()
             && catches.is_empty()
+            && self.agent.stored.is_empty()
             && self.agent.guards.is_empty()
     }
 

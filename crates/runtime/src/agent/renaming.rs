@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use aho_corasick::AhoCorasick;
-use hopstep_protocol::debug::{FromTracer, Pace, Renames, ToTracer};
+use hopstep_protocol::debug::{AgentMessage, FromTracer, Pace, Renames, StepError, ToTracer};
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::worker::{Ending, FromWorker, Launch};
-use hopstep_protocol::{ObjectId, Payload, Ticket, WorkerId};
-use rustc_hash::FxHashMap;
+use hopstep_protocol::{ObjectId, Payload, TaskId, Ticket, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Alarm;
 use super::adoption::ADOPTION_PATIENCE;
@@ -39,8 +39,10 @@ pub struct GivenRefs {
     used: FxHashMap<ObjectId, Use>,
     /// Since when it has waited for a lost ref to be replaced, with no pause or adoption.
     stuck_since: Option<Duration>,
-    /// It has submitted a lost ref, and ends when it is no longer paused.
-    has_lost_submit: bool,
+    /// Those whose ids its owner has been told that it has seen.
+    seen_ids: FxHashSet<ObjectId>,
+    /// It ends with this when it is no longer paused.
+    due_verdict: Option<Verdict>,
 }
 
 impl GivenRefs {
@@ -127,14 +129,26 @@ impl<H: Host> Runtime<H> {
         self.note_use(by, objects.iter().copied(), Use::Read);
     }
 
-    /// What the task computes may now depend on the id, so no other ref can stand for this one.
+    /// What the task computes may now depend on the id, so no other ref can stand for this one, here or in its callers.
     pub(super) fn note_seen_id(&mut self, by: Ticket, id: ObjectId) {
         if self.given_refs(by).is_some_and(|given| given.present_name(id) != id) {
-            // It looked while the news of its adoption was on the way.
-            return self.give_up(by, Some(Verdict::Bystander));
+            // The look has crossed the adoption, or is that of a child which has the old ref.
+            return self.end_once_resumed(by, Verdict::Bystander);
         }
-        if let Some(object) = self.objects.get_mut(&id).filter(|object| object.maker != Some(by)) {
-            object.debug.is_id_seen = true;
+        let Some(object) = self.objects.get_mut(&id).filter(|object| object.maker != Some(by)) else {
+            return;
+        };
+        object.debug.is_id_seen = true;
+        let state = self.attempts.get_mut(&by).and_then(|attempt| attempt.debug.0.as_mut());
+        if state.is_some_and(|state| state.refs.seen_ids.insert(id)) && by != Ticket::CLIENT {
+            let (owner, task) = (self.attempts[&by].owner, self.attempts[&by].known_as.0);
+            self.tell_agent(owner, AgentMessage::SawId { task, object: id });
+        }
+    }
+
+    pub(super) fn take_seen_id(&mut self, task: TaskId, id: ObjectId) {
+        if let Some(launcher) = self.owned.get(&task).and_then(|owned| owned.launcher) {
+            self.note_seen_id(launcher, id);
         }
     }
 
@@ -256,6 +270,13 @@ impl<H: Host> Runtime<H> {
     /// Only the old owner knew how the object stood, and whether it had been read.
     pub(crate) fn debugger_revived(&mut self, id: ObjectId) {
         self.set_object_pace(id, Pace::Normal);
+        if let Some(token) = self.objects.get(&id).filter(|it| it.stranded).and_then(|it| it.debug.token()) {
+            self.fail_step(
+                token,
+                StepError::MachineLost,
+                "the result's owner was lost, and it has another now",
+            );
+        }
         self.objects.entry(id).and_modify(|object| object.debug.handed_out |= object.stranded);
     }
 
@@ -271,9 +292,17 @@ impl<H: Host> Runtime<H> {
     pub(crate) fn puts_off_lost_submit(&mut self, ticket: Ticket) -> bool {
         let is_paused = self.is_paused_now(ticket);
         if is_paused {
-            self.change_attempt(ticket, |state| state.refs.has_lost_submit = true);
+            self.end_once_resumed(ticket, Verdict::LostRef);
         }
         is_paused
+    }
+
+    fn end_once_resumed(&mut self, ticket: Ticket, verdict: Verdict) {
+        if self.is_paused_now(ticket) {
+            self.change_attempt(ticket, |state| state.refs.due_verdict = Some(verdict));
+        } else {
+            self.give_up(ticket, Some(verdict));
+        }
     }
 
     /// Reading a lost ref ends an attempt. One that is paused, or may be given another ref for it, waits instead.
@@ -318,9 +347,8 @@ impl<H: Host> Runtime<H> {
     }
 
     pub(super) fn resume_lost_reads(&mut self, ticket: Ticket) {
-        if self.attempt_state(ticket).is_some_and(|it| it.refs.has_lost_submit) && !self.is_paused_now(ticket)
-        {
-            return self.give_up(ticket, Some(Verdict::LostRef));
+        if let Some(verdict) = self.attempt_state(ticket).and_then(|state| state.refs.due_verdict.clone()) {
+            return self.end_once_resumed(ticket, verdict);
         }
         if self.attempts.get(&ticket).is_some_and(|attempt| attempt.waits > 0) {
             for key in self.requests_of(ticket) {

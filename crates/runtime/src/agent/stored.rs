@@ -2,7 +2,7 @@
 //!
 //! The store keeps no arbiter. So the arbiters of unread values go beside it, to whoever is to take them out, with a
 //! loan that keeps the step armed. A followed result is not saved until somebody asks for it, so its readers all ask
-//! the job's owner.
+//! the job's owner. Before that, every node is told, as anyone may ask the store for a result that is saved.
 
 use hopstep_protocol::debug::{AgentMessage, Notice, StepId, Token};
 use hopstep_protocol::peer::Message;
@@ -20,6 +20,29 @@ pub struct Stored {
     lent: FxHashMap<JobId, Vec<(PeerId, ObjectId, PeerId)>>,
     /// The followed parts of results that have yet to be saved. Each is held.
     followed: Vec<(JobId, Token, ObjectId)>,
+    /// Those of which the other nodes have been told, until their steps end.
+    announced: Vec<(JobId, Token, ObjectId)>,
+    /// What other nodes have announced: the object, and its arbiter.
+    heard: Vec<(JobId, ObjectId, PeerId)>,
+}
+
+impl Stored {
+    pub fn is_empty(&self) -> bool {
+        self.announced.is_empty() && self.heard.is_empty()
+    }
+
+    pub fn forget_arbiter(&mut self, peer: PeerId) {
+        self.heard.retain(|(.., arbiter)| *arbiter != peer);
+    }
+
+    pub fn hear(&mut self, job: JobId, object: ObjectId, arbiter: PeerId, is_followed: bool) {
+        self.heard.retain(|it| *it != (job, object, arbiter));
+        self.heard.extend(is_followed.then_some((job, object, arbiter)));
+    }
+
+    fn heard_of(&self, job: JobId) -> Vec<(ObjectId, PeerId)> {
+        self.heard.iter().filter(|it| it.0 == job).map(|&(_, object, arbiter)| (object, arbiter)).collect()
+    }
 }
 
 impl<H: Host> Runtime<H> {
@@ -40,6 +63,15 @@ impl<H: Host> Runtime<H> {
 
     /// Takes up the loans that came ahead of a job, just before its values are unsealed, or else repays them.
     pub(crate) fn settle_stored_loans(&mut self, job: JobId, is_unsealing: bool) {
+        for (id, arbiter) in self.agent.stored.heard_of(job) {
+            if is_unsealing && self.outcome(id).is_none() {
+                self.object_or_new(id, self.me).debug.watch_mut().arbiter = Some(arbiter);
+            }
+            // Its gateway tells a client with each answer.
+            if self.me.is_guest() {
+                self.agent.stored.hear(job, id, arbiter, false);
+            }
+        }
         for (lender, id, arbiter) in self.agent.stored.lent.remove(&job).unwrap_or_default() {
             if is_unsealing && !self.peers.is_gone(arbiter) {
                 let object = self.object_or_new(id, self.me);
@@ -69,8 +101,43 @@ impl<H: Host> Runtime<H> {
             self.object_or_new(id, self.me).debug.watch_mut().read = false;
             self.hold(id);
             self.agent.stored.followed.push((job, token, id));
+            self.agent.stored.announced.push((job, token, id));
+            self.announce(job, id, true);
             self.set_tokens(vec![id], token);
             self.report_waiting(token, None, format!("somebody to ask for the result of saved job {job}"));
+        }
+    }
+
+    fn announce(&mut self, job: JobId, object: ObjectId, is_followed: bool) {
+        let mut nodes: Vec<_> = self.peers.live.keys().copied().filter(|node| *node != self.me).collect();
+        nodes.sort_unstable();
+        for node in nodes {
+            self.tell_agent(
+                node,
+                AgentMessage::FollowedInStore { job, object, arbiter: self.me, is_followed },
+            );
+        }
+    }
+
+    pub(super) fn unfollow_stored(&mut self, session: PeerId, step: StepId) {
+        let is_over = |token: Token| (token.route.session, token.step) == (session, step);
+        let over = self.agent.stored.announced.extract_if(.., |(_, token, _)| is_over(*token));
+        for (job, _, object) in over.collect::<Vec<_>>() {
+            self.announce(job, object, false);
+        }
+        self.release_stored(|_, token| is_over(token));
+    }
+
+    /// Before this node passes a saved result on to those who have asked the store through it.
+    fn name_arbiters_to_askers(&mut self, job: JobId) {
+        let own = self.agent.stored.announced.iter().filter(|it| it.0 == job).map(|it| (it.2, self.me));
+        for (object, arbiter) in own.chain(self.agent.stored.heard_of(job)).collect::<Vec<_>>() {
+            for client in self.saved.finders(job).filter(|it| it.is_guest()).collect::<Vec<_>>() {
+                self.tell_agent(
+                    client,
+                    AgentMessage::FollowedInStore { job, object, arbiter, is_followed: true },
+                );
+            }
         }
     }
 
@@ -97,7 +164,7 @@ impl<H: Host> Runtime<H> {
         self.agent.stored.followed.iter().any(|(other, ..)| *other == job)
     }
 
-    pub(super) fn release_stored(&mut self, is_over: impl Fn(JobId, Token) -> bool) {
+    fn release_stored(&mut self, is_over: impl Fn(JobId, Token) -> bool) {
         let over = self.agent.stored.followed.extract_if(.., |(job, token, _)| is_over(*job, *token));
         for (.., id) in over.collect::<Vec<_>>() {
             self.release(id);
@@ -110,7 +177,11 @@ impl<H: Host> Runtime<H> {
         if *status != JobStatus::Unknown {
             self.settle_stored_loans(job, false);
         }
-        let (JobStatus::Done(result), true) = (status, self.is_result_followed(job)) else { return };
+        let JobStatus::Done(result) = status else { return };
+        self.name_arbiters_to_askers(job);
+        if !self.is_result_followed(job) {
+            return;
+        }
         let followed = self.agent.stored.followed.iter().filter(|(other, ..)| *other == job);
         let objects: Vec<_> = followed.map(|(.., id)| *id).collect();
         let watchers = self.saved.running_mut(job).map(|it| it.watchers.clone()).unwrap_or_default();

@@ -131,6 +131,7 @@ impl<H: Host> Runtime<H> {
         self.agent.catches.iter().any(|catching| catching.session == session)
             || self.agent.guards.has_any_of(session)
             || self.agent.reservations.has_any_of(session)
+            || self.agent.adoptions.is_watched_by(session)
             || !self.attempts_where(|state| state.is_marked_by(session)).is_empty()
             || !self.tasks_where(|owned| owned.debug.session() == Some(session)).is_empty()
     }

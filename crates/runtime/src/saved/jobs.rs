@@ -88,6 +88,12 @@ impl Saved {
         self.running.keys().chain(saving.map(|(job, _)| job)).copied()
     }
 
+    /// Those who wait to hear from the control group how the job stands.
+    #[cfg(feature = "debugger")]
+    pub fn finders(&self, job: JobId) -> impl Iterator<Item = PeerId> + '_ {
+        self.askers.get(&job).into_iter().flatten().filter(|asker| !asker.saving).map(|asker| asker.peer)
+    }
+
     pub fn running_mut(&mut self, job: JobId) -> Option<&mut Running> {
         self.running.get_mut(&job)
     }
@@ -186,9 +192,9 @@ fn live_gateway(rt: &mut Runtime<impl Host>) -> Option<PeerId> {
 }
 
 pub(crate) fn open_job(rt: &mut Runtime<impl Host>, worker: WorkerId, job: JobId) {
-    #[cfg(feature = "debugger")]
+    // What the job's owner said of it went with the last ref.
     if let Some(&Some(node)) = rt.saved.opened.get(&job).filter(|_| !rt.objects.contains_key(&job.result())) {
-        rt.debugger_reopened_job(job, node);
+        rt.send(node, Message::WatchJob(job));
     }
     let pending = objects::object_or_new(rt, job.result(), rt.me).outcome.is_none();
     objects::grant(rt, worker, job.result());
@@ -345,7 +351,9 @@ pub(crate) fn watch_job(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
     let Some(running) = rt.saved.running.get_mut(&job) else {
         return relay_job_request(rt, peer, JobRequest::Find(job));
     };
-    running.watchers.push(peer);
+    if !running.watchers.contains(&peer) {
+        running.watchers.push(peer);
+    }
     if !peer.is_guest() {
         owner::note_needed(rt, job.0.result(0));
     }

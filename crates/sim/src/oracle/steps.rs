@@ -149,7 +149,8 @@ impl Oracle {
 
     /// `landing` is the step that stops the reader, if any does.
     pub(super) fn check_reader(&mut self, run: RunId, object: ObjectId, landing: Option<StepId>) {
-        let (asked, earlier) = (self.runs[run].wait.since, self.first_reads.get(&object).copied());
+        let reads = [self.first_reads.get(&object), self.values.own_reads.get(&(run, object))];
+        let (asked, earlier) = (self.runs[run].wait.since, reads.into_iter().flatten().min().copied());
         let task = self.producer_of(object).and_then(|task| Some((task, self.launches.get(&task)?.script)));
         let follows_it =
             |step: &&Step| matches!(&step.goal, Goal::Reader { objects, .. } if objects.contains(&object));

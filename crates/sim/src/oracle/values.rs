@@ -4,7 +4,9 @@
 //! must hold one value of each thing. Work that saw another has been done in vain, which is all that a fault may cost.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use hopstep_protocol::debug::Renames;
 use hopstep_protocol::{ObjectId, Outcome};
 
 use super::{Oracle, RunId};
@@ -18,6 +20,8 @@ pub struct Values {
     sources: BTreeMap<RunId, Sources>,
     /// What each ref was last read as.
     last: BTreeMap<ObjectId, Value>,
+    /// When each run first read each ref, or the one that it had in that ref's place before an adoption.
+    pub(super) own_reads: BTreeMap<(RunId, ObjectId), Duration>,
 }
 
 /// What can differ between two runs of a program.
@@ -48,6 +52,14 @@ impl Oracle {
     pub fn note_noise(&mut self, run: RunId, script: ScriptId, drawn: Option<usize>) {
         if let Some(drawn) = drawn {
             self.values.sources.entry(run).or_default().add(Source::Noise(script), drawn);
+        }
+    }
+
+    pub fn note_renames(&mut self, run: RunId, renames: &Renames) {
+        for (old, new) in renames {
+            if let Some(&at) = self.values.own_reads.get(&(run, *old)) {
+                self.values.own_reads.entry((run, *new)).or_insert(at);
+            }
         }
     }
 
@@ -82,6 +94,7 @@ impl Oracle {
 
     /// Any two reads agree, whatever becomes of the readers' results.
     pub(super) fn compare_reads(&mut self, run: RunId, object: ObjectId, outcome: &Outcome) {
+        self.values.own_reads.entry((run, object)).or_insert(self.now);
         let Some(value) = outcome.payload().map(Value::of) else { return };
         if self.values.last.insert(object, value).is_some_and(|it| it != value) {
             self.broken("a ref's value never changes", format!("{} read another {object}", self.name(run)));

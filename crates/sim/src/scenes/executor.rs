@@ -532,3 +532,18 @@ fn a_node_says_that_an_unknown_orphan_is_over() {
     scene.pause_a_task();
     assert_eq!(scene.watch(Ticket(999)), None);
 }
+
+#[test]
+fn a_result_that_a_silent_session_watches_can_still_be_adopted() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    scene.returns(worker, stop.ticket);
+    let version = scene.watch(stop.ticket).expect("its result is kept");
+    scene.node.on_peer_quiet(SESSION, true);
+    scene.pass(SECOND);
+    scene.node.host.sent.clear();
+    scene.adopt(stop.ticket, version);
+    let is_result = |it: &Message| matches!(it, Message::Done { verdict: Verdict::Returned(_), .. });
+    assert!(scene.node.host.sent.iter().any(|(_, message)| is_result(message)));
+}

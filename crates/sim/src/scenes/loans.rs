@@ -5,7 +5,7 @@ mod receipts;
 use hopstep_protocol::peer::{
     Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
 };
-use hopstep_protocol::saved::{Assigned, SavedJob};
+use hopstep_protocol::saved::{Assigned, JobStatus, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
 use hopstep_protocol::{Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -197,4 +197,48 @@ fn a_ref_outlives_its_first_lender_if_another_task_had_it_from_a_second() {
     node.on_member(&Member { peer: MAKER, up: false, ..the_node() });
     let sent = &node.host.sent;
     assert!(matches!(sent[..], [(OTHER, Message::Borrow(_)), (OTHER, Message::Fetch(_)), ..]), "{sent:?}");
+}
+
+#[test]
+fn a_borrower_takes_no_loan_with_the_title_from_a_node_that_borrows_from_it() {
+    let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let (outer, object) = (mint.object(), mint.object());
+    let resolved = |refs| Resolved {
+        outcome: Outcome::Value(Value::plain(0).pickle(refs, false)),
+        arbiter: Some(MAKER),
+    };
+    for (object, owner) in [(outer, OTHER), (object, MAKER)] {
+        node.on_message(owner, run(&mut mint, Loan { object, owner, standing: Standing::Title }));
+        node.on_message(CLIENT, Message::Fetch(object));
+    }
+    node.on_message(MAKER, Message::Value { object, value: resolved(Vec::new()), estate: Estate::default() });
+    node.on_message(OTHER, Message::Borrow(object));
+    let heirlooms =
+        vec![Heirloom { history: None, object, state: HeirloomState::Ready(resolved(Vec::new())) }];
+    let estate = Estate { heirlooms, ..Estate::default() };
+    node.on_message(OTHER, Message::Value { object: outer, value: resolved(vec![object]), estate });
+    let repaid = node.host.sent.iter().filter(|(_, it)| matches!(it, Message::Repay(id) if *id == object));
+    assert_eq!(repaid.map(|(to, _)| *to).collect::<Vec<_>>(), [OTHER]);
+}
+
+#[test]
+fn opening_a_job_again_sends_no_debug_message() {
+    let (mut node, job) = (node(), JobId::saved(b"key"));
+    node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+    node.on_message(
+        CLIENT,
+        Message::Blob(Blob { id: CODE, functions: ["f".into()].into(), bytes: Default::default() }),
+    );
+    let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
+    let loan = Loan { object: mint.object(), owner: CLIENT, standing: Standing::Title };
+    node.on_message(CLIENT, run(&mut mint, loan));
+    let (worker, _) = start_next(&mut node);
+    node.on_worker(worker, FromWorker::OpenJob(job));
+    node.settle();
+    node.on_job_status(job, JobStatus::Running { owner: OTHER });
+    node.on_worker(worker, FromWorker::Release(job.result()));
+    node.settle();
+    node.host.sent.clear();
+    node.on_worker(worker, FromWorker::OpenJob(job));
+    assert!(matches!(node.host.sent[..], [(OTHER, Message::WatchJob(_))]), "{:?}", node.host.sent);
 }

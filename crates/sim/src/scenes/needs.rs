@@ -1,13 +1,15 @@
 //! The peers that a step needs, and the arbiters that a reader needs.
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, Marker, Notice, Progress, SessionRoute, StepId, Token,
+    AgentMessage, Command, Debug, Marker, Notice, Progress, SessionRoute, StepError, StepId, Token,
 };
 use hopstep_protocol::limits::SUSPECT_AFTER;
 use hopstep_protocol::peer::{Dep, Estate, Loan, Message, Resolved, Run, Standing, Verdict};
-use hopstep_protocol::saved::{Assigned, JobRequest};
-use hopstep_protocol::worker::{FromWorker, Launch};
-use hopstep_protocol::{Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId};
+use hopstep_protocol::saved::{Assigned, JobRequest, SavedJob};
+use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
+use hopstep_protocol::{
+    Call, Failure, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId,
+};
 
 use super::executor::Scene;
 use super::{CLIENT, NODE, SESSION, call, the_node};
@@ -153,4 +155,45 @@ fn a_saved_jobs_argument_keeps_its_arbiter() {
         panic!("the job has not started")
     };
     assert_eq!(argument.arbiter, Some(OTHER));
+}
+
+#[test]
+fn a_follow_fails_when_its_result_comes_as_lost() {
+    let (mut scene, result) = Scene::with_a_reader(|call, id| call.args.refs.push(id));
+    let arm = AgentMessage::Arm { objects: vec![result], token: TOKEN, origin: OTHER, has_value: false };
+    scene.agent_says(OTHER, arm);
+    let (verdict, estate) = (Verdict::Failed(Failure::Lost, String::new()), Estate::default());
+    scene.hear_from(OTHER, Message::Done { task: result.0, attempt: 1, verdict, estate });
+    assert!(matches!(scene.progress().last(), Some(Progress::Failed(StepError::MachineLost, _))));
+}
+
+#[test]
+fn a_read_right_behind_the_stores_claim_gets_the_step() {
+    let mut scene = Scene::new();
+    scene.node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+    let (worker, stop) = scene.pause_a_task();
+    let (inner, job) = (Mint::new(NODE, worker).task(1), JobId::saved(b"key"));
+    let [child, top] = [inner, job.0].map(|task| {
+        let mut call = call(task);
+        call.options.node = Some("other".into());
+        call
+    });
+    let (by, object) = (stop.ticket, inner.result(0));
+    scene.worker_says(worker, FromWorker::Launch(Launch { by, call: child, debug: None }));
+    let arm = AgentMessage::Arm { objects: vec![object], token: TOKEN, origin: OTHER, has_value: false };
+    scene.agent_says(OTHER, arm);
+
+    // The job's result holds the ref, so the store waits for its value before the task does.
+    let saved =
+        SavedJob { call: top, user: String::new(), blobs: Vec::new(), objects: Vec::new(), marker: None };
+    scene.node.on_job_assigned(Assigned { job: saved, takeovers: 0 });
+    scene.node.settle();
+    let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
+    scene.hear_from(OTHER, Message::Done { task: job.0, attempt: 1, verdict, estate: Estate::default() });
+    let waiting =
+        Waiting { by, request: 1, objects: vec![object], timeout: None, aside: false, marking: false };
+    scene.worker_says(worker, FromWorker::Get(waiting));
+    scene.produce(object);
+    let mut told = scene.node.host.told.iter();
+    assert!(told.any(|(_, it)| matches!(it, ToWorker::Reply { reply: Reply::Landed(..), .. })));
 }

@@ -129,7 +129,10 @@ impl Worker {
                 }
             }
             ToTracer::Renamed { ticket, renames } => {
-                _ = self.with_thread(ticket, cx, |turn| turn.thread.rename(&renames))
+                self.with_thread(ticket, cx, |turn| {
+                    turn.thread.rename(&renames);
+                    turn.cx.oracle.note_renames(turn.thread.run, &renames);
+                });
             }
             ToTracer::Clock { .. } | ToTracer::Watch { .. } | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),
