@@ -618,12 +618,24 @@ def test_a_doctored_record_is_caught(rule):
 
 @pytest.mark.parametrize("mode", ["marked", "caught"])
 @pytest.mark.parametrize("launch", ["remote", "submit"])
-def test_a_copy_from_a_retry_in_the_pause_is_known_only_for_a_caught_job_with_no_key(mode, launch):
+def test_a_copy_from_a_retry_in_the_pause_is_no_known_break(mode, launch):
     d = Doctor()
     vars(d.find(op="open", label=d.pause.label)).update(mode=mode, habits={"launch": launch})
     restart_after_a_mishap(d, "route")
     d.task_row(d.during + 0.1, task="a copy", mark="start")
     rule = "a_paused_task_stands_still_and_is_not_copied"
     (case,) = d.verdict()[rule]
-    known = known_break(History(sorted(d.rows, key=lambda row: row.at)), rule, case)
-    assert bool(known) == ((mode, launch) == ("caught", "submit"))
+    assert not known_break(History(sorted(d.rows, key=lambda row: row.at)), rule, case)
+
+
+@pytest.mark.parametrize("launch", ["remote", "submit"])
+def test_only_a_saved_job_that_started_before_the_pause_may_run_on_in_it(launch):
+    d = Doctor()
+    d.find(op="open", label=d.pause.label).habits = {"launch": launch}
+    for row in d.rows:
+        if row.label == d.pause.label and row.want:
+            row.want = row.want | {"role": "rate0"}
+    d.task_row(d.pause.begun - 1, task="a twin", role="rate0", mark="start")
+    d.task_row(d.pause.begun + 0.6, task="a twin", role="rate0", mark="end")
+    is_copied = "a_paused_task_stands_still_and_is_not_copied" in d.verdict()
+    assert is_copied == (launch == "remote")

@@ -389,6 +389,15 @@ def _was_on_its_way(history: History, pause: Pause, row: Row) -> bool:
     return retried and other and row.at < pause.begun + IN_FLIGHT
 
 
+def _is_an_earlier_job(history: History, pause: Pause, row: Row) -> bool:
+    """Whether the row is from another saved job, which had started when the pause began."""
+    if history.habit(pause.label, "launch") != "submit" or row.task == pause.task:
+        return False
+    own = (it for it in history.of("task", pause.label) if it.mark == "start")
+    starts = (it for it in own if (it.task, it.attempt) == (row.task, row.attempt))
+    return pause.role.startswith("rate") and any(it.at < pause.begun for it in starts)
+
+
 @rule
 def a_paused_task_stands_still_and_is_not_copied(history):
     for pause in history.pauses:
@@ -397,9 +406,8 @@ def a_paused_task_stands_still_and_is_not_copied(history):
             # A lost machine's task is retried, but the paused attempt itself never moves.
             until = held if (row.task, row.attempt) == (pause.task, pause.attempt) else safe
             moved = row.role == pause.role and pause.begun < row.at < until
-            if moved and not (
-                _is_older_work(history, pause, row) or _was_on_its_way(history, pause, row)
-            ):
+            excuses = _is_older_work, _was_on_its_way, _is_an_earlier_job
+            if moved and not any(excuse(history, pause, row) for excuse in excuses):
                 yield pause, row
 
 
