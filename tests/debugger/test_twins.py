@@ -155,7 +155,7 @@ def test_a_twin_waits_and_its_siblings_run(s, cluster, gate, log, noise):
 
 @pytest.mark.parametrize("is_attached", [False, True], ids=["marked", "attached"])
 @pytest.mark.parametrize("how", ["remote", "broker", "submit"])
-@pytest.mark.parametrize("noise", ["none", "time"])
+@pytest.mark.parametrize("noise", ["none", "time", "attempt"])
 def test_calls_in_another_order_give_no_second_copy(s, cluster, gate, log, noise, how, is_attached):
     if how == "submit" and is_attached:
         pytest.skip("a saved job does not know that an unmarked task submitted it")
@@ -176,6 +176,39 @@ def test_a_task_runs_once_if_a_sibling_was_taken_for_its_twin(s, cluster, gate, 
     event(s, "relaunched")
     stop.resume()
     assert (result(ref), notes(log).count("oslo")) == (True, 1)
+
+
+@hopstep.remote(node="n2")
+def toll(log, number, noise):
+    note(log, number)
+    return number  # @toll
+
+
+@hopstep.remote(node="n1")
+def tolls_in_turn(log, count, how):
+    numbers = range(count)[:: -1 if how == "reordered" and attempt() > 1 else 1]
+    noise = attempt() if how == "reordered" else 0
+    box = hopstep.put if how == "refs" else int
+    return sum(hopstep.get(toll.remote(log, box(number), noise)) for number in numbers)
+
+
+@pytest.mark.parametrize("mode", ["marked", "caught"])
+@pytest.mark.parametrize("how", ["same", "refs", "reordered"])
+def test_a_long_loop_makes_no_second_copy_and_does_not_stick(s, cluster, log, how, mode):
+    if mode == "caught":
+        s.catch("toll", "number == 99")
+        ref = tolls_in_turn.remote(log, 100, how)
+    else:
+        s.break_at(at("toll", __file__), "number == 99")
+        ref = launch(s, tolls_in_turn, log, 100, how)
+    stop = s.wait(PATIENCE)
+    began = notes(log).count("99")
+    cluster.kill("n1")
+    assert event(s, "relaunched" if how == "reordered" else "adopted").task_id == stop.task_id
+    assert notes(log).count("99") == began
+    s.detach()
+    assert result(ref) == sum(range(100))
+    assert notes(log).count("99") == 1 or how == "reordered"
 
 
 @pytest.mark.parametrize("noise", ["none", "uuid"])

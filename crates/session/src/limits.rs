@@ -43,6 +43,10 @@ pub(crate) const DETACH_WITHIN: Duration = Duration::from_secs(3);
 pub(crate) const LATELY_PAUSED: Duration = Duration::from_secs(60);
 /// The most tasks that are remembered as lately paused.
 pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;
+/// The most digests of launches that are kept. A retry's repeat of an older launch waits, if one of its function is paused.
+pub(crate) const MAX_SIBLING_DIGESTS: usize = 1 << 18;
+/// The most kinds of work below a retry that are remembered, by job, depth, function and retry.
+pub(crate) const MAX_RIVALS: usize = 1 << 16;
 /// The most lost stops that are told apart from spent ones.
 pub(crate) const MAX_LOST_STOPS: usize = 10_000;
 /// The most step errors that wait to be collected. Front ends that follow the updates collect none.

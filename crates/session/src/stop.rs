@@ -153,7 +153,7 @@ impl Stop {
     }
 
     /// The attempts from the job's top down to this one.
-    pub(crate) fn chain(&self) -> impl Iterator<Item = &Who> {
+    pub(crate) fn chain(&self) -> impl DoubleEndedIterator<Item = &Who> {
         self.raw.lineage.iter().map(|hop| &hop.who).chain([&self.raw.who])
     }
 

@@ -16,10 +16,14 @@ use crate::{JobId, ObjectId, TaskId, Ticket};
 pub struct Fingerprint {
     /// Which of its parent's launches it is, from 1, or 0 if that is not known.
     pub turn: u32,
-    /// Of its arguments, whichever refs they hold.
-    pub digest: u32,
-    /// The digests of the parent's earlier launches of the function, unless they are many or came before an attach.
-    pub earlier: Option<Arc<[u32]>>,
+    /// Of its function's name and its arguments, whichever refs they hold.
+    pub digest: u64,
+    /// Of its function's name, the bytes of its arguments and the values of their refs, or 0 if those were not at hand.
+    pub exact: u64,
+    /// Both digests of the parent's earlier launches, back to its last `LaunchNotice::Launched`.
+    pub earlier: Arc<[u64]>,
+    /// Its parent had ended when an attach found it, so nothing has confirmed that the attempts above it still count.
+    pub is_stray: bool,
 }
 
 /// All that a call's result can depend on.
@@ -99,6 +103,18 @@ impl CallKey {
 /// before those the same for that job.
 pub type Submitters = Arc<[Vec<Who>]>;
 
+/// A retry or work below one, by as much as shows whether it may repeat a task whose ancestors are not known.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rival {
+    pub job: JobId,
+    pub depth: u32,
+    pub function: String,
+    /// As `Who::retry_above`.
+    pub retry_above: Option<AttemptAt>,
+    /// Its parent has been reported too, if that is below a retry.
+    pub has_known_parent: bool,
+}
+
 /// A task that waits at its owner for a `Clearance`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
@@ -163,6 +179,12 @@ pub enum LaunchCommand {
 pub enum LaunchNotice {
     Asks(Question),
     LaunchKey(TaskId, CallKey),
+    /// An attach has come to the owner of this work, which began without asking.
+    Found(Rival),
+    /// An attach has come to an attempt that was adopted under another session. This is its adopter's chain.
+    KnownAs(Ticket, Vec<Who>),
+    /// The digests of this attempt's launches since its last such notice.
+    Launched(Ticket, Vec<u64>),
     /// The task has ended before its attempt began.
     Withdrawn(TaskId),
     /// Only the latest version can be adopted.

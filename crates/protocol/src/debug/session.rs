@@ -19,6 +19,8 @@ pub struct Config {
     pub breakpoints: Breakpoints,
     /// Retried tasks that are on their way to a paused orphan. Their timers stand still.
     pub replaying: BTreeSet<TaskId>,
+    /// The jobs that have a stop in a retry. All their launches ask first, as a replaced attempt's work may run on.
+    pub guarded: BTreeSet<JobId>,
 }
 
 /// An attach has been passed on to this peer, which will report on this task.

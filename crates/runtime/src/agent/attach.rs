@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Refusal, SessionRoute, Who,
+    AgentMessage, AttemptAt, Due, Hop, LaunchNotice, Marker, Notice, Refusal, SessionRoute, Who,
 };
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 
@@ -32,6 +32,7 @@ impl<H: Host> Runtime<H> {
                 task: job.0,
                 attempt: 1,
                 depth: 0,
+                retry_above: None,
                 fingerprint: Default::default(),
                 node: self.name.clone(),
                 function: "<saved job>".into(),
@@ -60,7 +61,10 @@ impl<H: Host> Runtime<H> {
             Some(old) => {
                 self.change_task(task, |state| state.marker = Some(Marker { passive: marker.passive, ..old }))
             }
-            None => self.mark_task(task, marker),
+            None => {
+                self.report_rivals(marker.route.session, &[task]);
+                self.mark_task(task, marker)
+            }
         }
         let (peer, marker) = match state {
             OwnedState::Needs(_) | OwnedState::Ready => return None,
@@ -125,6 +129,14 @@ impl<H: Host> Runtime<H> {
         }
         if let Some(who) = self.who(ticket).filter(|_| self.attempts[&ticket].spec.depth == 0) {
             self.relay(ticket, Notice::Top(who));
+        }
+        self.report_launches(ticket);
+        let (task, attempt) = self.attempts[&ticket].known_as;
+        if let Some(who) =
+            self.who(ticket).filter(|who| is_news && (who.task, who.attempt) != (task, attempt))
+        {
+            let chain = lineage.iter().map(|hop| hop.who.clone()).chain([Who { task, attempt, ..who }]);
+            self.relay(ticket, Notice::Launch(Box::new(LaunchNotice::KnownAs(ticket, chain.collect()))));
         }
         if let Some(who) = self.who(ticket).filter(|_| is_paused && is_news) {
             self.relay(ticket, Notice::Traced { who, lineage });

@@ -1,5 +1,5 @@
-//! The owner's side of adoption. A marked retry asks its session whether to run, and so does every launch below it.
-//! A task that has asked stays here until it has a `Clearance`.
+//! The owner's side of adoption. A marked retry asks its session whether to run, and so does every launch below it,
+//! and every launch in a job that has a stop in a retry. A task that has asked stays here until it has a `Clearance`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::keys::Inputs;
+use super::marking::retry_above;
 use super::pace::stands_still;
 use crate::owner::{Owned, OwnedState};
 use crate::{Host, Runtime};
@@ -100,16 +101,19 @@ impl<H: Host> Runtime<H> {
         let Some(state) = owned.debug.state.as_ref().filter(|it| !it.inquiry.is_cleared()) else {
             return false;
         };
-        let Some(marker) =
-            state.marker.as_ref().filter(|marker| owned.attempt > 1 || marker.is_below_retry())
-        else {
-            return false;
+        let retry_above = retry_above(&owned.spec);
+        let must_ask = |marker: &&Marker| {
+            let config = self.agent.sessions.get(&marker.route.session).and_then(|it| it.config.as_ref());
+            let is_guarded = config.is_some_and(|config| config.guarded.contains(&owned.spec.job));
+            owned.attempt > 1 || retry_above.is_some() || marker.is_below_retry() || is_guarded
         };
+        let Some(marker) = state.marker.as_ref().filter(must_ask) else { return false };
         let own = Who {
             at: AttemptAt { peer: self.me, ticket: Ticket::NONE },
             task,
             attempt: owned.attempt,
             depth: owned.spec.depth,
+            retry_above,
             fingerprint: marker.fingerprint.clone(),
             node: self.name.clone(),
             function: self.function_name(&owned.spec.call).into(),

@@ -7,10 +7,9 @@ use hopstep_protocol::debug::{
     ToTracer, Who,
 };
 use hopstep_protocol::worker::Launch;
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
 
 use super::holds::Timed;
-use super::siblings::digest_of;
 use crate::executor::AttemptState;
 use crate::{Host, Runtime};
 
@@ -18,6 +17,12 @@ use crate::{Host, Runtime};
 const HOPS_WITH_VARIABLES: usize = 16;
 /// How many jobs above it a saved job remembers, as each can submit the next for ever.
 const MAX_SUBMITTERS: usize = 4;
+
+/// As `Who::retry_above`.
+pub(super) fn retry_above(spec: &Spec) -> Option<AttemptAt> {
+    let retry = spec.call.options.origin.as_ref()?.retries().filter(|it| it.job == spec.job).last()?;
+    Some(AttemptAt { peer: retry.attempt.0, ticket: retry.attempt.1 })
+}
 
 impl<H: Host> Runtime<H> {
     pub(super) fn who(&self, ticket: Ticket) -> Option<Who> {
@@ -27,15 +32,17 @@ impl<H: Host> Runtime<H> {
             task: attempt.spec.call.task,
             attempt: attempt.number,
             depth: attempt.spec.depth,
+            retry_above: retry_above(&attempt.spec),
             fingerprint: attempt.debug.marker()?.fingerprint.clone(),
             node: self.name.clone(),
             function: self.function_name(&attempt.spec.call).into(),
         })
     }
 
-    /// The marker that an attempt gives a child. It still holds the parent's fingerprint.
+    /// The marker that an attempt gives a child.
     pub(super) fn child_marker(&self, parent: Ticket, frames: Vec<LaunchFrame>) -> Option<Marker> {
-        let mut marker = Marker { step: None, ..self.attempts.get(&parent)?.debug.marker()?.clone() };
+        let mut marker = self.attempts.get(&parent)?.debug.marker()?.clone();
+        (marker.step, marker.fingerprint) = Default::default();
         marker.lineage.push(Arc::new(Hop { who: self.who(parent)?, frames }));
         if let Some(distant) = marker.lineage.iter_mut().nth_back(HOPS_WITH_VARIABLES) {
             Arc::make_mut(distant).frames.iter_mut().for_each(|frame| frame.variables.clear());
@@ -45,6 +52,9 @@ impl<H: Host> Runtime<H> {
 
     #[cold]
     pub(crate) fn mark_launch(&mut self, by: Ticket, task: TaskId, launch: Option<Box<LaunchDebug>>) {
+        if !self.agent.catches.is_empty() && self.route_of(by).is_none() {
+            self.note_unmarked_launch(by, &self.owned[&task].spec.clone().call);
+        }
         if launch.is_none() && self.attempt_state(by).is_none() {
             return;
         }
@@ -65,8 +75,9 @@ impl<H: Host> Runtime<H> {
     /// Marks a task that was launched unmarked, with its parent's marker.
     pub(super) fn mark_task(&mut self, task: TaskId, marker: Marker) {
         let Some(owned) = self.owned.get(&task) else { return };
-        let fingerprint =
-            Fingerprint { turn: owned.turn, digest: digest_of(&owned.spec.call), earlier: None };
+        let (bare, is_stray) =
+            (self.bare_fingerprint(&owned.spec.call, owned.turn), marker.fingerprint.is_stray);
+        let fingerprint = Fingerprint { is_stray, ..bare };
         self.set_marker(task, Marker { fingerprint, ..marker });
     }
 
@@ -106,10 +117,8 @@ impl<H: Host> Runtime<H> {
     /// A put takes a turn, so that an attach can tell that the attempt may have passed its refs on.
     pub(crate) fn debugger_put(&mut self, by: Ticket, id: ObjectId) {
         let Some(attempt) = self.attempts.get_mut(&by) else { return };
-        let turn = attempt.count_launch();
-        let state = attempt.debug.0.as_mut().filter(|state| state.marker.is_some());
-        if let (Some(state), Some(object)) = (state, self.objects.get_mut(&id)) {
-            state.siblings.note_turn(turn);
+        attempt.count_launch();
+        if let (Some(_), Some(object)) = (attempt.debug.marker(), self.objects.get_mut(&id)) {
             object.debug.watch_mut().arbiter = Some(self.me);
         }
     }

@@ -15,7 +15,6 @@ use super::pace::{PacedTimer, Tally};
 use super::race::{AttemptTime, Order};
 use super::renaming::GivenRefs;
 use super::reports::Report;
-use super::siblings::Siblings;
 use super::strays::Told;
 use crate::room::HeldShare;
 use crate::{Host, Runtime};
@@ -193,7 +192,6 @@ pub struct AttemptRecord {
     /// Every step that has come to it or begun in it, and has yet to land or go on. Each fails if it ends first.
     pub landings: Vec<StepId>,
     pub held_launches: Vec<TaskId>,
-    pub siblings: Siblings,
     pub refs: GivenRefs,
 
     pub tracing: Pace,

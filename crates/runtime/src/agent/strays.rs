@@ -1,18 +1,20 @@
 //! Strays: tasks whose parent has ended. No running task leads to them, so an attach sweeps every node for them,
 //! and their holds go straight to their ancestors' nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Due, Hop, Marker, Notice, Pace, SessionRoute, Sought,
+    AgentMessage, AttemptAt, Due, Fingerprint, Hop, LaunchNotice, Marker, Notice, Pace, Rival, SessionRoute,
+    Sought,
 };
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use super::Alarm;
 use super::attach::reach;
 use super::holds::Timed;
+use super::marking::retry_above;
 use crate::owner::Owned;
 use crate::{Host, Runtime};
 
@@ -46,6 +48,10 @@ impl<H: Host> Runtime<H> {
             let is_whole =
                 |(earlier, it, _): &(SessionRoute, Sought, _)| earlier.session == session && !it.passive;
             sought.passive &= !self.agent.sought.get(&job).is_some_and(is_whole);
+            self.report_rivals(
+                session,
+                &self.tasks_where(|owned| owned.spec.job == job && owned.debug.session() != Some(session)),
+            );
             let strays =
                 self.tasks_where(|owned| owned.spec.job == job && self.was_passed_by(owned, session));
             if !strays.is_empty() {
@@ -58,6 +64,24 @@ impl<H: Host> Runtime<H> {
             self.set_alarm(Alarm::Sought(job), SOUGHT_FOR);
         }
         self.answer_broadcast(session, Notice::Swept(id, swept));
+    }
+
+    /// Tells the session which of these tasks are retries or below one, and so may repeat a stray.
+    pub(super) fn report_rivals(&mut self, session: PeerId, tasks: &[TaskId]) {
+        let rival = |task| {
+            let Owned { spec, launcher, attempt, .. } = &*self.owned[task];
+            let retry_above = retry_above(spec);
+            if *attempt == 1 && retry_above.is_none() || !self.may_see(session, spec) {
+                return None;
+            }
+            let parent = launcher.and_then(|it| self.attempts.get(&it)).filter(|it| !it.given_up);
+            let has_known_parent = parent.is_some_and(|it| it.spec.depth + 1 == spec.depth);
+            let function = self.function_name(&spec.call).into();
+            Some(Rival { job: spec.job, depth: spec.depth, function, retry_above, has_known_parent })
+        };
+        for rival in tasks.iter().filter_map(rival).collect::<BTreeSet<_>>() {
+            self.tell_launch(session, LaunchNotice::Found(rival));
+        }
     }
 
     /// A stray's marker comes from its owner, and so can meet another session after the sweep has been here.
@@ -78,7 +102,8 @@ impl<H: Host> Runtime<H> {
         // Unmarked work keeps no record of who launched it, so the top-level task is the only known ancestor.
         let lineage: Vec<_> =
             sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
-        let marker = Marker { lineage, passive: sought.passive, ..Marker::new(route) };
+        let fingerprint = Fingerprint { is_stray: true, ..Fingerprint::default() };
+        let marker = Marker { lineage, fingerprint, passive: sought.passive, ..Marker::new(route) };
         let top_runs =
             sought.top.as_ref().is_some_and(|top| top.at.ticket != Ticket::NONE && top.attempt > 1);
         let mark = |task| {

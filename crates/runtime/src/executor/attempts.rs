@@ -46,6 +46,9 @@ pub struct Attempt {
     /// Its launches and puts so far.
     #[cfg(feature = "debugger")]
     pub launches: u32,
+    /// Of the launches that a session may yet need to know of.
+    #[cfg(feature = "debugger")]
+    pub digests: Vec<u64>,
     #[cfg(feature = "debugger")]
     pub submits: u32,
     pub debug: AttemptDebug,
@@ -87,6 +90,8 @@ impl Attempt {
             children: Vec::new(),
             #[cfg(feature = "debugger")]
             launches: 0,
+            #[cfg(feature = "debugger")]
+            digests: Vec::new(),
             #[cfg(feature = "debugger")]
             submits: 0,
             debug: AttemptDebug::default(),

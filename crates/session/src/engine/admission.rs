@@ -7,6 +7,7 @@ use hopstep_protocol::debug::{AttemptAt, Command, Motion, Reason, StepId, StopId
 
 use super::Engine;
 use super::orphans::Standing;
+use super::rivals::is_unconfirmed;
 use super::steps::Landing;
 use super::stops::Held;
 use crate::limits::{ATTACH_BEFORE_SHOWING, MAX_PAUSED};
@@ -32,6 +33,9 @@ impl Engine {
         if standing != Standing::Counts {
             return self.drop_stale(&stop, standing);
         }
+        if let Some(why) = self.rival_of(&stop) {
+            return self.pass_repeated(&stop, why);
+        }
         let is_caught = self.note_caught(&stop);
         if self.is_wanted(&stop, is_caught) { self.hold(stop) } else { self.let_go(from, id) }
     }
@@ -47,7 +51,21 @@ impl Engine {
             self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why);
             self.let_go(peer, stop.raw.paused.stop);
         }
-        let why = format!("a task that launched {stop} was lost, and runs again from its start");
+        self.fail_landing(
+            stop,
+            format!("a task that launched {stop} was lost, and runs again from its start"),
+        );
+    }
+
+    fn pass_repeated(&mut self, stop: &Stop, why: String) {
+        self.miss_caught(stop.at().peer, Some(stop.task), &why);
+        let why = format!("{why}, so it runs on");
+        self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why.clone());
+        self.let_go(stop.at().peer, stop.raw.paused.stop);
+        self.fail_landing(stop, why);
+    }
+
+    fn fail_landing(&mut self, stop: &Stop, why: String) {
         match stop.step {
             Some(step) if self.steps.contains_key(&step) => self.fail_step(step, Error::MachineLost(why)),
             Some(step) => self.report_failure(step, stop.from, Error::MachineLost(why)),
@@ -100,7 +118,7 @@ impl Engine {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
         }
         if !unattached {
-            return self.show_when_guarded(key, landing);
+            return self.show_unless_repeated(key, landing);
         }
         let late = landing.clone();
         self.attach_unasked(job, move |engine, error| match error {
@@ -108,7 +126,7 @@ impl Engine {
             Some(Error::Taken(why)) => {
                 engine.give_back(key, Error::TaskFinished, format!("{why}, so the task runs on"))
             }
-            Some(Error::Forbidden(_) | Error::TaskFinished(_)) => engine.show_when_guarded(key, landing),
+            Some(Error::Forbidden(_) | Error::TaskFinished(_)) => engine.show_unless_repeated(key, landing),
             _ => engine.show_if_reached(key, landing),
         });
         self.after(ATTACH_BEFORE_SHOWING, move |engine| engine.show_if_reached(key, late));
@@ -121,10 +139,22 @@ impl Engine {
             return;
         };
         if !stop.raw.unattached || self.stops.lost.contains_key(&key) {
-            return self.show_when_guarded(key, landing);
+            return self.show_unless_repeated(key, landing);
         }
         let why = format!("a task that launched {stop} is out of reach, so it runs on");
         self.give_back(key, Error::MachineLost, why);
+    }
+
+    /// The sweep that has found the task may yet find its twin.
+    fn show_unless_repeated(&mut self, key: StopKey, landing: Option<Landing>) {
+        let Some(stop) = self.stops.held.get(&key).map(|it| it.stop.clone()) else { return };
+        if !is_unconfirmed(&self.retries.fates.chain(stop.chain())) {
+            return self.show_when_guarded(key, landing);
+        }
+        self.after_sweep(stop.job, move |engine| match engine.rival_of(&stop) {
+            Some(why) => engine.give_back(key, Error::MachineLost, format!("{why}, so it runs on")),
+            None => engine.show_when_guarded(key, landing),
+        });
     }
 
     /// Lets a stop go that has not been shown.

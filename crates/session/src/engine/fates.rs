@@ -11,6 +11,11 @@ use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 type Name = (TaskId, u32);
 
+/// Attempts as they were launched, outermost first.
+pub(super) trait Chain<'a>: IntoIterator<Item = &'a Who, IntoIter: DoubleEndedIterator> {}
+
+impl<'a, T: IntoIterator<Item = &'a Who, IntoIter: DoubleEndedIterator>> Chain<'a> for T {}
+
 #[derive(Default)]
 pub(super) struct Fates {
     failures: BTreeMap<Name, Failure>,
@@ -44,17 +49,17 @@ impl Fates {
         self.failures.insert(name, Failure { fate, on, is_before_attach: false });
     }
 
-    /// A later attempt shows that the one before has failed, maybe before an attach. Says whether that is news.
-    pub fn note_retries(&mut self, chain: &[Who]) -> bool {
-        let mut is_news = false;
+    /// A later attempt shows that the one before has failed, maybe before an attach. Gives the tasks of which that is news.
+    pub fn note_retries(&mut self, chain: &[Who]) -> Vec<TaskId> {
+        let mut news = Vec::new();
         for who in chain.iter().filter(|who| who.attempt > 1) {
             if self.last_failed(who.task).is_none() {
                 // Only a task that raised leaves work running.
                 self.note_failure((who.task, who.attempt - 1), Fate::Raised, None);
-                is_news = true;
+                news.push(who.task);
             }
         }
-        is_news
+        news
     }
 
     pub fn note_attach(&mut self, top: TaskId) {
@@ -99,15 +104,23 @@ impl Fates {
         self.failures.range((who.task, who.attempt)..=(who.task, u32::MAX)).next().map(|(_, it)| it.fate)
     }
 
-    /// A chain of attempts, outermost first, as it stands after all adoptions. A debugged script is left out.
-    pub fn chain<'a>(&'a self, launched: impl IntoIterator<Item = &'a Who>) -> Vec<&'a Who> {
-        let (mut above, mut chain): (Vec<_>, _) = (launched.into_iter().collect(), Vec::new());
-        while let Some(mut who) = above.pop().filter(|_| chain.len() <= MAX_DEPTH as usize) {
-            if let Some((adopter, ancestors)) = self.adopters.get(&who.at).and_then(|it| it.split_last()) {
-                (who, above) = (adopter, ancestors.iter().collect());
-            }
-            chain.extend((who.at.ticket != Ticket::CLIENT).then_some(who));
-        }
+    /// A chain of attempts, innermost first, as it stands after all adoptions. A debugged script is left out.
+    pub fn ancestry<'a>(&'a self, launched: impl Chain<'a>) -> impl Iterator<Item = &'a Who> {
+        let (mut launched, mut adopted) = (launched.into_iter(), None::<std::slice::Iter<Who>>);
+        let next = move || {
+            let who = adopted.as_mut().map_or_else(|| launched.next_back(), |it| it.next_back())?;
+            let Some((adopter, above)) = self.adopters.get(&who.at).and_then(|it| it.split_last()) else {
+                return Some(who);
+            };
+            adopted = Some(above.iter());
+            Some(adopter)
+        };
+        std::iter::from_fn(next).take(MAX_DEPTH as usize + 2).filter(|who| who.at.ticket != Ticket::CLIENT)
+    }
+
+    /// The same, outermost first.
+    pub fn chain<'a>(&'a self, launched: impl Chain<'a>) -> Vec<&'a Who> {
+        let mut chain: Vec<_> = self.ancestry(launched).collect();
         chain.reverse();
         chain
     }

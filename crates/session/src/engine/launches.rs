@@ -13,11 +13,11 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     AttemptAt, CallKey, Clearance, Comparison, LaunchCommand, LaunchNotice, Question, Renames, Who,
 };
-use hopstep_protocol::{PeerId, TaskId};
+use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
 use super::orphans::{Orphan, Promise, Standing};
-use super::twins::{self, Likeness};
+use super::twins;
 use crate::limits::{REPORT_TWIN_AFTER, TWIN_PATIENCE};
 use crate::{EventKind, Stop, StopKey};
 
@@ -27,6 +27,8 @@ pub(super) struct Launches {
     waiting: Vec<Launch>,
     /// As the subscribers were last told: the tasks whose timers stand still, on their way to a paused orphan.
     pub replaying: BTreeSet<TaskId>,
+    /// As they were last told too: the jobs in which every launch asks.
+    pub guarded: BTreeSet<JobId>,
     /// When a wait ends by the clock.
     pub next_review: Option<Duration>,
     /// The stops that were paused or in a step at the last review.
@@ -42,6 +44,15 @@ struct Launch {
     key: Option<CallKey>,
     /// The user has heard that it waits for a relative.
     is_reported: bool,
+}
+
+impl Launch {
+    /// For one of its candidates, and that one's chain.
+    fn may_be_twin_of(&self, orphan: &Orphan, chain: &[&Who]) -> bool {
+        let (Some(key), Some((_, old_key))) = (&self.key, &orphan.key) else { return true };
+        chain.last().is_some_and(|own| own.task == self.task)
+            || !twins::is_outdone(old_key, key, orphan.closest.as_ref())
+    }
 }
 
 /// An orphan that a launch may stand for.
@@ -78,8 +89,8 @@ impl Engine {
             _ if self.peers.is_evicted(from) => {}
             LaunchNotice::Asks(question) => {
                 let Some(task) = question.chain.last().map(|who| who.task) else { return };
-                if self.retries.fates.note_retries(&question.chain) {
-                    self.enter_all_orphans(None);
+                for retried in self.retries.fates.note_retries(&question.chain) {
+                    self.enter_orphans_below(retried, false);
                 }
                 let (asked_at, (is_key_due, key, is_reported)) = (self.now, Default::default());
                 let launch = Launch { owner: from, task, question, asked_at, is_key_due, key, is_reported };
@@ -92,6 +103,9 @@ impl Engine {
                     .into_iter()
                     .for_each(|it| it.key = Some(key.clone()));
             }
+            LaunchNotice::Found(rival) => self.retries.rivals.note_found(rival),
+            LaunchNotice::KnownAs(ticket, chain) => self.retries.fates.note_adoption(at(ticket), chain),
+            LaunchNotice::Launched(ticket, digests) => self.retries.siblings.note(at(ticket), digests),
             LaunchNotice::Withdrawn(task) => self.forget_launches(|owner, its| (owner, its) == (from, task)),
             LaunchNotice::OrphanKey { ticket, version, key, is_running } => {
                 self.on_orphan_key(at(ticket), version, key, is_running)
@@ -123,6 +137,9 @@ impl Engine {
     pub(super) fn review_launches(&mut self) {
         let is_due = self.retries.launches.next_review.take_if(|at| *at <= self.now).is_some();
         let has_changed = self.retries.take_change();
+        if has_changed {
+            self.publish_guarded();
+        }
         let Launches { waiting, replaying, in_hand, .. } = &self.retries.launches;
         let is_idle = waiting.is_empty() && replaying.is_empty() && self.retries.orphans.all.is_empty();
         // Stops and steps end in many ways, so each is seen here and not reported from there.
@@ -137,25 +154,21 @@ impl Engine {
         let mut cleared = Vec::new();
         let mut waiting = std::mem::take(&mut self.retries.launches.waiting);
         // Of equal calls, the one that stands where the orphan stood has the first turn.
-        for is_in_place in [true, false] {
-            let is_anothers_turn = is_in_place || waiting.iter().any(|it| it.is_key_due && it.key.is_none());
-            waiting.retain_mut(|launch| match self.decide(launch, &in_hand, is_anothers_turn) {
-                Decision::Adopt(at, version, renames) => {
-                    cleared.push((
-                        launch.owner,
-                        launch.task,
-                        self.promise(launch, at, version, renames, &in_hand),
-                    ));
-                    false
-                }
-                _ if is_in_place => true,
-                decision => {
-                    let clearance = self.act_on(launch, decision);
-                    cleared.extend(clearance.clone().map(|it| (launch.owner, launch.task, it)));
-                    clearance.is_none()
-                }
-            });
+        let (mut first, mut rest) = (Vec::new(), Vec::new());
+        for (index, launch) in waiting.iter().enumerate() {
+            if self.stands_in_place(launch) { first.push(index) } else { rest.push(index) }
         }
+        let is_anothers_turn = waiting.iter().any(|it| it.is_key_due && it.key.is_none());
+        let mut is_answered = vec![false; waiting.len()];
+        for index in first.into_iter().chain(rest) {
+            let launch = &mut waiting[index];
+            let decision = self.decide(launch, &in_hand, is_anothers_turn);
+            let clearance = self.act_on(launch, decision, &in_hand);
+            is_answered[index] = clearance.is_some();
+            cleared.extend(clearance.map(|it| (launch.owner, launch.task, it)));
+        }
+        let mut is_answered = is_answered.into_iter();
+        waiting.retain(|_| is_answered.next() == Some(false));
         self.retries.launches.waiting = waiting;
         self.publish_replaying(&in_hand);
         for (owner, task, mut clearance) in cleared {
@@ -196,9 +209,19 @@ impl Engine {
         let all = self.retries.orphans.all.iter().filter(|(at, orphan)| is_same_function(**at, orphan));
         all.map(|(at, orphan)| Candidate { at: *at, orphan, chain: orphan.chain(*at, fates) })
             .filter(|it| {
-                fates.is_retry_of(&it.chain, chain) && twins::likeness(&it.chain, chain) > Likeness::Sibling
+                fates.is_retry_of(&it.chain, chain) && !self.retries.siblings.are_apart(&it.chain, chain)
             })
             .collect()
+    }
+
+    /// A launch with no key has no candidate yet, or none at all.
+    fn stands_in_place(&self, launch: &Launch) -> bool {
+        launch.key.is_some() && {
+            let chain = self.retries.fates.chain(&launch.question.chain);
+            self.candidates(launch, &chain)
+                .iter()
+                .any(|it| self.retries.siblings.is_in_place(&it.chain, &chain))
+        }
     }
 
     /// The launch that came closest may be gone, and then another is the twin after all.
@@ -224,49 +247,56 @@ impl Engine {
     }
 
     fn decide(&self, launch: &Launch, in_hand: &InHand, only_in_place: bool) -> Decision {
-        let job = launch.question.job;
         match self.judge(&launch.question.chain) {
             Standing::Counts => {}
-            Standing::LeftRunning if self.stops_in_hand().all(|stop| stop.job != job) => {
+            // A task that has resumed may soon stop again, so its copy must not start then either.
+            Standing::LeftRunning if self.guarded_stops().all(|stop| stop.job != launch.question.job) => {
                 return Decision::Run;
             }
             Standing::LeftRunning | Standing::Replaced => return Decision::Abandon,
         }
-        let chain = self.retries.fates.chain(&launch.question.chain);
-        let mut candidates = self.candidates(launch, &chain);
         let run = || {
             self.paused_relative(&launch.question)
                 .map_or(Decision::Run, |(stop, until)| Decision::Relative(stop, until))
         };
+        let chain = self.retries.fates.chain(&launch.question.chain);
+        let mut candidates = self.candidates(launch, &chain);
         if candidates.is_empty() {
             return run();
         }
         let Some(key) = &launch.key else { return Decision::SendKey };
-        candidates.sort_by_key(|it| !twins::is_in_place(&it.chain, &chain));
+        candidates.sort_by_key(|it| !self.retries.siblings.is_in_place(&it.chain, &chain));
         let (mut wait, mut twin) = (None, None);
         for Candidate { at, orphan, chain: old } in &candidates {
             let Some((version, old_key)) = &orphan.key else { return Decision::Wait(None) };
             // An ancestor that is paused itself is adopted whole, or keeps its twin from coming this far.
             let is_inside = old.iter().any(|who| who.at != *at && self.is_kept_whole(who.at, in_hand));
+            // A twin of it has run and is paused now, so this one must not come to count, and to stop beside that.
+            let is_overtaken = orphan.is_superseded
+                && candidates
+                    .iter()
+                    .any(|it| in_hand.own.contains(&it.at) && self.retries.fates.is_retry_of(old, &it.chain));
             let is_promised = |other: AttemptAt| {
                 self.retries.orphans.all.get(&other).is_some_and(|it| it.promised.is_some())
             };
             let is_taken = old.iter().any(|who| is_promised(who.at)) || self.has_promise_below(*at);
             let values_due = launch.asked_at + TWIN_PATIENCE;
             let may_be_twin = match old_key.compare(key) {
-                Comparison::Equal(_) if is_taken || only_in_place && !twins::is_in_place(old, &chain) => {
+                Comparison::Equal(_)
+                    if is_taken || only_in_place && !self.retries.siblings.is_in_place(old, &chain) =>
+                {
                     wait = Some(None);
                     continue;
                 }
-                Comparison::Equal(renames) if !is_inside => return Decision::Adopt(*at, *version, renames),
+                Comparison::Equal(renames) if !is_inside && !is_overtaken => {
+                    return Decision::Adopt(*at, *version, renames);
+                }
                 Comparison::Pending if self.now < values_due => {
                     wait = wait.or(Some(Some(values_due)));
                     continue;
                 }
                 Comparison::Equal(_) | Comparison::Pending => true,
-                Comparison::Different => {
-                    twins::may_be_twin((old, old_key), (&chain, key), orphan.closest.as_ref())
-                }
+                Comparison::Different => launch.may_be_twin_of(orphan, old),
             };
             // Once resumed it may finish, in case the launch was a sibling and its own call is yet to come.
             let until = orphan.in_hand_at.map(|at| at.saturating_add(TWIN_PATIENCE));
@@ -305,11 +335,14 @@ impl Engine {
         Clearance::Adopt { at, version, renames, is_caught, is_paused: in_hand.above.contains(&at) }
     }
 
-    fn act_on(&mut self, launch: &mut Launch, decision: Decision) -> Option<Clearance> {
+    fn act_on(&mut self, launch: &mut Launch, decision: Decision, in_hand: &InHand) -> Option<Clearance> {
         let (task, report_at) = (launch.task, launch.asked_at + REPORT_TWIN_AFTER);
         let what = format!("keeps task {task} waiting, which a retried caller has launched");
         match decision {
             Decision::Run => return Some(self.let_run(launch)),
+            Decision::Adopt(at, version, renames) => {
+                return Some(self.promise(launch, at, version, renames, in_hand));
+            }
             Decision::Abandon => {
                 self.close_chain(&launch.question.chain);
                 self.forget_closest();
@@ -318,7 +351,7 @@ impl Engine {
             Decision::SendKey if !std::mem::replace(&mut launch.is_key_due, true) => {
                 self.tell_launch(launch.owner, LaunchCommand::SendKey(task))
             }
-            Decision::SendKey | Decision::Adopt(..) => {}
+            Decision::SendKey => {}
             Decision::Wait(until) => self.review_at(until),
             // A sibling is often let go a moment later, when the orphan's own call comes.
             Decision::Twin(..) if self.now < report_at => self.review_at(Some(report_at)),
@@ -354,10 +387,18 @@ impl Engine {
         let (fates, job) = (&self.retries.fates, launch.question.job);
         let chain = fates.chain(&launch.question.chain);
         let depth = chain.last().map_or(0, |who| who.depth);
+        let candidates = self.candidates(launch, &chain);
+        let twins: Vec<_> = candidates
+            .iter()
+            .filter(|it| launch.may_be_twin_of(it.orphan, &it.chain))
+            .map(|it| it.at)
+            .collect();
+        self.retries.rivals.note_launch(job, &launch.question.chain);
         let (mut outwaited, mut was_held) = (Vec::new(), false);
         for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| it.stop.job == job) {
             let old = orphan.chain(*at, fates);
-            let is_in_place = fates.is_retry_of(&old, &chain) && twins::is_in_place(&old, &chain);
+            let is_in_place =
+                fates.is_retry_of(&old, &chain) && self.retries.siblings.is_in_place(&old, &chain);
             let own_depth = old.last().map_or(0, |who| who.depth);
             let has_waited = orphan.awaited_by.contains(&launch.task) && own_depth == depth;
             was_held |= has_waited;
@@ -369,12 +410,25 @@ impl Engine {
                 orphan.awaited_by.insert(launch.task);
             } else if own_depth == depth {
                 orphan.awaited_by.remove(&launch.task);
-                orphan.is_superseded |= is_in_place && orphan.in_hand_at != Some(Duration::MAX);
+                orphan.is_superseded |=
+                    twins.contains(at) || is_in_place && orphan.in_hand_at != Some(Duration::MAX);
             }
         }
         outwaited.into_iter().for_each(|at| self.close_orphan(at, true));
         let is_caught = self.stands_for_caught(&launch.question.chain) || was_held;
         Clearance::Run { is_caught, version: 0 }
+    }
+
+    /// What an older attempt has left does not know that it has been replaced, and would launch without asking.
+    fn publish_guarded(&mut self) {
+        let is_in_retry = |stop: &&Arc<Stop>| {
+            self.retries.fates.ancestry(stop.chain()).any(|who| who.retry_above.is_some())
+        };
+        let guarded: BTreeSet<_> = self.stops_in_hand().filter(is_in_retry).map(|stop| stop.job).collect();
+        if guarded != self.retries.launches.guarded && self.ending.is_none() {
+            self.retries.launches.guarded = guarded;
+            self.push_config(|_| {});
+        }
     }
 
     fn publish_replaying(&mut self, in_hand: &InHand) {

@@ -21,8 +21,10 @@ mod orphans;
 mod peers;
 mod permits;
 mod points;
+mod recent;
 mod relatives;
 mod retries;
+mod rivals;
 mod steps;
 mod stops;
 mod sweeps;
@@ -209,7 +211,7 @@ impl Engine {
             Notice::Paused(stopped) => self.on_paused(from, *stopped),
             Notice::Traced { who, lineage } => {
                 self.stops.retrace(from, &who, &lineage);
-                self.enter_all_orphans(None);
+                self.enter_orphans_below(who.task, false);
             }
             Notice::Resumed(stop) => self.on_resumed(from, stop),
             Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
@@ -257,6 +259,10 @@ impl Engine {
                 self.command(from, Command::Confirm { job, is_wanted });
                 self.hear(from, Heard::Notice(notice));
             }
+            Notice::Swept(id, _) => {
+                self.sweeps.note_answer(from, id);
+                self.hear(from, Heard::Notice(notice));
+            }
             Notice::Top(ref top) => {
                 self.retries.note_top(top);
                 self.hear(from, Heard::Notice(notice));
@@ -265,7 +271,6 @@ impl Engine {
             | Notice::Ended
             | Notice::Answer(..)
             | Notice::AttachRefused(..)
-            | Notice::Swept(..)
             | Notice::Guarded(_)
             | Notice::Tasks(..)
             | Notice::HasWork(..)

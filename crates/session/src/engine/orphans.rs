@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A stop below a replaced attempt is shown only if an orphan between them can still be adopted. Any other is ended,
 //!   and no attempt above it is adopted after that. So no breakpoint is passed in work that counts.
+//! - A launch that may be an orphan's twin runs only while that is not in hand, and no stop in it is shown after that.
 //! - A result is used once: an adoption takes the orphans below out of the table, and closes those above.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +14,7 @@ use hopstep_protocol::debug::{AttemptAt, CallKey, Command, Fate, LaunchCommand, 
 use hopstep_protocol::{PeerId, TaskId};
 
 use super::Engine;
-use super::fates::Fates;
+use super::fates::{Chain, Fates};
 use crate::{EventKind, Stop};
 
 #[derive(Default)]
@@ -21,6 +22,12 @@ pub(super) struct Orphans {
     pub all: BTreeMap<AttemptAt, Orphan>,
     /// They never enter the table again.
     closed: BTreeSet<AttemptAt>,
+}
+
+impl Orphans {
+    pub fn has_had(&self, at: AttemptAt) -> bool {
+        self.all.contains_key(&at) || self.closed.contains(&at)
+    }
 }
 
 pub(super) struct Orphan {
@@ -35,7 +42,7 @@ pub(super) struct Orphan {
     pub in_hand_at: Option<Duration>,
     /// The retry's tasks that stand where it and its ancestors stood.
     pub awaited_by: BTreeSet<TaskId>,
-    /// A launch runs in its place, so new stops in it would be seen twice.
+    /// A launch that may be its twin runs, so a new stop in it could have a second copy.
     pub is_superseded: bool,
     /// The user has heard that a launch waits for it.
     pub is_relaunched: bool,
@@ -89,7 +96,7 @@ impl Engine {
     }
 
     /// The lowest failure in the chain decides.
-    pub(super) fn judge<'a>(&'a self, chain: impl IntoIterator<Item = &'a Who>) -> Standing {
+    pub(super) fn judge<'a>(&'a self, chain: impl Chain<'a>) -> Standing {
         let (fates, orphans) = (&self.retries.fates, &self.retries.orphans.all);
         let chain = fates.chain(chain);
         let Some(failed) = chain.iter().rposition(|who| fates.of(who).is_some()) else {
@@ -181,13 +188,15 @@ impl Engine {
             }
         }
         inside.iter().for_each(|own| _ = orphans.all.remove(own));
+        let failed =
+            fates.ancestry(&chain).find_map(|who| fates.of(who)).and(chain.last()).map(|who| who.task);
         self.retries.fates.note_adoption(at, chain);
         above.into_iter().for_each(|at| self.close_orphan(at, true));
         shown.iter().for_each(|stop| {
             self.report_orphan(stop, EventKind::Adopted, "was taken over by its retried caller")
         });
         // The adopter's own failure may have been reported first.
-        self.enter_all_orphans(None);
+        failed.into_iter().for_each(|task| self.enter_orphans_below(task, false));
     }
 
     pub(super) fn report_orphan(&mut self, stop: &Stop, kind: EventKind, what: &str) {

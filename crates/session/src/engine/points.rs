@@ -201,6 +201,7 @@ impl Engine {
                 on_raise: self.points.on_raise || !self.points.replays.is_empty(),
             },
             replaying: self.retries.launches.replaying.clone(),
+            guarded: self.retries.launches.guarded.clone(),
         }
     }
 

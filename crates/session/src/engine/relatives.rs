@@ -6,7 +6,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{Fate, Question, Who};
 
 use super::Engine;
-use super::twins::{self, Likeness};
+use super::rivals::is_unconfirmed;
 use crate::Stop;
 
 impl Engine {
@@ -18,7 +18,7 @@ impl Engine {
             if ancestors.any(|who| who.at == stop.at()) {
                 false
             } else if stop.job == question.job {
-                self.may_be_its_stray(stop, question)
+                self.may_repeat(stop, question)
             } else {
                 self.may_be_in_twin_job(stop, question)
             }
@@ -26,22 +26,24 @@ impl Engine {
         Some((stop.clone(), until))
     }
 
-    /// The stop can no longer be adopted, or some of its ancestors ended before an attach, so that any retry in its job
-    /// may have replaced one of them.
-    fn may_be_its_stray(&self, stop: &Stop, question: &Question) -> bool {
+    /// The launch cannot adopt the stop's task, as one of them is replaced work or has ancestors that nobody knows.
+    fn may_repeat(&self, stop: &Stop, question: &Question) -> bool {
         let (fates, own) = (&self.retries.fates, &stop.raw.who);
         let is_alike = |new: &Who| (own.depth, &own.function) == (new.depth, &new.function);
         let Some(launch) = question.chain.last().filter(|it| is_alike(it)) else { return false };
         let (old, new) = (fates.chain(stop.chain()), fates.chain(&question.chain));
-        if fates.is_retry_of(&old, &new) {
-            let is_closed = !self.retries.orphans.all.contains_key(&stop.at());
+        let is_later = fates.is_retry_of(&old, &new);
+        if is_later || fates.is_retry_of(&new, &old) {
+            let is_candidate = is_later && self.retries.orphans.all.contains_key(&stop.at());
             let is_in_hand = self.stops_in_hand().any(|it| it.key == stop.key);
             // A `follow` outlasts the attempt that it began in, and may be waiting for this very retry.
             let has_ended =
                 fates.of(own) == Some(Fate::Raised) && self.stops.held().all(|it| it.key != stop.key);
-            return is_in_hand && !has_ended && is_closed && twins::likeness(&old, &new) > Likeness::Sibling;
+            return is_in_hand && !has_ended && !is_candidate && !self.retries.siblings.are_apart(&old, &new);
         }
-        own.task != launch.task && old.len() <= own.depth as usize && new.iter().any(|who| who.attempt > 1)
+        own.task != launch.task
+            && own.retry_above != launch.retry_above
+            && (is_unconfirmed(&old) || is_unconfirmed(&new))
     }
 
     /// The stop is in a saved job that an earlier attempt submitted, and the launch's job may be that one over again.
@@ -62,8 +64,8 @@ impl Engine {
             let old = fates.chain(old);
             is_alike(old_top)
                 && fates.is_retry_of(&old, &submitter)
-                && twins::likeness(&old, &submitter).min(twins::likeness_of_calls(old_top, top))
-                    > Likeness::Sibling
+                && !self.retries.siblings.are_apart(&old, &submitter)
+                && !self.retries.siblings.repeats_sibling(old.last().copied(), old_top, top)
         })
     }
 
@@ -73,8 +75,8 @@ impl Engine {
         let new = fates.chain(chain);
         self.retries.taken.iter().map(|stop| fates.chain(stop.chain())).any(|old| {
             let is_alike = |it: &Who| {
-                let is_same_call =
-                    twins::is_in_place(&old, &new) || it.fingerprint.digest == own.fingerprint.digest;
+                let is_same_call = self.retries.siblings.is_in_place(&old, &new)
+                    || it.fingerprint.digest == own.fingerprint.digest;
                 (it.depth, &it.function) == (own.depth, &own.function) && is_same_call
             };
             old.last().is_some_and(|it| is_alike(it)) && fates.is_retry_of(&old, &new)

@@ -11,7 +11,9 @@ use super::Engine;
 use super::fates::Fates;
 use super::launches::Launches;
 use super::orphans::Orphans;
+use super::rivals::Rivals;
 use super::steps::Step;
+use super::twins::Siblings;
 use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
 use crate::{EventKind, Stop};
 
@@ -30,6 +32,8 @@ pub(super) struct Retries {
     pub fates: Fates,
     pub orphans: Orphans,
     pub launches: Launches,
+    pub siblings: Siblings,
+    pub rivals: Rivals,
     /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
     pub taken: VecDeque<Arc<Stop>>,
     /// Stops that have resumed, and when, oldest first.
@@ -44,7 +48,10 @@ impl Retries {
     }
 
     pub fn note_top(&mut self, top: &Who) {
-        self.fates.note_top(top);
+        // An attach's report can come after word of the attempt's failure.
+        if !self.orphans.has_had(top.at) {
+            self.fates.note_top(top);
+        }
     }
 
     pub fn note_change(&mut self) {
@@ -98,11 +105,14 @@ impl Engine {
         self.enter_orphans(std::slice::from_ref(stop), None);
     }
 
-    pub(super) fn enter_all_orphans(&mut self, news: Option<TaskId>) {
+    /// For the stops at or below a task that has failed, or whose place in its job has changed.
+    pub(super) fn enter_orphans_below(&mut self, task: TaskId, has_failed: bool) {
         self.retries.note_change();
-        if !self.retries.fates.is_empty() {
-            let stops: Vec<_> = self.guarded_stops().cloned().collect();
-            self.enter_orphans(&stops, news);
+        let fates = &self.retries.fates;
+        if !fates.is_empty() {
+            let is_below = |stop: &&Arc<Stop>| fates.ancestry(stop.chain()).any(|who| who.task == task);
+            let stops: Vec<_> = self.guarded_stops().filter(is_below).cloned().collect();
+            self.enter_orphans(&stops, has_failed.then_some(task));
         }
     }
 
@@ -120,7 +130,7 @@ impl Engine {
         }
         // A new owner has not heard of its predecessor's retries.
         if fate == Fate::Ownerless {
-            let chains = self.guarded_stops().flat_map(|stop| self.retries.fates.chain(stop.chain()));
+            let chains = self.guarded_stops().flat_map(|stop| self.retries.fates.ancestry(stop.chain()));
             let seen = chains.filter(|who| who.task == task).map(|who| who.attempt);
             let next = self.retries.fates.last_failed(task).map(|last| last.saturating_add(1));
             attempt = seen.chain(next).fold(attempt, u32::max);
@@ -132,13 +142,13 @@ impl Engine {
         let node = on.map(|peer| self.peers.name(peer));
         self.event(EventKind::Retrying, Some(task), node.clone(), why.clone());
         let is_it = |stop: &Arc<Stop>| {
-            self.retries.fates.chain(stop.chain()).last().is_some_and(|who| who.task == task)
+            self.retries.fates.ancestry(stop.chain()).next().is_some_and(|who| who.task == task)
         };
         if !passive || self.retries.taken.iter().any(is_it) {
             let detail = "the next attempt stops at the same breakpoints".into();
             self.event(EventKind::BreakpointsKept, Some(task), node, detail);
         }
-        self.enter_all_orphans(Some(task));
+        self.enter_orphans_below(task, true);
         let left = self.word_runs_out(lost_on).saturating_sub(self.now);
         self.after(left, move |engine| engine.command(owner, Command::Retry(task, last)));
     }
@@ -146,8 +156,7 @@ impl Engine {
     pub(super) fn on_gave_up(&mut self, task: TaskId, why: &str) {
         let detail = format!("the task has failed for good: {why}");
         self.event(EventKind::BreakpointsDropped, Some(task), None, detail);
-        let is_below =
-            |stop: &Stop| self.retries.fates.chain(stop.chain()).iter().any(|who| who.task == task);
+        let is_below = |stop: &Stop| self.retries.fates.ancestry(stop.chain()).any(|who| who.task == task);
         for stop in self.stops.matching(is_below) {
             self.report_orphan(
                 &stop,

@@ -3,10 +3,12 @@
 //! One sweep runs at a time, and the next takes all the jobs that have come meanwhile. So a catch that takes a
 //! thousand tasks does not send a thousand messages to each node.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::JobId;
 use hopstep_protocol::debug::{Command, Notice, Refusal, Sought};
+use hopstep_protocol::{JobId, PeerId};
 
 use super::Engine;
 use super::attach::Coverage;
@@ -18,32 +20,60 @@ type Then = Box<dyn FnOnce(&mut Engine, Result<(), Refusal>) + Send>;
 
 #[derive(Default)]
 pub(super) struct Sweeps {
-    is_under_way: bool,
+    /// The jobs of the sweep that is under way, and what waits for the nodes' answers to it.
+    jobs: Arc<[JobId]>,
+    waiting: Vec<Box<dyn FnOnce(&mut Engine) + Send>>,
+    /// The nodes that have yet to answer a sweep that has ended, each with that sweep and its jobs.
+    overdue: BTreeMap<(PeerId, u64), Arc<[JobId]>>,
     next: Vec<(Sought, Then)>,
     /// When the oldest of those began for which someone is waiting.
     began: Option<Duration>,
 }
 
+impl Sweeps {
+    pub fn note_answer(&mut self, node: PeerId, id: u64) {
+        self.overdue.remove(&(node, id));
+    }
+}
+
 impl Engine {
+    /// A member that has yet to say what it has of the job.
+    pub(super) fn unswept_node(&self, job: JobId) -> Option<PeerId> {
+        let overdue = self.sweeps.overdue.iter().filter(|(_, jobs)| jobs.contains(&job));
+        overdue.map(|((node, _), _)| *node).find(|node| !self.peers.is_evicted(*node))
+    }
+
     pub(super) fn sweep(&mut self, sought: Sought, began: Option<Duration>, then: Then) {
         self.sweeps.began = self.sweeps.began.into_iter().chain(began).min();
         self.sweeps.next.push((sought, then));
         self.begin_sweep();
     }
 
+    /// At once, unless the job is being swept.
+    pub(super) fn after_sweep(&mut self, job: JobId, then: impl FnOnce(&mut Self) + Send + 'static) {
+        if self.sweeps.jobs.contains(&job) { self.sweeps.waiting.push(Box::new(then)) } else { then(self) }
+    }
+
     fn begin_sweep(&mut self) {
-        if self.sweeps.is_under_way || self.sweeps.next.is_empty() {
+        if !self.sweeps.jobs.is_empty() || self.sweeps.next.is_empty() {
             return;
         }
-        self.sweeps.is_under_way = true;
         let (batch, began) = (std::mem::take(&mut self.sweeps.next), self.sweeps.began.take());
         let jobs: Vec<_> = batch.iter().map(|(sought, _)| sought.clone()).collect();
+        self.sweeps.jobs = jobs.iter().map(|it| it.job).collect();
         let id = self.next_serial();
         let nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
         nodes.iter().for_each(|node| self.command(*node, Command::Sweep { id, jobs: jobs.clone() }));
         let expect = Expect::Swept(id, Coverage::new(nodes.iter().copied()));
-        self.gather(nodes, expect, self.time_left(SWEEP_WITHIN, began), move |engine, gathered| {
-            engine.sweeps.is_under_way = false;
+        self.gather(nodes.clone(), expect, self.time_left(SWEEP_WITHIN, began), move |engine, gathered| {
+            let jobs = std::mem::take(&mut engine.sweeps.jobs);
+            let answers =
+                gathered.answers.iter().filter(|(_, it)| matches!(it, Heard::Notice(Notice::Swept(..))));
+            let answered: BTreeSet<_> = answers.map(|(node, _)| node).collect();
+            let silent = nodes.iter().filter(|node| !answered.contains(node));
+            engine.sweeps.overdue.retain(|(node, _), _| !engine.peers.is_evicted(*node));
+            engine.sweeps.overdue.extend(silent.map(|node| ((*node, id), jobs.clone())));
+            std::mem::take(&mut engine.sweeps.waiting).into_iter().for_each(|then| then(engine));
             engine.begin_sweep();
             // A node has reported before its tracers have acted. They answer an edit only after that.
             engine.push_config_within(engine.time_left(ACK_WITHIN, began), move |engine| {

@@ -31,7 +31,8 @@ pub fn who(number: u8, peer: PeerId) -> Who {
         task: TaskId { origin: 9, serial: number.into() },
         attempt: 1,
         depth: u32::from(number) - 1,
-        fingerprint: Fingerprint { turn: 1, digest: 0, earlier: None },
+        retry_above: None,
+        fingerprint: Fingerprint { turn: 1, ..Fingerprint::default() },
         node: format!("n{}", peer.0),
         function: format!("task{number}"),
     }

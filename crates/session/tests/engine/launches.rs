@@ -38,7 +38,7 @@ fn orphaned(leaves: &[(u32, bool)], fingerprint: Fingerprint) -> (Bench, [Who; 3
 }
 
 fn at_turn(turn: u32) -> Fingerprint {
-    Fingerprint { turn, digest: turn, earlier: None }
+    Fingerprint { turn, digest: turn.into(), ..Fingerprint::default() }
 }
 
 /// The retry's launch of the last of `old`, owned by N1.
@@ -122,18 +122,88 @@ fn a_sibling_is_let_go_when_a_closer_launch_comes() {
 }
 
 #[test]
-fn an_earlier_launch_runs_only_if_it_is_known_or_differs_in_more_than_times() {
-    let known = |earlier: &[u32]| Fingerprint { earlier: Some(earlier.into()), ..at_turn(5) };
-    for (fingerprint, leaves, runs) in [
-        (known(&[1]), [(1, false), (20, true)], true),
-        (known(&[3]), [(2, false), (10, true)], false),
-        (at_turn(5), [(2, false), (10, true)], true),
-        (at_turn(5), [(1, false), (20, true)], false),
-    ] {
+fn an_earlier_launch_runs_only_if_it_repeats_a_known_sibling() {
+    for (carried, sent, runs) in [(1, 3, true), (3, 1, true), (3, 4, false)] {
+        let fingerprint = Fingerprint { earlier: [carried].into(), ..at_turn(5) };
         let (mut bench, chain) = orphaned(&[(1, false), (10, true)], fingerprint);
-        ask(&mut bench, &chain, at_turn(1), key(&leaves));
-        assert_eq!(cleared(&mut bench).len(), usize::from(runs), "{leaves:?}");
+        tell(&mut bench, &chain[1], LaunchNotice::Launched(chain[1].at.ticket, vec![sent]));
+        ask(&mut bench, &chain, at_turn(1), key(&[(2, false), (10, true)]));
+        assert_eq!(cleared(&mut bench).len(), usize::from(runs), "{carried}, {sent}");
     }
+}
+
+fn is_shown(bench: &mut Bench, chain: &[Who]) -> bool {
+    bench.tell(chain[chain.len() - 1].at.peer, paused(chain, 7, Reason::Hardcoded, None));
+    bench.collect().is_some()
+}
+
+#[test]
+fn nothing_stops_below_an_orphan_whose_twin_was_let_run_out_of_turn() {
+    for has_twin in [false, true] {
+        let (mut bench, chain) = orphaned(&[], at_turn(1));
+        if has_twin {
+            ask(&mut bench, &chain[..2], at_turn(2), key(&[(2, false)]));
+            assert_eq!(cleared(&mut bench).len(), 1);
+        }
+        let sibling = Who { depth: 2, ..who(4, N1) };
+        assert_eq!(is_shown(&mut bench, &[chain[0].clone(), chain[1].clone(), sibling]), !has_twin);
+    }
+}
+
+#[test]
+fn a_stray_stops_unless_another_retry_has_launched_its_function() {
+    let retry = Some(AttemptAt { peer: N2, ticket: Ticket(5) });
+    for (function, own_retry, is_stray, stops) in [
+        ("task3", None, true, false),
+        ("other", None, true, true),
+        ("task3", retry, true, true),
+        ("task3", None, false, true),
+    ] {
+        let (mut bench, [top, _, mut own]) = (Bench::new(), family());
+        (own.retry_above, own.fingerprint.is_stray) = (own_retry, is_stray);
+        let rival = Rival {
+            job: JOB,
+            depth: 2,
+            function: function.into(),
+            retry_above: retry,
+            has_known_parent: true,
+        };
+        tell(&mut bench, &top, LaunchNotice::Found(rival));
+        assert_eq!(is_shown(&mut bench, &[top, own]), stops, "{function}, {own_retry:?}, {is_stray}");
+    }
+}
+
+#[test]
+fn a_task_that_another_session_saw_adopted_fails_by_its_adopters_name() {
+    let (mut bench, chain) = (Bench::new(), family());
+    let adopter = Who { task: who(8, N1).task, ..chain[1].clone() };
+    tell(
+        &mut bench,
+        &chain[1],
+        LaunchNotice::KnownAs(chain[1].at.ticket, vec![chain[0].clone(), adopter.clone()]),
+    );
+    bench.tell(N1, failed(&adopter, Fate::Raised));
+    assert!(!is_shown(&mut bench, &chain));
+}
+
+#[test]
+fn a_resumed_task_is_not_adopted_while_its_twin_is_paused() {
+    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
+    bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+    bench.pass(6 * SECOND);
+    let mut second = family();
+    (second[0].attempt, second[0].at.ticket) = (2, Ticket(201));
+    [1, 2].into_iter().for_each(|depth| second[depth].at.ticket.0 += 100);
+    [1, 2].into_iter().for_each(|depth| second[depth].task.origin += 1);
+    ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    assert_eq!(cleared(&mut bench).len(), 1);
+    assert!(is_shown(&mut bench, &second));
+
+    bench.tell(N2, failed(&second[0], Fate::Ended));
+    send_key(&mut bench, &chain[2], key(&[(1, false)]));
+    send_key(&mut bench, &second[2], key(&[(2, false)]));
+    ask(&mut bench, &second, at_turn(1), key(&[(1, false)]));
+    assert_eq!(cleared(&mut bench), []);
 }
 
 #[test]

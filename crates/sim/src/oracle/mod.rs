@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Debug, Notice, StepId};
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId};
+use hopstep_protocol::worker::Offer;
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, WorkerId};
 use hopstep_session::StopKey;
 
 pub use self::harms::Harm;
@@ -41,6 +42,7 @@ pub struct Run {
     script: ScriptId,
     /// `None` for a client's thread.
     task: Option<(JobId, TaskId)>,
+    attempt: u32,
     pub peer: PeerId,
     pub worker: WorkerId,
     started: Duration,
@@ -265,18 +267,21 @@ impl Oracle {
     pub fn begin_run(
         &mut self,
         script: ScriptId,
-        spec: Option<&Spec>,
+        offer: Option<&Offer>,
         peer: PeerId,
         worker: WorkerId,
         session: Option<PeerId>,
     ) -> RunId {
-        let (id, task, started) = (self.runs.len(), spec.map(|spec| (spec.job, spec.call.task)), self.now);
+        let (task, attempt) =
+            (offer.map(|it| (it.spec.job, it.spec.call.task)), offer.map_or(1, |it| it.attempt));
+        let (id, started) = (self.runs.len(), self.now);
         let launched = task.and_then(|(_, task)| self.launches.get(&task)).map(|launch| launch.at);
         let wait = timers::Wait::for_arguments(launched.unwrap_or_default());
         let (crashed, traced, shown, seen_by, first_shown, ended, refs) = Default::default();
         self.runs.push(Run {
             script,
             task,
+            attempt,
             peer,
             worker,
             started,

@@ -206,23 +206,9 @@ impl Oracle {
         };
         let is_rival = |run: &&RunId| self.replaces(**run, paused);
         if let Some(&copy) = copies.iter().find(is_rival) {
-            if self.share_a_job(copy, paused)
-                && excuse!(self, "copies that precede an attach", self.was_replaced_unseen(paused, copy))
-            {
-                return;
-            }
             let detail = format!("run {copy} repeats {}, {}", self.name(paused), self.describe(paused));
             self.broken("a paused task is never duplicated", detail);
         }
-    }
-
-    /// The retry was running before the session came to the job, so the paused task was a leftover by then.
-    fn was_replaced_unseen(&self, paused: RunId, copy: RunId) -> bool {
-        let old = self.line_of_runs(paused);
-        let retry = self.line_of_runs(copy).into_iter().find(|run| !old.contains(run)).unwrap_or(copy);
-        let Run { seen_by, first_shown, .. } = self.runs[paused];
-        self.ancestry(paused).any(|launch| launch.marked_by != seen_by)
-            && first_shown.is_some_and(|(_, shown)| self.runs[retry].started < shown)
     }
 
     fn share_a_job(&self, one: RunId, other: RunId) -> bool {
@@ -291,7 +277,7 @@ impl Oracle {
             .chain(above.into_iter().filter(may_own))
     }
 
-    /// What is left of an older attempt, or runs on a machine that has been cut off, replaces nothing.
+    /// What a failed attempt launched before the pause runs on, as with no debugger. So does a machine that has been cut off.
     fn replaces(&self, copy: RunId, paused: RunId) -> bool {
         let line = |run| self.line_of_runs(run);
         let is_zombie =
@@ -301,17 +287,28 @@ impl Oracle {
         if shown.is_none() && seen_by.is_some_and(|it| self.lost_touch(it, peer).is_some()) {
             return false;
         }
-        // A retry that was under way before the pause has its copies with no debugger too, until it hears of it.
         let shown = self.runs[paused].first_shown.map_or(self.now, |it| it.1);
-        let retry = line(copy).into_iter().find(|run| !line(paused).contains(run)).unwrap_or(copy);
-        let is_informed = self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started).contains(at))
-            || self.ancestry(copy).next().is_some_and(|launch| launch.at > shown + HEARD_WITHIN);
+        let own: Vec<_> = line(copy).into_iter().filter(|run| !line(paused).contains(run)).collect();
+        let Some(&retry) = own.first().filter(|_| !own.iter().any(is_zombie)) else { return false };
         // Another saved job is not the debugger's to end, so a twin in one must only not start during the pause.
-        let is_due = match self.share_a_job(copy, paused) {
-            true => is_informed,
-            false => self.runs[copy].started > self.pauses.shown_at[&paused],
-        };
-        is_due && line(copy) > line(paused) && !line(copy).iter().any(is_zombie)
+        if !self.share_a_job(copy, paused) {
+            return line(copy) > line(paused) && self.runs[copy].started > self.pauses.shown_at[&paused];
+        }
+        let is_launched_after =
+            |time| self.ancestry(copy).next().is_some_and(|it| it.at > time + HEARD_WITHIN);
+        if line(copy) < line(paused) {
+            return is_launched_after(shown.max(self.pauses.paused_at[&paused]));
+        }
+        self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started).contains(at))
+            || is_launched_after(shown)
+            || !line(copy).into_iter().any(|run| self.has_failed(run))
+    }
+
+    /// It has ended with no result, or its owner has sent a later attempt.
+    fn has_failed(&self, id: RunId) -> bool {
+        let Run { ended, script, task, attempt, .. } = self.runs[id];
+        ended.is_some() && self.completions.get(&script).is_none_or(|runs| !runs.contains(&id))
+            || self.runs.iter().any(|it| it.task == task && it.attempt > attempt)
     }
 
     /// The run was interrupted, or its worker was killed.

@@ -221,6 +221,20 @@ impl Oracle {
         });
     }
 
+    /// An attach cannot learn the ancestors of a task whose parent had ended, so any retry may have replaced one.
+    fn may_be_taken_for_a_leftover(&self, script: ScriptId) -> bool {
+        let (scripts, depth) = (&self.plan.scripts, |it| self.line_of(it).count());
+        let is_stray =
+            |run| self.ancestry(run).any(|it| it.marked_by.is_none() && self.runs[it.by].ended.is_some());
+        let name = |it: ScriptId| (scripts[it].job, scripts[it].function, depth(it));
+        let is_rival = |it: &Launch| {
+            name(it.script) == name(script)
+                && self.line_of_runs(it.by).iter().any(|run| self.runs[*run].attempt > 1)
+        };
+        (0..self.runs.len()).any(|run| self.runs[run].script == script && is_stray(run))
+            && self.launches.values().any(is_rival)
+    }
+
     pub(super) fn check_step_error(
         &mut self,
         session: PeerId,
@@ -245,7 +259,8 @@ impl Oracle {
         let was_harmed = self.was_harmed(&self.reliance_of(way.clone()).and([session]));
         let has_reason = match error {
             Error::MachineLost(why) => {
-                let was_retried = !self.kin_of(way).is_disjoint(&self.flaked);
+                let was_retried = way.iter().any(|it| self.may_be_taken_for_a_leftover(*it))
+                    || !self.kin_of(way).is_disjoint(&self.flaked);
                 (was_harmed || was_retried) && self.blames_rightly(session, why, since) != Some(false)
             }
             Error::TaskFinished(_) => was_harmed || !had_to_land,

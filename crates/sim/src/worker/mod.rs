@@ -249,7 +249,7 @@ impl Worker {
             self.process.output.push(FromWorker::Started(ticket));
         }
         let Process { peer, id, .. } = self.process;
-        let run = cx.oracle.begin_run(script, Some(&offer.spec), peer, id, session);
+        let run = cx.oracle.begin_run(script, Some(&offer), peer, id, session);
         trace!(cx, "{peer} w{} starts run {run}: s{script} {} {ticket:?}", id.0, call.task);
         let mut thread = Thread::new(run, script, ticket, offer.attempt, grants_in(&offer));
         let mut turn = Turn { thread: &mut thread, process: &mut self.process, cx };

@@ -1,0 +1,83 @@
+//! The work that has begun below a retry, for judging stops whose ancestors nobody has confirmed.
+//!
+//! An attach finds a task whose parent has ended by a sweep, and cannot learn whether an attempt above it has been replaced.
+//! Invariant: of such a stop and a launch that may repeat it, the second to come gives way. A launch waits
+//! (`relatives`), and a stop is not shown (here).
+
+use hopstep_protocol::JobId;
+use hopstep_protocol::debug::{AttemptAt, Rival, Who};
+
+use super::Engine;
+use super::recent::Recent;
+use crate::Stop;
+use crate::limits::MAX_RIVALS;
+
+#[derive(Default)]
+pub(super) struct Rivals(Recent<Rival, MAX_RIVALS>);
+
+fn rival(job: JobId, who: &Who, retry_above: Option<AttemptAt>, has_known_parent: bool) -> Rival {
+    Rival { job, depth: who.depth, function: who.function.clone(), retry_above, has_known_parent }
+}
+
+impl Rivals {
+    pub fn note_found(&mut self, rival: Rival) {
+        self.0.insert(rival);
+    }
+
+    /// The last of the chain has been let run.
+    pub fn note_launch(&mut self, job: JobId, chain: &[Who]) {
+        if let Some((own, above)) =
+            chain.split_last().filter(|(own, _)| own.attempt > 1 || own.retry_above.is_some())
+        {
+            let has_known_parent = above.last().is_some_and(|parent| parent.depth + 1 == own.depth);
+            self.0.insert(rival(job, own, own.retry_above, has_known_parent));
+        }
+    }
+
+    fn has_any_above(&self, job: JobId, depth: u32) -> bool {
+        let least =
+            Rival { job, depth: 0, function: String::new(), retry_above: None, has_known_parent: false };
+        self.0.all().range(least..).next().is_some_and(|it| it.job == job && it.depth < depth)
+    }
+
+    /// A copy of the last of the chain has ancestors that are copies of its own, as far up as both are known.
+    fn may_repeat(&self, job: JobId, chain: &[&Who]) -> bool {
+        for who in chain.iter().rev() {
+            let later = self.0.all().range(rival(job, who, None, false)..);
+            let alike =
+                later.take_while(|it| (it.job, it.depth, &it.function) == (job, who.depth, &who.function));
+            match alike
+                .filter(|it| it.retry_above.is_some() && it.retry_above != who.retry_above)
+                .map(|it| it.has_known_parent)
+                .min()
+            {
+                None => return false,
+                Some(true) if !who.fingerprint.is_stray => {}
+                Some(_) => break,
+            }
+        }
+        true
+    }
+}
+
+/// Whether an attach has failed to come down to these attempts from the top of their job.
+pub(super) fn is_unconfirmed(chain: &[&Who]) -> bool {
+    chain.first().is_some_and(|top| top.depth > 0) || chain.iter().any(|who| who.fingerprint.is_stray)
+}
+
+impl Engine {
+    /// Why the stop must not be shown, if a retry may be running the same call.
+    pub(super) fn rival_of(&self, stop: &Stop) -> Option<String> {
+        let chain = self.retries.fates.chain(stop.chain());
+        let what = if !is_unconfirmed(&chain) {
+            return None;
+        } else if self.retries.rivals.may_repeat(stop.job, &chain) {
+            "a retry may have made the same call".into()
+        } else {
+            let is_retried = self.retries.rivals.has_any_above(stop.job, stop.raw.who.depth);
+            let node = self.unswept_node(stop.job).filter(|_| is_retried)?;
+            format!("{} does not answer, and may have a retry of it", self.peers.title(node))
+        };
+        Some(format!("{stop} has outlived a task that launched it, and {what}"))
+    }
+}
