@@ -1,6 +1,5 @@
-"""The job that a retry submits in place of a paused one waits, though nobody debugs the submitter."""
+"""The job that a retry submits in place of a paused one waits, whoever debugs the submitter."""
 
-import random
 import time
 import uuid
 
@@ -12,7 +11,7 @@ import hopstep
 from support import PATIENCE, eventually, launch
 
 CITIES = ["oslo", "rome", "bern"]
-NOISE = {"none": lambda: 0, "time": time.time, "dice": lambda: random.SystemRandom().randint(1, 6)}
+NOISE = {"none": lambda: 0, "time": time.time, "attempt": lambda: hopstep.current().attempt}
 
 
 @pytest.fixture

@@ -42,6 +42,10 @@ def make_leg(waits):
     tariffs.hold(waits)
     return Leg(16), hopstep.put("boxed")
 
+@hopstep.remote
+def submit_quote(waits):
+    return hopstep.submit(tariffs.quote, waits, 5)
+
 def submit_each(batch, waits):
     route = (price_route, waits, Leg(10), [hopstep.put(2)])
     jobs = {
@@ -49,6 +53,7 @@ def submit_each(batch, waits):
         "keyed": hopstep.submit(tariffs.quote, waits, 3, key=f"order {batch}"),
         "raised": hopstep.submit(tariffs.refuse, waits),
         "instance": hopstep.submit(make_leg, waits),
+        "from a task": hopstep.get(submit_quote.remote(waits)),
     }
     options = {"memory": 1 << 20, "max_calls": 9, "runtime_env": {"env_vars": {"FIRST_KM": "5"}}}
     jobs["table"] = hopstep.submit(tariffs.table.options(shares_process=True, **options), waits)

@@ -59,6 +59,8 @@ def check_data(batch, jobs):
     with pytest.raises(LookupError, match=r'(?s)no route on A7.*raise NoRoute\("A7"\)') as raised:
         result(jobs["raised"])
     assert raised.value.lane == "A7"
+    if "from a task" in jobs:
+        assert result(jobs["from a task"]) == {"price": 35}
     if "table" in jobs:
         assert result(jobs["table"]).tolist() == [km % 7 + 5 for km in range(50_000)]
 
