@@ -191,7 +191,7 @@ def test_a_client_gets_a_followed_jobs_result(s, gate, ending):
 def polls_and_asks_late(gate, polled):
     job = hopstep.submit(producer)
     with pytest.raises(TimeoutError):
-        job.result(timeout=0.01)
+        job.result(timeout=0)
     polled.touch()
     await_file(gate)
     return job.result() + 1
