@@ -38,6 +38,11 @@ struct ClientHost {
 const VALUE_BUDGET_BYTES: u64 = 1 << 30;
 
 impl Host for ClientHost {
+    #[cfg(feature = "debugger")]
+    type Agent = hopstep_agent::Agent;
+    #[cfg(not(feature = "debugger"))]
+    type Agent = hopstep_runtime::NoAgent;
+
     fn send(&mut self, to: PeerId, message: Message) {
         self.net.queue(to, &message);
     }

@@ -31,6 +31,11 @@ pub struct NodeHost {
 }
 
 impl Host for NodeHost {
+    #[cfg(feature = "debugger")]
+    type Agent = hopstep_agent::Agent;
+    #[cfg(not(feature = "debugger"))]
+    type Agent = hopstep_runtime::NoAgent;
+
     fn send(&mut self, to: PeerId, mut message: Message) {
         if let Message::Output { printed, .. } = &mut message {
             let backlog = self.net.backlog(to);

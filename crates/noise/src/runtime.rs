@@ -75,6 +75,8 @@ impl World {
 }
 
 impl Host for World {
+    type Agent = hopstep_agent::Agent;
+
     fn send(&mut self, to: PeerId, message: Message) {
         self.count_output();
         if let Message::Run(run) = message {

@@ -116,6 +116,33 @@ pub struct Resolved {
     pub arbiter: Option<PeerId>,
 }
 
+/// The arbiter is always `None` in a build without the debugger.
+impl Resolved {
+    #[inline]
+    pub fn new(outcome: Outcome, _arbiter: Option<PeerId>) -> Self {
+        Self {
+            outcome,
+            #[cfg(feature = "debugger")]
+            arbiter: _arbiter,
+        }
+    }
+
+    #[inline]
+    pub fn arbiter(&self) -> Option<PeerId> {
+        cfg_select! {
+            feature = "debugger" => self.arbiter,
+            _ => None,
+        }
+    }
+
+    pub fn take_arbiter(&mut self) -> Option<PeerId> {
+        cfg_select! {
+            feature = "debugger" => self.arbiter.take(),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Abort {
     /// The user's wish. It is answered by `Done`.

@@ -27,7 +27,6 @@ impl Blobs {
         self.stored.get(&id)
     }
 
-    #[cfg(feature = "debugger")]
     pub fn function_names(&self) -> impl Iterator<Item = &String> {
         self.stored.values().flat_map(|blob| &blob.functions)
     }
@@ -79,7 +78,7 @@ pub(crate) fn serve_blob(rt: &mut Runtime<impl Host>, to: PeerId, id: BlobId) {
 pub(crate) fn take_no_blob(rt: &mut Runtime<impl Host>, from: PeerId, id: BlobId) {
     let waiting = rt.blobs.awaited.get(&id).map(|awaited| awaited.by.clone());
     for ticket in waiting.unwrap_or_default() {
-        if rt.attempts.get(&ticket).is_some_and(|attempt| attempt.owner == from) {
+        if rt.executor.get(&ticket).is_some_and(|attempt| attempt.owner == from) {
             executor::give_up(
                 rt,
                 ticket,
@@ -93,9 +92,9 @@ pub(crate) fn take_no_blob(rt: &mut Runtime<impl Host>, from: PeerId, id: BlobId
 /// The peer that was asked cannot help, so the owner of another waiting attempt is.
 fn ask_elsewhere(rt: &mut Runtime<impl Host>, id: BlobId) {
     let Some(mut awaited) = rt.blobs.awaited.remove(&id) else { return };
-    awaited.by.retain(|ticket| rt.attempts.contains_key(ticket));
+    awaited.by.retain(|ticket| rt.executor.contains_key(ticket));
     // An orphan that waits to be adopted has nobody to ask.
-    let owners = awaited.by.iter().map(|ticket| rt.attempts[ticket].owner);
+    let owners = awaited.by.iter().map(|ticket| rt.executor[ticket].owner);
     if let Some(owner) = owners.max_by_key(|owner| !rt.peers.is_gone(*owner)) {
         awaited.asked = owner;
         rt.send(awaited.asked, Message::NeedBlob(id));
@@ -116,8 +115,8 @@ pub(crate) fn sweep_blobs(rt: &mut Runtime<impl Host>) {
         return;
     }
     rt.blobs.bytes_since_sweep = 0;
-    let calls = rt.owned.values().map(|owned| &owned.spec.call);
-    let calls = calls.chain(rt.attempts.values().map(|attempt| &attempt.spec.call));
+    let calls = rt.owner.values().map(|owned| &owned.spec.call);
+    let calls = calls.chain(rt.executor.values().map(|attempt| &attempt.spec.call));
     let mut used: FxHashSet<_> = calls.flat_map(|call| [call.code, call.function.group]).collect();
     for worker in rt.workers.values() {
         used.extend(worker.blobs_in_use());

@@ -11,7 +11,10 @@ use hopstep_protocol::{Identity, ObjectId, PeerId, Silence, Ticket, WorkerId};
 /// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
 ///
 /// A client has no worker processes and no control group, so it keeps the defaults.
-pub trait Host {
+pub trait Host: Sized {
+    /// The debugger's side of the runtime, or `NoAgent`.
+    type Agent: crate::Agent<Self>;
+
     /// Queues a message for another peer. It arrives once and in order, or `on_peer_lost` follows.
     fn send(&mut self, to: PeerId, message: Message);
 

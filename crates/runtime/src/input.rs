@@ -4,13 +4,14 @@ use bytes::Bytes;
 use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::worker::{FromWorker, Reply};
-use hopstep_protocol::{JobId, Member, ObjectId, PeerId, WorkerId};
+use hopstep_protocol::{JobId, Lapse, Member, ObjectId, PeerId, WorkerId};
 
 use crate::cluster::{balance, peers};
 use crate::lanes::LaneId;
 use crate::requests::Goal;
 use crate::{
-    Host, MemoryUse, Runtime, blobs, executor, objects, output, owner, requests, room, saved, survey, workers,
+    Host, MemoryUse, Runtime, agent, blobs, executor, objects, output, owner, requests, room, saved, survey,
+    workers,
 };
 
 impl<H: Host> Runtime<H> {
@@ -44,7 +45,7 @@ impl<H: Host> Runtime<H> {
             Message::Repay(object) => objects::take_repayment(self, from, object),
             #[cfg(feature = "debugger")]
             Message::RepayRead(object) => {
-                self.note_handed_out(object);
+                agent::read_by_borrower(self, object);
                 objects::take_repayment(self, from, object);
             }
             Message::Cancel { object, why } => owner::abort_producer(self, object, why),
@@ -56,16 +57,16 @@ impl<H: Host> Runtime<H> {
             Message::Survey(message) => survey::on_survey(self, from, *message),
             Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),
             #[cfg(feature = "debugger")]
-            Message::Debug(message) => self.on_debug(from, *message),
+            Message::Debug(message) => agent::message(self, from, *message),
         }
     }
 
-    pub fn on_worker(&mut self, worker: WorkerId, message: FromWorker) {
+    pub fn on_worker(&mut self, worker: WorkerId, mut message: FromWorker) {
         if !self.workers.contains_key(&worker) {
             return;
         }
         self.balance.note_input();
-        let message = if self.agent.is_dormant() { message } else { self.with_refs_renamed(worker, message) };
+        agent::worker_message(self, worker, &mut message);
         match message {
             FromWorker::Define(blob) => blobs::define_blob(self, worker, blob),
             FromWorker::Forget(blob) => self.workers.note_forgotten(worker, blob),
@@ -103,14 +104,14 @@ impl<H: Host> Runtime<H> {
             FromWorker::Leave => objects::report_what_is_left(self),
             FromWorker::Started(ticket) => executor::start_clock(self, ticket),
             FromWorker::Finished { ticket, ending, micros } => executor::finish(self, ticket, ending, micros),
-            FromWorker::LongTurn(function) => self.attempts.note_long_turn(function),
+            FromWorker::LongTurn(function) => self.executor.note_long_turn(function),
             FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness),
             FromWorker::Imports(_) => {}
             FromWorker::Leaving => workers::drain(self, worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
             FromWorker::Output { by, stream, text } => output::print(self, by, stream, text),
             #[cfg(feature = "debugger")]
-            FromWorker::Debug(message) => self.on_tracer(worker, *message),
+            FromWorker::Debug(message) => agent::tracer_message(self, worker, *message),
         }
     }
 
@@ -120,7 +121,7 @@ impl<H: Host> Runtime<H> {
             return;
         }
         self.balance.note_input();
-        self.debugger_lost_peer(peer);
+        agent::peer_lost(self, peer);
         executor::abandon_attempts_of(self, peer);
         owner::backups_lost_peer(self, peer);
         owner::retry_tasks_on(self, peer);
@@ -177,5 +178,10 @@ impl<H: Host> Runtime<H> {
 
     pub fn on_job_status(&mut self, job: JobId, status: JobStatus) {
         saved::on_job_status(self, job, status)
+    }
+
+    /// What the control group has decided about a session.
+    pub fn on_lapse(&mut self, lapse: Lapse) {
+        agent::lapse(self, lapse);
     }
 }

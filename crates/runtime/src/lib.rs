@@ -1,4 +1,4 @@
-//! Ownership, placement, retries, timers and the debug agent, as a state machine.
+//! Ownership, placement, retries and timers, as a state machine.
 //!
 //! A driver calls `set_time`, then any number of `on_*` methods, then `settle`. It then flushes what the
 //! host has queued, and sleeps until more input comes or `next_wake` is due.
@@ -7,8 +7,8 @@
 
 /// Lets the other parts read a part's table, as `runtime.objects.get(&id)`. Only the part itself can change it.
 macro_rules! read_only {
-    ($part:ident.$field:ident: $table:ty) => {
-        impl std::ops::Deref for $part {
+    ($part:ident$(<$agent:ident>)?.$field:ident: $table:ty) => {
+        impl$(<$agent: Records>)? std::ops::Deref for $part$(<$agent>)? {
             type Target = $table;
 
             fn deref(&self) -> &$table {
@@ -16,18 +16,10 @@ macro_rules! read_only {
             }
         }
 
-        // The agent keeps its own records inside the tables' entries.
-        #[cfg(feature = "debugger")]
-        impl std::ops::DerefMut for $part {
-            fn deref_mut(&mut self) -> &mut $table {
-                &mut self.$field
-            }
-        }
+
     };
 }
 
-#[cfg_attr(feature = "debugger", path = "agent/mod.rs")]
-#[cfg_attr(not(feature = "debugger"), path = "no_agent.rs")]
 mod agent;
 mod blobs;
 mod cluster;
@@ -52,6 +44,7 @@ mod workers;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub use agent::{Agent, DebugAttempt, DebugObject, DebugRequest, DebugTask, NoAgent, Records, view};
 pub use executor::MemoryUse;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{PeerId, Ticket};
@@ -89,35 +82,38 @@ pub struct Stats {
     pub sessions: u64,
 }
 
-pub struct Runtime<H> {
+/// The state of every part. Only a part's own functions change its state: its `mod.rs` lists those that others call.
+///
+/// Drivers use the methods and `host`. The other public fields are for the agent.
+pub struct Runtime<H: Host> {
     pub host: H,
-    me: PeerId,
-    name: String,
-    slots: u32,
-    user: String,
-    now: Duration,
-    random: SmallRng,
+    pub me: PeerId,
+    pub name: String,
+    pub slots: u32,
+    pub user: String,
+    pub now: Duration,
+    pub random: SmallRng,
     /// The last number given to a ticket, a request, a seal or a claim.
     serial: u64,
     /// Messages to this runtime from itself.
     inbox: VecDeque<Message>,
-    timers: timers::Timers,
-    peers: peers::Peers,
+    pub timers: timers::Timers<<H::Agent as Records>::Alarm>,
+    pub peers: peers::Peers,
     balance: balance::Balance,
     tempo: tempo::Tempo,
     outbox: outbox::Outbox,
-    blobs: blobs::Blobs,
+    pub blobs: blobs::Blobs,
 
-    owned: owner::Owner,
-    attempts: executor::Executor,
-    objects: objects::Objects,
-    workers: workers::Workers,
+    pub owner: owner::Owner<H::Agent>,
+    pub executor: executor::Executor<H::Agent>,
+    pub objects: objects::Objects<H::Agent>,
+    pub workers: workers::Workers,
     /// The executor's queues and the workers' lists, which are kept together for each lane.
-    lanes: lanes::Lanes,
-    requests: requests::Requests,
-    room: room::Room,
-    saved: saved::Saved,
-    seals: saved::Seals,
+    pub lanes: lanes::Lanes,
+    pub requests: requests::Requests<H::Agent>,
+    pub room: room::Room,
+    pub saved: saved::Saved<H::Agent>,
+    pub seals: saved::Seals,
 
     surveys: survey::Surveys,
     cancelled_jobs: survey::CancelledJobs,
@@ -125,7 +121,7 @@ pub struct Runtime<H> {
 
     tally: survey::Tally,
     counters: Stats,
-    agent: agent::Agent,
+    pub agent: H::Agent,
 }
 
 impl<H: Host> Runtime<H> {
@@ -150,9 +146,9 @@ impl<H: Host> Runtime<H> {
             requests: Default::default(),
             seals: Default::default(),
             saved: Default::default(),
-            owned: Default::default(),
+            owner: Default::default(),
             room: Default::default(),
-            attempts: executor::Executor::new(settings.me),
+            executor: executor::Executor::new(settings.me),
             lanes: Default::default(),
             workers: workers::Workers::new(settings.me),
             surveys: Default::default(),
@@ -174,7 +170,7 @@ impl<H: Host> Runtime<H> {
     /// Fires due timers, places ready tasks and fills workers.
     pub fn settle(&mut self) {
         // After a stall, a hold and the timer that it should have stopped come due in the same turn.
-        self.spread_holds();
+        agent::settle(self);
         while let Some(alarm) = self.timers.pop_due(self.now) {
             self.ring(alarm);
         }
@@ -189,8 +185,8 @@ impl<H: Host> Runtime<H> {
             executor::fill_slots(self);
             balance::balance_load(self);
             objects::free_unheld(self);
-            self.spread_holds();
-            if self.inbox.is_empty() && self.owned.is_settled() && self.objects.is_settled() {
+            agent::settle(self);
+            if self.inbox.is_empty() && self.owner.is_settled() && self.objects.is_settled() {
                 break;
             }
         }
@@ -200,7 +196,7 @@ impl<H: Host> Runtime<H> {
         self.failures.expire(self.now);
     }
 
-    fn ring(&mut self, alarm: Alarm) {
+    fn ring(&mut self, alarm: Alarm<<H::Agent as Records>::Alarm>) {
         match alarm {
             Alarm::Request(request) => requests::request_timed_out(self, request),
             Alarm::Attempt(ticket) => executor::attempt_timed_out(self, ticket),
@@ -220,8 +216,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Jobs => saved::ask_again_for_jobs(self),
             Alarm::Survey(id) => survey::end_survey(self, id),
             Alarm::CancelledJob(job) => self.cancelled_jobs.forget(job),
-            #[cfg(feature = "debugger")]
-            Alarm::Agent(alarm) => self.ring_agent(alarm),
+            Alarm::Agent(alarm) => agent::alarm(self, alarm),
         }
     }
 
@@ -229,7 +224,7 @@ impl<H: Host> Runtime<H> {
         self.timers.next()
     }
 
-    fn send(&mut self, to: PeerId, message: Message) {
+    pub fn send(&mut self, to: PeerId, message: Message) {
         if to == self.me {
             self.inbox.push_back(message);
         } else if !self.peers.is_gone(to) {
@@ -237,7 +232,7 @@ impl<H: Host> Runtime<H> {
         }
     }
 
-    fn next_serial(&mut self) -> u64 {
+    pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
     }

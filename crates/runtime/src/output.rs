@@ -7,7 +7,7 @@ use hopstep_protocol::{JobId, Printed, Stream, TaskId, Ticket, WorkerId};
 use crate::{Host, Runtime};
 
 pub(crate) fn print(rt: &mut Runtime<impl Host>, by: Ticket, stream: Stream, text: String) {
-    let Some(attempt) = rt.attempts.get(&by) else {
+    let Some(attempt) = rt.executor.get(&by) else {
         return tracing::info!("a worker printed {text:?}");
     };
     let printed = Printed { task: attempt.spec.call.task, node: rt.name.clone(), stream, text };
@@ -18,7 +18,7 @@ pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: Tas
     if rt.me.is_guest() {
         return rt.host.tell(WorkerId::CLIENT, ToWorker::Print(printed));
     }
-    let parent = rt.owned.get(&below).and_then(|owned| rt.attempts.get(&owned.launcher?));
+    let parent = rt.owner.get(&below).and_then(|owned| rt.executor.get(&owned.launcher?));
     if let Some(parent) = parent {
         return rt.send(parent.owner, Message::Output { job, below: parent.known_as.0, printed });
     }

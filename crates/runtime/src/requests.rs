@@ -5,19 +5,26 @@ use hopstep_protocol::worker::{Reply, RequestId, ToWorker, Waiting};
 use hopstep_protocol::{Failure, ObjectId, Outcome, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
-use crate::agent::RequestDebug;
+use crate::agent::{DebugRequest, Records};
 use crate::objects::{MAX_CARGO_BYTES, Object, Waiter, is_lost, too_large};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, executor, objects, owner};
+use crate::{Host, Runtime, agent, executor, objects, owner};
 
 #[derive(Default)]
-pub struct Requests {
-    open: FxHashMap<u64, Request>,
+pub struct Requests<A: Records> {
+    open: FxHashMap<u64, Request<A>>,
 }
 
-read_only!(Requests.open: FxHashMap<u64, Request>);
+read_only!(Requests<A>.open: FxHashMap<u64, Request<A>>);
 
-pub struct Request {
+impl<A: Records> Requests<A> {
+    #[inline]
+    pub fn debug_mut(&mut self, key: u64) -> Option<RequestMut<'_, A>> {
+        self.open.get_mut(&key).map(|it| it.debug_mut())
+    }
+}
+
+pub struct Request<A: Records> {
     pub worker: WorkerId,
     pub by: Ticket,
     id: RequestId,
@@ -29,7 +36,22 @@ pub struct Request {
     pub timed: bool,
     /// It is among the waiters of its pending objects.
     pub registered: bool,
-    pub debug: RequestDebug,
+    pub debug: A::Request,
+}
+
+/// A request whose debug record alone can be changed.
+pub struct RequestMut<'a, A: Records> {
+    pub debug: &'a mut A::Request,
+    pub by: Ticket,
+    pub aside: bool,
+    pub blocks: bool,
+}
+
+impl<A: Records> Request<A> {
+    #[inline]
+    fn debug_mut(&mut self) -> RequestMut<'_, A> {
+        RequestMut { debug: &mut self.debug, by: self.by, aside: self.aside, blocks: self.blocks }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -40,9 +62,9 @@ pub enum Goal {
     Ready { count: u32, ready: u32 },
 }
 
-pub(crate) fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Waiting, mut goal: Goal) {
+pub fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Waiting, mut goal: Goal) {
     let Waiting { by, timeout, .. } = waiting;
-    if rt.attempts.get(&by).is_some_and(|attempt| attempt.given_up) {
+    if rt.executor.get(&by).is_some_and(|attempt| attempt.given_up) {
         return;
     }
     let blocks = timeout.is_none_or(|timeout| !timeout.is_zero());
@@ -50,7 +72,7 @@ pub(crate) fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiti
         executor::begin_wait(rt, by);
     }
     let key = rt.next_serial();
-    let debug = rt.debug_request(&waiting);
+    let debug = agent::new_request(rt, &waiting);
     let objects = waiting.objects;
     if let Goal::Ready { ready, .. } = &mut goal {
         *ready = objects.iter().filter(|id| !rt.objects.is_pending(**id)).count() as u32;
@@ -60,10 +82,7 @@ pub(crate) fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiti
         key,
         Request { worker, by, id, objects, goal, aside, blocks, timed, registered: false, debug },
     );
-    #[cfg(feature = "debugger")]
-    if !rt.agent.is_dormant() {
-        rt.debugger_new_request(key, timeout);
-    }
+    agent::requested(rt, key, timeout);
     if try_finish(rt, key) {
         return;
     }
@@ -76,19 +95,19 @@ pub(crate) fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiti
     });
     let (objects, keeps_order) = objects.unwrap_or_default();
     for &id in &objects {
-        let is_anothers = |object: &Object| object.maker != Some(by);
+        let is_anothers = |object: &Object<_>| object.maker != Some(by);
         if objects::wait_for(rt, id, Waiter::Request(key)) && rt.objects.get(&id).is_some_and(is_anothers) {
             owner::note_needed(rt, id);
         }
     }
     rt.requests.open.entry(key).and_modify(|request| request.objects = objects);
     if keeps_order {
-        rt.debugger_waiting(key);
+        agent::request_waits(rt, key);
     }
 }
 
 /// The object is pending again, so the requests that had counted it as ready must not.
-pub(crate) fn wait_again(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn wait_again(rt: &mut Runtime<impl Host>, id: ObjectId) {
     if !rt.objects.contains_key(&id) {
         return;
     }
@@ -104,7 +123,7 @@ pub(crate) fn wait_again(rt: &mut Runtime<impl Host>, id: ObjectId) {
 }
 
 /// One of its objects has its outcome.
-pub(crate) fn advance_request(rt: &mut Runtime<impl Host>, key: u64) {
+pub fn advance_request(rt: &mut Runtime<impl Host>, key: u64) {
     if let Some(Goal::Ready { ready, .. }) = rt.requests.open.get_mut(&key).map(|request| &mut request.goal) {
         *ready += 1;
     }
@@ -112,8 +131,8 @@ pub(crate) fn advance_request(rt: &mut Runtime<impl Host>, key: u64) {
 }
 
 /// Says whether the request waits for no more objects.
-pub(crate) fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
-    if !rt.agent.is_dormant() && rt.puts_off_lost_read(key) {
+pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
+    if agent::defers_lost_read(rt, key) {
         return false;
     }
     let Some(request) = rt.requests.open.get_mut(&key).filter(|request| !request.debug.is_claiming()) else {
@@ -131,15 +150,14 @@ pub(crate) fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
                 Some(&failed) => vec![failed],
                 None => request.objects.clone(),
             };
-            #[cfg(feature = "debugger")]
-            if request.debug.keeps_order() && rt.misses_deadline(key) {
+            if request.debug.keeps_order() && agent::misses_deadline(rt, key) {
                 reply_timed_out(rt, key);
                 return true;
             }
             deliver(rt, key, read)
         }
         Goal::Ready { count, ready } if *ready < (*count).min(request.objects.len() as u32) => false,
-        Goal::Ready { .. } if request.debug.keeps_order() => rt.finish_in_order(key),
+        Goal::Ready { .. } if request.debug.keeps_order() => agent::finish_in_order(rt, key),
         Goal::Ready { .. } => {
             reply_ready(rt, key);
             true
@@ -149,9 +167,7 @@ pub(crate) fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
 
 fn reply_ready(rt: &mut Runtime<impl Host>, key: u64) {
     let Some(request) = rt.requests.open.get(&key) else { return };
-    let is_ready = |id| !rt.objects.is_pending(id);
-    #[cfg(feature = "debugger")]
-    let is_ready = |id| is_ready(id) && !rt.is_too_late(request, id);
+    let is_ready = |id| !rt.objects.is_pending(id) && !agent::is_too_late(rt, request, id);
     let ready = (0..).zip(&request.objects).filter(|(_, id)| is_ready(**id)).map(|(index, _)| index);
     reply(rt, key, Reply::Ready(ready.collect()));
 }
@@ -160,44 +176,38 @@ fn reply_ready(rt: &mut Runtime<impl Host>, key: u64) {
 fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: Vec<ObjectId>) -> bool {
     let by = rt.requests.open[&key].by;
     let ownerless = |id: &ObjectId| rt.objects.outcome(*id).is_none_or(is_lost);
-    if by != Ticket::CLIENT && rt.attempts.is_working(by) && objects.iter().any(ownerless) {
+    if by != Ticket::CLIENT && rt.executor.is_working(by) && objects.iter().any(ownerless) {
         // Whoever retries the task gives it refs that work. It must not see this error as an answer.
         executor::give_up(rt, by, Some(Verdict::LostRef));
         return true;
     }
-    if !rt.agent.is_dormant() {
-        rt.debugger_reading(by, &objects);
-    }
-    #[cfg(feature = "debugger")]
+    agent::reading(rt, by, &objects);
     let mut arbiters = Vec::new();
     let hand_out = |id| {
         let value = objects::hand_out(rt, id);
-        #[cfg(feature = "debugger")]
-        if let Some(arbiter) = value.arbiter {
+        if let Some(arbiter) = value.arbiter() {
             arbiters.push((id, arbiter));
         }
         value.outcome
     };
     let outcomes = objects.iter().copied().map(hand_out).collect();
-    #[cfg(feature = "debugger")]
     if !arbiters.is_empty() {
-        rt.claim_for_request(key, arbiters, outcomes);
+        agent::claim_and_reply(rt, key, arbiters, outcomes);
         return true;
     }
     reply(rt, key, Reply::Got(outcomes));
     true
 }
 
-pub(crate) fn request_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
-    #[cfg(feature = "debugger")]
-    if rt.extends_timeout(key) {
+pub fn request_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
+    if agent::extends_timeout(rt, key) {
         return;
     }
     reply_timed_out(rt, key);
 }
 
-pub(crate) fn reply_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
-    rt.debugger_timed_out(key);
+pub fn reply_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
+    agent::timed_out(rt, key);
     if let Some(request) = rt.requests.open.get(&key) {
         rt.saved.note_timeout(&request.objects);
     }
@@ -208,7 +218,7 @@ pub(crate) fn reply_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
     }
 }
 
-pub(crate) fn reply(rt: &mut Runtime<impl Host>, key: u64, mut reply: Reply) {
+pub fn reply(rt: &mut Runtime<impl Host>, key: u64, mut reply: Reply) {
     let Some(&Request { worker, id: request, aside, .. }) = rt.requests.open.get(&key) else { return };
     if let Some(outcomes) = reply.outcomes_mut() {
         let bytes = outcomes.iter().map(Outcome::size).sum();
@@ -223,7 +233,7 @@ pub(crate) fn reply(rt: &mut Runtime<impl Host>, key: u64, mut reply: Reply) {
 }
 
 /// Replies to a request that never took the slot away.
-pub(crate) fn answer(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, reply: Reply) {
+pub fn answer(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, reply: Reply) {
     if rt.workers.contains_key(&worker) {
         rt.host.tell(worker, ToWorker::Reply { request, reply, aside: true });
     }
@@ -238,11 +248,10 @@ fn close_request(rt: &mut Runtime<impl Host>, key: u64) {
     if request.blocks {
         executor::end_wait(rt, request.by);
     }
-    #[cfg(feature = "debugger")]
-    rt.debugger_closed_request(key, &request);
+    agent::request_closed(rt, key, &request);
 }
 
-fn unregister(rt: &mut Runtime<impl Host>, key: u64, request: &Request) {
+fn unregister<H: Host>(rt: &mut Runtime<H>, key: u64, request: &Request<H::Agent>) {
     let pending = match request.goal {
         _ if !request.registered => &[],
         Goal::Values { next } => &request.objects[next..],
@@ -251,13 +260,24 @@ fn unregister(rt: &mut Runtime<impl Host>, key: u64, request: &Request) {
     pending.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Request(key)));
 }
 
-pub(crate) fn withdraw(rt: &mut Runtime<impl Host>, worker: WorkerId, id: RequestId) {
+pub fn withdraw(rt: &mut Runtime<impl Host>, worker: WorkerId, id: RequestId) {
     drop_requests(rt, |request| request.worker == worker && request.id == id);
 }
 
-pub(crate) fn drop_requests(rt: &mut Runtime<impl Host>, unwanted: impl Fn(&Request) -> bool) {
+pub fn drop_requests<H: Host>(rt: &mut Runtime<H>, unwanted: impl Fn(&Request<H::Agent>) -> bool) {
     let keys = rt.requests.open.iter().filter(|(_, request)| unwanted(request));
     for key in keys.map(|(key, _)| *key).collect::<Vec<_>>() {
         close_request(rt, key);
     }
+}
+
+/// Has a registered request wait for other objects, among whose waiters it must be already.
+pub fn replace_objects(rt: &mut Runtime<impl Host>, key: u64, objects: Vec<ObjectId>) {
+    let count = objects.iter().filter(|id| !rt.objects.is_pending(**id)).count() as u32;
+    let Some(request) = rt.requests.open.get_mut(&key) else { return };
+    match &mut request.goal {
+        Goal::Values { next } => *next = 0,
+        Goal::Ready { ready, .. } => *ready = count,
+    }
+    request.objects = objects;
 }

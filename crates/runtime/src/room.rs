@@ -16,8 +16,9 @@ use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES};
 use hopstep_protocol::worker::{AskRoom, Reply, ToWorker};
 use hopstep_protocol::{Ticket, WorkerId};
 
+use crate::agent::DebugTask;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, executor, requests};
+use crate::{Host, Runtime, agent, executor, requests};
 
 /// A runtime is overloaded past this many unfinished tasks, or this many bytes of their arguments.
 const MAX_OWNED_TASKS: usize = 200_000;
@@ -43,13 +44,11 @@ struct Burden {
 }
 
 /// Counts one task as held, for as long as it lives.
-#[cfg(feature = "debugger")]
 pub struct HeldShare {
     of: Arc<Burden>,
     bytes: usize,
 }
 
-#[cfg(feature = "debugger")]
 impl Drop for HeldShare {
     fn drop(&mut self) {
         self.of.tasks.fetch_sub(1, Relaxed);
@@ -66,7 +65,6 @@ pub enum Crowd {
 
 impl Room {
     /// For a task with this many bytes of arguments.
-    #[cfg(feature = "debugger")]
     pub fn hold(&self, bytes: usize) -> HeldShare {
         self.held.tasks.fetch_add(1, Relaxed);
         self.held.bytes.fetch_add(bytes, Relaxed);
@@ -88,7 +86,7 @@ fn is_too_large(rt: &Runtime<impl Host>, crowd: Crowd) -> bool {
     let (tasks, bytes) = match crowd {
         Crowd::Held => held,
         Crowd::Moving => {
-            (rt.owned.len().saturating_sub(held.0), rt.owned.argument_bytes().saturating_sub(held.1))
+            (rt.owner.len().saturating_sub(held.0), rt.owner.argument_bytes().saturating_sub(held.1))
         }
     };
     tasks > MAX_OWNED_TASKS || bytes > MAX_OWNED_BYTES
@@ -100,9 +98,9 @@ pub(crate) fn is_overloaded(rt: &Runtime<impl Host>) -> bool {
 
 /// What keeps the attempt from launching, if anything does.
 fn crowd_before(rt: &Runtime<impl Host>, by: Ticket) -> Option<Crowd> {
-    let children = &rt.attempts.get(&by)?.children;
+    let children = &rt.executor.get(&by)?.children;
     [Crowd::Held, Crowd::Moving].into_iter().find(|&crowd| {
-        let unfinished = children.iter().rev().filter_map(|child| rt.owned.get(child));
+        let unfinished = children.iter().rev().filter_map(|child| rt.owner.get(child));
         let among = unfinished.filter(|child| child.debug.is_held() == (crowd == Crowd::Held));
         let mut bytes = 0;
         is_too_large(rt, crowd)
@@ -115,11 +113,11 @@ fn crowd_before(rt: &Runtime<impl Host>, by: Ticket) -> Option<Crowd> {
 
 pub(crate) fn ask_room(rt: &mut Runtime<impl Host>, worker: WorkerId, ask: AskRoom) {
     // The launches that came with the question may be held.
-    rt.spread_holds();
+    agent::settle(rt);
     let crowd = crowd_before(rt, ask.by);
     if ask.blocks {
         executor::begin_wait(rt, ask.by);
-        rt.debugger_launcher_waits(ask.by, crowd);
+        agent::launcher_blocked(rt, ask.by, crowd);
         block_launcher(rt, worker, ask);
     } else {
         requests::answer(rt, worker, ask.request, Reply::Room(crowd.is_none()));
@@ -133,11 +131,11 @@ fn block_launcher(rt: &mut Runtime<impl Host>, worker: WorkerId, ask: AskRoom) {
 
 pub(crate) fn wake_launchers(rt: &mut Runtime<impl Host>) {
     for (worker, ask) in std::mem::take(&mut rt.room.blocked) {
-        if !rt.attempts.is_working(ask.by) || !rt.workers.contains_key(&worker) {
+        if !rt.executor.is_working(ask.by) || !rt.workers.contains_key(&worker) {
             continue;
         }
         let crowd = crowd_before(rt, ask.by);
-        rt.debugger_launcher_waits(ask.by, crowd);
+        agent::launcher_blocked(rt, ask.by, crowd);
         if crowd.is_some() {
             block_launcher(rt, worker, ask);
         } else {

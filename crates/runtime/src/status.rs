@@ -1,16 +1,16 @@
 //! What a driver can ask of a runtime.
 
 use crate::cluster::balance;
-use crate::{Host, Runtime, Stats, Totals, executor, room, survey};
+use crate::{Host, Runtime, Stats, Totals, agent, executor, room, survey};
 
 impl<H: Host> Runtime<H> {
     /// The tables that are not empty. Some minutes after the last work and the last ref have gone, none is.
     pub fn leftovers(&self) -> Vec<&'static str> {
         let stats = self.stats();
         let tables = [
-            ("tasks", !self.owned.has_leftovers()),
+            ("tasks", !self.owner.has_leftovers()),
             ("room", self.room.is_empty()),
-            ("attempts", stats.tasks_alive == 0 && !self.attempts.has_leftovers()),
+            ("attempts", stats.tasks_alive == 0 && !self.executor.has_leftovers()),
             ("objects", !self.objects.has_leftovers()),
             ("loans", !self.objects.has_loans()),
             ("workers", stats.workers == 0),
@@ -18,7 +18,7 @@ impl<H: Host> Runtime<H> {
             ("saved jobs", self.seals.is_empty() && self.saved.is_empty()),
             ("timers", self.next_wake().is_none()),
             ("sessions", stats.sessions == 0),
-            ("steps and claims", self.agent_is_idle()),
+            ("steps and claims", !agent::has_leftovers(self)),
         ];
         tables.into_iter().filter(|(_, is_empty)| !is_empty).map(|(name, _)| name).collect()
     }
@@ -30,11 +30,11 @@ impl<H: Host> Runtime<H> {
 
     pub fn stats(&self) -> Stats {
         let own_process = usize::from(self.me.is_guest());
-        let (sessions, tasks_paused) = self.sessions_and_pauses();
+        let (sessions, tasks_paused) = agent::sessions_and_pauses(self);
         Stats {
-            tasks_owned: self.owned.len() as u64,
-            tasks_queued: (self.lanes.queued() + self.attempts.deferred()) as u64,
-            tasks_alive: (self.attempts.len() - own_process) as u64,
+            tasks_owned: self.owner.len() as u64,
+            tasks_queued: (self.lanes.queued() + self.executor.deferred()) as u64,
+            tasks_alive: (self.executor.len() - own_process) as u64,
             objects: self.objects.len() as u64,
             workers: (self.workers.len() - own_process) as u64,
             sessions,

@@ -1,13 +1,14 @@
 //! Alarms, in the order in which they are due.
 
 use std::collections::BTreeSet;
+use std::hash::Hash;
 use std::time::Duration;
 
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Alarm {
+pub enum Alarm<A> {
     Request(u64),
     Attempt(Ticket),
     Tick,
@@ -27,19 +28,23 @@ pub enum Alarm {
     Jobs,
     Survey(u64),
     CancelledJob(JobId),
-    #[cfg(feature = "debugger")]
-    Agent(crate::agent::Alarm),
+    Agent(A),
 }
 
-#[derive(Default)]
-pub struct Timers {
-    in_order: BTreeSet<(Duration, Alarm)>,
-    due: FxHashMap<Alarm, Duration>,
+pub struct Timers<A> {
+    in_order: BTreeSet<(Duration, Alarm<A>)>,
+    due: FxHashMap<Alarm<A>, Duration>,
 }
 
-impl Timers {
+impl<A> Default for Timers<A> {
+    fn default() -> Self {
+        Self { in_order: BTreeSet::new(), due: FxHashMap::default() }
+    }
+}
+
+impl<A: Copy + Ord + Hash> Timers<A> {
     /// Sets an alarm unless it is set already, and says whether it did.
-    pub fn set(&mut self, alarm: Alarm, at: Duration) -> bool {
+    pub fn set(&mut self, alarm: Alarm<A>, at: Duration) -> bool {
         let vacant = !self.due.contains_key(&alarm);
         if vacant {
             self.due.insert(alarm, at);
@@ -48,17 +53,16 @@ impl Timers {
         vacant
     }
 
-    pub fn is_set(&self, alarm: Alarm) -> bool {
+    pub fn is_set(&self, alarm: Alarm<A>) -> bool {
         self.due.contains_key(&alarm)
     }
 
-    #[cfg(feature = "debugger")]
-    pub fn due(&self, alarm: Alarm) -> Option<Duration> {
+    pub fn due(&self, alarm: Alarm<A>) -> Option<Duration> {
         self.due.get(&alarm).copied()
     }
 
     /// Gives the time at which the alarm was due.
-    pub fn cancel(&mut self, alarm: Alarm) -> Option<Duration> {
+    pub fn cancel(&mut self, alarm: Alarm<A>) -> Option<Duration> {
         let at = self.due.remove(&alarm)?;
         self.in_order.remove(&(at, alarm));
         Some(at)
@@ -68,7 +72,7 @@ impl Timers {
         self.in_order.first().map(|&(at, _)| at)
     }
 
-    pub fn pop_due(&mut self, now: Duration) -> Option<Alarm> {
+    pub fn pop_due(&mut self, now: Duration) -> Option<Alarm<A>> {
         let &(_, alarm) = self.in_order.first().filter(|(at, _)| *at <= now)?;
         self.cancel(alarm);
         Some(alarm)

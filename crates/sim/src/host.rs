@@ -59,6 +59,8 @@ impl SimHost {
 }
 
 impl Host for SimHost {
+    type Agent = hopstep_agent::Agent;
+
     fn send(&mut self, to: PeerId, message: Message) {
         self.sent.push((to, message));
     }

@@ -1,361 +1,191 @@
-//! The agent: a runtime's side of debugging.
+//! The seam between the runtime and its agent, which is the debugger's side of it.
 //!
-//! The rest of the runtime reaches it through the hooks that `no_agent.rs` lists. For work that no session has
-//! touched, each is one test of an empty `Option`.
+//! This file is all that the runtime asks of an agent, and `view` is all that an agent may call in return. A hook
+//! that ends in "-ing" comes just before its event. Without an agent, each does nothing and gives a default.
 
-mod adoption;
-mod attach;
-mod catch;
-mod claims;
-mod credit;
-mod fence;
-mod follow;
-mod halt;
-mod haunts;
-mod holds;
-mod job_steps;
-mod keys;
-mod launches;
-mod leases;
-mod leave;
-mod listing;
-mod marking;
-mod needs;
-mod orphans;
-mod pace;
-mod permits;
-mod race;
-mod recall;
-mod renaming;
-mod reports;
-mod reservations;
-mod retries;
-mod showing;
-mod siblings;
-mod spares;
-mod state;
-mod stops;
-mod stored;
-mod strays;
-mod subscriptions;
-mod twin_jobs;
-mod urge;
-mod view;
+#[macro_use]
+mod none;
+pub mod view;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::hash::Hash;
+use std::time::Duration;
 
-use claims::Claimant;
-pub use claims::needs_claim;
-use hopstep_protocol::debug::{
-    Admin, AgentMessage, Command, Debug, FromTracer, Halt, Notice, Paused, Progress, SessionRoute, Sought,
-    StepError, StepId, ToTracer, Token,
-};
-use hopstep_protocol::peer::Message;
-use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
-use rustc_hash::{FxHashMap, FxHashSet};
-pub use state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
+use bytes::Bytes;
+#[cfg(feature = "debugger")]
+use hopstep_protocol::debug;
+use hopstep_protocol::peer::{Abort, Heirloom, Message, Resolved, Run, Verdict};
+use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
+use hopstep_protocol::{JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use rustc_hash::FxHashSet;
 
+pub use self::none::NoAgent;
+use crate::objects::{Object, Waiter};
+use crate::owner::{Mishap, Owned};
+use crate::requests::Request;
+use crate::room::Crowd;
 use crate::{Host, Runtime};
 
-#[derive(Default)]
-pub struct Agent {
-    sessions: FxHashMap<PeerId, subscriptions::Subscription>,
-    leases: leases::Leases,
-    /// When each of the latest evictions was heard of, oldest first.
-    evictions: VecDeque<(std::time::Duration, PeerId)>,
-    /// Whatever may have changed its pace.
-    unsettled: VecDeque<holds::Timed>,
-    stalls: race::Stalls,
-    /// Pauses whose holds are still on their way up, oldest first.
-    unshown: BTreeMap<u64, Paused>,
-    probes: Vec<showing::Probe>,
-    /// The objects that each `follow` has armed here.
-    followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
-    /// Steps that wait for `Armed`, and the workers that they come from.
-    arming: FxHashMap<(PeerId, StepId), WorkerId>,
-    /// Steps into saved jobs that are on their way here.
-    coming_jobs: FxHashMap<JobId, Halt>,
-    /// The function groups that each worker has loaded for marked tasks.
-    warm: FxHashMap<WorkerId, FxHashSet<BlobId>>,
-    /// The spares that are still importing these modules.
-    importing: FxHashMap<WorkerId, Vec<String>>,
-    stored: stored::Stored,
-    claims: FxHashMap<u64, claims::Claim>,
-    recalls: BTreeMap<u64, recall::Recall>,
-    adoptions: adoption::Adoptions,
-    catches: Vec<catch::Catching>,
-    guards: twin_jobs::Guards,
-    reservations: reservations::Reservations,
-    /// Each record on an attempt or a task holds a clone.
-    records: Arc<()>,
-    /// The jobs that were swept for lately, and each one's last sweep.
-    sought: FxHashMap<JobId, (SessionRoute, Sought, u64)>,
+hooks! {
+    // Inputs that are the agent's own.
+    #[cfg(feature = "debugger")]
+    fn message(rt: &mut Runtime<H>, from: PeerId, message: debug::Debug);
+    #[cfg(feature = "debugger")]
+    fn tracer_message(rt: &mut Runtime<H>, worker: WorkerId, message: debug::FromTracer);
+    fn lapse(rt: &mut Runtime<H>, lapse: Lapse);
+    fn alarm(rt: &mut Runtime<H>, alarm: <H::Agent as Records>::Alarm);
+    fn peer_lost(rt: &mut Runtime<H>, peer: PeerId);
+    fn peer_quiet(rt: &mut Runtime<H>, peer: PeerId, is_quiet: bool);
+    fn worker_lost(rt: &mut Runtime<H>, worker: WorkerId);
+    /// Before the runtime reads any message of a worker.
+    fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker);
+    /// Before timers fire, and as a turn ends.
+    fn settle(rt: &mut Runtime<H>);
+    fn sessions_and_pauses(rt: &Runtime<H>) -> (u64, u64);
+    fn has_leftovers(rt: &Runtime<H>) -> bool;
+
+    // The owner.
+    fn new_task(rt: &mut Runtime<H>, by: Ticket) -> <H::Agent as Records>::Task;
+    fn launching_in_retry(rt: &mut Runtime<H>, launch: &mut Launch);
+    #[cfg(feature = "debugger")]
+    fn launched(rt: &mut Runtime<H>, by: Ticket, task: TaskId, debug: Option<Box<debug::LaunchDebug>>);
+    /// True keeps a ready task here, until `Owner::unblock`.
+    fn withholds(rt: &mut Runtime<H>, task: TaskId) -> bool;
+    /// For a task that may go anywhere. `None` leaves the choice to load.
+    fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId>;
+    /// Adds the task's marker, and says whether it has one.
+    fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool;
+    fn dispatched(rt: &mut Runtime<H>, task: TaskId, node: PeerId);
+    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, attempt: u32);
+    fn launcher_changed(rt: &mut Runtime<H>, task: TaskId, old: Option<Ticket>);
+    /// True makes the retry free for now. `cost` is the error to fail with if it cannot be paid for later.
+    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, cost: Option<&Outcome>) -> bool;
+    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, error: &Outcome, will_retry: bool);
+    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome);
+    fn task_removed(rt: &mut Runtime<H>, owned: &Owned<H::Agent>);
+    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Crowd>);
+
+    // The executor.
+    #[cfg(feature = "debugger")]
+    fn marker_arrived(rt: &mut Runtime<H>, ticket: Ticket, marker: debug::Marker);
+    fn arrived(rt: &mut Runtime<H>, ticket: Ticket);
+    fn prepared(rt: &mut Runtime<H>, ticket: Ticket);
+    /// A session's attempt is about to be given a worker.
+    fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket);
+    /// True takes the attempt out of its queue, until its arguments' arbiters have answered.
+    fn claims_arguments(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
+    fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer);
+    fn started(rt: &mut Runtime<H>, ticket: Ticket);
+    fn defers_abort(rt: &mut Runtime<H>, ticket: Ticket, why: Abort) -> bool;
+    /// It may change or keep the verdict that the owner is to get.
+    fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>);
+
+    // The objects.
+    fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId);
+    fn new_waiter(rt: &mut Runtime<H>, id: ObjectId, waiter: Waiter);
+    fn resolved(rt: &mut Runtime<H>, id: ObjectId, waiters: &[Waiter]);
+    /// An object that has `Waiter::Agent` has its value.
+    fn woken(rt: &mut Runtime<H>);
+    fn sending_value(rt: &mut Runtime<H>, id: ObjectId, to: PeerId);
+    #[cfg(feature = "debugger")]
+    fn read_by_borrower(rt: &mut Runtime<H>, id: ObjectId);
+    fn pending_again(rt: &mut Runtime<H>, id: ObjectId);
+    fn freed(rt: &mut Runtime<H>, object: &Object<H::Agent>);
+    fn client_leaving(rt: &mut Runtime<H>);
+
+    // Refs that a task returns, which change owner.
+    fn returning_ref(rt: &Runtime<H>, returned: &mut Heirloom);
+    fn taking_ref(rt: &mut Runtime<H>, from: PeerId, returned: &mut Heirloom);
+    #[cfg(feature = "debugger")]
+    fn took_pending_ref(rt: &mut Runtime<H>, from: PeerId, id: ObjectId, is_new: bool, debug: (Option<Box<debug::Marker>>, debug::Pace));
+    fn took_refs(rt: &mut Runtime<H>, source: TaskId, objects: &[ObjectId]);
+    fn asked_earlier_owner(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId);
+    fn next_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]);
+
+    // `get` and `wait`.
+    fn new_request(rt: &Runtime<H>, waiting: &Waiting) -> <H::Agent as Records>::Request;
+    fn requested(rt: &mut Runtime<H>, key: u64, timeout: Option<Duration>);
+    fn request_waits(rt: &mut Runtime<H>, key: u64);
+    /// True keeps a request open although one of its refs is lost.
+    fn defers_lost_read(rt: &mut Runtime<H>, key: u64) -> bool;
+    /// For a `wait` that keeps order and has enough results. True if the agent has replied.
+    fn finish_in_order(rt: &mut Runtime<H>, key: u64) -> bool;
+    /// Whether a result is here, but with no pause would have come after the timeout.
+    fn is_too_late(rt: &Runtime<H>, request: &Request<H::Agent>, id: ObjectId) -> bool;
+    fn misses_deadline(rt: &Runtime<H>, key: u64) -> bool;
+    fn reading(rt: &mut Runtime<H>, by: Ticket, objects: &[ObjectId]);
+    /// The agent replies, once these arbiters have answered.
+    fn claim_and_reply(rt: &mut Runtime<H>, key: u64, arbiters: Vec<(ObjectId, PeerId)>, outcomes: Vec<Outcome>);
+    fn extends_timeout(rt: &mut Runtime<H>, key: u64) -> bool;
+    fn timed_out(rt: &mut Runtime<H>, key: u64);
+    fn request_closed(rt: &mut Runtime<H>, key: u64, request: &Request<H::Agent>);
+
+    // Saved jobs.
+    fn set_origin(rt: &mut Runtime<H>, launch: &mut Launch);
+    fn marker_to_save(rt: &mut Runtime<H>, launch: &Launch) -> Option<Bytes>;
+    fn defers_lost_submit(rt: &mut Runtime<H>, by: Ticket) -> bool;
+    fn submitting(rt: &mut Runtime<H>, by: Ticket, job: JobId, values: &[(ObjectId, Outcome)]);
+    fn saving_job(rt: &mut Runtime<H>, gateway: PeerId, job: JobId, values: &[(ObjectId, Outcome)]);
+    fn job_assigned(rt: &mut Runtime<H>, job: JobId, marker: Option<Bytes>);
+    fn job_status(rt: &mut Runtime<H>, job: JobId, status: &JobStatus);
+    fn watching_job(rt: &mut Runtime<H>, job: JobId, node: Option<PeerId>);
+    fn new_job_watcher(rt: &mut Runtime<H>, job: JobId, watcher: PeerId);
+    fn job_ended(rt: &mut Runtime<H>, job: JobId);
+    fn storing(rt: &mut Runtime<H>, job: JobId, id: ObjectId, value: &Resolved);
+    /// True keeps these values from the store, until `saved::advance_seals_with`.
+    fn withholds_values(rt: &Runtime<H>, objects: &FxHashSet<ObjectId>) -> bool;
+    /// True keeps the job's result from the store, until somebody asks for it.
+    fn withholds_result(rt: &Runtime<H>, job: JobId) -> bool;
+    /// A job or its result has come from the store. `is_wanted` says whether its values become objects here.
+    fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool);
 }
 
-impl Agent {
-    /// No attempt or task here is of interest to a session, so a hook need not even look its own up.
-    #[inline]
-    pub fn is_dormant(&self) -> bool {
-        Arc::strong_count(&self.records) == 1 && self.catches.is_empty() && self.sought.is_empty()
-    }
+/// The agent's state, and what it keeps in the `debug` field of each of the runtime's records.
+pub trait Records: Default {
+    type Task: DebugTask;
+    type Attempt: DebugAttempt;
+    type Object: DebugObject;
+    type Request: DebugRequest;
+    type Job: Default;
+    type Alarm: Copy + Ord + Hash;
+
+    /// No task or attempt here is of interest to a session.
+    fn is_dormant(&self) -> bool;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Alarm {
-    Fence(PeerId),
-    LastWord(TaskId),
-    Clock(PeerId),
-    Order(u64),
-    Beat,
-    Show(u64),
-    Linger(Ticket),
-    Cancel(Ticket),
-    Orphan(Ticket),
-    Kept(Ticket),
-    Keys,
-    LostReads(Ticket),
-    Catches(PeerId),
-    Untaken(Ticket),
-    Sought(JobId),
-    Leases,
-    Prepare(Ticket),
-    Spare(PeerId),
+pub trait DebugTask: Default {
+    /// A pause holds up its result.
+    fn is_held(&self) -> bool;
+    /// The debugger has had a part in it, so it gets no backup.
+    fn is_touched(&self) -> bool;
+    fn note_launch(&mut self, now: Duration);
 }
 
-impl<H: Host> Runtime<H> {
-    #[cold]
-    pub(crate) fn on_debug(&mut self, from: PeerId, message: Debug) {
-        match message {
-            Debug::Command(command) => self.on_command(from, command),
-            Debug::Agent(message) => self.on_agent_message(from, message),
-            Debug::Admin(Admin::Record(what)) => {
-                let user = self.host.identity(from).map(|asker| asker.user).unwrap_or_default();
-                tracing::info!("session {from} of {user:?}: {what:?}");
-            }
-            Debug::Notice(_) | Debug::Admin(_) => {}
-        }
-    }
+pub trait DebugAttempt: Default {
+    /// The session whose workers must run it.
+    fn lane(&self) -> Option<PeerId>;
+    /// An engineer waits for it to start, so it does not queue for a slot.
+    fn is_awaited(&self) -> bool;
+    /// It or a descendant is paused or stepping, so its worker must not be ended.
+    fn is_protected(&self) -> bool;
+}
 
-    fn on_command(&mut self, session: PeerId, command: Command) {
-        // One that is detaching still vouches, and its `End` may come after another node's word of it.
-        if self.agent.leases.has_ended(session) && !matches!(command, Command::End | Command::Sure(_)) {
-            return self.notify(session, Notice::Expired);
-        }
-        match command {
-            Command::Configure(config) => self.configure(session, config),
-            Command::Rest => self.note_rest_heard(session),
-            Command::End => self.pass_fence(session, fence::Release::End),
-            Command::Move { stop, motion, step, by } => self.take_move(session, stop, motion, step, by),
-            Command::Renew { step, by } => self.take_renewal(session, step, by),
-            Command::Discard(ticket) => self.pass_fence(session, fence::Release::Discard(ticket)),
-            Command::Launch(command) => self.on_launch_command(session, *command),
-            Command::Disarm(step) => self.disarm(session, step),
-            Command::Ask { id, ticket, query } => self.ask(session, id, ticket, query),
-            Command::Pause { task, step } => self.pause_task(session, task, step),
-            Command::Attach { job, passive } => self.attach(session, job, passive),
-            Command::Confirm { job, is_wanted } => self.confirm_attach(session, job, is_wanted),
-            Command::Leave(job) => self.leave_job(session, job),
-            Command::Sweep { id, jobs } => self.sweep(session, id, jobs),
-            Command::Urge { step, followed, round } => {
-                self.report_needs(session, step, &followed);
-                self.report_if_unasked(session, step, &followed);
-                self.urge_step(session, step, !followed.is_empty(), round);
-            }
-            Command::GoFirst { request, asked_at } => self.let_step_go_first(request, asked_at),
-            Command::Retry(task, last) => self.allow_retry(session, task, last),
-            Command::Sure(nonce) => self.take_assurance(session, nonce),
-            Command::Catch { catches, lasts } => self.set_catches(session, catches, lasts),
-            Command::Take { ticket, take } => self.take_caught(session, ticket, take),
-            Command::Guard { id, guards } => self.set_guards(session, id, guards),
-            Command::Keep(ticket) => self.keep_match(session, ticket),
-            Command::List { id, job } => self.list_tasks(session, id, job),
-            Command::AnyWork(id) => self.tell_if_working(session, id),
-            Command::Describe { id, object } => self.describe(self.route_to(session), id, object),
-        }
-    }
+pub trait DebugObject: Default {
+    /// The agent wants `new_waiter` and `resolved` for it.
+    fn is_watched(&self) -> bool;
+    /// Its first read has yet to be claimed.
+    fn is_unread(&self) -> bool;
+    /// The arbiter that must go with the value. `is_copy` is for a borrower, who answers for its own reads.
+    fn hand_out(&mut self, is_copy: bool) -> Option<PeerId>;
+    /// Takes note of a value from another peer, and says whether its reads must be claimed.
+    fn arrive(&mut self, value: &Resolved) -> bool;
+    /// The message that ends its loan.
+    fn repayment(&self, id: ObjectId) -> Message;
+}
 
-    fn on_agent_message(&mut self, from: PeerId, message: AgentMessage) {
-        match message {
-            AgentMessage::Hold { task, attempt, hold, lag } => self.take_hold(from, task, attempt, hold, lag),
-            AgentMessage::Below { ancestors, stray, pace } => self.take_below(from, ancestors, stray, pace),
-            AgentMessage::Urge { object, round } => self.urge_object(object, round),
-            AgentMessage::UrgeAttempt { task, round } => self.urge_producer(from, task, round),
-            AgentMessage::FindReader(search) => self.search_for_reader(search),
-            AgentMessage::UrgeHolders { object, round } => self.urge_holders(object, round),
-            AgentMessage::Probe { task, origin, id } => self.take_probe(task, origin, id),
-            AgentMessage::Probed(id) => self.take_probed(id),
-            AgentMessage::MayLand(task) => self.expect_landing(from, task),
-            AgentMessage::Pace { object, pace, lag } => self.hear_pace(from, object, pace, lag),
-            AgentMessage::AskPace(object) => self.answer_pace(from, object),
-            AgentMessage::Ended(_) | AgentMessage::Released(_) if from.is_guest() => {}
-            AgentMessage::Ended(session) => self.take_end(session),
-            AgentMessage::Released(session) => self.take_release(session),
-            AgentMessage::Silent { session, wants_release } => {
-                self.relay_silence(from, session, wants_release)
-            }
-            AgentMessage::KeepTime { task, attempt, start } => self.keep_time(from, (task, attempt), start),
-            AgentMessage::Renewed { task, by } => self.take_renewed(from, task, by),
-            AgentMessage::JobTook { job, ticket, took } => self.hear_job_took(job, ticket, took),
-            AgentMessage::History { object, history } => self.take_history(from, object, history),
-            AgentMessage::HaltTask { object, halt } => self.halt_task(object, halt),
-            AgentMessage::HaltAttempt { task, halt } => self.halt_attempt(from, task, halt),
-            AgentMessage::HaltJob { job, halt } => self.await_job(job, halt),
-            AgentMessage::Arm { objects, token, origin, has_value } => {
-                self.take_arm(objects, token, origin, has_value)
-            }
-            AgentMessage::Armed { token, refusal } => self.take_armed(token, refusal),
-            AgentMessage::Stored { job, arbiters } => self.take_stored(from, job, arbiters),
-            AgentMessage::FollowedInStore { job, object, arbiter, is_followed } => {
-                self.agent.stored.hear(job, object, arbiter, is_followed)
-            }
-            AgentMessage::Claim { claim, object, is_for_store } => {
-                self.arbitrate(Claimant { peer: from, claim, is_for_store }, object)
-            }
-            AgentMessage::Claimed { claim, object, token } => self.take_claimed(from, claim, object, token),
-            AgentMessage::Recall { id, objects, arbiter } => self.take_recall(from, id, objects, arbiter),
-            AgentMessage::Recalled { id, read } => self.take_recalled(from, id, read),
-            AgentMessage::Mark { job, task, marker } => self.take_mark(from, job, task, marker),
-            AgentMessage::Unmark { session, task } => self.take_unmark(from, session, task),
-            AgentMessage::HeadStart { task, by } => self.take_head_start(task, by),
-            AgentMessage::Adopt(adoption) => self.adopt(from, *adoption),
-            AgentMessage::AdoptedReads { task, refs } => self.take_adopted_reads(task, refs),
-            AgentMessage::SawId { task, object } => self.take_seen_id(task, object),
-            AgentMessage::Prepare { route, spare } => self.expect_step(from, route, spare),
-            AgentMessage::Describe { id, object, route } => self.describe(route, id, object),
-        }
-    }
-
-    #[cold]
-    pub(crate) fn on_tracer(&mut self, worker: WorkerId, message: FromTracer) {
-        match message {
-            FromTracer::Enlist(route) => self.enlist(route),
-            FromTracer::Configured { session, version } => self.note_configured(session, worker, version),
-            FromTracer::Imported => _ = self.agent.importing.remove(&worker),
-            FromTracer::Paused(paused) => self.note_paused(worker, paused),
-            FromTracer::Resumed(stop) => self.note_resumed(stop),
-            FromTracer::SawId { ticket, object } => self.note_seen_id(ticket, object),
-            FromTracer::Free { ticket, chosen } => self.free_launches(ticket, chosen),
-            FromTracer::StopChild { ticket, step, child } => self.stop_child(ticket, step, child),
-            FromTracer::Follow { ticket, step, object } => self.follow(ticket, step, object),
-            FromTracer::Progress { ticket, step, progress } => {
-                self.relay_progress(worker, ticket, step, progress)
-            }
-            FromTracer::Pace { ticket, pace } => self.change_attempt(ticket, |state| state.tracing = pace),
-            FromTracer::Remark { ticket, remark } => {
-                if let Some(who) = self.who(ticket) {
-                    self.relay(ticket, Notice::Remark(who, remark));
-                }
-            }
-            FromTracer::Answer { id, answer } => self.take_answer(id, answer),
-            FromTracer::CatchSeen { session, catch } => self.notify(session, Notice::CatchSeen(catch)),
-            FromTracer::CatchFailed { session, catch, error } => {
-                self.notify(session, Notice::CatchFailed(catch, error))
-            }
-            FromTracer::Raised { ticket, session, catch } => self.note_raised(worker, ticket, session, catch),
-            FromTracer::Matched { ticket, session, catch } => self.note_matched(ticket, session, catch),
-        }
-    }
-
-    #[cold]
-    pub(crate) fn ring_agent(&mut self, alarm: Alarm) {
-        match alarm {
-            Alarm::Fence(session) => self.open_fence(session),
-            Alarm::LastWord(task) => self.owned.unblock(task),
-            Alarm::Clock(session) => self.tell_time_if_paused(session),
-            Alarm::Show(id) => self.show(id),
-            Alarm::Linger(ticket) => self.end_lingering(ticket),
-            Alarm::Order(request) => _ = self.try_finish(request),
-            Alarm::Beat => self.beat_if_due(),
-            Alarm::Cancel(ticket) => self.cancel_unless_paused(ticket),
-            Alarm::Orphan(ticket) => self.end_orphan(ticket),
-            Alarm::Kept(ticket) => self.drop_kept(ticket),
-            Alarm::Keys => self.renew_keys(),
-            Alarm::LostReads(ticket) => self.resume_lost_reads(ticket),
-            Alarm::Catches(session) => self.agent.catches.retain(|catching| catching.session != session),
-            Alarm::Untaken(ticket) => self.give_up_on_taker(ticket),
-            Alarm::Spare(session) => self.top_up_spare(session),
-            Alarm::Prepare(ticket) => self.prepare_next_step(ticket),
-            Alarm::Leases => self.report_silences(),
-            Alarm::Sought(job) => _ = self.agent.sought.remove(&job),
-        }
-    }
-
-    pub(crate) fn debugger_lost_peer(&mut self, peer: PeerId) {
-        self.note_eviction(peer);
-        self.claims_lost_peer(peer);
-        self.recalls_lost_peer(peer);
-        self.strays_lost_peer(peer);
-        if self.agent.sessions.contains_key(&peer) {
-            // It has said goodbye, as no silence ends this channel.
-            self.take_end(peer);
-        } else if !self.peers.is_gone(peer) && !self.agent.leases.has_ended(peer) {
-            for session in self.agent.sessions.keys().copied().collect::<Vec<_>>() {
-                self.notify(session, Notice::LostTouch(peer));
-            }
-        }
-    }
-
-    pub(crate) fn sessions_and_pauses(&self) -> (u64, u64) {
-        let paused = self.attempts.values().filter(|attempt| attempt.debug.is_paused());
-        (self.agent.sessions.len() as u64, paused.count() as u64)
-    }
-
-    pub(crate) fn agent_is_idle(&self) -> bool {
-        let Agent { followed, arming, claims, adoptions, catches, .. } = &self.agent;
-        followed.is_empty()
-            && arming.is_empty()
-            && claims.is_empty()
-            && adoptions.is_empty()
-            && catches.is_empty()
-            && self.agent.stored.is_empty()
-            && self.agent.guards.is_empty()
-    }
-
-    fn route_to(&self, session: PeerId) -> SessionRoute {
-        SessionRoute { session, via: self.host.route_to(session).unwrap_or(session) }
-    }
-
-    fn notify(&mut self, session: PeerId, notice: Notice) {
-        self.send(session, Message::Debug(Box::new(Debug::Notice(notice))));
-    }
-
-    /// Tells the session that has marked this attempt.
-    fn relay(&mut self, ticket: Ticket, notice: Notice) {
-        if let Some(route) = self.route_of(ticket) {
-            self.notify(route.session, notice);
-        }
-    }
-
-    fn report(&mut self, token: Token, progress: Progress) {
-        self.learn_route(token.route);
-        self.notify(token.route.session, Notice::Progress(token.step, progress));
-    }
-
-    fn report_waiting(&mut self, token: Token, on: Option<PeerId>, what: String) {
-        self.report(token, Progress::Waiting { on: on.into_iter().collect(), what });
-    }
-
-    fn fail_step(&mut self, token: Token, error: StepError, why: impl Into<String>) {
-        self.report(token, Progress::Failed(error, why.into()));
-    }
-
-    fn tell_agent(&mut self, peer: PeerId, message: AgentMessage) {
-        self.send(peer, Message::Debug(Box::new(Debug::Agent(message))));
-    }
-
-    fn tell_tracer(&mut self, worker: WorkerId, message: ToTracer) {
-        if self.workers.contains_key(&worker) {
-            self.host.tell(worker, ToWorker::Debug(Box::new(message)));
-        }
-    }
-
-    fn set_alarm(&mut self, alarm: Alarm, after: std::time::Duration) {
-        self.timers.set(crate::timers::Alarm::Agent(alarm), self.now.saturating_add(after));
-    }
-
-    fn cancel_alarm(&mut self, alarm: Alarm) {
-        self.timers.cancel(crate::timers::Alarm::Agent(alarm));
-    }
+pub trait DebugRequest: Default {
+    /// The agent has its values, and will reply.
+    fn is_claiming(&self) -> bool;
+    /// It goes by the times at which its results would have come with no pause.
+    fn keeps_order(&self) -> bool;
 }

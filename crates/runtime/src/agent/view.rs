@@ -1,187 +1,57 @@
-//! The rest of the runtime, as the agent calls it.
+//! All that an agent may call. It reads the parts' tables through `Runtime`'s public fields, and changes their
+//! `debug` records through `debug_mut`.
 
-use hopstep_protocol::peer::{Abort, Loan, Verdict};
-use hopstep_protocol::worker::{Profile, Reply};
-use hopstep_protocol::{Call, JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+pub mod balance {
+    pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, pressure};
+}
 
-use crate::cluster::balance;
-use crate::lanes::LaneId;
-use crate::objects::{Object, Waiter};
-use crate::workers::Worker;
-use crate::{Host, Runtime, executor, objects, owner, requests, saved, workers};
+pub mod executor {
+    pub use crate::executor::{
+        Attempt, AttemptMut, AttemptState, add_refs, attempt_timed_out, begin_wait, change_owner, end_wait,
+        enqueue, give_up, leave_worker, outcomes_of, prerequisite_ready, refs_in, remove_attempt,
+        send_verdict, unlist, unschedule,
+    };
+}
 
-impl<H: Host> Runtime<H> {
-    pub(super) fn outcome(&self, id: ObjectId) -> Option<&Outcome> {
-        self.objects.outcome(id)
-    }
+pub mod lanes {
+    pub use crate::lanes::LaneId;
+}
 
-    pub(super) fn is_pending(&self, id: ObjectId) -> bool {
-        self.objects.is_pending(id)
-    }
+pub mod objects {
+    pub use crate::objects::{
+        Object, ObjectMut, Waiter, borrow, hold, is_lost, keep, leads_to_lost_ref, lend, lost_text, release,
+        release_all, resolve, stop_waiting, take_loan, take_ownership, tell_client, unseal, wait_for,
+    };
+}
 
-    pub(super) fn is_working(&self, ticket: Ticket) -> bool {
-        self.attempts.is_working(ticket)
-    }
+pub mod owner {
+    pub use crate::owner::{
+        Mishap, Owned, OwnedMut, OwnedState, abort_task, cancelled, fail, withdraw_backup,
+    };
+}
 
-    pub(super) fn function_name<'a>(&'a self, call: &'a Call) -> &'a str {
-        self.blobs.function_name(call)
-    }
+pub mod requests {
+    pub use crate::requests::{
+        Goal, Request, RequestMut, replace_objects, reply, reply_timed_out, try_finish,
+    };
+}
 
-    pub(super) fn pressure(&self, peer: PeerId, client: u64) -> u64 {
-        balance::pressure(self, peer, client)
-    }
+pub mod room {
+    pub use crate::room::{Crowd, HeldShare};
+}
 
-    pub(super) fn has_room(&self, peer: PeerId, client: u64, depth: u32) -> bool {
-        balance::has_room(self, peer, client, depth)
-    }
+pub mod saved {
+    pub use crate::saved::{Purpose, Running, advance_seals_with};
+}
 
-    pub(super) fn prerequisite_ready(&mut self, ticket: Ticket) {
-        executor::prerequisite_ready(self, ticket)
-    }
+pub mod survey {
+    pub use crate::survey::permits;
+}
 
-    pub(super) fn attempt_timed_out(&mut self, ticket: Ticket) {
-        executor::attempt_timed_out(self, ticket)
-    }
+pub mod timers {
+    pub use crate::timers::{Alarm, Timers};
+}
 
-    pub(super) fn unlist(&mut self, ticket: Ticket, owner: PeerId, task: TaskId) {
-        executor::unlist(self, ticket, owner, task)
-    }
-
-    pub(super) fn send_verdict(
-        &mut self,
-        owner: PeerId,
-        known_as: (TaskId, u32),
-        by: Ticket,
-        verdict: Verdict,
-    ) {
-        executor::send_verdict(self, owner, known_as, by, verdict)
-    }
-
-    pub(super) fn give_up(&mut self, ticket: Ticket, verdict: Option<Verdict>) {
-        executor::give_up(self, ticket, verdict)
-    }
-
-    pub(super) fn remove_attempt(&mut self, ticket: Ticket) {
-        executor::remove_attempt(self, ticket)
-    }
-
-    pub(super) fn begin_wait(&mut self, ticket: Ticket) {
-        executor::begin_wait(self, ticket)
-    }
-
-    pub(super) fn end_wait(&mut self, ticket: Ticket) {
-        executor::end_wait(self, ticket)
-    }
-
-    pub(super) fn leave_worker(&mut self, ticket: Ticket) {
-        executor::leave_worker(self, ticket)
-    }
-
-    pub(super) fn enqueue(&mut self, ticket: Ticket, again: bool) {
-        executor::enqueue(self, ticket, again)
-    }
-
-    pub(super) fn unschedule(&mut self, ticket: Ticket) -> bool {
-        executor::unschedule(self, ticket)
-    }
-
-    pub(super) fn leads_to_lost_ref(&self, refs: impl Iterator<Item = ObjectId>) -> bool {
-        objects::leads_to_lost_ref(self, refs)
-    }
-
-    pub(super) fn lend(&mut self, to: PeerId, id: ObjectId) -> Loan {
-        objects::lend(self, to, id)
-    }
-
-    pub(super) fn borrow(&mut self, from: PeerId, loan: Loan) {
-        objects::borrow(self, from, loan)
-    }
-
-    pub(super) fn repay_lender(&mut self, id: ObjectId) {
-        objects::repay_lender(self, id)
-    }
-
-    pub(super) fn tell_client(&mut self, job: JobId, task: TaskId, text: String) {
-        objects::tell_client(self, job, task, text)
-    }
-
-    pub(super) fn object_or_new(&mut self, id: ObjectId, owner: PeerId) -> &mut Object {
-        objects::object_or_new(self, id, owner)
-    }
-
-    pub(super) fn hold(&mut self, id: ObjectId) {
-        objects::hold(self, id)
-    }
-
-    pub(super) fn release(&mut self, id: ObjectId) {
-        objects::release(self, id)
-    }
-
-    pub(super) fn release_all(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
-        objects::release_all(self, ids)
-    }
-
-    pub(super) fn wait_for(&mut self, id: ObjectId, waiter: Waiter) -> bool {
-        objects::wait_for(self, id, waiter)
-    }
-
-    pub(super) fn stop_waiting(&mut self, id: ObjectId, waiter: Waiter) {
-        objects::stop_waiting(self, id, waiter)
-    }
-
-    pub(super) fn resolve(&mut self, id: ObjectId, outcome: Outcome) {
-        objects::resolve(self, id, outcome)
-    }
-
-    pub(super) fn unseal(&mut self, objects: Vec<(ObjectId, Outcome)>) {
-        objects::unseal(self, objects)
-    }
-
-    pub(super) fn withdraw_backup(&mut self, task: TaskId) {
-        owner::withdraw_backup(self, task)
-    }
-
-    pub(super) fn fail(&mut self, task: TaskId, error: Outcome) {
-        owner::fail(self, task, error)
-    }
-
-    pub(super) fn abort_task(&mut self, task: TaskId, why: Abort) {
-        owner::abort_task(self, task, why)
-    }
-
-    pub(super) fn try_finish(&mut self, key: u64) -> bool {
-        requests::try_finish(self, key)
-    }
-
-    pub(super) fn reply_timed_out(&mut self, key: u64) {
-        requests::reply_timed_out(self, key)
-    }
-
-    pub(super) fn reply(&mut self, key: u64, reply: Reply) {
-        requests::reply(self, key, reply)
-    }
-
-    pub(super) fn advance_seals_with(&mut self, id: ObjectId) {
-        saved::advance_seals_with(self, id)
-    }
-
-    pub(super) fn fork_worker(&mut self, lane: LaneId, profile: Profile) -> WorkerId {
-        workers::fork_worker(self, lane, profile)
-    }
-
-    pub(super) fn kill(&mut self, id: WorkerId) {
-        workers::kill(self, id)
-    }
-
-    pub(super) fn drain(&mut self, id: WorkerId) {
-        workers::drain(self, id)
-    }
-
-    pub(super) fn drain_lane(&mut self, lane: LaneId) {
-        workers::drain_lane(self, lane)
-    }
-
-    pub(super) fn workers_where(&self, is_wanted: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
-        workers::workers_where(self, is_wanted)
-    }
+pub mod workers {
+    pub use crate::workers::{drain, drain_lane, fork_worker, kill, workers_where};
 }

@@ -107,7 +107,7 @@ impl Balance {
 
 fn own_load(rt: &Runtime<impl Host>) -> Load {
     let in_workers: u32 = executor::busy_in_production(rt).map(|(_, worker)| worker.runnable).sum();
-    let deferred = rt.attempts.deferred() as u32;
+    let deferred = rt.executor.deferred() as u32;
     let mut load = Load { runnable: in_workers + deferred, deferred, ..Load::default() };
     for (client, is_low, queue) in rt.lanes.client_queues() {
         let (queued, nested) = (queue.len() as u32, queue.nested() as u32);
@@ -128,17 +128,17 @@ fn own_load(rt: &Runtime<impl Host>) -> Load {
     load
 }
 
-pub(crate) fn is_saturated(rt: &Runtime<impl Host>) -> bool {
+pub fn is_saturated(rt: &Runtime<impl Host>) -> bool {
     rt.slots > 0 && executor::busy_in_production(rt).count() >= rt.slots as usize
 }
 
-pub(crate) fn refresh_own_load(rt: &mut Runtime<impl Host>) {
+pub fn refresh_own_load(rt: &mut Runtime<impl Host>) {
     let load = own_load(rt);
     let link = rt.balance.links.entry(rt.me).or_default();
     (link.heard, link.heard_at) = (Load { received: link.received, ..load }, rt.now);
 }
 
-pub(crate) fn note_load(rt: &mut Runtime<impl Host>, from: PeerId, load: Load, stamp: Stamp) {
+pub fn note_load(rt: &mut Runtime<impl Host>, from: PeerId, load: Load, stamp: Stamp) {
     let has_free_slot = load.runnable < slots_of(rt, from);
     let link = rt.balance.links.entry(from).or_default();
     (link.heard, link.heard_at) = (load, rt.now);
@@ -151,7 +151,7 @@ fn slots_of(rt: &Runtime<impl Host>, peer: PeerId) -> u32 {
 }
 
 /// How many runnable tasks for each slot a client's next one is likely to meet at a node, where `FULL` is one.
-pub(crate) fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
+pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
     let Some(link) = rt.balance.links.get(&peer) else { return 0 };
     let halvings = (rt.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
     let slots = slots_of(rt, peer);
@@ -167,7 +167,7 @@ pub(crate) fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u6
 }
 
 /// Whether a task would lose more on the way to this peer than it gains by finding it idle.
-pub(crate) fn is_lagging(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
+pub fn is_lagging(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
     let link = rt.balance.links.get(&peer);
     link.is_some_and(|link| link.lag.in_tasks(rt.now, &rt.balance.norm) >= 1.0)
 }
@@ -177,7 +177,7 @@ fn patience(rt: &Runtime<impl Host>) -> Duration {
 }
 
 /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
-pub(crate) fn has_room(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32) -> bool {
+pub fn has_room(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32) -> bool {
     rt.balance.links.get(&peer).is_none_or(|link| {
         let slots = slots_of(rt, peer);
         let (runnable, nested) = link.heard.before(client, slots);
@@ -189,7 +189,7 @@ pub(crate) fn has_room(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth
     })
 }
 
-pub(crate) fn balance_load(rt: &mut Runtime<impl Host>) {
+pub fn balance_load(rt: &mut Runtime<impl Host>) {
     if !rt.balance.changed || rt.slots == 0 {
         return;
     }
@@ -233,12 +233,12 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
     let movable =
         rt.lanes.production_queues().flat_map(|queue| queue.iter().take(QUEUE_PER_SLOT as usize)).filter(
             |ticket| {
-                let options = &rt.attempts[ticket].spec.call.options;
+                let options = &rt.executor[ticket].spec.call.options;
                 options.node.is_none() && options.milli_cpus <= 1000
             },
         );
     let (mut waited, fresh): (Vec<_>, Vec<_>) =
-        movable.partition(|ticket| rt.now >= rt.attempts[ticket].arrived + patience(rt));
+        movable.partition(|ticket| rt.now >= rt.executor[ticket].arrived + patience(rt));
     let mut look_again = !fresh.is_empty();
     rt.peers.choose_neighbours(rt.me);
     let mut others: Vec<_> =
@@ -266,7 +266,7 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
 }
 
 /// Adds our load to each batch that is about to leave.
-pub(crate) fn report_load(rt: &mut Runtime<impl Host>) {
+pub fn report_load(rt: &mut Runtime<impl Host>) {
     if rt.balance.with_traffic.is_empty() {
         return;
     }

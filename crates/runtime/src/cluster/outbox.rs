@@ -38,12 +38,12 @@ impl Outbox {
 }
 
 /// A session's work never waits, and nor does a light client's beside a batch.
-pub(crate) fn may_batch(rt: &Runtime<impl Host>, lane: LaneId) -> bool {
+pub fn may_batch(rt: &Runtime<impl Host>, lane: LaneId) -> bool {
     rt.tempo.is_batching() && lane.is_production() && !rt.lanes.is_dwarfed(lane)
 }
 
 /// Sends a task or a result of this lane.
-pub(crate) fn send_for(rt: &mut Runtime<impl Host>, lane: Option<LaneId>, to: PeerId, message: Message) {
+pub fn send_for(rt: &mut Runtime<impl Host>, lane: Option<LaneId>, to: PeerId, message: Message) {
     let may_wait = to != rt.me && rt.outbox.held.len() < MOST_HELD;
     if may_wait && lane.is_some_and(|lane| may_batch(rt, lane)) && !rt.peers.is_gone(to) {
         rt.timers.set(Alarm::Outbox, rt.now + LONGEST_WAIT);
@@ -53,7 +53,7 @@ pub(crate) fn send_for(rt: &mut Runtime<impl Host>, lane: Option<LaneId>, to: Pe
     }
 }
 
-pub(crate) fn send_now(rt: &mut Runtime<impl Host>, to: PeerId, message: Message) {
+pub fn send_now(rt: &mut Runtime<impl Host>, to: PeerId, message: Message) {
     for (_, earlier) in rt.outbox.held.extract_if(.., |(peer, _)| *peer == to) {
         rt.host.send(to, earlier);
     }
@@ -62,7 +62,7 @@ pub(crate) fn send_now(rt: &mut Runtime<impl Host>, to: PeerId, message: Message
 }
 
 /// At the end of a turn. With a slot free, the node has CPU to spare for packets.
-pub(crate) fn release_outbox(rt: &mut Runtime<impl Host>) {
+pub fn release_outbox(rt: &mut Runtime<impl Host>) {
     let may_wait = rt.timers.is_set(Alarm::Outbox) && rt.outbox.held.len() < MOST_HELD;
     if rt.outbox.is_empty() || may_wait && balance::is_saturated(rt) {
         return;

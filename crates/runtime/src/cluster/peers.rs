@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use hopstep_protocol::{Member, PeerId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::{Host, Runtime, owner};
+use crate::{Host, Runtime, agent, owner};
 
 /// How many nodes a node gives work to, unless a task names another. This is what keeps the mesh sparse.
 const NODE_NEIGHBOURS: usize = 16;
@@ -94,7 +94,7 @@ impl Peers {
     }
 }
 
-pub(crate) fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
+pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
     let peers = &mut rt.peers;
     if peers.is_gone(member.peer) {
         return;
@@ -117,13 +117,13 @@ pub(crate) fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
     }
 }
 
-pub(crate) fn on_spared(rt: &mut Runtime<impl Host>, nodes: Vec<PeerId>) {
+pub fn on_spared(rt: &mut Runtime<impl Host>, nodes: Vec<PeerId>) {
     rt.peers.spared = nodes;
     rt.peers.neighbours.clear();
 }
 
-pub(crate) fn on_peer_quiet(rt: &mut Runtime<impl Host>, peer: PeerId, quiet: bool) {
-    rt.debugger_found_quiet(peer, quiet);
+pub fn on_peer_quiet(rt: &mut Runtime<impl Host>, peer: PeerId, quiet: bool) {
+    agent::peer_quiet(rt, peer, quiet);
     if let Some(node) = rt.peers.live.get_mut(&peer) {
         node.quiet = quiet;
         rt.peers.note_change(rt.me, peer);

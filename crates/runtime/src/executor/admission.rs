@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::habits::Habit;
 use super::{AttemptState, attempts, intake, slots};
+use crate::agent::DebugAttempt;
 use crate::counts::count_down;
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
@@ -167,7 +168,7 @@ impl Admission {
 
 /// Whether the lane's first attempt may start. If not, it is deferred or refused.
 pub(super) fn admit(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ticket, habit: Habit) -> bool {
-    let (attempt, admission) = (&rt.attempts.attempts[&ticket], &rt.attempts.admission);
+    let (attempt, admission) = (&rt.executor.attempts[&ticket], &rt.executor.admission);
     let spec = &attempt.spec;
     let is_paced = habit.may_block()
         && (is_paced(rt, lane, ticket)
@@ -187,15 +188,15 @@ pub(super) fn admit(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ticket, h
         return true;
     }
     rt.lanes.remove(lane, ticket);
-    rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Deferred);
-    rt.attempts.admission.deferred.entry(peers).or_default().insert(ticket);
-    rt.attempts.admission.deferred_count += 1;
+    rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Deferred);
+    rt.executor.admission.deferred.entry(peers).or_default().insert(ticket);
+    rt.executor.admission.deferred_count += 1;
     rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
     false
 }
 
 fn is_paced(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
-    let (spec, admission) = (&rt.attempts.attempts[&ticket].spec, &rt.attempts.admission);
+    let (spec, admission) = (&rt.executor.attempts[&ticket].spec, &rt.executor.admission);
     let most = PEERS_PER_SLOT * rt.slots + admission.held_waits;
     rt.now < admission.next_paced_fork
         && admission.by_peers.get(&Peers::of(spec)).is_some_and(|waiting| *waiting >= most)
@@ -204,14 +205,14 @@ fn is_paced(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
 }
 
 pub(super) fn note_fork(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    if rt.attempts.admission.by_peers.contains_key(&Peers::of(&rt.attempts.attempts[&ticket].spec)) {
-        rt.attempts.admission.next_paced_fork = rt.now + FORK_GAP;
+    if rt.executor.admission.by_peers.contains_key(&Peers::of(&rt.executor.attempts[&ticket].spec)) {
+        rt.executor.admission.next_paced_fork = rt.now + FORK_GAP;
     }
 }
 
 /// Why the attempt could never start here, whatever else ended.
 fn refusal(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<String> {
-    let (attempt, admission) = (&rt.attempts.attempts[&ticket], &rt.attempts.admission);
+    let (attempt, admission) = (&rt.executor.attempts[&ticket], &rt.executor.admission);
     let (call, node) = (&attempt.spec.call, &rt.name);
     let (function, memory) = (rt.blobs.function_name(call), call.options.process().memory);
     if let Some(limit) = admission.limit.filter(|limit| memory > *limit) {
@@ -234,17 +235,17 @@ fn refusal(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<String> {
 
 /// Queues the deferred attempts whose turn has come.
 pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
-    rt.attempts.admission.held_waits = rt.room.held_processes();
-    if rt.attempts.admission.deferred.is_empty() || !std::mem::take(&mut rt.attempts.admission.has_changed) {
+    rt.executor.admission.held_waits = rt.room.held_processes();
+    if rt.executor.admission.deferred.is_empty() || !std::mem::take(&mut rt.executor.admission.has_changed) {
         return;
     }
-    let admission = &rt.attempts.admission;
+    let admission = &rt.executor.admission;
     let room = (admission.allowance().saturating_sub(admission.waiting) as usize).clamp(1, READMITTED);
     let open = admission.deferred.iter().filter(|(peers, _)| {
         admission.has_turn(peers) && (peers.depth > 0 || !intake::has_jobs_enough(rt, peers.client))
     });
     let due = open.flat_map(|(_, queue)| {
-        queue.iter().take(room).take_while(|ticket| admission.has_memory(&rt.attempts.attempts[ticket].spec))
+        queue.iter().take(room).take_while(|ticket| admission.has_memory(&rt.executor.attempts[ticket].spec))
     });
     for ticket in due.copied().collect::<Vec<_>>() {
         slots::unschedule(rt, ticket);
@@ -252,23 +253,23 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     }
 }
 
-pub(crate) fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
-    let deepest = rt.attempts.admission.deferred.last_key_value().and_then(|(_, queue)| queue.first());
+pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
+    let deepest = rt.executor.admission.deferred.last_key_value().and_then(|(_, queue)| queue.first());
     let Some(&ticket) = deepest else { return };
     rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
-    rt.attempts.admission.has_changed = true;
-    let is_stalled = rt.lanes.busy().is_empty() && rt.now >= rt.attempts.admission.changed_at + PATIENCE;
-    if is_stalled && rt.workers.len() < MAX_PROCESSES && !rt.attempts.admission.is_full() {
-        rt.attempts.admission.changed_at = rt.now;
-        rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.need = Need::Overdue);
+    rt.executor.admission.has_changed = true;
+    let is_stalled = rt.lanes.busy().is_empty() && rt.now >= rt.executor.admission.changed_at + PATIENCE;
+    if is_stalled && rt.workers.len() < MAX_PROCESSES && !rt.executor.admission.is_full() {
+        rt.executor.admission.changed_at = rt.now;
+        rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.need = Need::Overdue);
         slots::unschedule(rt, ticket);
         slots::enqueue(rt, ticket, true);
     }
 }
 
-pub(crate) fn take_needed(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
-    let Some(&ticket) = rt.attempts.tickets.get(&(owner, task)) else { return };
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+pub fn take_needed(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
+    let Some(&ticket) = rt.executor.tickets.get(&(owner, task)) else { return };
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     attempt.need = attempt.need.max(Need::Awaited);
     if attempt.state == AttemptState::Deferred {
         slots::unschedule(rt, ticket);

@@ -12,15 +12,15 @@ use hopstep_protocol::{
 
 use super::admission::{Footprint, Need};
 use super::{running, slots};
-use crate::agent::AttemptDebug;
+use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
 use crate::lanes::LaneId;
 use crate::objects::{MAX_CARGO_BYTES, Waiter, too_large};
 use crate::owner::cancelled;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, blobs, failures, objects, owner};
+use crate::{Host, Runtime, agent, blobs, failures, objects, owner};
 
-pub struct Attempt {
+pub struct Attempt<A: Records> {
     pub spec: Arc<Spec>,
     pub number: u32,
     pub owner: PeerId,
@@ -35,7 +35,7 @@ pub struct Attempt {
     pub arrived: Duration,
     /// The values of its ref arguments. A lent one is `None` until it has been fetched.
     pub deps: Vec<Option<Resolved>>,
-    pub borrowed: Vec<ObjectId>,
+    pub(super) borrowed: Vec<ObjectId>,
     /// How many of its threads are blocked or paused. It has a slot only while none is.
     pub waits: u32,
     /// From when it first blocks.
@@ -43,15 +43,33 @@ pub struct Attempt {
     pub(super) need: Need,
     /// It may list children that have ended.
     pub children: Vec<TaskId>,
-    /// Its launches and puts so far.
-    #[cfg(feature = "debugger")]
-    pub launches: u32,
-    /// Of the launches that a session may yet need to know of.
-    #[cfg(feature = "debugger")]
-    pub digests: Vec<u64>,
-    #[cfg(feature = "debugger")]
-    pub submits: u32,
-    pub debug: AttemptDebug,
+    pub debug: A::Attempt,
+}
+
+/// An attempt whose debug record alone can be changed.
+pub struct AttemptMut<'a, A: Records> {
+    pub debug: &'a mut A::Attempt,
+    pub spec: &'a Arc<Spec>,
+    pub owner: PeerId,
+    pub known_as: (TaskId, u32),
+    pub state: AttemptState,
+    pub given_up: bool,
+    pub arrived: Duration,
+}
+
+impl<A: Records> Attempt<A> {
+    #[inline]
+    pub(super) fn debug_mut(&mut self) -> AttemptMut<'_, A> {
+        AttemptMut {
+            debug: &mut self.debug,
+            spec: &self.spec,
+            owner: self.owner,
+            known_as: self.known_as,
+            state: self.state,
+            given_up: self.given_up,
+            arrived: self.arrived,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +88,7 @@ pub enum AttemptState {
     Running(WorkerId),
 }
 
-impl Attempt {
+impl<A: Records> Attempt<A> {
     fn new(spec: Arc<Spec>, number: u32, owner: PeerId, arrived: Duration) -> Box<Self> {
         Box::new(Self {
             known_as: (spec.call.task, number),
@@ -88,13 +106,7 @@ impl Attempt {
             footprint: None,
             need: Need::Ordinary,
             children: Vec::new(),
-            #[cfg(feature = "debugger")]
-            launches: 0,
-            #[cfg(feature = "debugger")]
-            digests: Vec::new(),
-            #[cfg(feature = "debugger")]
-            submits: 0,
-            debug: AttemptDebug::default(),
+            debug: Default::default(),
         })
     }
 
@@ -127,16 +139,9 @@ impl Attempt {
     }
 
     /// The refs inside its arguments, and inside the values of those that were refs themselves.
-    #[cfg(feature = "debugger")]
     pub fn given_refs(&self) -> impl Iterator<Item = ObjectId> + '_ {
         let in_values = self.deps.iter().flatten().flat_map(|value| value.outcome.refs());
         self.spec.call.args.refs.iter().chain(in_values).copied()
-    }
-
-    #[cfg(feature = "debugger")]
-    pub fn count_launch(&mut self) -> u32 {
-        self.launches = self.launches.wrapping_add(1);
-        self.launches
     }
 
     pub fn is_runnable(&self) -> bool {
@@ -144,9 +149,9 @@ impl Attempt {
     }
 }
 
-pub(crate) fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
+pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
     rt.balance.note_received(owner);
-    rt.tempo.note_arrival(run.spec.job, !rt.attempts.attempts.is_empty());
+    rt.tempo.note_arrival(run.spec.job, !rt.executor.attempts.is_empty());
     let mut borrowed = Vec::with_capacity(run.loans.len());
     for &loan in &run.loans {
         objects::borrow(rt, owner, loan);
@@ -170,22 +175,21 @@ pub(crate) fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
             }
         });
     }
-    rt.attempts.tickets.insert((owner, call.task), ticket);
+    rt.executor.tickets.insert((owner, call.task), ticket);
     let mut attempt = Attempt::new(run.spec, run.attempt, owner, rt.now);
     (attempt.solo, attempt.deps, attempt.borrowed) = (run.solo, deps, borrowed);
     attempt.state = AttemptState::Preparing(missing);
-    rt.attempts.attempts.insert(ticket, attempt);
+    rt.executor.attempts.insert(ticket, attempt);
     #[cfg(feature = "debugger")]
     if let Some(marker) = run.marker {
-        rt.mark_arrival(ticket, *marker);
+        agent::marker_arrived(rt, ticket, *marker);
     }
-    #[cfg(feature = "debugger")]
-    rt.hold_attempt_if_twin(ticket);
+    agent::arrived(rt, ticket);
     prerequisite_ready(rt, ticket);
 }
 
-pub(crate) fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+pub fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let AttemptState::Preparing(missing) = &mut attempt.state else { return };
     *missing -= 1;
     if *missing > 0 {
@@ -193,7 +197,7 @@ pub(crate) fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
     let (mut deps, mut bytes) = (std::mem::take(&mut attempt.deps), attempt.spec.call.args.bytes.len());
     for (index, dep) in deps.iter_mut().enumerate() {
-        let id = rt.attempts.attempts[&ticket].spec.call.deps[index];
+        let id = rt.executor.attempts[&ticket].spec.call.deps[index];
         let value = dep.get_or_insert_with(|| objects::hand_out(rt, id));
         bytes += value.outcome.size();
         // The owner had a value, so this one was lost on the way.
@@ -205,25 +209,22 @@ pub(crate) fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         let why = too_large("a task's arguments", bytes);
         return give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
     }
-    rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.deps = deps);
-    #[cfg(feature = "debugger")]
-    if !rt.agent.is_dormant() {
-        rt.debugger_prepared(ticket);
-    }
+    rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.deps = deps);
+    agent::prepared(rt, ticket);
     slots::enqueue(rt, ticket, false);
 }
 
-pub(crate) fn start_clock(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+pub fn start_clock(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     running::note_started(rt, ticket);
-    let attempt = rt.attempts.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
+    let attempt = rt.executor.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
     if let Some(timeout) = attempt.and_then(|attempt| attempt.spec.call.options.timeout) {
         rt.timers.set(Alarm::Attempt(ticket), rt.now.saturating_add(timeout));
     }
-    rt.debugger_started(ticket);
+    agent::started(rt, ticket);
 }
 
-pub(crate) fn attempt_timed_out(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.attempts.attempts.get(&ticket) else { return };
+pub fn attempt_timed_out(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let (call, seconds) =
         (&attempt.spec.call, attempt.spec.call.options.timeout.unwrap_or_default().as_secs_f64());
     let why = format!(
@@ -235,8 +236,8 @@ pub(crate) fn attempt_timed_out(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     give_up(rt, ticket, Some(Verdict::Failed(Failure::TimedOut, why)));
 }
 
-pub(crate) fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, micros: u64) {
-    let Some(attempt) = rt.attempts.attempts.get(&ticket).filter(|_| ticket != Ticket::CLIENT) else {
+pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, micros: u64) {
+    let Some(attempt) = rt.executor.attempts.get(&ticket).filter(|_| ticket != Ticket::CLIENT) else {
         return;
     };
     if !attempt.given_up {
@@ -255,10 +256,8 @@ pub(crate) fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending
 
 /// Tells the owner how the attempt ended. Nothing that it does after this counts.
 fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Verdict>) {
-    if !rt.agent.is_dormant() {
-        verdict = rt.debugger_concluding(ticket, verdict);
-    }
-    let Some(attempt) = rt.attempts.attempts.get(&ticket) else { return };
+    agent::concluding(rt, ticket, &mut verdict);
+    let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let (owner, known_as) = (attempt.owner, attempt.known_as);
     if attempt.spec.call.options.timeout.is_some() {
         rt.timers.cancel(Alarm::Attempt(ticket));
@@ -270,13 +269,13 @@ fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Ver
 }
 
 /// The owner's messages about the task no longer reach this attempt.
-pub(crate) fn unlist(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId, task: TaskId) {
-    if let Some(newer) = rt.attempts.tickets.remove(&(owner, task)).filter(|listed| *listed != ticket) {
-        rt.attempts.tickets.insert((owner, task), newer);
+pub fn unlist(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId, task: TaskId) {
+    if let Some(newer) = rt.executor.tickets.remove(&(owner, task)).filter(|listed| *listed != ticket) {
+        rt.executor.tickets.insert((owner, task), newer);
     }
 }
 
-pub(crate) fn send_verdict(
+pub fn send_verdict(
     rt: &mut Runtime<impl Host>,
     owner: PeerId,
     (task, attempt): (TaskId, u32),
@@ -288,35 +287,35 @@ pub(crate) fn send_verdict(
         Ok(estate) => (verdict, estate),
         Err(why) => (Verdict::Failed(Failure::Refused, why), Estate::default()),
     };
-    let lane = rt.attempts.attempts.get(&by).map(|attempt| attempt.lane());
+    let lane = rt.executor.attempts.get(&by).map(|attempt| attempt.lane());
     outbox::send_for(rt, lane, owner, Message::Done { task, attempt, verdict, estate });
 }
 
-pub(crate) fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {
-    let Some(&ticket) = rt.attempts.tickets.get(&(owner, task)) else { return };
-    if !rt.defers_abort(ticket, why) {
+pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {
+    let Some(&ticket) = rt.executor.tickets.get(&(owner, task)) else { return };
+    if !agent::defers_abort(rt, ticket, why) {
         let verdict = (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
         give_up(rt, ticket, verdict);
     }
 }
 
-pub(crate) fn abandon_attempts_of(rt: &mut Runtime<impl Host>, owner: PeerId) {
-    let listed = rt.attempts.tickets.iter().filter(|((its_owner, _), _)| *its_owner == owner);
+pub fn abandon_attempts_of(rt: &mut Runtime<impl Host>, owner: PeerId) {
+    let listed = rt.executor.tickets.iter().filter(|((its_owner, _), _)| *its_owner == owner);
     let mut orphans: Vec<_> = listed.map(|((_, task), ticket)| (*ticket, *task)).collect();
     orphans.sort_unstable();
     orphans.into_iter().for_each(|(_, task)| abort_attempt(rt, owner, task, Abort::Abandoned));
 }
 
 /// Ends an attempt that has not finished, and its children with it.
-pub(crate) fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verdict>) {
-    if !rt.attempts.is_working(ticket) || ticket == Ticket::CLIENT {
+pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verdict>) {
+    if !rt.executor.is_working(ticket) || ticket == Ticket::CLIENT {
         return;
     }
     let on_purpose = matches!(verdict, Some(Verdict::Failed(Failure::Cancelled, _)));
-    let manner = rt.attempts.attempts[&ticket].manner;
+    let manner = rt.executor.attempts[&ticket].manner;
     verdict.iter().for_each(|verdict| failures::record_ending(rt, ticket, verdict, None));
     conclude(rt, ticket, verdict);
-    let children = rt.attempts.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
+    let children = rt.executor.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
     let children = children.filter(|_| !(on_purpose && manner.spares_children));
     // First, or the failure of a child would answer one of its waits.
     if slots::unschedule(rt, ticket) {
@@ -325,7 +324,7 @@ pub(crate) fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Opti
         running::interrupt(rt, ticket);
     }
     for child in children.unwrap_or_default() {
-        if rt.owned.get(&child).is_some_and(|owned| owned.launcher == Some(ticket)) {
+        if rt.owner.get(&child).is_some_and(|owned| owned.launcher == Some(ticket)) {
             if manner.is_forced {
                 owner::pass_manner_on(rt, rt.me, child.result(0), manner);
             }
@@ -334,23 +333,23 @@ pub(crate) fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Opti
     }
 }
 
-pub(crate) fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+pub fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     running::leave_worker(rt, ticket);
-    let Some(attempt) = rt.attempts.attempts.remove(&ticket) else { return };
+    let Some(attempt) = rt.executor.attempts.remove(&ticket) else { return };
     if matches!(attempt.state, AttemptState::Preparing(_)) {
         attempt.spec.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Attempt(ticket)));
     }
     objects::release_all(rt, attempt.borrowed);
 }
 
-pub(crate) fn add_child(rt: &mut Runtime<impl Host>, launcher: Option<Ticket>, task: TaskId) {
+pub fn add_child(rt: &mut Runtime<impl Host>, launcher: Option<Ticket>, task: TaskId) {
     let launcher = launcher.filter(|launcher| *launcher != Ticket::CLIENT);
-    let Some(parent) = launcher.and_then(|launcher| rt.attempts.attempts.get_mut(&launcher)) else {
+    let Some(parent) = launcher.and_then(|launcher| rt.executor.attempts.get_mut(&launcher)) else {
         return;
     };
     // Ended children are dropped in bulk, whenever the list would have to grow.
     if parent.children.len() >= 64 && parent.children.len() == parent.children.capacity() {
-        parent.children.retain(|child| rt.owned.contains_key(child));
+        parent.children.retain(|child| rt.owner.contains_key(child));
         parent.children.reserve(parent.children.len());
     }
     parent.children.push(task);
@@ -365,5 +364,22 @@ pub fn outcomes_of(verdict: &Verdict) -> &[Outcome] {
         Verdict::Returned(outcomes) => outcomes,
         Verdict::Raised { error, .. } => std::slice::from_ref(error),
         Verdict::Failed(..) | Verdict::Bystander | Verdict::LostRef | Verdict::Bounced(_) => &[],
+    }
+}
+
+/// From now on the attempt answers to this owner, under this name.
+pub fn change_owner(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId, known_as: (TaskId, u32)) {
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
+    let old_owner = std::mem::replace(&mut attempt.owner, owner);
+    let (old_task, _) = std::mem::replace(&mut attempt.known_as, known_as);
+    unlist(rt, ticket, old_owner, old_task);
+    rt.executor.tickets.insert((owner, known_as.0), ticket);
+}
+
+/// The attempt holds these refs too, until it ends.
+pub fn add_refs(rt: &mut Runtime<impl Host>, ticket: Ticket, refs: impl Iterator<Item = ObjectId>) {
+    for id in refs {
+        objects::hold(rt, id);
+        rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.borrowed.push(id));
     }
 }

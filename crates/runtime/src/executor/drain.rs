@@ -5,12 +5,13 @@
 use hopstep_protocol::peer::Verdict;
 
 use super::{AttemptState, attempts};
+use crate::agent::DebugAttempt;
 use crate::{Host, Runtime};
 
-pub(crate) fn hand_on_queue(rt: &mut Runtime<impl Host>) {
+pub fn hand_on_queue(rt: &mut Runtime<impl Host>) {
     let others = rt.peers.live.values().filter(|node| !node.is_draining && !node.quiet);
     let Some(most_slots) = others.map(|node| node.slots).max() else { return };
-    let movable = rt.attempts.attempts.iter().filter(|(_, attempt)| {
+    let movable = rt.executor.attempts.iter().filter(|(_, attempt)| {
         matches!(attempt.state, AttemptState::Queued { .. })
             && attempt.debug.lane().is_none()
             && attempt.spec.call.options.node.is_none()
@@ -21,9 +22,9 @@ pub(crate) fn hand_on_queue(rt: &mut Runtime<impl Host>) {
     movable.into_iter().for_each(|ticket| attempts::give_up(rt, ticket, Some(Verdict::Bounced(None))));
 }
 
-pub(crate) fn has_work(rt: &Runtime<impl Host>) -> bool {
+pub fn has_work(rt: &Runtime<impl Host>) -> bool {
     !rt.outbox.is_empty()
-        || !rt.attempts.attempts.is_empty()
-        || !rt.owned.is_empty()
+        || !rt.executor.attempts.is_empty()
+        || !rt.owner.is_empty()
         || rt.saved.unfinished().next().is_some()
 }

@@ -33,25 +33,25 @@ pub struct Intake(Vec<Start>);
 
 /// For an attempt that is likely to wait, whether it would count as a job.
 pub(super) fn begins_job(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
-    let attempt = &rt.attempts.attempts[&ticket];
+    let attempt = &rt.executor.attempts[&ticket];
     attempt.spec.depth == 0 && attempt.lane().is_production() && !running::is_shared(rt, attempt)
 }
 
 pub(super) fn note_job(rt: &mut Runtime<impl Host>, ticket: Ticket, lane: LaneId) {
     let LaneId::Client(client) = lane else { return };
-    let mut starts = std::mem::take(&mut rt.attempts.intake.0);
+    let mut starts = std::mem::take(&mut rt.executor.intake.0);
     starts.retain(|start| start.ticket != ticket && is_under_way(rt, start));
     starts.push(Start { ticket, client, at: rt.now });
-    rt.attempts.intake.0 = starts;
+    rt.executor.intake.0 = starts;
 }
 
 fn is_under_way(rt: &Runtime<impl Host>, start: &Start) -> bool {
-    rt.now < start.at + YOUNG_FOR && rt.attempts.attempts.contains_key(&start.ticket)
+    rt.now < start.at + YOUNG_FOR && rt.executor.attempts.contains_key(&start.ticket)
 }
 
 /// Whether this client's next job has to wait.
 pub(super) fn has_jobs_enough(rt: &Runtime<impl Host>, client: u64) -> bool {
-    let (starts, most) = (&rt.attempts.intake.0, JOBS_PER_SLOT * rt.slots as usize);
+    let (starts, most) = (&rt.executor.intake.0, JOBS_PER_SLOT * rt.slots as usize);
     let Some(last) = starts.last().filter(|_| starts.len() >= most) else { return false };
     let in_use: f32 = rt.lanes.active().map(|(_, usage)| usage.recent).sum();
     // Tasks that ask for less than a CPU fill no slot, however many of them run.

@@ -7,6 +7,7 @@ use hopstep_protocol::usage::Memory;
 use hopstep_protocol::{Failure, WorkerId};
 
 use super::{attempts, running};
+use crate::agent::DebugAttempt;
 use crate::workers::Life;
 use crate::{Host, Runtime, workers};
 
@@ -26,8 +27,8 @@ pub struct MemoryUse {
     pub workers: Vec<(WorkerId, u64)>,
 }
 
-pub(crate) fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
-    rt.attempts.admission.note_memory(&memory);
+pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
+    rt.executor.admission.note_memory(&memory);
     rt.tally.memory = Some(Memory { used: memory.used, total: memory.used + memory.left });
     if memory.used <= memory.left {
         return;
@@ -60,11 +61,11 @@ pub(crate) fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
 fn end_greediest(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u64) {
     let large = sizes.iter().filter(|(_, bytes)| *bytes >= LEAST_VICTIM_BYTES);
     let excesses = large.filter_map(|&(id, bytes)| {
-        let ticket = rt.host.running(id).filter(|ticket| rt.attempts.attempts.contains_key(ticket))?;
-        if running::attempts_on(rt, id).iter().any(|it| rt.attempts.attempts[it].debug.is_protected()) {
+        let ticket = rt.host.running(id).filter(|ticket| rt.executor.attempts.contains_key(ticket))?;
+        if running::attempts_on(rt, id).iter().any(|it| rt.executor.attempts[it].debug.is_protected()) {
             return None;
         }
-        let options = &rt.attempts.attempts[&ticket].spec.call.options;
+        let options = &rt.executor.attempts[&ticket].spec.call.options;
         let share = match options.process().memory {
             0 => used / u64::from(rt.slots.max(1)) / 1000 * u64::from(options.milli_cpus.min(1000)),
             reserved => reserved,
@@ -72,7 +73,7 @@ fn end_greediest(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u
         Some((bytes as i64 - share as i64, bytes, ticket, id))
     });
     let Some((_, bytes, ticket, id)) = excesses.max() else { return };
-    let call = &rt.attempts.attempts[&ticket].spec.call;
+    let call = &rt.executor.attempts[&ticket].spec.call;
     let (function, task, node, size) = (rt.blobs.function_name(call), call.task, &rt.name, bytes >> 20);
     let why = format!("{node} ran short of memory, and ended {function} (task {task}), which had {size} MiB");
     attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::OutOfMemory, why)));

@@ -12,35 +12,27 @@ mod slots;
 mod starting;
 
 use hopstep_protocol::peer::Manner;
-use hopstep_protocol::{Function, PeerId, TaskId, Ticket};
+use hopstep_protocol::{Function, ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::admission::{admit_if_stalled, take_needed};
-pub use self::attempts::{Attempt, AttemptState};
-pub(crate) use self::attempts::{
-    abandon_attempts_of, abort_attempt, accept_run, add_child, attempt_timed_out, finish, give_up,
-    prerequisite_ready, start_clock,
+pub use self::admission::{admit_if_stalled, take_needed};
+pub use self::attempts::{
+    Attempt, AttemptMut, AttemptState, abandon_attempts_of, abort_attempt, accept_run, add_child, add_refs,
+    attempt_timed_out, change_owner, finish, give_up, outcomes_of, prerequisite_ready, refs_in,
+    remove_attempt, send_verdict, start_clock, unlist,
 };
-#[cfg(feature = "debugger")]
-pub use self::attempts::{outcomes_of, refs_in};
-#[cfg(feature = "debugger")]
-pub(crate) use self::attempts::{remove_attempt, send_verdict, unlist};
-pub(crate) use self::drain::{hand_on_queue, has_work};
-pub use self::memory::MemoryUse;
-pub(crate) use self::memory::on_memory;
-#[cfg(feature = "debugger")]
-pub(crate) use self::running::leave_worker;
-pub(crate) use self::running::{attempts_on, begin_wait, end_wait, note_started, on_worker_exit};
-pub(crate) use self::slots::{
-    busy_in_production, fill_slots, is_stocked, is_ticking, take_offers_back, tick,
+pub use self::drain::{hand_on_queue, has_work};
+pub use self::memory::{MemoryUse, on_memory};
+pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
+pub use self::slots::{
+    busy_in_production, enqueue, fill_slots, is_stocked, is_ticking, take_offers_back, tick, unschedule,
 };
-#[cfg(feature = "debugger")]
-pub(crate) use self::slots::{enqueue, unschedule};
+use crate::agent::Records;
 
 #[derive(Default)]
-pub struct Executor {
+pub struct Executor<A: Records> {
     /// An attempt is here from its arrival until its thread has ended.
-    attempts: FxHashMap<Ticket, Box<Attempt>>,
+    attempts: FxHashMap<Ticket, Box<Attempt<A>>>,
     /// Those that have no verdict yet, by their owner and its name for them.
     tickets: FxHashMap<(PeerId, TaskId), Ticket>,
     habits: habits::Habits,
@@ -48,9 +40,9 @@ pub struct Executor {
     intake: intake::Intake,
 }
 
-read_only!(Executor.attempts: FxHashMap<Ticket, Box<Attempt>>);
+read_only!(Executor<A>.attempts: FxHashMap<Ticket, Box<Attempt<A>>>);
 
-impl Executor {
+impl<A: Records> Executor<A> {
     /// A client's own code counts as an attempt.
     pub fn new(me: PeerId) -> Self {
         let own_code = me.is_guest().then(|| (Ticket::CLIENT, Attempt::client(me)));
@@ -67,29 +59,9 @@ impl Executor {
         self.tickets.iter().map(|(name, ticket)| (*name, *ticket))
     }
 
-    /// From now on, this owner's messages about the task reach the attempt.
-    #[cfg(feature = "debugger")]
-    pub fn list(&mut self, ticket: Ticket, owner: PeerId, task: TaskId) {
-        self.tickets.insert((owner, task), ticket);
-    }
-
     /// Whether the attempt can still launch tasks and return refs.
     pub fn is_working(&self, ticket: Ticket) -> bool {
         self.attempts.get(&ticket).is_some_and(|attempt| !attempt.given_up)
-    }
-
-    /// Gives the number of this launch among the attempt's. A client's own code counts none.
-    #[cfg(feature = "debugger")]
-    pub fn count_launch(&mut self, by: Ticket) -> u32 {
-        self.attempts.get_mut(&by).filter(|_| by != Ticket::CLIENT).map_or(0, |parent| parent.count_launch())
-    }
-
-    /// The same for a submit.
-    #[cfg(feature = "debugger")]
-    pub fn count_submit(&mut self, by: Ticket) -> Option<u32> {
-        let submitter = self.attempts.get_mut(&by).filter(|_| by != Ticket::CLIENT)?;
-        submitter.submits = submitter.submits.wrapping_add(1);
-        Some(submitter.submits)
     }
 
     /// Says how the attempt is to be cancelled, if it is. False if there is no such attempt here.
@@ -114,5 +86,30 @@ impl Executor {
 
     pub fn has_leftovers(&self) -> bool {
         !self.tickets.is_empty() || !self.admission.is_empty()
+    }
+
+    #[inline]
+    pub fn debug_mut(&mut self, ticket: Ticket) -> Option<AttemptMut<'_, A>> {
+        self.attempts.get_mut(&ticket).map(|it| it.debug_mut())
+    }
+
+    /// An attempt that is in no queue and has no worker waits for `prerequisite_ready`, and for nothing else.
+    pub fn prepare_again(&mut self, ticket: Ticket) {
+        self.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Preparing(1));
+    }
+
+    /// An attempt that is preparing waits for one more `prerequisite_ready`.
+    pub fn add_prerequisite(&mut self, ticket: Ticket) {
+        if let Some(AttemptState::Preparing(missing)) = self.attempts.get_mut(&ticket).map(|it| &mut it.state)
+        {
+            *missing += 1;
+        }
+    }
+
+    /// Those of the attempt's arguments whose reads must be claimed, and where. Each is given only once.
+    pub fn take_arbiters(&mut self, ticket: Ticket) -> Vec<(ObjectId, PeerId)> {
+        let Some(attempt) = self.attempts.get_mut(&ticket) else { return Vec::new() };
+        let deps = attempt.spec.call.deps.iter().zip(attempt.deps.iter_mut().flatten());
+        deps.filter_map(|(id, value)| Some((*id, value.take_arbiter()?))).collect()
     }
 }

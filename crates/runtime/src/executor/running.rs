@@ -9,23 +9,23 @@ use super::{Attempt, AttemptState, admission, attempts, slots};
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
 use crate::workers::{Leaving, Life, Waking, Worker};
-use crate::{Host, Runtime, requests, workers};
+use crate::{Host, Runtime, agent, requests, workers};
 
 /// A task that a neighbour may have crashed, or that may run only once, shares only when processes are scarce.
-pub(super) fn is_shared(rt: &Runtime<impl Host>, attempt: &Attempt) -> bool {
-    attempt.spec.call.options.process().shared && (!attempt.solo || rt.attempts.admission.is_crowded())
+pub(super) fn is_shared<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>) -> bool {
+    attempt.spec.call.options.process().shared && (!attempt.solo || rt.executor.admission.is_crowded())
 }
 
 /// One more worker in this lane, for this attempt.
 pub(super) fn start_worker(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> WorkerId {
     admission::note_fork(rt, ticket);
-    let attempt = &rt.attempts.attempts[&ticket];
+    let attempt = &rt.executor.attempts[&ticket];
     workers::fork_worker(rt, lane, Profile::of(&attempt.spec.call, is_shared(rt, attempt)))
 }
 
 /// Any word from an attempt shows that it has won its seat.
-pub(crate) fn note_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+pub fn note_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     if let AttemptState::Offered { worker, seat } = attempt.state {
         attempt.state = AttemptState::Running(worker);
         rt.workers.note_started(worker, ticket, seat, &mut rt.lanes);
@@ -33,15 +33,15 @@ pub(crate) fn note_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 }
 
 /// One of the attempt's threads blocks or pauses, which frees its slot.
-pub(crate) fn begin_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+pub fn begin_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     note_started(rt, ticket);
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     let worker = rt.workers.note_blocked(id, attempt.is_runnable(), rt.now, &mut rt.lanes);
     attempt.waits += 1;
     if ticket != Ticket::CLIENT && attempt.footprint.is_none() {
-        rt.attempts.habits.note_blocked(attempt.spec.call.function);
-        attempt.footprint = Some(rt.attempts.admission.note_blocked(&attempt.spec, worker.profile.is_shared));
+        rt.executor.habits.note_blocked(attempt.spec.call.function);
+        attempt.footprint = Some(rt.executor.admission.note_blocked(&attempt.spec, worker.profile.is_shared));
     }
     let strands_offers = worker.may_block && !worker.offers.is_empty();
     if strands_offers && slots::take_offers_back(rt, id, SEATS) {
@@ -49,8 +49,8 @@ pub(crate) fn begin_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
-pub(crate) fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+pub fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     let (call, was_runnable) = (&attempt.spec.call, attempt.is_runnable());
     attempt.waits = attempt.waits.saturating_sub(1);
@@ -58,7 +58,7 @@ pub(crate) fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         was_runnable,
         is_runnable: attempt.is_runnable(),
         milli_cpus: call.options.milli_cpus,
-        is_brief: rt.attempts.habits.of(call.function).is_brief(),
+        is_brief: rt.executor.habits.of(call.function).is_brief(),
     };
     let worker = rt.workers.note_woken(id, waking, rt.now, &mut rt.lanes);
     if worker.interrupted > 0 {
@@ -68,8 +68,8 @@ pub(crate) fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
-pub(crate) fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+pub fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     let leaving = Leaving {
         offer: if let AttemptState::Offered { seat, .. } = attempt.state {
@@ -81,25 +81,25 @@ pub(crate) fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         was_interrupted: attempt.given_up,
     };
     attempt.state = AttemptState::Preparing(0);
-    rt.attempts.admission.release(&attempt.spec, attempt.footprint.take(), rt.now);
+    rt.executor.admission.release(&attempt.spec, attempt.footprint.take(), rt.now);
     if rt.workers.note_left(id, leaving, &mut rt.lanes).alive == 0 {
         workers::note_empty(rt, id);
     }
 }
 
 pub(super) fn note_finished(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.attempts.attempts.get(&ticket) else { return };
+    let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     rt.workers.end_turn(id, rt.now);
     if attempt.footprint.is_none() {
-        rt.attempts.habits.note_never_blocked(attempt.spec.call.function);
+        rt.executor.habits.note_never_blocked(attempt.spec.call.function);
     }
 }
 
 /// Asks a running attempt to end. Its slot goes to another process, and its own is never used again: an
 /// interrupt can leave a lock held or a module half imported.
 pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     let worker = rt.workers.note_interrupted(id, attempt.is_runnable(), &mut rt.lanes);
     attempt.given_up = true;
@@ -107,7 +107,7 @@ pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         return;
     }
     requests::drop_requests(rt, |request| request.by == ticket);
-    if rt.attempts.attempts[&ticket].manner.is_forced && rt.workers[&id].alive == 1 {
+    if rt.executor.attempts[&ticket].manner.is_forced && rt.workers[&id].alive == 1 {
         return workers::kill(rt, id);
     }
     rt.host.tell(id, ToWorker::Interrupt(ticket));
@@ -117,34 +117,34 @@ pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     rt.timers.set(Alarm::Stuck(id), rt.now + CLEAN_UP_TIME);
 }
 
-pub(crate) fn attempts_on(rt: &Runtime<impl Host>, id: WorkerId) -> Vec<Ticket> {
+pub fn attempts_on(rt: &Runtime<impl Host>, id: WorkerId) -> Vec<Ticket> {
     if rt.workers.get(&id).is_some_and(|worker| worker.alive == 0) {
         return Vec::new();
     }
-    let on_it = rt.attempts.attempts.iter().filter(|(_, attempt)| attempt.worker() == Some(id));
+    let on_it = rt.executor.attempts.iter().filter(|(_, attempt)| attempt.worker() == Some(id));
     let mut tickets: Vec<_> = on_it.map(|(ticket, _)| *ticket).collect();
     tickets.sort_unstable();
     tickets
 }
 
-pub(crate) fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
+pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
     let Some(&Worker { life, was_spare, .. }) = rt.workers.get(&id) else { return };
     workers::note_exit(rt, id);
     rt.balance.note_input();
-    rt.debugger_lost_worker(id);
+    agent::worker_lost(rt, id);
     let tickets = attempts_on(rt, id);
     requests::drop_requests(rt, |request| request.worker == id);
     // With no task to blame, the first offer takes it: a worker that cannot start must not loop for ever.
     let first_offer = tickets
         .iter()
-        .all(|ticket| matches!(rt.attempts.attempts[ticket].state, AttemptState::Offered { .. }));
+        .all(|ticket| matches!(rt.executor.attempts[ticket].state, AttemptState::Offered { .. }));
     let culprit = rt.host.running(id).filter(|running| tickets.contains(running));
     let culprit = culprit
         .or(tickets.first().copied().filter(|_| if first_offer { !was_spare } else { tickets.len() == 1 }))
         .filter(|_| life != Life::Killed);
     for ticket in tickets {
         if culprit == Some(ticket) {
-            let call = &rt.attempts.attempts[&ticket].spec.call;
+            let call = &rt.executor.attempts[&ticket].spec.call;
             let (function, task, node) = (rt.blobs.function_name(call), call.task, &rt.name);
             let why = format!("the worker that ran {function} (task {task}) on {node} died: {how}");
             attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::Crashed, why)));

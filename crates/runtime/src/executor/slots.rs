@@ -16,10 +16,11 @@ use hopstep_protocol::{Outcome, Ticket, WorkerId};
 use super::habits::Habit;
 use super::shares::Share;
 use super::{Attempt, AttemptState, admission, intake, running, shares, starting};
+use crate::agent::{DebugAttempt, Records};
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
 use crate::workers::{Turn, Worker};
-use crate::{Host, Runtime, objects, workers};
+use crate::{Host, Runtime, agent, objects, workers};
 
 const TICK: Duration = Duration::from_millis(1);
 /// A task that keeps its worker for this many ticks has nothing queued behind it, and in a shared worker shares
@@ -58,8 +59,8 @@ enum Spot {
 }
 
 /// `again` is for an attempt that has had its turn in the queue.
-pub(crate) fn enqueue(rt: &mut Runtime<impl Host>, ticket: Ticket, again: bool) {
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+pub fn enqueue(rt: &mut Runtime<impl Host>, ticket: Ticket, again: bool) {
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let (lane, awaited) = (attempt.lane(), attempt.debug.is_awaited());
     attempt.state = AttemptState::Queued { lane };
     let depth = if awaited { u32::MAX } else { attempt.spec.depth };
@@ -67,13 +68,13 @@ pub(crate) fn enqueue(rt: &mut Runtime<impl Host>, ticket: Ticket, again: bool) 
 }
 
 /// Takes an attempt out of its queue or its seat, so that it is `Preparing`. False if it has started.
-pub(crate) fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let attempt = &rt.attempts.attempts[&ticket];
+pub fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let attempt = &rt.executor.attempts[&ticket];
     match attempt.state {
         AttemptState::Preparing(_) => return true,
         AttemptState::Running(_) => return false,
         AttemptState::Queued { lane } => rt.lanes.remove(lane, ticket),
-        AttemptState::Deferred => rt.attempts.admission.withdraw(&attempt.spec, ticket),
+        AttemptState::Deferred => rt.executor.admission.withdraw(&attempt.spec, ticket),
         AttemptState::Offered { worker, seat } if rt.host.take_back(worker, seat) => {
             running::leave_worker(rt, ticket)
         }
@@ -82,12 +83,12 @@ pub(crate) fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
             return false;
         }
     }
-    rt.attempts.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Preparing(0));
+    rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Preparing(0));
     true
 }
 
 /// Queues a worker's newest offers again, and says whether any was still to be had.
-pub(crate) fn take_offers_back(rt: &mut Runtime<impl Host>, worker: WorkerId, most: usize) -> bool {
+pub fn take_offers_back(rt: &mut Runtime<impl Host>, worker: WorkerId, most: usize) -> bool {
     let offers = rt.workers[&worker].offers.iter().rev().take(most);
     let mut taken = false;
     for ticket in offers.copied().collect::<Vec<_>>() {
@@ -99,7 +100,7 @@ pub(crate) fn take_offers_back(rt: &mut Runtime<impl Host>, worker: WorkerId, mo
     taken
 }
 
-pub(crate) fn fill_slots(rt: &mut Runtime<impl Host>) {
+pub fn fill_slots(rt: &mut Runtime<impl Host>) {
     admission::readmit(rt);
     fill_lanes(rt);
     if !rt.lanes.has_production_queue() && steal(rt) {
@@ -125,23 +126,22 @@ fn fill_lanes(rt: &mut Runtime<impl Host>) {
 fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
     let lane = share.lane;
     let Some(ticket) = rt.lanes.peek(lane) else { return false };
-    #[cfg(feature = "debugger")]
     if !lane.is_production() {
-        rt.end_spares_unfit_for(ticket);
+        agent::choosing_worker(rt, ticket);
     }
-    let habit = rt.attempts.habits.of(rt.attempts.attempts[&ticket].spec.call.function);
+    let habit = rt.executor.habits.of(rt.executor.attempts[&ticket].spec.call.function);
     if !admission::admit(rt, lane, ticket, habit) {
         return true;
     }
-    let (usage, attempt) = (usage_of(rt, lane, share.is_low), &rt.attempts.attempts[&ticket]);
+    let (usage, attempt) = (usage_of(rt, lane, share.is_low), &rt.executor.attempts[&ticket]);
     let must_claim = reads_marked_result(attempt);
     let mut spot = find_spot(rt, attempt, habit, share, &usage, attempt.debug.is_awaited());
     if spot.is_none() && running::is_shared(rt, attempt) && may_be_deadlocked(rt, lane, attempt.spec.depth) {
-        spot = find_spot(rt, &rt.attempts.attempts[&ticket], habit, share, &usage, true);
+        spot = find_spot(rt, &rt.executor.attempts[&ticket], habit, share, &usage, true);
     }
     let Some(spot) = spot else { return false };
     rt.lanes.remove(lane, ticket);
-    if must_claim && rt.must_claim_arguments(ticket) {
+    if must_claim && agent::claims_arguments(rt, ticket) {
         return true;
     }
     if habit.may_block() && intake::begins_job(rt, ticket) {
@@ -161,9 +161,7 @@ fn busy_workers(rt: &Runtime<impl Host>, lane: LaneId) -> impl Iterator<Item = (
     busy.filter(move |(_, worker)| worker.lane.shares_slots_with(lane))
 }
 
-pub(crate) fn busy_in_production(
-    rt: &Runtime<impl Host>,
-) -> impl Iterator<Item = (WorkerId, &Worker)> + Clone {
+pub fn busy_in_production(rt: &Runtime<impl Host>) -> impl Iterator<Item = (WorkerId, &Worker)> + Clone {
     busy_workers(rt, LaneId::Client(0))
 }
 
@@ -219,7 +217,7 @@ fn may_borrow(rt: &Runtime<impl Host>, share: &Share, usage: &Usage, milli_cpus:
 fn may_be_deadlocked(rt: &mut Runtime<impl Host>, lane: LaneId, depth: u32) -> bool {
     let mut still_since = Duration::ZERO;
     for (id, worker) in busy_workers(rt, lane) {
-        let running = || rt.attempts.attempts.get(&rt.host.running(id)?);
+        let running = || rt.executor.attempts.get(&rt.host.running(id)?);
         if worker.alive == worker.runnable || running().is_some_and(|running| running.spec.depth >= depth) {
             return false;
         }
@@ -233,9 +231,9 @@ fn may_be_deadlocked(rt: &mut Runtime<impl Host>, lane: LaneId, depth: u32) -> b
 }
 
 /// With `awaited`, the attempt starts even if there is no free slot.
-fn find_spot(
-    rt: &Runtime<impl Host>,
-    attempt: &Attempt,
+fn find_spot<H: Host>(
+    rt: &Runtime<H>,
+    attempt: &Attempt<H::Agent>,
     habit: Habit,
     share: &Share,
     usage: &Usage,
@@ -300,13 +298,13 @@ pub(super) fn offer_to(
     habit: Habit,
     is_aside: bool,
 ) {
-    let Some(attempt) = rt.attempts.attempts.get_mut(&ticket) else { return };
+    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let turn = Turn { may_block: habit.may_block(), is_aside, now: rt.now };
     let (seat, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
-    rt.attempts.admission.reserve(&attempt.spec);
+    rt.executor.admission.reserve(&attempt.spec);
     attempt.state = AttemptState::Offered { worker: id, seat };
     let deps = attempt.deps.iter().flatten().filter_map(|value| Outcome::payload(&value.outcome));
-    let offer = Offer {
+    let mut offer = Offer {
         ticket,
         seat,
         spec: attempt.spec.clone(),
@@ -322,17 +320,15 @@ pub(super) fn offer_to(
     for object in offer.spec.call.args.refs.iter().chain(offer.deps.iter().flat_map(|dep| &dep.refs)) {
         objects::grant(rt, id, *object);
     }
-    #[cfg(feature = "debugger")]
-    let offer =
-        if rt.agent.is_dormant() { offer } else { Offer { debug: rt.debug_offer(id, ticket), ..offer } };
+    agent::offering(rt, id, &mut offer);
     rt.host.tell(id, ToWorker::Run(offer));
 }
 
-pub(crate) fn is_ticking(rt: &Runtime<impl Host>) -> bool {
+pub fn is_ticking(rt: &Runtime<impl Host>) -> bool {
     rt.timers.is_set(Alarm::Tick)
 }
 
-pub(crate) fn is_stocked(rt: &Runtime<impl Host>) -> bool {
+pub fn is_stocked(rt: &Runtime<impl Host>) -> bool {
     is_ticking(rt)
         && !has_light_client(rt)
         && busy_in_production(rt).filter(|(_, it)| it.runnable > 1).count() >= rt.slots as usize
@@ -350,7 +346,7 @@ pub(super) fn keep_ticking(rt: &mut Runtime<impl Host>) {
 }
 
 /// Sizes each worker's offers to its speed, and frees what is stuck behind a long task.
-pub(crate) fn tick(rt: &mut Runtime<impl Host>) {
+pub fn tick(rt: &mut Runtime<impl Host>) {
     let crowded = rt.lanes.busy().iter().filter(|id| rt.workers[id].has_work_waiting());
     for id in crowded.copied().collect::<Vec<_>>() {
         keep_ticking(rt);
@@ -378,13 +374,13 @@ impl Worker {
 }
 
 /// Such an attempt is not offered early, because its claim must come at the moment when it starts.
-fn reads_marked_result(attempt: &Attempt) -> bool {
-    attempt.deps.iter().flatten().any(crate::agent::needs_claim)
+fn reads_marked_result(attempt: &Attempt<impl Records>) -> bool {
+    attempt.deps.iter().flatten().any(|value| value.arbiter().is_some())
 }
 
 /// Such an attempt is not offered early, because every offer copies its inputs, and one that is taken back is
 /// copied again.
-fn has_large_inputs(attempt: &Attempt) -> bool {
+fn has_large_inputs(attempt: &Attempt<impl Records>) -> bool {
     // The largest are mapped, not copied.
     let deps =
         attempt.deps.iter().flatten().map(|value| value.outcome.size()).filter(|size| *size < SHARED_BYTES);

@@ -19,7 +19,7 @@ pub(super) fn bypass_starting_workers(rt: &mut Runtime<impl Host>) {
         if let (Some(idle), &[ticket]) = (idle, &worker.offers[..])
             && slots::unschedule(rt, ticket)
         {
-            let habit = rt.attempts.habits.of(rt.attempts.attempts[&ticket].spec.call.function);
+            let habit = rt.executor.habits.of(rt.executor.attempts[&ticket].spec.call.function);
             slots::offer_to(rt, idle, ticket, habit, false);
         }
     }

@@ -71,7 +71,7 @@ pub(crate) fn record_ending(
         }
         _ => return,
     };
-    let Some(attempt) = rt.attempts.get(&ticket) else { return };
+    let Some(attempt) = rt.executor.get(&ticket) else { return };
     let call = &attempt.spec.call;
     let times = ran.map(|ran| ((rt.now - attempt.arrived).saturating_sub(ran), ran));
     let function = rt.blobs.function_name(call);
@@ -82,7 +82,7 @@ pub(crate) fn record_ending(
 /// True if the error began in this attempt.
 #[cold]
 fn keep_failure(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome, can_retry: bool) -> bool {
-    let Some(attempt) = rt.attempts.get(&ticket) else { return false };
+    let Some(attempt) = rt.executor.get(&ticket) else { return false };
     // The top-level call says which request a failure deep in the job belongs to.
     let is_top = attempt.spec.call.task == attempt.spec.job.0;
     let Some(error) = error_in(error).filter(|error| is_top || !error.is_passed_on) else { return false };
@@ -111,7 +111,7 @@ fn keep_failure(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome, ca
 }
 
 /// It takes only the values that are here, which are all that the attempt has read and still holds refs to.
-fn failed_call(rt: &Runtime<impl Host>, attempt: &Attempt) -> Option<FailedCall> {
+fn failed_call<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>) -> Option<FailedCall> {
     let call = attempt.spec.call.clone();
     let blobs = [call.code, call.function.group].map(|id| rt.blobs.get(id).cloned());
     let blobs = blobs.into_iter().collect::<Option<_>>()?;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::survey::{self, Answer, FailedCall, FailureRow};
-use hopstep_protocol::{Identity, ObjectId, Outcome, TaskId};
+use hopstep_protocol::survey::{Answer, FailedCall, FailureRow};
+use hopstep_protocol::{Identity, ObjectId, Outcome, TaskId, survey};
 use smol_str::SmolStr;
 
 use super::inputs::{Inputs, size_of};

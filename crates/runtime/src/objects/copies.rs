@@ -73,7 +73,7 @@ pub(super) fn keep_large(rt: &mut Runtime<impl Host>, id: ObjectId, outcome: &mu
     }
 }
 
-pub(crate) fn on_value_moved(rt: &mut Runtime<impl Host>, id: ObjectId, kept: &Bytes, moved: Bytes) {
+pub fn on_value_moved(rt: &mut Runtime<impl Host>, id: ObjectId, kept: &Bytes, moved: Bytes) {
     let own = match rt.objects.table.get_mut(&id).and_then(|object| object.outcome.as_mut()) {
         Some(Outcome::Value(value)) => Some(&mut value.bytes),
         _ => None,
@@ -107,7 +107,7 @@ pub(super) fn serve_copy(
     value: &Resolved,
 ) -> bool {
     let Outcome::Value(Payload { bytes, refs }) = &value.outcome else { return false };
-    if bytes.len() < SHARED_BYTES || !refs.is_empty() || to.is_guest() || crate::agent::needs_claim(value) {
+    if bytes.len() < SHARED_BYTES || !refs.is_empty() || to.is_guest() || value.arbiter().is_some() {
         return false;
     }
     let me = rt.me;
@@ -174,7 +174,7 @@ fn incoming_from(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId) -> O
     rt.objects.copies.incoming.get_mut(&id).filter(|incoming| incoming.source == source)
 }
 
-pub(crate) fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyMessage) {
+pub fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyMessage) {
     match message {
         CopyMessage::Expect(object) => {
             let now = rt.now;
@@ -262,11 +262,7 @@ fn take_copy(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId, bytes: B
     }
     let bytes = rt.host.keep_value(id, bytes);
     keep_copy(rt, id, bytes.clone(), Some(source));
-    let value = Resolved {
-        outcome: Outcome::Value(Payload { bytes, refs: Vec::new() }),
-        #[cfg(feature = "debugger")]
-        arbiter: None,
-    };
+    let value = Resolved::new(Outcome::Value(Payload { bytes, refs: Vec::new() }), None);
     values::take_value(rt, source, id, value, Estate::default());
 }
 
@@ -287,7 +283,7 @@ fn drop_copies(rt: &mut Runtime<impl Host>, is_unwanted: impl Fn(&Copy) -> bool)
     unwanted.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| drop_copy(rt, id));
 }
 
-pub(crate) fn copies_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+pub fn copies_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     drop_copies(rt, |copy| copy.source == Some(peer));
     rt.objects.copies.incoming.retain(|_, incoming| incoming.source != peer);
     // Pieces may have been lost with the channel, so its child must stall.
@@ -301,7 +297,7 @@ pub(crate) fn copies_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     }
 }
 
-pub(crate) fn check_copies(rt: &mut Runtime<impl Host>) {
+pub fn check_copies(rt: &mut Runtime<impl Host>) {
     let now = rt.now;
     drop_copies(rt, |copy| now >= copy.used_at + UNUSED_LIFE);
     for object in rt.objects.copies.incoming.keys().copied().collect::<Vec<_>>() {

@@ -9,7 +9,8 @@ use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
 use super::{Object, is_lost, loans, receipts, values};
-use crate::{Host, Runtime, blobs, owner};
+use crate::agent::Records;
+use crate::{Host, Runtime, agent, blobs, owner};
 
 /// The most bytes of values in one message, which leaves room for all else.
 pub const MAX_CARGO_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
@@ -19,7 +20,7 @@ pub fn too_large(what: &str, bytes: usize) -> String {
 }
 
 /// Lends every ref in `outcomes`. Those that `maker` made, and all that they need, go as heirlooms.
-pub(crate) fn bequeath(
+pub fn bequeath(
     rt: &mut Runtime<impl Host>,
     heir: PeerId,
     maker: Option<Ticket>,
@@ -37,7 +38,7 @@ pub(crate) fn bequeath(
             let is_anyones = object.maker.is_none() && object.outcome.is_some();
             maker.is_some() && object.owner == rt.me && (is_anyones || object.maker == maker)
         });
-        let pending = ours.and_then(|object| rt.owned.get(&object.task?));
+        let pending = ours.and_then(|object| rt.owner.get(&object.task?));
         if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
             bytes += outcome.size();
             unvisited.extend(outcome.refs());
@@ -59,13 +60,13 @@ pub(crate) fn bequeath(
     Ok(estate)
 }
 
-fn is_lost_here(rt: &Runtime<impl Host>, object: &Object) -> bool {
-    let is_coming = || object.task.is_some_and(|task| rt.owned.contains_key(&task));
+fn is_lost_here<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
+    let is_coming = || object.task.is_some_and(|task| rt.owner.contains_key(&task));
     object.outcome.as_ref().map_or_else(|| object.stranded && !is_coming(), is_lost)
 }
 
 /// Whether these refs, or any that they need, have lost their owner and have no value here.
-pub(crate) fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Item = ObjectId>) -> bool {
+pub fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Item = ObjectId>) -> bool {
     let mut unvisited: Vec<_> = refs.collect();
     let mut seen = FxHashSet::default();
     while let Some(id) = unvisited.pop() {
@@ -73,7 +74,7 @@ pub(crate) fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Ite
         if is_lost_here(rt, object) {
             return true;
         }
-        match (&object.outcome, object.task.and_then(|task| rt.owned.get(&task))) {
+        match (&object.outcome, object.task.and_then(|task| rt.owner.get(&task))) {
             (Some(outcome), _) => unvisited.extend(outcome.refs()),
             (None, Some(owned)) => unvisited.extend(owned.spec.call.refs()),
             (None, None) => {}
@@ -86,7 +87,7 @@ fn add_heirloom(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, estate:
     loans::lend(rt, heir, id);
     let task =
         rt.objects.table.get(&id).filter(|object| object.outcome.is_none()).and_then(|object| object.task);
-    let state = match task.and_then(|task| rt.owned.get(&task)) {
+    let state = match task.and_then(|task| rt.owner.get(&task)) {
         None => HeirloomState::Ready(values::hand_out(rt, id)),
         Some(owned) => {
             for blob in [owned.spec.call.code, owned.spec.call.function.group] {
@@ -99,7 +100,7 @@ fn add_heirloom(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, estate:
                 line: if owned.line.is_empty() { vec![rt.me] } else { owned.line.clone() },
                 attempt: owned.attempt,
                 #[cfg(feature = "debugger")]
-                debug: (owned.debug.marker().cloned().map(Box::new), rt.object_pace(id)),
+                debug: Default::default(),
             };
             if heir != rt.me {
                 receipts::add_heir(rt, heir, id);
@@ -107,16 +108,18 @@ fn add_heirloom(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, estate:
             state
         }
     };
-    estate.heirlooms.push(Heirloom {
+    let mut heirloom = Heirloom {
         object: id,
         state,
         #[cfg(feature = "debugger")]
-        history: rt.history_of(id).map(Box::new),
-    });
+        history: None,
+    };
+    agent::returning_ref(rt, &mut heirloom);
+    estate.heirlooms.push(heirloom);
 }
 
 /// Takes over an estate on behalf of `maker`, the attempt that launched `source`, the task that it comes from.
-pub(crate) fn inherit(
+pub fn inherit(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     source: Option<TaskId>,
@@ -142,18 +145,16 @@ pub(crate) fn inherit(
         }
         is_news
     });
-    let objects: Vec<_> = new.iter().take_while(|_| !rt.agent.is_dormant()).map(|it| it.object).collect();
-    for heirloom in new {
-        #[cfg(feature = "debugger")]
-        if let Some(history) = heirloom.history {
-            rt.take_history(from, heirloom.object, *history);
-        }
+    let objects: Vec<_> =
+        new.iter().take_while(|_| !Records::is_dormant(&rt.agent)).map(|it| it.object).collect();
+    for mut heirloom in new {
+        agent::taking_ref(rt, from, &mut heirloom);
         fill_heirloom(rt, from, maker, heirloom.object, heirloom.state);
     }
     estate.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     back.into_iter().for_each(|id| receipts::take_ref_back(rt, id));
     if let Some(source) = source.filter(|_| !objects.is_empty()) {
-        rt.debugger_inherited(source, &objects);
+        agent::took_refs(rt, source, &objects);
     }
 }
 
@@ -166,7 +167,7 @@ fn take_title(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, 
     let known = object.owner == me && !stranded;
     // Never take it from an attempt that is still running here: it would then not pass it on.
     let (old_maker, task) = (object.maker, object.task);
-    let kept = known && old_maker.is_some_and(|old| rt.attempts.is_working(old));
+    let kept = known && old_maker.is_some_and(|old| rt.executor.is_working(old));
     let object = if stranded { values::revive(rt, id, me) } else { values::object_or_new(rt, id, from) };
     if !kept {
         object.maker = maker;
@@ -199,11 +200,11 @@ fn retitle_contents(rt: &mut Runtime<impl Host>, id: ObjectId, old_maker: Option
     let mut unvisited = inner.unwrap_or_default().to_vec();
     while let Some(id) = unvisited.pop() {
         // Any other is only lent, and may belong to another job.
-        let is_left = |it: &&Object| it.owner == rt.me && it.maker == old_maker;
+        let is_left = |it: &&Object<_>| it.owner == rt.me && it.maker == old_maker;
         let Some(object) = rt.objects.table.get(&id).filter(is_left) else { continue };
         let task = object.task;
         unvisited.extend(object.outcome.iter().flat_map(Outcome::refs));
-        unvisited.extend(task.and_then(|it| rt.owned.get(&it)).iter().flat_map(|it| it.spec.call.refs()));
+        unvisited.extend(task.and_then(|it| rt.owner.get(&it)).iter().flat_map(|it| it.spec.call.refs()));
         rt.objects.table.entry(id).and_modify(|object| object.maker = maker);
         task.into_iter().for_each(|task| owner::change_launcher(rt, task, maker));
         retitled.push(id);
@@ -225,23 +226,20 @@ fn fill_heirloom(
             line,
             attempt,
             #[cfg(feature = "debugger")]
-                debug: (marker, pace),
+            debug,
         } => {
             let task = spec.call.task;
             values::object_or_new(rt, id, rt.me).task = Some(task);
-            if owner::inherit_task(rt, from, maker, spec, attempt, line) {
-                #[cfg(feature = "debugger")]
-                rt.mark_inherited(task, marker);
-            }
+            let _is_new = owner::inherit_task(rt, from, maker, spec, attempt, line);
             #[cfg(feature = "debugger")]
-            rt.take_pace(from, id, pace);
+            agent::took_pending_ref(rt, from, id, _is_new, debug);
             owner::prune_inherited(rt, Some(task));
         }
     }
 }
 
 /// Repays an estate that came too late to be of use.
-pub(crate) fn decline(rt: &mut Runtime<impl Host>, from: PeerId, estate: Estate) {
+pub fn decline(rt: &mut Runtime<impl Host>, from: PeerId, estate: Estate) {
     let lent = estate.loans.iter().map(|loan| loan.object);
     for id in lent.chain(estate.heirlooms.iter().map(|heirloom| heirloom.object)) {
         rt.send(from, Message::Repay(id));

@@ -11,7 +11,7 @@ use super::{Object, estate, is_lost, lost, values};
 use crate::counts::count_down;
 use crate::{Host, Runtime};
 
-pub(crate) fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
+pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
     if !rt.peers.is_gone(to) {
         values::hold(rt, id);
         *rt.objects.loans.entry(to).or_default().entry(id).or_default() += 1;
@@ -26,7 +26,7 @@ pub(crate) fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loa
 }
 
 /// An earlier owner's value is only a copy, and its heir may have made again a ref that is lost in it.
-fn is_spoilt(rt: &Runtime<impl Host>, object: &Object) -> bool {
+fn is_spoilt<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
     let inner = object.outcome.iter().flat_map(Outcome::refs).copied();
     object.has_heirs && object.is_readable() && estate::leads_to_lost_ref(rt, inner)
 }
@@ -41,14 +41,14 @@ fn standing_of(rt: &Runtime<impl Host>, id: ObjectId) -> Standing {
 }
 
 /// The object lasts to the end of the turn, and after that for as long as something here holds it.
-pub(crate) fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, standing }: Loan) {
+pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, standing }: Loan) {
     let owner_is_gone = rt.peers.is_gone(owner) || owner == rt.me;
     // The heir of a copy may keep its loan from here, and two loans in a ring would never be repaid.
     let is_from_heir = || rt.objects.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
     let is_outranked =
         |own| standing > own && !(own != Standing::Lost && standing == Standing::Title && is_from_heir());
     let was_dropped =
-        |it: &Object| it.has_heirs && it.outcome.as_ref().is_some_and(is_lost) && is_from_heir();
+        |it: &Object<_>| it.has_heirs && it.outcome.as_ref().is_some_and(is_lost) && is_from_heir();
     if rt
         .objects
         .table
@@ -94,7 +94,7 @@ fn mend_spoilt_copy(rt: &mut Runtime<impl Host>, id: ObjectId, heir: PeerId) {
     }
 }
 
-fn is_being_mended(rt: &Runtime<impl Host>, object: &Object) -> bool {
+fn is_being_mended<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
     object.has_heirs && object.outcome.is_none() && object.task.is_none() && object.owner == rt.me
 }
 
@@ -116,26 +116,26 @@ fn drop_spoilt_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
 }
 
 /// Even a ref that has been freed is lent, as lost. Loans that stayed with the machines in between could form a ring.
-pub(crate) fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
+pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
     lend(rt, to, id);
     rt.send(to, Message::Lent(id));
 }
 
-pub(crate) fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {
+pub fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {
     let object = rt.objects.table.get_mut(&id).filter(|object| object.owner == owner);
     if let Some(spare) = object.map_or(Some(owner), |object| object.lender.replace(owner)) {
         rt.send(spare, Message::Repay(id));
     }
 }
 
-pub(crate) fn take_repayment(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
+pub fn take_repayment(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
     if rt.objects.loans.get_mut(&from).is_some_and(|loans| count_down(loans, id)) {
         values::release(rt, id);
     }
 }
 
 /// Writes off all that was lent to a lost peer, and all that it lent us.
-pub(crate) fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
+pub fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
     for (id, count) in rt.objects.loans.remove(&peer).unwrap_or_default() {
         values::release_all(rt, std::iter::repeat_n(id, count as usize));
     }
@@ -187,8 +187,20 @@ fn strand(rt: &mut Runtime<impl Host>, id: ObjectId) {
 }
 
 /// For a new owner. The lender may come to borrow from here, and two loans in a ring would never be repaid.
-pub(crate) fn repay_lender(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn repay_lender(rt: &mut Runtime<impl Host>, id: ObjectId) {
     if let Some(lender) = rt.objects.table.get_mut(&id).and_then(|object| object.lender.take()) {
         rt.send(lender, Message::Repay(id));
     }
+}
+
+/// Takes up a loan that came ahead of the object's value. False if the object has a source already.
+pub fn take_loan(rt: &mut Runtime<impl Host>, id: ObjectId, lender: PeerId) -> bool {
+    let object = rt.objects.table.get_mut(&id).filter(|it| it.task.is_none() && it.lender.is_none());
+    object.map(|object| object.lender = Some(lender)).is_some()
+}
+
+/// Becomes the object's owner. It may have been borrowed, and two loans in a ring would never be repaid.
+pub fn take_ownership(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    values::object_or_new(rt, id, rt.me).owner = rt.me;
+    repay_lender(rt, id);
 }

@@ -11,32 +11,26 @@ mod values;
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::copies::{check_copies, copies_lost_peer, on_copy_message, on_value_moved};
-pub use self::estate::{MAX_CARGO_BYTES, too_large};
-pub(crate) use self::estate::{bequeath, decline, inherit, leads_to_lost_ref};
-pub(crate) use self::loans::{
-    borrow, lend, lend_directly, repay_lender, settle_loans_with, switch_lender, take_repayment,
+pub use self::copies::{check_copies, copies_lost_peer, on_copy_message, on_value_moved};
+pub use self::estate::{MAX_CARGO_BYTES, bequeath, decline, inherit, leads_to_lost_ref, too_large};
+pub use self::loans::{
+    borrow, lend, lend_directly, repay_lender, settle_loans_with, switch_lender, take_loan, take_ownership,
+    take_repayment,
 };
-pub(crate) use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
-pub(crate) use self::succession::{
-    ask_earlier_owner_for, keep_heirlooms_of, release_heirlooms_of, serve_heir,
+pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
+pub use self::succession::{ask_earlier_owner_for, keep_heirlooms_of, release_heirlooms_of, serve_heir};
+pub use self::unread::{expect_reader_of_task, report_what_is_left, tell_client};
+pub use self::values::{
+    INLINE_BYTES, Object, ObjectMut, Waiter, add_result, fetch, free_unheld, grant, hand_out, hold, is_lost,
+    keep, lost, lost_text, put, release, release_all, reset, resolve, resolve_result, restore, serve_value,
+    stop_waiting, take_grant_back, take_resolved, take_value, unseal, wait_for,
 };
-#[cfg(feature = "debugger")]
-pub(crate) use self::unread::tell_client;
-pub(crate) use self::unread::{expect_reader_of_task, report_what_is_left};
-#[cfg(feature = "debugger")]
-pub use self::values::lost_text;
-pub use self::values::{INLINE_BYTES, Object, Waiter, is_lost, lost};
-pub(crate) use self::values::{
-    add_result, fetch, free_unheld, grant, hand_out, hold, object_or_new, put, release, release_all, resolve,
-    resolve_result, restore, revive, serve_value, stop_waiting, take_grant_back, take_resolved, take_value,
-    unseal, wait_for,
-};
+use crate::agent::Records;
 
 #[derive(Default)]
-pub struct Objects {
+pub struct Objects<A: Records> {
     /// An object is here while something holds it, and until the end of that turn.
-    table: FxHashMap<ObjectId, Object>,
+    table: FxHashMap<ObjectId, Object<A>>,
     /// Those to free at the end of the turn, unless something holds them by then.
     unheld: Vec<ObjectId>,
     /// What has been lent to each peer, and how often.
@@ -47,9 +41,9 @@ pub struct Objects {
     unread: unread::Unread,
 }
 
-read_only!(Objects.table: FxHashMap<ObjectId, Object>);
+read_only!(Objects<A>.table: FxHashMap<ObjectId, Object<A>>);
 
-impl Objects {
+impl<A: Records> Objects<A> {
     pub fn outcome(&self, id: ObjectId) -> Option<&Outcome> {
         self.table.get(&id)?.outcome.as_ref()
     }
@@ -58,12 +52,10 @@ impl Objects {
         self.table.get(&id).is_some_and(|object| !object.is_readable())
     }
 
-    #[cfg(feature = "debugger")]
     pub fn loans(&self) -> &FxHashMap<PeerId, FxHashMap<ObjectId, u32>> {
         &self.loans
     }
 
-    #[cfg(feature = "debugger")]
     pub fn unclaimed(&self) -> &FxHashMap<PeerId, Vec<ObjectId>> {
         &self.unclaimed
     }
@@ -89,5 +81,20 @@ impl Objects {
 
     pub fn has_leftovers(&self) -> bool {
         !self.table.is_empty() || !self.copies.is_empty() || !self.unread.is_empty()
+    }
+
+    #[inline]
+    pub fn debug_mut(&mut self, id: ObjectId) -> Option<ObjectMut<'_, A>> {
+        self.table.get_mut(&id).map(|it| it.debug_mut())
+    }
+
+    pub fn change_debug(&mut self, id: ObjectId, change: impl FnOnce(ObjectMut<'_, A>)) {
+        if let Some(object) = self.debug_mut(id) {
+            change(object);
+        }
+    }
+
+    pub fn all_debug_mut(&mut self) -> impl Iterator<Item = (&ObjectId, ObjectMut<'_, A>)> {
+        self.table.iter_mut().map(|(id, object)| (id, object.debug_mut()))
     }
 }

@@ -8,6 +8,7 @@ use hopstep_protocol::{ObjectId, PeerId};
 use smallvec::SmallVec;
 
 use super::{Object, Waiter, is_lost, loans, lost, values};
+use crate::agent::Records;
 use crate::{Host, Runtime};
 
 #[derive(Default)]
@@ -19,7 +20,7 @@ pub struct Receipts {
     owed: Option<PeerId>,
 }
 
-impl Object {
+impl<A: Records> Object<A> {
     pub fn is_readable(&self) -> bool {
         self.outcome.is_some() && self.receipts.as_ref().is_none_or(|it| it.awaited.is_empty())
     }
@@ -91,7 +92,7 @@ fn ask_for_receipt(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId) {
 }
 
 /// Only a lender is kept waiting. Loans make no ring, and so neither do these waits.
-pub(crate) fn take_ask_for_receipt(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
+pub fn take_ask_for_receipt(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
     match rt.objects.table.get_mut(&id) {
         Some(object) if object.owner == rt.me && object.lender == Some(from) && !object.is_readable() => {
             object.receipts.get_or_insert_default().owed = Some(from);
@@ -119,7 +120,7 @@ pub(super) fn give_last_receipt(rt: &mut Runtime<impl Host>, id: ObjectId, recei
     }
 }
 
-pub(crate) fn take_receipt(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, is_lost: bool) {
+pub fn take_receipt(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, is_lost: bool) {
     let object =
         rt.objects.table.get_mut(&id).filter(|it| it.outcome.is_some() && it.awaits_receipt_from(heir));
     let Some(receipts) = object.and_then(|object| object.receipts.as_mut()) else { return };
@@ -154,6 +155,6 @@ fn drop_unread(rt: &mut Runtime<impl Host>, id: ObjectId) {
 }
 
 /// The channel to the heir was lost, and any question with it.
-pub(crate) fn ask_again_for_receipts(rt: &mut Runtime<impl Host>, heir: PeerId) {
+pub fn ask_again_for_receipts(rt: &mut Runtime<impl Host>, heir: PeerId) {
     awaiting_receipts_from(rt, heir).into_iter().for_each(|id| ask_for_receipt(rt, heir, id));
 }

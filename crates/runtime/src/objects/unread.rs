@@ -7,8 +7,9 @@ use hopstep_protocol::{JobId, ObjectId, Outcome, Printed, Stream, TaskId};
 use rustc_hash::FxHashMap;
 
 use super::Object;
+use crate::agent::Records;
 use crate::failures::error_in;
-use crate::{Host, Runtime, output};
+use crate::{Host, Runtime, agent, output};
 
 /// A peer reports this many of one client's errors in each period.
 const MAX_REPORTS: u32 = 10;
@@ -35,7 +36,7 @@ impl Unread {
     }
 
     #[inline]
-    pub fn note_read(&mut self, id: ObjectId, object: &Object) {
+    pub fn note_read(&mut self, id: ObjectId, object: &Object<impl Records>) {
         if !self.errors.is_empty() {
             self.errors.remove(&object.task.unwrap_or(id.0));
         }
@@ -43,8 +44,8 @@ impl Unread {
 }
 
 /// Just before an owned task's results become this error.
-pub(crate) fn expect_reader_of_task(rt: &mut Runtime<impl Host>, task: TaskId, outcome: &Outcome) {
-    let Some(owned) = rt.owned.get(&task).filter(|owned| !owned.cancelled) else { return };
+pub fn expect_reader_of_task(rt: &mut Runtime<impl Host>, task: TaskId, outcome: &Outcome) {
+    let Some(owned) = rt.owner.get(&task).filter(|owned| !owned.cancelled) else { return };
     // An argument's error is the task's own, and is reported as that.
     for id in &owned.spec.call.deps {
         let failed = rt.objects.table.get(id).filter(|it| it.outcome.as_ref() == Some(outcome));
@@ -67,7 +68,7 @@ pub(super) fn expect_reader_of_ref(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(Object { owner, task, maker, outcome: Some(outcome), .. }) = rt.objects.table.get(&id) else {
         return;
     };
-    let holder = maker.and_then(|maker| rt.attempts.get(&maker)).filter(|_| *owner == rt.me);
+    let holder = maker.and_then(|maker| rt.executor.get(&maker)).filter(|_| *owner == rt.me);
     if let Some(job) = holder.map(|attempt| attempt.spec.job) {
         let error = || Error { job, outcome: outcome.clone(), results: 1 };
         rt.objects.unread.errors.entry(task.unwrap_or(id.0)).or_insert_with(error);
@@ -75,7 +76,7 @@ pub(super) fn expect_reader_of_ref(rt: &mut Runtime<impl Host>, id: ObjectId) {
 }
 
 #[inline]
-pub(super) fn report_if_unread(rt: &mut Runtime<impl Host>, id: ObjectId, object: &Object) {
+pub(super) fn report_if_unread<H: Host>(rt: &mut Runtime<H>, id: ObjectId, object: &Object<H::Agent>) {
     if rt.objects.unread.errors.is_empty() {
         return;
     }
@@ -90,12 +91,11 @@ pub(super) fn report_if_unread(rt: &mut Runtime<impl Host>, id: ObjectId, object
 }
 
 /// A client is about to close.
-pub(crate) fn report_what_is_left(rt: &mut Runtime<impl Host>) {
+pub fn report_what_is_left(rt: &mut Runtime<impl Host>) {
     for (task, error) in std::mem::take(&mut rt.objects.unread.errors) {
         report_unread(rt, task, error);
     }
-    #[cfg(feature = "debugger")]
-    rt.report_unfinished_marked_tasks();
+    agent::client_leaving(rt);
 }
 
 #[cold]
@@ -115,7 +115,7 @@ fn report_unread(rt: &mut Runtime<impl Host>, task: TaskId, Error { job, outcome
     tell_client(rt, job, task, format!("hopstep: {text}\n"));
 }
 
-pub(crate) fn tell_client(rt: &mut Runtime<impl Host>, job: JobId, task: TaskId, text: String) {
+pub fn tell_client(rt: &mut Runtime<impl Host>, job: JobId, task: TaskId, text: String) {
     output::pass_output_up(
         rt,
         job,

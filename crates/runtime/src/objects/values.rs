@@ -8,16 +8,16 @@ use smallvec::SmallVec;
 
 use super::receipts::Receipts;
 use super::{copies, estate, loans, receipts, unread};
-use crate::agent::ObjectDebug;
+use crate::agent::{DebugObject, Records};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, executor, owner, requests, saved};
+use crate::{Host, Runtime, agent, executor, owner, requests, saved};
 
 /// A larger value does not travel inside a submission.
 pub const INLINE_BYTES: usize = 32 << 10;
 /// How long a fetched large value outlasts its last use here, as the next task often wants it too.
 const LINGER: Duration = Duration::from_secs(1);
 
-pub struct Object {
+pub struct Object<A: Records> {
     /// Grants to workers, loans to peers, and calls and values that contain the ref.
     pub holds: u32,
     /// Once set, it holds the refs inside it.
@@ -44,7 +44,31 @@ pub struct Object {
     /// The owned task that produces it.
     pub task: Option<TaskId>,
     pub waiters: SmallVec<[Waiter; 1]>,
-    pub debug: ObjectDebug,
+    pub debug: A::Object,
+}
+
+/// An object whose debug record alone can be changed.
+pub struct ObjectMut<'a, A: Records> {
+    pub debug: &'a mut A::Object,
+    pub outcome: &'a Option<Outcome>,
+    pub stranded: bool,
+    pub maker: Option<Ticket>,
+    pub task: Option<TaskId>,
+    pub waiters: &'a [Waiter],
+}
+
+impl<A: Records> Object<A> {
+    #[inline]
+    pub(super) fn debug_mut(&mut self) -> ObjectMut<'_, A> {
+        ObjectMut {
+            debug: &mut self.debug,
+            outcome: &self.outcome,
+            stranded: self.stranded,
+            maker: self.maker,
+            task: self.task,
+            waiters: &self.waiters,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,9 +83,8 @@ pub enum Waiter {
     Seal(u64),
     /// The saved job whose top-level task produces it.
     Job(JobId),
-    /// The key of an orphan, or of a launch that may adopt one.
-    #[cfg(feature = "debugger")]
-    Key,
+    /// The agent, which wants the value for itself.
+    Agent,
 }
 
 impl Waiter {
@@ -73,7 +96,7 @@ impl Waiter {
     }
 }
 
-impl Object {
+impl<A: Records> Object<A> {
     pub(super) fn new(owner: PeerId) -> Self {
         Self {
             holds: 0,
@@ -90,7 +113,7 @@ impl Object {
             maker: None,
             task: None,
             waiters: SmallVec::new(),
-            debug: ObjectDebug::default(),
+            debug: Default::default(),
         }
     }
 }
@@ -109,7 +132,11 @@ pub fn is_lost(outcome: &Outcome) -> bool {
 }
 
 /// The object, made if it is new. A new one lasts to the end of the turn unless something holds it.
-pub(crate) fn object_or_new(rt: &mut Runtime<impl Host>, id: ObjectId, owner: PeerId) -> &mut Object {
+pub(super) fn object_or_new<H: Host>(
+    rt: &mut Runtime<H>,
+    id: ObjectId,
+    owner: PeerId,
+) -> &mut Object<H::Agent> {
     rt.objects.table.entry(id).or_insert_with(|| {
         rt.objects.unheld.push(id);
         Object::new(owner)
@@ -117,10 +144,10 @@ pub(crate) fn object_or_new(rt: &mut Runtime<impl Host>, id: ObjectId, owner: Pe
 }
 
 /// Makes a stranded object pending again, with a new owner.
-pub(crate) fn revive(rt: &mut Runtime<impl Host>, id: ObjectId, owner: PeerId) -> &mut Object {
+pub(super) fn revive<H: Host>(rt: &mut Runtime<H>, id: ObjectId, owner: PeerId) -> &mut Object<H::Agent> {
     let stale = object_or_new(rt, id, owner).outcome.take();
     release_all(rt, stale.iter().flat_map(Outcome::refs).copied());
-    rt.debugger_revived(id);
+    agent::pending_again(rt, id);
     if stale.is_some() {
         requests::wait_again(rt, id);
     }
@@ -131,13 +158,13 @@ pub(crate) fn revive(rt: &mut Runtime<impl Host>, id: ObjectId, owner: PeerId) -
     object
 }
 
-pub(crate) fn hold(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn hold(rt: &mut Runtime<impl Host>, id: ObjectId) {
     // A ref that nobody lent us must fail, not hang.
     let unknown = || Object { outcome: Some(lost(id)), stranded: true, ..Object::new(rt.me) };
     rt.objects.table.entry(id).or_insert_with(unknown).holds += 1;
 }
 
-pub(crate) fn release(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn release(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     object.holds -= 1;
     if object.holds == 0 {
@@ -145,11 +172,11 @@ pub(crate) fn release(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
-pub(crate) fn release_all(rt: &mut Runtime<impl Host>, ids: impl IntoIterator<Item = ObjectId>) {
+pub fn release_all(rt: &mut Runtime<impl Host>, ids: impl IntoIterator<Item = ObjectId>) {
     ids.into_iter().for_each(|id| release(rt, id));
 }
 
-pub(crate) fn free_unheld(rt: &mut Runtime<impl Host>) {
+pub fn free_unheld(rt: &mut Runtime<impl Host>) {
     while let Some(id) = rt.objects.unheld.pop() {
         let std::collections::hash_map::Entry::Occupied(entry) = rt.objects.table.entry(id) else {
             continue;
@@ -159,7 +186,7 @@ pub(crate) fn free_unheld(rt: &mut Runtime<impl Host>) {
         }
         let object = entry.remove();
         copies::drop_own_copy(rt, id);
-        rt.debugger_freed(&object);
+        agent::freed(rt, &object);
         unread::report_if_unread(rt, id, &object);
         if let Some(receipts) = &object.receipts {
             receipts::give_last_receipt(rt, id, receipts);
@@ -172,33 +199,33 @@ pub(crate) fn free_unheld(rt: &mut Runtime<impl Host>) {
     }
 }
 
-pub(crate) fn grant(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
+pub fn grant(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
     if rt.workers.add_grant(worker, id) {
         hold(rt, id);
     }
 }
 
-pub(crate) fn take_grant_back(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
+pub fn take_grant_back(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
     if rt.workers.remove_grant(worker, id) {
         release(rt, id);
     }
 }
 
-pub(crate) fn put(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, id: ObjectId, value: Payload) {
+pub fn put(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, id: ObjectId, value: Payload) {
     object_or_new(rt, id, rt.me).maker = Some(by);
     grant(rt, worker, id);
-    rt.debugger_put(by, id);
+    agent::put(rt, by, id);
     resolve(rt, id, Outcome::Value(value));
 }
 
-pub(crate) fn restore(rt: &mut Runtime<impl Host>, worker: WorkerId, objects: Vec<(ObjectId, Outcome)>) {
+pub fn restore(rt: &mut Runtime<impl Host>, worker: WorkerId, objects: Vec<(ObjectId, Outcome)>) {
     let ids: Vec<_> = objects.iter().map(|(id, _)| *id).collect();
     unseal(rt, objects);
     ids.into_iter().for_each(|id| grant(rt, worker, id));
 }
 
 /// Registers a waiter and returns true, unless the outcome can be read already.
-pub(crate) fn wait_for(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) -> bool {
+pub fn wait_for(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) -> bool {
     let Some(object) = rt.objects.table.get_mut(&id).filter(|object| !object.is_readable()) else {
         return false;
     };
@@ -208,19 +235,19 @@ pub(crate) fn wait_for(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter
         fetch(rt, id, None);
     }
     if watched {
-        rt.debugger_new_waiter(id, waiter);
+        agent::new_waiter(rt, id, waiter);
     }
     true
 }
 
-pub(crate) fn stop_waiting(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
+pub fn stop_waiting(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
     if let Some(object) = rt.objects.table.get_mut(&id) {
         object.waiters.retain(|other| *other != waiter);
     }
 }
 
 /// Asks for a borrowed object's outcome, from a peer that is known to have it or else from its owner.
-pub(crate) fn fetch(rt: &mut Runtime<impl Host>, id: ObjectId, holder: Option<PeerId>) {
+pub fn fetch(rt: &mut Runtime<impl Host>, id: ObjectId, holder: Option<PeerId>) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     if object.outcome.is_none() && object.asked.is_none() && object.owner != rt.me {
         let source = holder.unwrap_or(object.owner);
@@ -232,7 +259,7 @@ pub(crate) fn fetch(rt: &mut Runtime<impl Host>, id: ObjectId, holder: Option<Pe
 }
 
 /// Sets the outcome, unless there is one: a ref's value never changes.
-pub(crate) fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) {
+pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) {
     copies::keep_large(rt, id, &mut outcome);
     let Some(object) = rt.objects.table.get_mut(&id).filter(|object| object.outcome.is_none()) else {
         return;
@@ -242,7 +269,7 @@ pub(crate) fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Ou
     object.outcome = Some(outcome);
     let (waiters, has_receipts) = (std::mem::take(&mut object.waiters), object.receipts.is_some());
     if object.debug.is_watched() {
-        rt.debugger_resolved(id, &waiters);
+        agent::resolved(rt, id, &waiters);
     }
     inner.into_iter().for_each(|inner| hold(rt, inner));
     if is_error {
@@ -261,28 +288,24 @@ pub(super) fn wake(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<
             Waiter::Heir(peer) => send_value(rt, peer, id, true),
             Waiter::Seal(seal) => saved::advance_seal(rt, seal),
             Waiter::Job(job) => saved::seal_result(rt, job),
-            #[cfg(feature = "debugger")]
-            Waiter::Key => rt.debugger_key_changed(),
+            Waiter::Agent => agent::woken(rt),
         }
     }
 }
 
 /// The outcome, for someone who may go on to read it.
-pub(crate) fn hand_out(rt: &mut Runtime<impl Host>, id: ObjectId) -> Resolved {
+pub fn hand_out(rt: &mut Runtime<impl Host>, id: ObjectId) -> Resolved {
     resolved(rt, id, false)
 }
 
-fn resolved(rt: &mut Runtime<impl Host>, id: ObjectId, _is_copy: bool) -> Resolved {
+fn resolved(rt: &mut Runtime<impl Host>, id: ObjectId, is_copy: bool) -> Resolved {
     let object = rt.objects.table.get_mut(&id);
     object.iter().for_each(|object| rt.objects.unread.note_read(id, object));
-    Resolved {
-        outcome: object.as_ref().and_then(|object| object.outcome.clone()).unwrap_or_else(|| lost(id)),
-        #[cfg(feature = "debugger")]
-        arbiter: object.and_then(|object| object.debug.hand_out(_is_copy)),
-    }
+    let outcome = object.as_ref().and_then(|object| object.outcome.clone()).unwrap_or_else(|| lost(id));
+    Resolved::new(outcome, object.and_then(|object| object.debug.hand_out(is_copy)))
 }
 
-pub(crate) fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
+pub fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
     if wait_for(rt, id, Waiter::Borrower(to)) {
         owner::note_needed(rt, id);
     } else {
@@ -294,26 +317,20 @@ pub(crate) fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId)
 pub(super) fn send_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, is_heir: bool) {
     let maker = if is_heir { rt.objects.table[&id].maker } else { None };
     // Any other borrower serves only the arguments of its own tasks.
-    let speaks_for_it = |object: &Object| object.owner == rt.me || object.owner.is_guest();
+    let speaks_for_it = |object: &Object<_>| object.owner == rt.me || object.owner.is_guest();
     let mut value = resolved(rt, id, !is_heir && rt.objects.table.get(&id).is_some_and(speaks_for_it));
     let estate =
         estate::bequeath(rt, to, maker, std::slice::from_ref(&value.outcome)).unwrap_or_else(|why| {
             value.outcome = Outcome::Failed(Failure::Refused, why);
             Estate::default()
         });
-    rt.debugger_sent_value(id, to);
+    agent::sending_value(rt, id, to);
     if is_heir || !copies::serve_copy(rt, to, id, &value) {
         rt.send(to, Message::Value { object: id, value, estate });
     }
 }
 
-pub(crate) fn take_value(
-    rt: &mut Runtime<impl Host>,
-    from: PeerId,
-    id: ObjectId,
-    value: Resolved,
-    estate: Estate,
-) {
+pub fn take_value(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, value: Resolved, estate: Estate) {
     let awaited =
         rt.objects.table.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
     let Some(object) = awaited else { return estate::decline(rt, from, estate) };
@@ -335,7 +352,7 @@ pub(crate) fn take_value(
 }
 
 /// Resolves a borrowed or inherited object.
-pub(crate) fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved) {
+pub fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     let arbitrated = object.debug.arrive(&value);
     // An heir has no more need of the old owner, unless reads are claimed there, or its heirs or borrowers may ask there.
@@ -352,7 +369,7 @@ pub(crate) fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Re
 
 /// A faulty peer can have named the id already, and what holds that object will still let go of it.
 #[inline]
-pub(crate) fn add_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, maker: Option<Ticket>) {
+pub fn add_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, maker: Option<Ticket>) {
     let result = Object { maker, task: Some(task), ..Object::new(rt.me) };
     if let Some(Object { holds, .. }) = rt.objects.table.insert(id, result) {
         rt.objects.table.entry(id).and_modify(|result| result.holds = holds);
@@ -361,7 +378,7 @@ pub(crate) fn add_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId
 
 /// Gives an owned task's result its outcome.
 #[inline]
-pub(crate) fn resolve_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, outcome: Outcome) {
+pub fn resolve_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, outcome: Outcome) {
     // It may have been freed and then borrowed again, from an heir that has run the task itself.
     let Some(object) = rt.objects.table.get_mut(&id).filter(|object| object.task == Some(task)) else {
         return;
@@ -375,7 +392,7 @@ pub(crate) fn resolve_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: Ta
 }
 
 /// Makes gathered values into objects again. They last the turn unless something holds them.
-pub(crate) fn unseal(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)>) {
+pub fn unseal(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)>) {
     for (id, _) in &objects {
         let object = object_or_new(rt, *id, rt.me);
         if object.stranded || object.standing < Standing::Title {
@@ -403,4 +420,14 @@ pub(crate) fn unseal(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcom
         // Anyone may have read it from the store.
         hand_out(rt, id);
     }
+}
+
+/// Makes the object, as this peer's own, unless it exists. A new one lasts to the end of the turn unless it is held.
+pub fn keep<H: Host>(rt: &mut Runtime<H>, id: ObjectId) -> ObjectMut<'_, H::Agent> {
+    object_or_new(rt, id, rt.me).debug_mut()
+}
+
+/// Makes the object pending again, as this peer's own.
+pub fn reset(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    revive(rt, id, rt.me);
 }

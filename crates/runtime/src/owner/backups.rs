@@ -13,6 +13,7 @@ use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
 use super::{Owned, OwnedState, tasks};
+use crate::agent::{DebugTask, Records};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -56,7 +57,7 @@ impl Backups {
     }
 }
 
-impl Owned {
+impl<A: Records> Owned<A> {
     /// The node that runs it, if it may have a backup. A task of several slots may fit nowhere else.
     fn node_to_back_up(&self) -> Option<PeerId> {
         let (OwnedState::Sent(node), options) = (self.state, &self.spec.call.options) else { return None };
@@ -68,57 +69,57 @@ impl Owned {
 /// For a turn that places tasks.
 #[inline]
 pub(super) fn watch_executors(rt: &mut Runtime<impl Host>) {
-    if rt.owned.backups.placed_at.replace(rt.now).is_none() {
+    if rt.owner.backups.placed_at.replace(rt.now).is_none() {
         rt.timers.set(Alarm::Executors, rt.now + LOOK_EVERY);
     }
 }
 
 /// A node that has acknowledged a task owes no answer until that ends, so it has to be asked if it lives.
-pub(crate) fn look_at_executors(rt: &mut Runtime<impl Host>) {
+pub fn look_at_executors(rt: &mut Runtime<impl Host>) {
     let mut nodes = Vec::new();
-    if rt.owned.backups.placed_at.is_some_and(|at| rt.now < at + WATCH_FOR) {
-        nodes.extend(rt.owned.tasks.values().filter_map(|it| it.node_to_back_up()).filter(|it| *it != rt.me));
+    if rt.owner.backups.placed_at.is_some_and(|at| rt.now < at + WATCH_FOR) {
+        nodes.extend(rt.owner.tasks.values().filter_map(|it| it.node_to_back_up()).filter(|it| *it != rt.me));
         nodes.sort_unstable();
         nodes.dedup();
     }
     if nodes.is_empty() {
-        rt.owned.backups.placed_at = None;
+        rt.owner.backups.placed_at = None;
     } else {
-        let wait = LOOK_EVERY.max(LOOK_LATER_PER_TASK * rt.owned.tasks.len() as u32);
+        let wait = LOOK_EVERY.max(LOOK_LATER_PER_TASK * rt.owner.tasks.len() as u32);
         rt.timers.set(Alarm::Executors, rt.now + wait);
     }
     rt.host.expect_answers(nodes);
 }
 
-pub(crate) fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
-    let its = rt.owned.tasks.iter().filter(|(_, owned)| owned.node_to_back_up() == Some(node));
+pub fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
+    let its = rt.owner.tasks.iter().filter(|(_, owned)| owned.node_to_back_up() == Some(node));
     let mut tasks: Vec<_> =
-        its.map(|(task, _)| *task).filter(|it| !rt.owned.backups.originals.contains_key(it)).collect();
+        its.map(|(task, _)| *task).filter(|it| !rt.owner.backups.originals.contains_key(it)).collect();
     tasks.sort_unstable();
     for task in tasks {
-        let Some(owned) = rt.owned.tasks.get_mut(&task) else { continue };
-        rt.owned.backups.originals.insert(task, Original { node, attempt: owned.attempt });
-        owned.attempt = rt.owned.backups.last_attempt(task, owned.attempt).saturating_add(1);
+        let Some(owned) = rt.owner.tasks.get_mut(&task) else { continue };
+        rt.owner.backups.originals.insert(task, Original { node, attempt: owned.attempt });
+        owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
         rt.counters.tasks_backed_up += 1;
         tasks::await_arguments(rt, task);
     }
 }
 
 /// The node answers again, and its attempts are further on than their backups.
-pub(crate) fn withdraw_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
-    rt.owned.backups.with_original_on(node).into_iter().for_each(|task| withdraw_backup(rt, task));
+pub fn withdraw_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
+    rt.owner.backups.with_original_on(node).into_iter().for_each(|task| withdraw_backup(rt, task));
 }
 
 /// Makes the original the current attempt again, if the task has a backup.
-pub(crate) fn withdraw_backup(rt: &mut Runtime<impl Host>, task: TaskId) {
+pub fn withdraw_backup(rt: &mut Runtime<impl Host>, task: TaskId) {
     let (Some(original), Some(owned)) =
-        (rt.owned.backups.originals.remove(&task), rt.owned.tasks.get_mut(&task))
+        (rt.owner.backups.originals.remove(&task), rt.owner.tasks.get_mut(&task))
     else {
         return;
     };
     let (backup, is_cancelled) = (owned.peer(), owned.cancelled);
     debug_assert_ne!(backup, Some(original.node), "a silent node gets no backup");
-    rt.owned.backups.withdrawn.insert(task, owned.attempt);
+    rt.owner.backups.withdrawn.insert(task, owned.attempt);
     (owned.state, owned.attempt) = (OwnedState::Sent(original.node), original.attempt);
     backup.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
     if is_cancelled {
@@ -134,7 +135,7 @@ pub(super) fn withdraw_backup_if_beaten(
     task: TaskId,
     attempt: u32,
 ) {
-    if rt.owned.backups.originals.get(&task).is_some_and(|it| (it.node, it.attempt) == (from, attempt)) {
+    if rt.owner.backups.originals.get(&task).is_some_and(|it| (it.node, it.attempt) == (from, attempt)) {
         withdraw_backup(rt, task);
     }
 }
@@ -142,17 +143,17 @@ pub(super) fn withdraw_backup_if_beaten(
 /// For a task that has ended.
 #[cold]
 pub(super) fn abandon_original(rt: &mut Runtime<impl Host>, task: TaskId) {
-    rt.owned.backups.withdrawn.remove(&task);
-    if let Some(Original { node, .. }) = rt.owned.backups.originals.remove(&task) {
+    rt.owner.backups.withdrawn.remove(&task);
+    if let Some(Original { node, .. }) = rt.owner.backups.originals.remove(&task) {
         rt.send(node, Message::Abort { task, why: Abort::Abandoned });
     }
 }
 
 /// Each backup of an attempt that was lost has become its retry.
-pub(crate) fn backups_lost_peer(rt: &mut Runtime<impl Host>, node: PeerId) {
-    for task in rt.owned.backups.with_original_on(node) {
-        rt.owned.backups.originals.remove(&task);
-        let Some(owned) = rt.owned.tasks.get_mut(&task) else { continue };
+pub fn backups_lost_peer(rt: &mut Runtime<impl Host>, node: PeerId) {
+    for task in rt.owner.backups.with_original_on(node) {
+        rt.owner.backups.originals.remove(&task);
+        let Some(owned) = rt.owner.tasks.get_mut(&task) else { continue };
         let most = owned.spec.call.options.max_retries;
         owned.retries_used += u32::from(owned.retries_used < most && most != u32::MAX);
         rt.counters.tasks_retried += 1;

@@ -8,16 +8,17 @@ use hopstep_protocol::peer::{Abort, HeirloomState, Resolved};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
 use super::{Mishap, Owned, OwnedState, tasks};
+use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
-impl Owned {
+impl<A: Records> Owned<A> {
     pub fn earlier_owners(&self, me: PeerId) -> &[PeerId] {
         &self.line[..self.line.iter().position(|owner| *owner == me).unwrap_or(0)]
     }
 }
 
 /// Takes over a pending call from `from`. False if it is owned here already.
-pub(crate) fn inherit_task(
+pub fn inherit_task(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     launcher: Option<Ticket>,
@@ -25,7 +26,7 @@ pub(crate) fn inherit_task(
     attempt: u32,
     mut line: Vec<PeerId>,
 ) -> bool {
-    if rt.owned.tasks.contains_key(&spec.call.task) {
+    if rt.owner.tasks.contains_key(&spec.call.task) {
         return false;
     }
     line.retain(|owner| *owner != rt.me);
@@ -35,9 +36,9 @@ pub(crate) fn inherit_task(
 }
 
 /// A ref that comes back has had more owners meanwhile. They may still need it, and then later heirs ask them.
-pub(crate) fn extend_line(rt: &mut Runtime<impl Host>, state: &HeirloomState) {
+pub fn extend_line(rt: &mut Runtime<impl Host>, state: &HeirloomState) {
     let HeirloomState::Pending { spec, line, .. } = state else { return };
-    let Some(owned) = rt.owned.tasks.get_mut(&spec.call.task) else { return };
+    let Some(owned) = rt.owner.tasks.get_mut(&spec.call.task) else { return };
     for owner in [&rt.me].into_iter().chain(line) {
         if !owned.line.contains(owner) {
             owned.line.push(*owner);
@@ -46,9 +47,9 @@ pub(crate) fn extend_line(rt: &mut Runtime<impl Host>, state: &HeirloomState) {
 }
 
 /// Forgets an inherited call once none of its results is awaited here.
-pub(crate) fn prune_inherited(rt: &mut Runtime<impl Host>, task: Option<TaskId>) {
+pub fn prune_inherited(rt: &mut Runtime<impl Host>, task: Option<TaskId>) {
     task.into_iter().for_each(|task| take_early_results(rt, task));
-    let Some(owned) = task.and_then(|task| rt.owned.tasks.get(&task)) else { return };
+    let Some(owned) = task.and_then(|task| rt.owner.tasks.get(&task)) else { return };
     let call = &owned.spec.call;
     // A result that is only borrowed does not count, as nothing would look again when that is freed.
     let is_awaited = |id| rt.objects.get(&id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
@@ -59,15 +60,15 @@ pub(crate) fn prune_inherited(rt: &mut Runtime<impl Host>, task: Option<TaskId>)
 
 /// Who can still send an inherited task's results: the peer that was going to, or else the nearest before it.
 pub(super) fn source_of(rt: &Runtime<impl Host>, task: TaskId) -> Option<PeerId> {
-    let owned = rt.owned.tasks.get(&task).filter(|owned| owned.is_inherited())?;
+    let owned = rt.owner.tasks.get(&task).filter(|owned| owned.is_inherited())?;
     let earlier = owned.earlier_owners(rt.me);
     let present = owned.peer().filter(|peer| earlier.contains(peer));
     present.iter().chain(earlier.iter().rev()).copied().find(|peer| rt.peers.live.contains_key(peer))
 }
 
 /// Asks again for all that was to come over a lost channel.
-pub(crate) fn reclaim_heirlooms_from(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    let cut_off = rt.owned.tasks.iter().filter(|(_, owned)| owned.state == OwnedState::Inherited(peer));
+pub fn reclaim_heirlooms_from(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    let cut_off = rt.owner.tasks.iter().filter(|(_, owned)| owned.state == OwnedState::Inherited(peer));
     let mut cut_off: Vec<_> = cut_off.map(|(task, _)| *task).collect();
     cut_off.sort_unstable();
     cut_off.into_iter().for_each(|task| _ = asks_earlier_owner(rt, task));
@@ -75,7 +76,7 @@ pub(crate) fn reclaim_heirlooms_from(rt: &mut Runtime<impl Host>, peer: PeerId) 
 
 /// False if none is left, and so the task has to run again.
 fn asks_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
-    let (Some(source), Some(owned)) = (source_of(rt, task), rt.owned.tasks.get_mut(&task)) else {
+    let (Some(source), Some(owned)) = (source_of(rt, task), rt.owner.tasks.get_mut(&task)) else {
         return false;
     };
     owned.state = OwnedState::Inherited(source);
@@ -90,16 +91,16 @@ fn asks_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
 }
 
 /// Gives a result back unless its task has others. Those count together, or some could come from a second run.
-pub(crate) fn unless_early(
+pub fn unless_early(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     id: ObjectId,
     value: Resolved,
 ) -> Option<Resolved> {
     let has_more =
-        |it: &&mut Box<Owned>| it.state == OwnedState::Inherited(from) && it.spec.call.options.returns > 1;
+        |it: &&mut Box<Owned<_>>| it.state == OwnedState::Inherited(from) && it.spec.call.options.returns > 1;
     let task = rt.objects.get(&id).and_then(|object| object.task);
-    let Some(owned) = task.and_then(|task| rt.owned.tasks.get_mut(&task)).filter(has_more) else {
+    let Some(owned) = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(has_more) else {
         return Some(value);
     };
     let inner = value.outcome.refs().to_vec();
@@ -112,7 +113,7 @@ pub(crate) fn unless_early(
 
 /// Resolves an inherited task's results, if no more are to come.
 fn take_early_results(rt: &mut Runtime<impl Host>, task: TaskId) {
-    let Some(owned) = rt.owned.tasks.get_mut(&task).filter(|owned| !owned.early.is_empty()) else {
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|owned| !owned.early.is_empty()) else {
         return;
     };
     let source = owned.peer();
@@ -130,9 +131,9 @@ pub(super) fn release_results(rt: &mut Runtime<impl Host>, results: &[(ObjectId,
 }
 
 /// Goes on without an earlier owner that has lost the result or one of the call's refs, if this runtime has not.
-pub(crate) fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker: PeerId) -> bool {
-    let is_asked = |owned: &&mut Box<Owned>| owned.state == OwnedState::Inherited(maker);
-    let Some(owned) = task.and_then(|task| rt.owned.tasks.get_mut(&task)).filter(is_asked) else {
+pub fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker: PeerId) -> bool {
+    let is_asked = |owned: &&mut Box<Owned<_>>| owned.state == OwnedState::Inherited(maker);
+    let Some(owned) = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(is_asked) else {
         return false;
     };
     let (task, results) = (owned.spec.call.task, owned.spec.call.results());

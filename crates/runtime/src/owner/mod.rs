@@ -3,35 +3,32 @@
 mod backlog;
 mod backups;
 mod inherited;
-#[cfg(feature = "debugger")]
-mod origins;
 mod placement;
 mod tasks;
 
 use std::collections::VecDeque;
 
-use hopstep_protocol::TaskId;
+use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
-#[cfg(feature = "debugger")]
-pub(crate) use self::backups::withdraw_backup;
-pub(crate) use self::backups::{backups_lost_peer, look_at_executors, start_backups, withdraw_backups};
-pub(crate) use self::inherited::{
+pub use self::backups::{
+    backups_lost_peer, look_at_executors, start_backups, withdraw_backup, withdraw_backups,
+};
+pub use self::inherited::{
     extend_line, inherit_task, prune_inherited, reclaim_heirlooms_from, takes_over_lost, unless_early,
 };
-#[cfg(feature = "debugger")]
-pub(crate) use self::origins::set_origin_of_job;
-pub(crate) use self::placement::{place_for_the_last_time, place_tasks};
-pub use self::tasks::{Mishap, Owned, OwnedState, cancelled};
-pub(crate) use self::tasks::{
-    abandon_owned, abort_producer, abort_task, argument_ready, await_arguments, change_launcher, fail,
-    inherit_options, launch, note_needed, own_job, pass_manner_on, retry_tasks_on, take_verdict,
+pub use self::placement::{place_for_the_last_time, place_tasks};
+pub use self::tasks::{
+    Mishap, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, argument_ready,
+    await_arguments, cancelled, change_launcher, fail, inherit_options, launch, note_needed, own_job,
+    pass_manner_on, retry_tasks_on, take_verdict,
 };
+use crate::agent::Records;
 
 #[derive(Default)]
-pub struct Owner {
+pub struct Owner<A: Records> {
     /// A task is here from its launch until its results are resolved.
-    tasks: FxHashMap<TaskId, Box<Owned>>,
+    tasks: FxHashMap<TaskId, Box<Owned<A>>>,
     /// The sum of their arguments' sizes.
     argument_bytes: usize,
     /// Those that have just become free to go.
@@ -43,9 +40,9 @@ pub struct Owner {
     turn: usize,
 }
 
-read_only!(Owner.tasks: FxHashMap<TaskId, Box<Owned>>);
+read_only!(Owner<A>.tasks: FxHashMap<TaskId, Box<Owned<A>>>);
 
-impl Owner {
+impl<A: Records> Owner<A> {
     pub fn argument_bytes(&self) -> usize {
         self.argument_bytes
     }
@@ -56,7 +53,6 @@ impl Owner {
     }
 
     /// Has the task placed in this turn, if it is ready by then.
-    #[cfg(feature = "debugger")]
     pub fn unblock(&mut self, task: TaskId) {
         self.unblocked.push_back(task);
     }
@@ -67,5 +63,29 @@ impl Owner {
 
     pub fn has_leftovers(&self) -> bool {
         !self.tasks.is_empty() || self.argument_bytes > 0 || !self.backups.is_empty()
+    }
+
+    #[inline]
+    pub fn debug_mut(&mut self, task: TaskId) -> Option<OwnedMut<'_, A>> {
+        self.tasks.get_mut(&task).map(|it| it.debug_mut())
+    }
+
+    /// The task has gone to this node by the agent's own message.
+    pub fn note_sent(&mut self, task: TaskId, node: PeerId) {
+        self.tasks.entry(task).and_modify(|owned| owned.state = OwnedState::Sent(node));
+    }
+
+    /// Uses up one of the task's retries. False if none is left.
+    pub fn spend_retry(&mut self, task: TaskId) -> bool {
+        let Some(owned) = self.tasks.get_mut(&task) else { return false };
+        let most = owned.spec.call.options.max_retries;
+        let has_one = owned.retries_used < most;
+        owned.retries_used += u32::from(has_one && most != u32::MAX);
+        has_one
+    }
+
+    /// The task's next attempt gets a higher number than `last`.
+    pub fn skip_attempts(&mut self, task: TaskId, last: u32) {
+        self.tasks.entry(task).and_modify(|owned| owned.attempt = owned.attempt.max(last.saturating_add(1)));
     }
 }

@@ -13,7 +13,7 @@ use crate::lanes::LaneId;
 use crate::objects::INLINE_BYTES;
 use crate::queue::DepthQueue;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, objects};
+use crate::{Host, Runtime, agent, objects};
 
 /// The most bytes of argument values inside one submission.
 const INLINE_TOTAL_BYTES: usize = 1 << 20;
@@ -39,18 +39,18 @@ enum Choice {
     Impossible(String),
 }
 
-pub(crate) fn place_tasks(rt: &mut Runtime<impl Host>) {
-    if rt.owned.unblocked.is_empty() && rt.owned.backlog.is_empty() {
+pub fn place_tasks(rt: &mut Runtime<impl Host>) {
+    if rt.owner.unblocked.is_empty() && rt.owner.backlog.is_empty() {
         return;
     }
     rt.peers.choose_neighbours(rt.me);
     balance::refresh_own_load(rt);
-    while let Some(task) = rt.owned.unblocked.pop_front() {
+    while let Some(task) = rt.owner.unblocked.pop_front() {
         place_unblocked(rt, task);
     }
-    let mut backlog = std::mem::take(&mut rt.owned.backlog);
+    let mut backlog = std::mem::take(&mut rt.owner.backlog);
     backlog.queues().for_each(|(client, queue)| place_queue(rt, client, queue));
-    rt.owned.backlog = backlog;
+    rt.owner.backlog = backlog;
 }
 
 fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<TaskId>) {
@@ -59,9 +59,9 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
     // Where the latest parents went.
     let mut parents = Vec::new();
     while let Some(task) = queue.peek() {
-        if let Some(owned) = rt.owned.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
+        if let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
             let (depth, call) = (owned.spec.depth + u32::from(owned.is_needed), &owned.spec.call);
-            let is_parent = rt.tempo.is_batching() && rt.attempts.may_block(call.function);
+            let is_parent = rt.tempo.is_batching() && rt.executor.may_block(call.function);
             let (spread, siblings) = (call.options.spread, if is_parent { &parents[..] } else { &[] });
             let next = run
                 .filter(|(node, left)| *left > 0 && !is_parent && balance::has_room(rt, *node, client, depth))
@@ -82,7 +82,7 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
 }
 
 fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
-    let Some(owned) = rt.owned.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
+    let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
         return;
     };
     let mut arguments = owned.spec.call.deps.iter().filter_map(|id| rt.objects.outcome(*id));
@@ -91,29 +91,29 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
     }
     let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
     let choice = required_node(rt, &owned.spec);
-    #[cfg(feature = "debugger")]
+    if agent::withholds(rt, task) {
+        return;
+    }
     let choice = match choice {
-        _ if rt.agent.is_dormant() => choice,
-        _ if !rt.is_cleared_for_dispatch(task) => return,
-        Choice::NoRoom => rt.choose_haunt(task).map_or(choice, Choice::Node),
+        Choice::NoRoom => agent::choose_node(rt, task).map_or(choice, Choice::Node),
         _ => choice,
     };
     match choice {
         Choice::Node(node) => dispatch(rt, task, node),
         // New jobs that wait for a process must not crowd out one that they wait for.
-        Choice::NoRoom if rt.owned.tasks[&task].is_needed => rt.owned.backlog.push(client, depth + 1, task),
-        Choice::NoRoom => rt.owned.backlog.push(client, depth, task),
+        Choice::NoRoom if rt.owner.tasks[&task].is_needed => rt.owner.backlog.push(client, depth + 1, task),
+        Choice::NoRoom => rt.owner.backlog.push(client, depth, task),
         Choice::Impossible(_) => _ = rt.timers.set(Alarm::Unplaceable(task), rt.now + JOIN_PATIENCE),
     }
 }
 
-pub(crate) fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
-    let Some(owned) = rt.owned.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
+pub fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
         return;
     };
     match required_node(rt, &owned.spec) {
         Choice::Impossible(why) => tasks::fail(rt, task, Outcome::Failed(Failure::Refused, why)),
-        Choice::Node(_) | Choice::NoRoom => rt.owned.unblocked.push_back(task),
+        Choice::Node(_) | Choice::NoRoom => rt.owner.unblocked.push_back(task),
     }
 }
 
@@ -127,7 +127,7 @@ pub(super) fn place_bounced(rt: &mut Runtime<impl Host>, task: TaskId, idle: Opt
 /// A bounce names a neighbour of the executor's. Following them all would link us to hundreds of nodes.
 /// With `None` the task takes its turn in the backlog.
 fn node_in_place_of(rt: &mut Runtime<impl Host>, idle: PeerId, task: TaskId) -> Option<PeerId> {
-    let owned = rt.owned.tasks.get(&task)?;
+    let owned = rt.owner.tasks.get(&task)?;
     let (state, depth, client) = (owned.state, owned.spec.depth, owned.spec.call.options.tenant.client);
     rt.peers
         .live
@@ -204,14 +204,14 @@ fn least_loaded(
     if stays && here < FULL {
         return Some(rt.me);
     }
-    rt.owned.turn = (rt.owned.turn + 1) % neighbours.len();
+    rt.owner.turn = (rt.owner.turn + 1) % neighbours.len();
     if outbox::may_batch(rt, LaneId::Client(client)) {
         return cheapest(rt, client, depth, spread, parents);
     }
     let neighbours = &rt.peers.neighbours;
     // Two different ones, or a node that has fallen silent would now and then have no rival.
-    let other = rt.owned.turn + rt.random.random_range(1..neighbours.len().max(2));
-    let pair = [rt.owned.turn, other].map(|index| neighbours[index % neighbours.len()]);
+    let other = rt.owner.turn + rt.random.random_range(1..neighbours.len().max(2));
+    let pair = [rt.owner.turn, other].map(|index| neighbours[index % neighbours.len()]);
     let best = |peers: &[PeerId]| {
         let open = peers.iter().filter(|peer| balance::has_room(rt, **peer, client, depth));
         open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
@@ -230,7 +230,7 @@ fn cheapest(
     parents: &[PeerId],
 ) -> Option<PeerId> {
     let ranked = rt.peers.neighbours.iter().copied().enumerate();
-    let in_turn = ranked.clone().skip(rt.owned.turn).chain(ranked.take(rt.owned.turn));
+    let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
     let fare = |rank, peer| match peer {
         _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_FARE,
         _ if peer == rt.me => HOME_FARE * u64::from(spread),
@@ -244,7 +244,7 @@ fn cheapest(
 }
 
 fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
-    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     owned.state = OwnedState::Sent(node);
     let mut run = Run {
         spec: owned.spec.clone(),
@@ -253,13 +253,13 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
         deps: Vec::with_capacity(owned.spec.call.deps.len()),
         loans: Vec::new(),
         #[cfg(feature = "debugger")]
-        marker: owned.debug.marker().cloned().map(Box::new),
+        marker: None,
     };
     let mut lent = run.spec.call.args.refs.clone();
     let mut room = INLINE_TOTAL_BYTES;
     for &id in &run.spec.call.deps {
         let size = rt.objects.outcome(id).map_or(0, Outcome::size);
-        rt.debugger_sent_value(id, node);
+        agent::sending_value(rt, id, node);
         if size <= INLINE_BYTES.min(room) {
             room -= size;
             let value = objects::hand_out(rt, id);
@@ -273,19 +273,11 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     run.loans = lent.into_iter().map(|id| objects::lend(rt, node, id)).collect();
     backups::watch_executors(rt);
     rt.balance.note_sent(node, rt.now);
-    #[cfg(feature = "debugger")]
-    if run.marker.is_some() {
-        rt.marked_task_sent(task, node);
-    }
-    let lane = Some(LaneId::Client(run.spec.call.options.tenant.client));
-    #[cfg(feature = "debugger")]
-    let lane = lane.filter(|_| run.marker.is_none());
+    let is_marked = agent::dispatching(rt, &mut run, node);
+    let lane = (!is_marked).then_some(LaneId::Client(run.spec.call.options.tenant.client));
     outbox::send_for(rt, lane, node, Message::Run(run));
-    if rt.owned.tasks[&task].is_needed {
+    if rt.owner.tasks[&task].is_needed {
         rt.send(node, Message::Needed(task));
     }
-    #[cfg(feature = "debugger")]
-    if !rt.agent.is_dormant() {
-        rt.debugger_dispatched(task, node);
-    }
+    agent::dispatched(rt, task, node);
 }

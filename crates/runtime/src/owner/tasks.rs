@@ -8,16 +8,14 @@ use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 
 use super::{backups, inherited, placement};
-use crate::agent::OwnedDebug;
+use crate::agent::{DebugTask, Records};
 use crate::objects::{Waiter, lost};
-use crate::{Host, Runtime, executor, objects};
+use crate::{Host, Runtime, agent, executor, objects};
 
-pub struct Owned {
+pub struct Owned<A: Records> {
     pub spec: Arc<Spec>,
     pub launcher: Option<Ticket>,
-    /// As `Fingerprint::turn`. Unmarked work keeps it for an attach.
-    #[cfg(feature = "debugger")]
-    pub turn: u32,
+
     pub state: OwnedState,
     /// Its known owners, from the one that sees it through. Empty while this peer is the only one.
     pub line: Vec<PeerId>,
@@ -31,7 +29,29 @@ pub struct Owned {
     pub cancelled: bool,
     /// A live task other than its parent waits for it.
     pub is_needed: bool,
-    pub debug: OwnedDebug,
+    pub debug: A::Task,
+}
+
+/// A task whose debug record alone can be changed.
+pub struct OwnedMut<'a, A: Records> {
+    pub debug: &'a mut A::Task,
+    pub spec: &'a Arc<Spec>,
+    pub launcher: Option<Ticket>,
+    pub state: OwnedState,
+    pub attempt: u32,
+}
+
+impl<A: Records> Owned<A> {
+    #[inline]
+    pub(super) fn debug_mut(&mut self) -> OwnedMut<'_, A> {
+        OwnedMut {
+            debug: &mut self.debug,
+            spec: &self.spec,
+            launcher: self.launcher,
+            state: self.state,
+            attempt: self.attempt,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +64,16 @@ pub enum OwnedState {
     Inherited(PeerId),
 }
 
+impl OwnedState {
+    /// Who is going to send the task's results.
+    pub fn peer(self) -> Option<PeerId> {
+        match self {
+            Self::Sent(peer) | Self::Inherited(peer) => Some(peer),
+            Self::Needs(_) | Self::Ready => None,
+        }
+    }
+}
+
 /// Why an attempt is over without a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
@@ -54,13 +84,12 @@ pub enum Mishap {
     MachineLost,
 }
 
-impl Owned {
+impl<A: Records> Owned<A> {
     pub(super) fn new(spec: Arc<Spec>, launcher: Option<Ticket>) -> Self {
         Self {
             spec,
             launcher,
-            #[cfg(feature = "debugger")]
-            turn: 0,
+
             state: OwnedState::Ready,
             line: Vec::new(),
             early: Vec::new(),
@@ -69,7 +98,7 @@ impl Owned {
             solo: false,
             cancelled: false,
             is_needed: false,
-            debug: OwnedDebug::default(),
+            debug: Default::default(),
         }
     }
 
@@ -78,10 +107,7 @@ impl Owned {
     }
 
     pub fn peer(&self) -> Option<PeerId> {
-        match self.state {
-            OwnedState::Sent(peer) | OwnedState::Inherited(peer) => Some(peer),
-            OwnedState::Needs(_) | OwnedState::Ready => None,
-        }
+        self.state.peer()
     }
 }
 
@@ -90,9 +116,9 @@ pub fn cancelled(task: TaskId) -> String {
 }
 
 /// A call has its launcher's tenant, origin and `env_vars`. Only a client's own code chooses a priority.
-pub(crate) fn inherit_options(rt: &Runtime<impl Host>, launch: &mut Launch) {
+pub fn inherit_options(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
     let options = &mut launch.call.options;
-    let Some(launcher) = rt.attempts.get(&launch.by).filter(|_| launch.by != Ticket::CLIENT) else {
+    let Some(launcher) = rt.executor.get(&launch.by).filter(|_| launch.by != Ticket::CLIENT) else {
         (options.tenant.client, options.tenant.user) = (rt.me.0, rt.user.as_str().into());
         options.origin = None;
         return;
@@ -104,19 +130,17 @@ pub(crate) fn inherit_options(rt: &Runtime<impl Host>, launch: &mut Launch) {
         options
             .change_process(|process| _ = process.env.entry(name.clone()).or_insert_with(|| value.clone()));
     }
-    #[cfg(feature = "debugger")]
     if launcher.number > 1 {
-        super::origins::add_launcher(rt, launch, None);
+        agent::launching_in_retry(rt, launch);
     }
 }
 
-pub(crate) fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch) {
+pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch) {
     inherit_options(rt, &mut launch);
     let (by, task) = (launch.by, launch.call.task);
     executor::note_started(rt, by);
-    #[cfg(feature = "debugger")]
-    let turn = rt.attempts.count_launch(by);
-    let parent = rt.attempts.get(&by).filter(|_| by != Ticket::CLIENT);
+    let debug = agent::new_task(rt, by);
+    let parent = rt.executor.get(&by).filter(|_| by != Ticket::CLIENT);
     let is_cancelled = |job| rt.cancelled_jobs.covers(job, &launch.call.options.tenant.user);
     let unwanted = parent.is_some_and(|parent| parent.given_up || is_cancelled(parent.spec.job));
     let unwanted = unwanted || rt.cancelled_jobs.covers_tenant(&launch.call.options.tenant, rt.now);
@@ -125,14 +149,7 @@ pub(crate) fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: 
         objects::add_result(rt, id, task, Some(by));
         objects::grant(rt, worker, id);
     }
-    own(
-        rt,
-        Owned {
-            #[cfg(feature = "debugger")]
-            turn,
-            ..Owned::new(Arc::new(Spec { call: launch.call, job, depth }), Some(by))
-        },
-    );
+    own(rt, Owned { debug, ..Owned::new(Arc::new(Spec { call: launch.call, job, depth }), Some(by)) });
     if unwanted {
         return abort_task(rt, task, Abort::Cancelled);
     }
@@ -141,65 +158,61 @@ pub(crate) fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: 
         return fail(rt, task, Outcome::Failed(Failure::Refused, why));
     }
     #[cfg(feature = "debugger")]
-    if launch.debug.is_some() || !rt.agent.is_dormant() {
-        rt.mark_launch(by, task, launch.debug);
-    }
+    agent::launched(rt, by, task, launch.debug);
     await_arguments(rt, task);
 }
 
-pub(super) fn own(rt: &mut Runtime<impl Host>, owned: Owned) {
+pub(super) fn own<H: Host>(rt: &mut Runtime<H>, owned: Owned<H::Agent>) {
     let (task, launcher) = (owned.spec.call.task, owned.launcher);
     owned.spec.call.refs().for_each(|id| objects::hold(rt, id));
-    rt.owned.argument_bytes += owned.spec.call.args.bytes.len();
-    rt.owned.tasks.entry(task).insert_entry(Box::new(owned)).into_mut().debug.note_launch(rt.now);
+    rt.owner.argument_bytes += owned.spec.call.args.bytes.len();
+    rt.owner.tasks.entry(task).insert_entry(Box::new(owned)).into_mut().debug.note_launch(rt.now);
     executor::add_child(rt, launcher, task);
 }
 
-pub(super) fn disown(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<Box<Owned>> {
-    let owned = rt.owned.tasks.remove(&task)?;
-    rt.owned.argument_bytes -= owned.spec.call.args.bytes.len();
+pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<Owned<H::Agent>>> {
+    let owned = rt.owner.tasks.remove(&task)?;
+    rt.owner.argument_bytes -= owned.spec.call.args.bytes.len();
     // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
     objects::release_all(rt, owned.spec.call.refs());
     inherited::release_results(rt, &owned.early);
-    if !rt.owned.backups.is_empty() {
+    if !rt.owner.backups.is_empty() {
         backups::abandon_original(rt, task);
     }
-    if !rt.agent.is_dormant() {
-        rt.debugger_disowned(&owned);
-    }
+    agent::task_removed(rt, &owned);
     Some(owned)
 }
 
 /// A task's ref has been returned to another attempt on this node, which now counts as its parent.
-pub(crate) fn change_launcher(rt: &mut Runtime<impl Host>, task: TaskId, launcher: Option<Ticket>) {
-    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+pub fn change_launcher(rt: &mut Runtime<impl Host>, task: TaskId, launcher: Option<Ticket>) {
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     let old = std::mem::replace(&mut owned.launcher, launcher);
     executor::add_child(rt, launcher, task);
-    rt.debugger_changed_launcher(task, old);
+    agent::launcher_changed(rt, task, old);
 }
 
-pub(crate) fn await_arguments(rt: &mut Runtime<impl Host>, task: TaskId) {
-    let Some(owned) = rt.owned.tasks.get(&task) else { return };
+pub fn await_arguments(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.tasks.get(&task) else { return };
     let deps = owned.spec.call.deps.clone();
     let missing = deps.into_iter().filter(|id| objects::wait_for(rt, *id, Waiter::Task(task))).count() as u32;
     set_missing(rt, task, missing);
 }
 
-pub(crate) fn argument_ready(rt: &mut Runtime<impl Host>, task: TaskId) {
-    if let Some(OwnedState::Needs(missing)) = rt.owned.tasks.get(&task).map(|owned| owned.state) {
+pub fn argument_ready(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if let Some(OwnedState::Needs(missing)) = rt.owner.tasks.get(&task).map(|owned| owned.state) {
         set_missing(rt, task, missing - 1);
     }
 }
 
 fn set_missing(rt: &mut Runtime<impl Host>, task: TaskId, missing: u32) {
-    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     owned.state = if missing == 0 { OwnedState::Ready } else { OwnedState::Needs(missing) };
     if missing == 0 {
-        rt.owned.unblocked.push_back(task);
+        rt.owner.unblocked.push_back(task);
     }
 }
 
-pub(crate) fn take_verdict(
+pub fn take_verdict(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     task: TaskId,
@@ -207,19 +220,17 @@ pub(crate) fn take_verdict(
     verdict: Verdict,
     estate: Estate,
 ) {
-    if !rt.owned.backups.is_empty() {
+    if !rt.owner.backups.is_empty() {
         backups::withdraw_backup_if_beaten(rt, from, task, attempt);
     }
-    let current = |owned: &&mut Box<Owned>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
-    let Some(owned) = rt.owned.tasks.get_mut(&task).filter(current) else {
+    let current =
+        |owned: &&mut Box<Owned<_>>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(current) else {
         return objects::decline(rt, from, estate);
     };
     let launcher = owned.launcher;
     objects::inherit(rt, from, Some(task), launcher, estate);
-    #[cfg(feature = "debugger")]
-    if !rt.agent.is_dormant() {
-        rt.debugger_verdict(task, attempt);
-    }
+    agent::verdict_received(rt, task, attempt);
     act_on_verdict(rt, from, task, verdict);
 }
 
@@ -247,7 +258,7 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
             );
             retry_or_fail(rt, task, Mishap::Bystander, failed(Failure::Crashed, &why));
         }
-        Verdict::Bounced(_) if rt.owned.tasks.get(&task).is_some_and(|owned| owned.cancelled) => {
+        Verdict::Bounced(_) if rt.owner.tasks.get(&task).is_some_and(|owned| owned.cancelled) => {
             fail(rt, task, failed(Failure::Cancelled, &cancelled(task)))
         }
         Verdict::Bounced(idle) => placement::place_bounced(rt, task, idle),
@@ -256,15 +267,15 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
 
 /// A node that stands in for a ref's owner can lose it without a word to its borrowers. A second loss shows that.
 fn keeps_losing_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
-    let is_again = |owned: &Owned| owned.solo && owned.spec.call.refs().next().is_some();
-    rt.owned
+    let is_again = |owned: &Owned<_>| owned.solo && owned.spec.call.refs().next().is_some();
+    rt.owner
         .tasks
         .get(&task)
         .is_some_and(|owned| owned.spec.depth > 0 && !rt.me.is_guest() && is_again(owned))
 }
 
 pub(super) fn was_given_lost_ref(rt: &Runtime<impl Host>, task: TaskId) -> bool {
-    rt.owned.tasks.get(&task).is_some_and(|owned| objects::leads_to_lost_ref(rt, owned.spec.call.refs()))
+    rt.owner.tasks.get(&task).is_some_and(|owned| objects::leads_to_lost_ref(rt, owned.spec.call.refs()))
 }
 
 fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterator<Item = Outcome>) {
@@ -276,16 +287,14 @@ fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterat
     }
 }
 
-pub(crate) fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
-    if !rt.agent.is_dormant() {
-        rt.debugger_failing(task, &error);
-    }
+pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
+    agent::task_failing(rt, task, &error);
     objects::expect_reader_of_task(rt, task, &error);
     complete(rt, task, std::iter::repeat(error));
 }
 
 pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, mishap: Mishap, error: Outcome) {
-    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     if owned.cancelled {
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
     }
@@ -293,15 +302,14 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, mishap: M
     // Only once, or a child that always crashes would have its parent retried for ever.
     let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
     let has_retries = owned.retries_used < max_retries;
-    #[cfg(feature = "debugger")]
-    let free = rt.defers_retry(task, mishap, (!free).then_some(&error)) || free;
+    let free = agent::defers_retry(rt, task, mishap, (!free).then_some(&error)) || free;
     let retry = free || has_retries;
-    rt.debugger_mishap(task, mishap, &error, retry);
-    let Some(owned) = rt.owned.tasks.get_mut(&task).filter(|_| retry) else {
+    agent::attempt_failed(rt, task, mishap, &error, retry);
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|_| retry) else {
         return fail(rt, task, error);
     };
     owned.retries_used += u32::from(!free && max_retries != u32::MAX);
-    owned.attempt = rt.owned.backups.last_attempt(task, owned.attempt).saturating_add(1);
+    owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
     owned.solo |= matches!(mishap, Mishap::Crashed | Mishap::Bystander);
     if owned.is_inherited() {
         owned.line.clear();
@@ -312,8 +320,8 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, mishap: M
     await_arguments(rt, task);
 }
 
-pub(crate) fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    let lost = rt.owned.tasks.iter().filter(|(_, owned)| owned.peer() == Some(peer));
+pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    let lost = rt.owner.tasks.iter().filter(|(_, owned)| owned.peer() == Some(peer));
     let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
     lost.sort_unstable();
     lost.retain(|task| inherited::source_of(rt, *task).is_none());
@@ -323,7 +331,7 @@ pub(crate) fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
     }
 }
 
-pub(crate) fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort) {
+pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort) {
     let Some(object) = rt.objects.get(&id).filter(|object| object.outcome.is_none()) else { return };
     match object.task {
         Some(task) => abort_task(rt, task, why),
@@ -332,8 +340,8 @@ pub(crate) fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abo
     }
 }
 
-pub(crate) fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
-    let Some(owned) = rt.owned.tasks.get_mut(&task) else { return };
+pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     owned.cancelled = true;
     let is_sent = owned.peer().is_some();
     match owned.state {
@@ -354,17 +362,17 @@ pub(crate) fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) 
 }
 
 /// At a ref's owner: a live task other than its maker waits for it, so its task must not be deferred.
-pub(crate) fn note_needed(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn note_needed(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let mut refs = vec![id];
     while let Some(id) = refs.pop() {
         let task = rt.objects.get(&id).filter(|it| it.outcome.is_none()).and_then(|it| it.task);
-        let owned = task.and_then(|task| rt.owned.tasks.get_mut(&task)).filter(|owned| !owned.is_needed);
+        let owned = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(|owned| !owned.is_needed);
         let Some(owned) = owned else { continue };
         owned.is_needed = true;
         let task = owned.spec.call.task;
         match owned.state {
             OwnedState::Needs(_) => refs.extend(&owned.spec.call.deps),
-            OwnedState::Ready => rt.owned.unblocked.push_back(task),
+            OwnedState::Ready => rt.owner.unblocked.push_back(task),
             OwnedState::Sent(node) => rt.send(node, Message::Needed(task)),
             OwnedState::Inherited(_) => {}
         }
@@ -372,24 +380,24 @@ pub(crate) fn note_needed(rt: &mut Runtime<impl Host>, id: ObjectId) {
 }
 
 /// Takes on a saved job's top-level task, which has no launcher.
-pub(crate) fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32) {
+pub fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32) {
     own(rt, Owned { attempt, ..Owned::new(spec, None) });
 }
 
-pub(crate) fn abandon_owned(rt: &mut Runtime<impl Host>) {
-    for task in rt.owned.tasks.keys().copied().collect::<Vec<_>>() {
+pub fn abandon_owned(rt: &mut Runtime<impl Host>) {
+    for task in rt.owner.tasks.keys().copied().collect::<Vec<_>>() {
         abort_task(rt, task, Abort::Abandoned);
     }
 }
 
 /// Towards the attempt that produces the object. An owner names the task's first result to its executor.
-pub(crate) fn pass_manner_on(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, manner: Manner) {
-    if rt.attempts.set_manner(from, id.0, manner) {
+pub fn pass_manner_on(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, manner: Manner) {
+    if rt.executor.set_manner(from, id.0, manner) {
         return;
     }
     let object = rt.objects.get(&id);
     let task = object.and_then(|object| object.task).unwrap_or(id.0);
-    let next = match rt.owned.tasks.get(&task).map(|owned| owned.state) {
+    let next = match rt.owner.tasks.get(&task).map(|owned| owned.state) {
         Some(OwnedState::Sent(executor)) => Some((executor, task.result(0))),
         Some(OwnedState::Inherited(maker)) => Some((maker, id)),
         Some(_) => None,

@@ -10,9 +10,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::seal;
 use super::seal::Purpose;
+use crate::agent::Records;
 use crate::objects::{MAX_CARGO_BYTES, Waiter, too_large};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, blobs, executor, objects, owner, requests};
+use crate::{Host, Runtime, agent, blobs, executor, objects, owner, requests};
 
 /// The wait before asking again, when a job is between owners or a client between nodes.
 const ASK_AGAIN: Duration = Duration::from_millis(50);
@@ -22,7 +23,7 @@ const STORE_AGAIN: Duration = Duration::from_secs(1);
 const KEPT_FOR_POLLS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub struct Saved {
+pub struct Saved<A: Records> {
     /// Jobs that this runtime's own processes are submitting.
     submitting: FxHashMap<JobId, Submitting>,
     /// Jobs whose results they wait for, and who was asked.
@@ -31,7 +32,7 @@ pub struct Saved {
     unmissed: FxHashSet<ObjectId>,
     /// Who waits for the control group's next word on a job.
     askers: FxHashMap<JobId, Vec<Asker>>,
-    running: FxHashMap<JobId, Running>,
+    running: FxHashMap<JobId, Running<A>>,
     /// A job leaves out its code bundle if the last one on its channel had the same. These are the two ends of that.
     code_sent: Option<(PeerId, BlobId)>,
     code_received: FxHashMap<PeerId, Blob>,
@@ -52,23 +53,22 @@ struct Asker {
 }
 
 #[derive(Default)]
-pub struct Running {
+pub struct Running<A: Records> {
     pub user: String,
-    #[cfg(feature = "debugger")]
-    pub pace: hopstep_protocol::debug::Pace,
+    pub debug: A::Job,
     pub watchers: Vec<PeerId>,
     submitter: Option<PeerId>,
     /// Kept until it is on disk, and whether it has yet to be offered.
     result: Option<(SavedResult, bool)>,
 }
 
-impl Running {
+impl<A: Records> Running<A> {
     pub fn has_result(&self) -> bool {
         self.result.is_some()
     }
 }
 
-impl Saved {
+impl<A: Records> Saved<A> {
     pub fn is_empty(&self) -> bool {
         self.submitting.is_empty()
             && self.opened.is_empty()
@@ -89,13 +89,16 @@ impl Saved {
     }
 
     /// Those who wait to hear from the control group how the job stands.
-    #[cfg(feature = "debugger")]
     pub fn finders(&self, job: JobId) -> impl Iterator<Item = PeerId> + '_ {
         self.askers.get(&job).into_iter().flatten().filter(|asker| !asker.saving).map(|asker| asker.peer)
     }
 
-    pub fn running_mut(&mut self, job: JobId) -> Option<&mut Running> {
-        self.running.get_mut(&job)
+    pub fn running(&self, job: JobId) -> Option<&Running<A>> {
+        self.running.get(&job)
+    }
+
+    pub fn debug_mut(&mut self, job: JobId) -> Option<&mut A::Job> {
+        self.running.get_mut(&job).map(|running| &mut running.debug)
     }
 
     /// The clients that get what the job prints.
@@ -117,19 +120,11 @@ fn stored_bytes(objects: &[(ObjectId, Outcome)]) -> usize {
 
 // The submitting and waiting side, in a client or for a task.
 
-pub(crate) fn submit_job(
-    rt: &mut Runtime<impl Host>,
-    worker: WorkerId,
-    request: RequestId,
-    mut launch: Launch,
-) {
+pub fn submit_job(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, mut launch: Launch) {
     owner::inherit_options(rt, &mut launch);
-    #[cfg(feature = "debugger")]
-    owner::set_origin_of_job(rt, &mut launch);
-    #[cfg(feature = "debugger")]
-    let marker = rt.marker_to_save(&launch);
-    #[cfg(not(feature = "debugger"))]
-    let marker = None;
+    agent::set_origin(rt, &mut launch);
+    let marker = agent::marker_to_save(rt, &launch);
+
     let call = launch.call;
     let blobs =
         [call.code, call.function.group].into_iter().filter_map(|id| rt.blobs.get(id)).cloned().collect();
@@ -178,8 +173,7 @@ fn ask_to_save(rt: &mut Runtime<impl Host>, id: JobId) {
     if gateway != rt.me && rt.saved.code_sent.replace((gateway, code)) == Some((gateway, code)) {
         job.blobs.retain(|blob| blob.id != code);
     }
-    #[cfg(feature = "debugger")]
-    rt.lend_beside_store(gateway, id, job.objects.iter().map(|(object, _)| *object).collect());
+    agent::saving_job(rt, gateway, id, &job.objects);
     rt.send(gateway, Message::JobRequest(JobRequest::Save(job)));
 }
 
@@ -191,12 +185,12 @@ fn live_gateway(rt: &mut Runtime<impl Host>) -> Option<PeerId> {
     gateway
 }
 
-pub(crate) fn open_job(rt: &mut Runtime<impl Host>, worker: WorkerId, job: JobId) {
+pub fn open_job(rt: &mut Runtime<impl Host>, worker: WorkerId, job: JobId) {
     // What the job's owner said of it went with the last ref.
     if let Some(&Some(node)) = rt.saved.opened.get(&job).filter(|_| !rt.objects.contains_key(&job.result())) {
         rt.send(node, Message::WatchJob(job));
     }
-    let pending = objects::object_or_new(rt, job.result(), rt.me).outcome.is_none();
+    let pending = objects::keep(rt, job.result()).outcome.is_none();
     objects::grant(rt, worker, job.result());
     if pending && !rt.saved.opened.contains_key(&job) {
         rt.saved.unmissed.insert(job.result());
@@ -210,13 +204,13 @@ fn watch_through(rt: &mut Runtime<impl Host>, job: JobId, owner: Option<PeerId>)
     if let Some(node) = node {
         rt.send(node, Message::WatchJob(job));
     }
-    rt.debugger_watching_job(job, node);
+    agent::watching_job(rt, job, node);
 }
 
-pub(crate) fn take_save_answer(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<bool, String>) {
+pub fn take_save_answer(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<bool, String>) {
     // What a poll has kept may be of an earlier job with this key, whose retention is over.
     if saved.is_ok() && rt.objects.outcome(job.result()).is_some() {
-        objects::revive(rt, job.result(), rt.me);
+        objects::reset(rt, job.result());
         watch_through(rt, job, None);
         // Or a loop of `submit` and `result(timeout=0)` would never see a result.
         if let Some(submitting) = rt.saved.submitting.get_mut(&job).filter(|_| saved == Ok(false)) {
@@ -233,12 +227,11 @@ fn answer_submitters(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<(), 
     }
 }
 
-pub(crate) fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, status: JobStatus) {
+pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, status: JobStatus) {
     let is_awaited = rt.saved.opened.get(&job) == Some(&Some(from));
     let is_done = matches!(status, JobStatus::Done(_));
-    #[cfg(feature = "debugger")]
     if is_done {
-        rt.settle_stored_loans(job, is_awaited && rt.objects.is_pending(job.result()));
+        agent::job_loaded(rt, job, is_awaited && rt.objects.is_pending(job.result()));
     }
     if !is_awaited {
         return;
@@ -280,14 +273,14 @@ pub(crate) fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: Jo
 
 /// A poll has given up before any answer can come, so only a later one can find it.
 fn keep_for_polls(rt: &mut Runtime<impl Host>, id: ObjectId) {
-    let object = objects::object_or_new(rt, id, rt.me);
+    let object = objects::keep(rt, id);
     let is_unawaited = object.outcome.is_none() && object.waiters.is_empty();
     if is_unawaited && rt.timers.set(Alarm::Release(id), rt.now + KEPT_FOR_POLLS) {
         objects::hold(rt, id);
     }
 }
 
-pub(crate) fn jobs_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+pub fn jobs_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let saved = &mut rt.saved;
     saved.code_sent.take_if(|(gateway, _)| *gateway == peer);
     saved.code_received.remove(&peer);
@@ -301,7 +294,7 @@ pub(crate) fn jobs_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     }
 }
 
-pub(crate) fn ask_again_for_jobs(rt: &mut Runtime<impl Host>) {
+pub fn ask_again_for_jobs(rt: &mut Runtime<impl Host>) {
     for job in rt.saved.submitting.keys().copied().collect::<Vec<_>>() {
         ask_to_save(rt, job);
     }
@@ -317,7 +310,7 @@ pub(crate) fn ask_again_for_jobs(rt: &mut Runtime<impl Host>) {
 
 /// A result that a step follows waits for somebody to ask for it.
 fn offer_result(rt: &mut Runtime<impl Host>, job: JobId) {
-    let is_followed = rt.is_result_followed(job);
+    let is_followed = agent::withholds_result(rt, job);
     let running = rt.saved.running.get_mut(&job).filter(|it| !is_followed || !it.watchers.is_empty());
     if let Some((result, is_due @ true)) = running.and_then(|running| running.result.as_mut()) {
         *is_due = false;
@@ -327,7 +320,7 @@ fn offer_result(rt: &mut Runtime<impl Host>, job: JobId) {
 
 // A node's side: speaking to the control group, and owning the jobs that it assigns.
 
-pub(crate) fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request: JobRequest) {
+pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request: JobRequest) {
     let saving = match &mut request {
         JobRequest::Save(job) => {
             if let Some(identity) = rt.host.identity(peer).filter(|_| peer.is_guest()) {
@@ -347,7 +340,7 @@ pub(crate) fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut r
     rt.host.ask_control(request);
 }
 
-pub(crate) fn watch_job(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
+pub fn watch_job(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
     let Some(running) = rt.saved.running.get_mut(&job) else {
         return relay_job_request(rt, peer, JobRequest::Find(job));
     };
@@ -357,13 +350,13 @@ pub(crate) fn watch_job(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
     if !peer.is_guest() {
         owner::note_needed(rt, job.0.result(0));
     }
-    rt.debugger_new_job_watcher(job, peer);
-    if rt.is_result_followed(job) {
+    agent::new_job_watcher(rt, job, peer);
+    if agent::withholds_result(rt, job) {
         offer_result(rt, job);
     }
 }
 
-pub(crate) fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, takeovers }: Assigned) {
+pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, takeovers }: Assigned) {
     let (job, task) = (JobId(saved.call.task), saved.call.task);
     if rt.saved.running.contains_key(&job) {
         return;
@@ -375,8 +368,7 @@ pub(crate) fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut s
     let running = rt.saved.running.entry(job).or_default();
     running.submitter = rt.saved.askers.get(&job).and_then(|askers| Some(askers.first()?.peer));
     running.user = saved.user;
-    #[cfg(feature = "debugger")]
-    rt.settle_stored_loans(job, true);
+    agent::job_loaded(rt, job, true);
     objects::unseal(rt, saved.objects);
     objects::add_result(rt, task.result(0), task, None);
     objects::hold(rt, task.result(0));
@@ -384,21 +376,18 @@ pub(crate) fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut s
     let spec = Spec { call: saved.call, job, depth: 0 }.into();
     owner::own_job(rt, spec, takeovers + 1);
     saved.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
-    #[cfg(feature = "debugger")]
-    rt.mark_saved_job(task, saved.marker);
-    rt.debugger_job_assigned(job);
+    agent::job_assigned(rt, job, saved.marker);
     owner::await_arguments(rt, task);
 }
 
-pub(crate) fn seal_result(rt: &mut Runtime<impl Host>, job: JobId) {
-    #[cfg(feature = "debugger")]
-    rt.debugger_job_ended(job);
+pub fn seal_result(rt: &mut Runtime<impl Host>, job: JobId) {
+    agent::job_ended(rt, job);
     let outcome = seal::read_for_store(rt, Some(job), job.0.result(0));
     seal::begin_seal(rt, outcome.refs().to_vec(), Purpose::Finish { job, outcome });
     objects::release(rt, job.0.result(0));
 }
 
-pub(crate) fn save_result(
+pub fn save_result(
     rt: &mut Runtime<impl Host>,
     job: JobId,
     outcome: Outcome,
@@ -416,8 +405,8 @@ pub(crate) fn save_result(
     offer_result(rt, job);
 }
 
-pub(crate) fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus) {
-    rt.debugger_job_status(job, &status);
+pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus) {
+    agent::job_status(rt, job, &status);
     // Answers do not say which request they are for, so each asker takes the first that can be its own.
     let mut askers = rt.saved.askers.remove(&job).unwrap_or_default();
     askers.retain(|&Asker { peer, saving }| {

@@ -3,16 +3,8 @@
 mod jobs;
 mod seal;
 
-#[cfg(feature = "debugger")]
-pub use self::jobs::Running;
-pub use self::jobs::Saved;
-pub(crate) use self::jobs::{
-    ask_again_for_jobs, jobs_lost_peer, on_job_assigned, on_job_status, open_job, relay_job_request,
-    save_result, seal_result, submit_job, take_job_status, take_save_answer, watch_job,
+pub use self::jobs::{
+    Running, Saved, ask_again_for_jobs, jobs_lost_peer, on_job_assigned, on_job_status, open_job,
+    relay_job_request, save_result, seal_result, submit_job, take_job_status, take_save_answer, watch_job,
 };
-#[cfg(feature = "debugger")]
-pub use self::seal::Purpose;
-pub use self::seal::Seals;
-pub(crate) use self::seal::advance_seal;
-#[cfg(feature = "debugger")]
-pub(crate) use self::seal::advance_seals_with;
+pub use self::seal::{Purpose, Seals, advance_seal, advance_seals_with};

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::jobs;
 use crate::objects::{Waiter, is_lost};
-use crate::{Host, Runtime, executor, objects};
+use crate::{Host, Runtime, agent, executor, objects};
 
 #[derive(Default)]
 pub struct Seals {
@@ -45,7 +45,7 @@ pub(super) fn begin_seal(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>, purp
     advance_seal(rt, key);
 }
 
-pub(crate) fn advance_seal(rt: &mut Runtime<impl Host>, key: u64) {
+pub fn advance_seal(rt: &mut Runtime<impl Host>, key: u64) {
     let Some(mut seal) = rt.seals.open.remove(&key) else { return };
     while let Some(&id) = seal.unvisited.last() {
         if rt.objects.is_pending(id) {
@@ -60,7 +60,7 @@ pub(crate) fn advance_seal(rt: &mut Runtime<impl Host>, key: u64) {
             seal.gathered.push((id, outcome));
         }
     }
-    if rt.is_claiming_for_store(&seal.seen) {
+    if agent::withholds_values(rt, &seal.seen) {
         rt.seals.open.insert(key, seal);
         return;
     }
@@ -71,13 +71,12 @@ pub(crate) fn advance_seal(rt: &mut Runtime<impl Host>, key: u64) {
             // As in a `get`, the task's retry has refs that work. A key would tie that to a job with an error in it.
             let is_doomed = by != Ticket::CLIENT && seal.gathered.iter().any(|(_, it)| is_lost(it));
             if is_doomed {
-                if !rt.puts_off_lost_submit(by) {
+                if !agent::defers_lost_submit(rt, by) {
                     executor::give_up(rt, by, Some(Verdict::LostRef));
                 }
                 return;
             }
-            #[cfg(feature = "debugger")]
-            rt.debugger_submitting(by, JobId(job.call.task), &seal.gathered);
+            agent::submitting(rt, by, JobId(job.call.task), &seal.gathered);
             job.objects = seal.gathered;
             jobs::save_job(rt, job, worker, request);
         }
@@ -86,8 +85,7 @@ pub(crate) fn advance_seal(rt: &mut Runtime<impl Host>, key: u64) {
 }
 
 /// Those that have gathered all their values, this one among them.
-#[cfg(feature = "debugger")]
-pub(crate) fn advance_seals_with(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn advance_seals_with(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let ready = rt.seals.open.iter().filter(|(_, seal)| seal.unvisited.is_empty() && seal.seen.contains(&id));
     for key in ready.map(|(key, _)| *key).collect::<Vec<_>>() {
         advance_seal(rt, key);
@@ -97,6 +95,6 @@ pub(crate) fn advance_seals_with(rt: &mut Runtime<impl Host>, id: ObjectId) {
 /// `result_of` is `None` for a job's argument.
 pub(super) fn read_for_store(rt: &mut Runtime<impl Host>, result_of: Option<JobId>, id: ObjectId) -> Outcome {
     let value = objects::hand_out(rt, id);
-    result_of.into_iter().for_each(|job| rt.debugger_stored(job, id, &value));
+    result_of.into_iter().for_each(|job| agent::storing(rt, job, id, &value));
     value.outcome
 }

@@ -59,7 +59,7 @@ fn forbids(asker: &Identity, spec: &Spec) -> Option<Answer> {
 pub(super) fn cancel_result(rt: &mut Runtime<impl Host>, asker: &Identity, job: JobId) -> Answer {
     if job.client() == Some(rt.me) {
         let tasks = owned_where(rt, |spec| spec.job == job);
-        if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owned[task].spec)) {
+        if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owner[task].spec)) {
             return refusal;
         }
         for &task in &tasks {
@@ -69,7 +69,7 @@ pub(super) fn cancel_result(rt: &mut Runtime<impl Host>, asker: &Identity, job: 
         }
         return Answer::Count(tasks.len() as u64);
     }
-    let Some(running) = rt.saved.running_mut(job) else { return Answer::Unknown };
+    let Some(running) = rt.saved.running(job) else { return Answer::Unknown };
     if !permits(asker, &running.user) {
         return Answer::Forbidden(running.user.as_str().into());
     }
@@ -95,19 +95,19 @@ pub(super) fn cancel_tasks(rt: &mut Runtime<impl Host>, asker: &Identity, job: J
 /// A client answers for its own jobs, and a node for the saved jobs that it owns.
 pub(super) fn cancel_results_of(rt: &mut Runtime<impl Host>, asker: &Identity, whose: Whose) -> Answer {
     let tasks = owned_where(rt, |spec| is_theirs(&whose, spec));
-    if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owned[task].spec)) {
+    if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owner[task].spec)) {
         return refusal;
     }
     // A loop that was blocked by its own flood would otherwise start the next at once.
     rt.cancelled_jobs.tenants.push((whose, asker.clone(), rt.now + REFUSES_LAUNCHES_FOR));
-    let tasks: Vec<_> = tasks.into_iter().map(|task| (task, rt.owned[&task].spec.job)).collect();
+    let tasks: Vec<_> = tasks.into_iter().map(|task| (task, rt.owner[&task].spec.job)).collect();
     let mut jobs = BTreeSet::new();
     for (task, job) in tasks {
         if job.client() == Some(rt.me) {
             jobs.insert(job);
             owner::abort_task(rt, task, Abort::Cancelled);
             owner::fail(rt, task, cancelled_by(asker, job));
-        } else if rt.saved.running_mut(job).is_some_and(|running| !running.has_result()) {
+        } else if rt.saved.running(job).is_some_and(|running| !running.has_result()) {
             jobs.insert(job);
             cancel_result(rt, asker, job);
         }
@@ -127,12 +127,12 @@ pub(super) fn cancel_tasks_of(rt: &mut Runtime<impl Host>, asker: &Identity, who
 /// Cancels the tasks that are owned or run here and pass the test. They are all one user's.
 fn abort_where(rt: &mut Runtime<impl Host>, asker: &Identity, test: impl Fn(&Spec) -> bool) -> Answer {
     let tasks = owned_where(rt, &test);
-    let is_chosen = |ticket: &Ticket| *ticket != Ticket::CLIENT && test(&rt.attempts[ticket].spec);
-    let attempts = rt.attempts.listed().filter(|(_, ticket)| is_chosen(ticket));
+    let is_chosen = |ticket: &Ticket| *ticket != Ticket::CLIENT && test(&rt.executor[ticket].spec);
+    let attempts = rt.executor.listed().filter(|(_, ticket)| is_chosen(ticket));
     let mut attempts: Vec<_> = attempts.map(|(name, ticket)| (ticket, name)).collect();
     attempts.sort_unstable();
-    let owned = tasks.iter().map(|task| &rt.owned[task].spec);
-    let any = owned.chain(attempts.iter().map(|(ticket, _)| &rt.attempts[ticket].spec)).next();
+    let owned = tasks.iter().map(|task| &rt.owner[task].spec);
+    let any = owned.chain(attempts.iter().map(|(ticket, _)| &rt.executor[ticket].spec)).next();
     if let Some(refusal) = any.and_then(|spec| forbids(asker, spec)) {
         return refusal;
     }
@@ -145,7 +145,7 @@ fn abort_where(rt: &mut Runtime<impl Host>, asker: &Identity, test: impl Fn(&Spe
 }
 
 fn owned_where(rt: &Runtime<impl Host>, test: impl Fn(&Spec) -> bool) -> Vec<TaskId> {
-    let owned = rt.owned.iter().filter(|(_, owned)| test(&owned.spec));
+    let owned = rt.owner.iter().filter(|(_, owned)| test(&owned.spec));
     let mut tasks: Vec<_> = owned.map(|(task, _)| *task).collect();
     tasks.sort_unstable();
     tasks

@@ -5,7 +5,5 @@ mod questions;
 mod usage;
 
 pub use self::cancel::CancelledJobs;
-pub use self::questions::{Surveys, permits};
-pub(crate) use self::questions::{begin_survey, end_survey, on_survey, surveys_lost_peer};
-pub(crate) use self::usage::totals;
-pub use self::usage::{Sample, Tally, Totals};
+pub use self::questions::{Surveys, begin_survey, end_survey, on_survey, permits, surveys_lost_peer};
+pub use self::usage::{Sample, Tally, Totals, totals};

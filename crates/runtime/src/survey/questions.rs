@@ -28,7 +28,7 @@ pub fn permits(asker: &Identity, user: &str) -> bool {
     asker.role >= Role::Oncall || asker.user == user
 }
 
-pub(crate) fn begin_survey(
+pub fn begin_survey(
     rt: &mut Runtime<impl Host>,
     worker: WorkerId,
     by: Ticket,
@@ -38,7 +38,7 @@ pub(crate) fn begin_survey(
     let id = rt.next_serial();
     let nodes = rt.peers.live.keys().filter(|_| survey.asks_nodes);
     let silent: BTreeSet<_> = nodes.chain(&survey.clients).copied().collect();
-    let user = rt.attempts.get(&by).map(|it| it.spec.call.options.tenant.user.clone()).unwrap_or_default();
+    let user = rt.executor.get(&by).map(|it| it.spec.call.options.tenant.user.clone()).unwrap_or_default();
     for &peer in &silent {
         let question = survey.question.clone();
         send_survey(rt, peer, SurveyMessage::Ask { id, question, user: user.clone() });
@@ -53,7 +53,7 @@ fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: SurveyMessage) 
 }
 
 #[cold]
-pub(crate) fn on_survey(rt: &mut Runtime<impl Host>, from: PeerId, message: SurveyMessage) {
+pub fn on_survey(rt: &mut Runtime<impl Host>, from: PeerId, message: SurveyMessage) {
     match message {
         SurveyMessage::Answer { id, answer } => take_survey_answer(rt, id, from, Some(answer)),
         SurveyMessage::Ask { id, question, user } => {
@@ -83,7 +83,7 @@ fn answer_question(rt: &mut Runtime<impl Host>, asker: &Identity, question: Ques
         Question::KeptRefs(refs) => Answer::Refs(rt.failures.values(asker, &refs).into_keys().collect()),
         Question::KeptValues(refs) => Answer::Values(rt.failures.values(asker, &refs).into_iter().collect()),
         Question::SavedWork => {
-            let tasks = rt.owned.values().filter(|owned| owned.spec.job.client().is_none());
+            let tasks = rt.owner.values().filter(|owned| owned.spec.job.client().is_none());
             let jobs = tasks.map(|owned| owned.spec.job).chain(rt.saved.unfinished());
             Answer::Count(jobs.collect::<BTreeSet<_>>().len() as u64)
         }
@@ -104,13 +104,13 @@ fn take_survey_answer(rt: &mut Runtime<impl Host>, id: u64, from: PeerId, answer
     }
 }
 
-pub(crate) fn surveys_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+pub fn surveys_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     for id in rt.surveys.0.keys().copied().collect::<Vec<_>>() {
         take_survey_answer(rt, id, peer, None);
     }
 }
 
-pub(crate) fn end_survey(rt: &mut Runtime<impl Host>, id: u64) {
+pub fn end_survey(rt: &mut Runtime<impl Host>, id: u64) {
     let Some(Open { worker, request, silent, answers }) = rt.surveys.0.remove(&id) else { return };
     rt.timers.cancel(Alarm::Survey(id));
     let all = answers.into_iter().chain(silent.into_iter().map(|peer| (peer, None)));

@@ -145,13 +145,13 @@ fn busiest<K, T>(rows: FxHashMap<K, T>, activity: impl Fn(&T) -> &Activity) -> V
     rows
 }
 
-pub(crate) fn totals(rt: &Runtime<impl Host>) -> Totals {
+pub fn totals(rt: &Runtime<impl Host>) -> Totals {
     rt.tally.totals()
 }
 
 pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
     let mut rows = rt.tally.window(rt.now);
-    for (&ticket, attempt) in rt.attempts.iter().filter(|(ticket, _)| **ticket != Ticket::CLIENT) {
+    for (&ticket, attempt) in rt.executor.iter().filter(|(ticket, _)| **ticket != Ticket::CLIENT) {
         let (tenant, function) =
             (&attempt.spec.call.options.tenant, rt.blobs.function_name(&attempt.spec.call));
         let row = rows.entry(key_of(tenant, function)).or_insert_with(|| Row::new(tenant, function));
@@ -184,7 +184,7 @@ pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
         slots: rt.slots,
         workers: stats.workers as u32,
         paused: stats.tasks_paused,
-        unsent: rt.owned.unsent() as u64,
+        unsent: rt.owner.unsent() as u64,
         memory: rt.tally.memory,
         clients: busiest(clients, |row| &row.activity),
         functions: busiest(functions, |row| &row.activity),

@@ -7,6 +7,7 @@ use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
 use hopstep_protocol::{BlobId, Mint, Needs, Ticket, WorkerId};
 
 use super::{Life, Worker};
+use crate::agent::DebugAttempt;
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, executor, objects};
@@ -15,7 +16,7 @@ const IDLE_LIFE: Duration = Duration::from_secs(60);
 /// A worker keeps every small function that it has loaded, so it is replaced after this many.
 const MAX_WORKER_BLOBS: usize = 4096;
 
-pub(crate) fn fork_worker(rt: &mut Runtime<impl Host>, lane: LaneId, profile: Profile) -> WorkerId {
+pub fn fork_worker(rt: &mut Runtime<impl Host>, lane: LaneId, profile: Profile) -> WorkerId {
     rt.workers.started += 1;
     let id = WorkerId(WorkerId::CLIENT.0 + rt.workers.started);
     let code = rt.blobs.get(profile.code).cloned();
@@ -40,7 +41,7 @@ fn retire(rt: &mut Runtime<impl Host>, id: WorkerId) {
     }
 }
 
-pub(crate) fn kill(rt: &mut Runtime<impl Host>, id: WorkerId) {
+pub fn kill(rt: &mut Runtime<impl Host>, id: WorkerId) {
     if move_on(rt, id, Life::Killed) {
         rt.host.kill_worker(id);
     }
@@ -57,7 +58,7 @@ fn move_on(rt: &mut Runtime<impl Host>, id: WorkerId, life: Life) -> bool {
 }
 
 /// The worker finishes what it has started, and takes nothing more.
-pub(crate) fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
+pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get_mut(&id).filter(|_| id != WorkerId::CLIENT) else { return };
     worker.drain();
     worker.relist(id, &mut rt.lanes);
@@ -68,20 +69,20 @@ pub(crate) fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
 }
 
 /// For a client or a session that has gone.
-pub(crate) fn drain_lane(rt: &mut Runtime<impl Host>, lane: LaneId) {
+pub fn drain_lane(rt: &mut Runtime<impl Host>, lane: LaneId) {
     if rt.lanes.count_workers(lane) > 0 {
         workers_where(rt, |worker| worker.lane == lane).into_iter().for_each(|id| drain(rt, id));
     }
 }
 
-pub(crate) fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
+pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
     let wanted = rt.workers.table.iter().filter(|(_, worker)| is_wanted(worker));
     let mut ids: Vec<_> = wanted.map(|(id, _)| *id).collect();
     ids.sort_unstable();
     ids
 }
 
-pub(crate) fn reap_workers(rt: &mut Runtime<impl Host>) {
+pub fn reap_workers(rt: &mut Runtime<impl Host>) {
     let unused = workers_where(rt, |worker| worker.alive == 0 && rt.now >= worker.idle_since + IDLE_LIFE);
     unused.into_iter().for_each(|id| drain(rt, id));
     if !rt.workers.table.is_empty() {
@@ -90,9 +91,9 @@ pub(crate) fn reap_workers(rt: &mut Runtime<impl Host>) {
 }
 
 /// The time to clean up is over. Only a shared worker's other tasks can put the kill off.
-pub(crate) fn check_stuck(rt: &mut Runtime<impl Host>, id: WorkerId) {
+pub fn check_stuck(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get(&id) else { return };
-    let is_protected = |ticket: Ticket| rt.attempts[&ticket].debug.is_protected();
+    let is_protected = |ticket: Ticket| rt.executor[&ticket].debug.is_protected();
     if worker.alive == worker.interrupted
         || worker.is_deaf && !executor::attempts_on(rt, id).into_iter().any(is_protected)
     {
@@ -103,7 +104,7 @@ pub(crate) fn check_stuck(rt: &mut Runtime<impl Host>, id: WorkerId) {
 }
 
 /// For a worker whose last attempt has left it.
-pub(crate) fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
+pub fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get_mut(&id) else { return };
     worker.idle_since = rt.now;
     if worker.life == Life::Draining {
@@ -111,13 +112,13 @@ pub(crate) fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
     }
 }
 
-pub(crate) fn note_exit(rt: &mut Runtime<impl Host>, id: WorkerId) {
+pub fn note_exit(rt: &mut Runtime<impl Host>, id: WorkerId) {
     move_on(rt, id, Life::Exited);
     rt.timers.cancel(Alarm::Stuck(id));
 }
 
 /// For a worker that has exited, once its attempts have left it. The refs that it held are released.
-pub(crate) fn remove_worker(rt: &mut Runtime<impl Host>, id: WorkerId) {
+pub fn remove_worker(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.remove(&id) else { return };
     debug_assert!(worker.life == Life::Exited && worker.alive == 0);
     rt.lanes.remove_worker(worker.lane);
@@ -126,7 +127,7 @@ pub(crate) fn remove_worker(rt: &mut Runtime<impl Host>, id: WorkerId) {
     }
 }
 
-pub(crate) fn ship_functions(rt: &mut Runtime<impl Host>, id: WorkerId, group: BlobId) {
+pub fn ship_functions(rt: &mut Runtime<impl Host>, id: WorkerId, group: BlobId) {
     let Some(worker) = rt.workers.table.get_mut(&id) else { return };
     let Some(blob) = (!worker.blobs.touch(group)).then(|| rt.blobs.get(group)).flatten() else {
         return;

@@ -5,15 +5,15 @@ mod loaded;
 mod turns;
 mod worker;
 
+use std::time::Duration;
+
 use hopstep_protocol::worker::Readiness;
 use hopstep_protocol::{BlobId, ObjectId, PeerId, WorkerId};
 use rustc_hash::FxHashMap;
 
-#[cfg(feature = "debugger")]
-pub(crate) use self::life::workers_where;
-pub(crate) use self::life::{
+pub use self::life::{
     check_stuck, drain, drain_lane, fork_worker, kill, note_empty, note_exit, reap_workers, remove_worker,
-    ship_functions,
+    ship_functions, workers_where,
 };
 pub use self::turns::{Leaving, Turn, Waking};
 pub use self::worker::{Life, Worker};
@@ -60,5 +60,15 @@ impl Workers {
     /// It has answered an interrupt.
     pub fn note_responsive(&mut self, id: WorkerId) {
         self.table.entry(id).and_modify(|worker| worker.is_deaf = false);
+    }
+
+    /// An idle worker is about to be needed, so it counts as just used.
+    pub fn keep_idle(&mut self, id: WorkerId, now: Duration) {
+        self.table.entry(id).and_modify(|worker| worker.idle_since = now);
+    }
+
+    /// It was forked ahead of its first task.
+    pub fn note_spare(&mut self, id: WorkerId) {
+        self.table.entry(id).and_modify(|worker| worker.was_spare = true);
     }
 }

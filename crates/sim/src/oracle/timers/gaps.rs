@@ -43,9 +43,13 @@ pub struct Gaps {
 impl Timer {
     fn is_held(self, runtime: &Runtime<SimHost>) -> Option<bool> {
         match self {
-            Self::Attempt(ticket, _) => runtime.is_attempt_held(ticket),
-            Self::Wait(by, ..) if by != Ticket::CLIENT && runtime.is_attempt_held(by).is_none() => None,
-            Self::Wait(.., id) => runtime.is_result_held(id),
+            Self::Attempt(ticket, _) => hopstep_agent::is_attempt_held(runtime, ticket),
+            Self::Wait(by, ..)
+                if by != Ticket::CLIENT && hopstep_agent::is_attempt_held(runtime, by).is_none() =>
+            {
+                None
+            }
+            Self::Wait(.., id) => hopstep_agent::is_result_held(runtime, id),
         }
     }
 }

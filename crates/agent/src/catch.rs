@@ -1,0 +1,200 @@
+//! `catch`: taking the next matching tasks out of live traffic. The session counts, so exactly N are taken.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Catch, Notice, OfferDebug, Reason, ToTracer};
+use hopstep_protocol::{JobId, PeerId, Role, Ticket, WorkerId};
+use hopstep_runtime::view::executor;
+use hopstep_runtime::{DebugAttempt, Runtime};
+
+use crate::runtime::Host;
+use crate::send::{cancel_alarm, notify, route_to, set_alarm, tell_tracer};
+use crate::state::{attempt_state, attempts_where, change_attempt};
+use crate::{Alarm, marking, subscriptions};
+
+/// A matching task runs on if the session says nothing of it for this long.
+const TAKE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Catching {
+    pub session: PeerId,
+    catch: Catch,
+    only: Option<Vec<JobId>>,
+    /// The session has been told that its function is known here.
+    is_seen: bool,
+}
+
+pub(crate) fn set_catches(
+    rt: &mut Runtime<impl Host>,
+    session: PeerId,
+    catches: Vec<(Catch, Option<Vec<JobId>>)>,
+    lasts: Duration,
+) {
+    if rt.host.identity(session).is_none_or(|asker| asker.role < Role::Oncall) {
+        return notify(
+            rt,
+            session,
+            Notice::CatchRefused("catch needs a credential with the oncall role".into()),
+        );
+    }
+    subscriptions::welcome(rt, session);
+    let old: Vec<_> = rt.agent.catches.extract_if(.., |catching| catching.session == session).collect();
+    let waits_for_failures = catches.iter().any(|(catch, _)| catch.raises);
+    for (catch, only) in catches {
+        let was_seen = old.iter().any(|it| it.catch.id == catch.id && it.is_seen);
+        let is_seen = was_seen || rt.blobs.function_names().any(|name| *name == catch.function);
+        if is_seen && !was_seen {
+            notify(rt, session, Notice::CatchSeen(catch.id));
+        }
+        rt.agent.catches.push(Catching { session, catch, only, is_seen });
+    }
+    if waits_for_failures {
+        watch_running_attempts(rt);
+    }
+    cancel_alarm(rt, Alarm::Catches(session));
+    set_alarm(rt, Alarm::Catches(session), lasts);
+}
+
+pub(crate) fn end_catches(rt: &mut Runtime<impl Host>, session: PeerId) {
+    rt.agent.catches.retain(|catching| catching.session != session);
+    cancel_alarm(rt, Alarm::Catches(session));
+    for ticket in attempts_where(rt, |state| state.caught_by == Some(session)) {
+        let_caught_go(rt, ticket);
+    }
+}
+
+/// A task that has already started can still raise.
+fn watch_running_attempts(rt: &mut Runtime<impl Host>) {
+    let unmarked = rt.executor.iter().filter(|(_, attempt)| attempt.debug.lane().is_none());
+    let mut running: Vec<_> = unmarked.filter_map(|(ticket, it)| Some((*ticket, it.worker()?))).collect();
+    running.sort_unstable_by_key(|(ticket, _)| *ticket);
+    for (ticket, worker) in running {
+        let catches = catches_for(rt, ticket);
+        if catches.iter().any(|(_, catch)| catch.raises) {
+            tell_tracer(rt, worker, ToTracer::Watch { ticket, catches });
+        }
+    }
+}
+
+pub(crate) fn catches_to_test(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Option<Box<OfferDebug>> {
+    if rt.agent.catches.is_empty() {
+        return None;
+    }
+    let tests = catches_for(rt, ticket);
+    for (session, catch) in tests.iter().filter(|(_, catch)| !catch.is_dotted()) {
+        let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (*session, catch.id));
+        if own.is_some_and(|own| !std::mem::replace(&mut own.is_seen, true)) {
+            notify(rt, *session, Notice::CatchSeen(catch.id));
+        }
+    }
+    (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
+}
+
+/// The catches that may yet take this attempt.
+fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerId, Catch)> {
+    let attempt = &rt.executor[&ticket];
+    let function = rt.blobs.function_name(&attempt.spec.call);
+    let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
+    let covers = |it: &&Catching| it.only.as_ref().is_none_or(|jobs| jobs.contains(&attempt.spec.job));
+    let matched = attempt_state(rt, ticket).map_or(&[][..], |state| &state.matched);
+    let is_new = |it: &&Catching| !matched.contains(&(it.session, it.catch.id));
+    let relevant = rt.agent.catches.iter().filter(|it| it.catch.may_name(function) && free_for(it.session));
+    relevant.filter(covers).filter(is_new).map(|it| (it.session, it.catch.clone())).collect()
+}
+
+/// Unlike any other match, the attempt keeps its worker, where its failed frames are.
+pub(crate) fn note_raised(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    ticket: Ticket,
+    session: PeerId,
+    catch: u32,
+) {
+    let is_wanted = rt.executor.is_working(ticket)
+        && rt.executor[&ticket].worker() == Some(worker)
+        && attempt_state(rt, ticket).is_none_or(|state| state.caught_by.is_none())
+        && catches_for(rt, ticket).iter().any(|(its, it)| (*its, it.id) == (session, catch));
+    if !is_wanted {
+        return tell_tracer(rt, worker, ToTracer::Take { ticket, take: false });
+    }
+    executor::begin_wait(rt, ticket);
+    offer_match(rt, ticket, session, catch);
+}
+
+pub(crate) fn note_matched(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId, catch: u32) {
+    if !rt.executor.is_working(ticket) {
+        return executor::remove_attempt(rt, ticket);
+    }
+    executor::leave_worker(rt, ticket);
+    rt.executor.prepare_again(ticket);
+    offer_match(rt, ticket, session, catch);
+}
+
+fn offer_match(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId, catch: u32) {
+    let spec = &rt.executor[&ticket].spec;
+    let (job, task) = (spec.job, spec.call.task);
+    change_attempt(rt, ticket, |state| {
+        state.caught_by = Some(session);
+        state.matched.push((session, catch));
+    });
+    if !rt.agent.catches.iter().any(|catching| (catching.session, catching.catch.id) == (session, catch)) {
+        return let_caught_go(rt, ticket);
+    }
+    notify(rt, session, Notice::Matched { ticket, catch, job, task });
+    set_alarm(rt, Alarm::Untaken(ticket), TAKE_PATIENCE);
+}
+
+pub(crate) fn keep_match(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.caught_by == Some(session)) {
+        cancel_alarm(rt, Alarm::Untaken(ticket));
+        set_alarm(rt, Alarm::Untaken(ticket), TAKE_PATIENCE);
+    }
+}
+
+pub(crate) fn take_caught(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket, take: bool) {
+    if attempt_state(rt, ticket).is_none_or(|state| state.caught_by != Some(session)) {
+        return;
+    }
+    let is_attached = rt.executor[&ticket].debug.session() == Some(session);
+    if take && is_attached && marking::take_attempt(rt, ticket, route_to(rt, session)) {
+        change_attempt(rt, ticket, |state| _ = state.entry.get_or_insert((None, Reason::Caught)));
+    } else if take {
+        report_untaken(rt, ticket, "another session has it");
+    }
+    let_caught_go(rt, ticket);
+}
+
+/// Production must not wait for a session that is out of reach.
+pub(crate) fn give_up_on_taker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let silent = attempt_state(rt, ticket).and_then(|state| state.caught_by);
+    let its = rt.agent.catches.iter().filter(|it| Some(it.session) == silent);
+    let its: Vec<_> = its.map(|it| (it.session, it.catch.id)).collect();
+    change_attempt(rt, ticket, |state| state.matched.extend(its));
+    report_untaken(rt, ticket, "the session did not answer in time");
+    let_caught_go(rt, ticket);
+}
+
+/// The session ignores this if the task has stopped.
+pub(crate) fn report_untaken(rt: &mut Runtime<impl Host>, ticket: Ticket, why: &str) {
+    let Some(state) = attempt_state(rt, ticket).filter(|state| !state.matched.is_empty()) else {
+        return;
+    };
+    let attempt = &rt.executor[&ticket];
+    if let Some(session) = state.caught_by.or(attempt.debug.lane()) {
+        notify(rt, session, Notice::Untaken(attempt.spec.call.task, why.into()));
+    }
+}
+
+fn let_caught_go(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    cancel_alarm(rt, Alarm::Untaken(ticket));
+    if attempt_state(rt, ticket).is_some_and(|state| state.caught_by.is_some()) {
+        change_attempt(rt, ticket, |state| state.caught_by = None);
+        match rt.executor[&ticket].worker() {
+            Some(worker) => {
+                let take = rt.executor[&ticket].debug.is_awaited();
+                executor::end_wait(rt, ticket);
+                tell_tracer(rt, worker, ToTracer::Take { ticket, take });
+            }
+            None => executor::prerequisite_ready(rt, ticket),
+        }
+    }
+}

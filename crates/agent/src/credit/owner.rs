@@ -1,0 +1,212 @@
+//! How an owner times its task's results, over all the task's attempts.
+//!
+//! A result's time is the executor's word, plus what that took to come. Its time with no fault is the first launch plus
+//! the last attempt's age. The difference is what faults took, wherever they struck.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Elapsed, Start, Timeline};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use hopstep_runtime::Runtime;
+
+use super::{ResultTime, earliest_pending, result_time, saved_job_of, set_result, time_result};
+use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, time};
+use crate::race;
+use crate::race::Reader;
+use crate::runtime::Host;
+use crate::send::tell_agent;
+use crate::state::{change_task, existing_watch};
+
+/// What only the owner of a result's task knows of its time.
+#[derive(Default)]
+pub struct Attempts {
+    /// When the task would have set out with no fault. An attempt that raises or times out moves it.
+    clean_start: Option<Time>,
+    /// When the last attempt would have set out, and how late it did.
+    dispatched: Option<(Time, Time)>,
+    /// The last attempt was late, and was not told.
+    is_untimed: bool,
+    /// The last attempt whose executor has given its lag.
+    heard_from: Option<u32>,
+}
+
+impl ResultTime {
+    /// With no fault it would have got this far at `clean`. A small difference is the network's usual delay.
+    fn count_faults(&mut self, at: Time, clean: Time) {
+        if (at - clean - self.timeline.lost).abs() > TOLERANCE {
+            self.timeline.lost = at - clean;
+        }
+    }
+
+    /// An heir's retry goes back to the earliest that it knows of.
+    pub(super) fn note_earlier_owners_word(&mut self, at: Time) {
+        self.attempts.clean_start.get_or_insert(at - self.timeline.lost);
+    }
+}
+
+/// A launch after a pause is late by as much, even if the session has detached since.
+pub(crate) fn inherit_lag(rt: &mut Runtime<impl Host>, launcher: Ticket, task: TaskId) {
+    let (now, reader) = (rt.now, race::reader(rt, launcher));
+    let lag = race::clock_of(rt, launcher).map(|clock| clock.lag(now));
+    let spec = rt.owner[&task].spec.clone();
+    let argument = earliest_pending(rt, reader, &spec.call.deps);
+    if lag.is_none() && argument.is_none() {
+        return;
+    }
+    if let Some(until) = race::passes_time_on_until(rt, launcher).filter(|until| now < *until) {
+        change_task(rt, task, |state| state.timed_until = until);
+    }
+    spec.call.deps.iter().for_each(|id| time_result(rt, *id));
+    for id in spec.call.results() {
+        let (inherited, timeline) = (lag.unwrap_or_default(), reader.timeline);
+        let (launcher, saved_job) = (reader.ticket, reader.saved_job);
+        let mut result =
+            ResultTime { is_known: true, inherited, timeline, launcher, saved_job, ..Default::default() };
+        result.clock.set(argument.into_iter().fold(time(now) - inherited, Ord::min), now);
+        rt.objects.change_debug(id, |object| object.debug.watch_mut().time = result);
+    }
+}
+
+/// With no debugger the task would have set out when its last argument came. Its executor counts on from there.
+#[cold]
+pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {
+    let (now, Some(owned)) = (rt.now, rt.owner.get(&task)) else { return };
+    let Some(result) = time_of_task(rt, task) else { return };
+    let reader =
+        Reader { ticket: result.launcher, timeline: result.timeline, saved_job: saved_job_of(&owned.spec) };
+    let launched = time(owned.debug.launched_at) - result.inherited;
+    // An heir's retry was launched long before it came here.
+    let mut start = result.clock.read(now).max(if owned.attempt == 1 { launched } else { LONG_AGO });
+    let (mut clean, mut is_renewed) = (launched.min(start) - result.timeline.lost, false);
+    for id in &owned.spec.call.deps {
+        let argument = race::arrival_for(rt, reader, *id);
+        let at = argument.earliest(result.inherited);
+        (start, clean) = (start.max(at), clean.max(at - argument.lost));
+        // It sets out after that fault, as the retry did.
+        is_renewed |= result_time(rt, *id).is_some_and(|it| it.timeline.is_renewed);
+    }
+    let clean = result.attempts.clean_start.unwrap_or(clean);
+
+    let (lag, attempt) = (time(now) - start, owned.attempt);
+    let own = owned.debug.record.as_ref().map(|state| state.timed_until);
+    let until = own.max(owned.launcher.and_then(|launcher| race::passes_time_on_until(rt, launcher)));
+    let lasts = until.map_or(Duration::ZERO, |until| until.saturating_sub(now));
+    let (is_timed, is_late) = (owned.debug.marker().is_some() || !lasts.is_zero(), lag.abs() > NEGLIGIBLE);
+    let is_adopting = owned.debug.is_adopting();
+    set_results(rt, task, |result| {
+        result.count_faults(start, clean);
+        result.timeline.is_renewed |= is_renewed;
+        result.untold = Some(if is_timed && is_late { ZERO } else { lag });
+        let (clean_start, dispatched) = (Some(clean), Some((start, lag)));
+        result.attempts =
+            Attempts { clean_start, dispatched, is_untimed: is_late && !is_timed, heard_from: None };
+        start
+    });
+    let timeline = time_of_task(rt, task).map(|result| result.timeline).unwrap_or_default();
+    if is_timed && (is_late || is_adopting || timeline != Timeline::default()) {
+        let start = Start { lag: if is_late { lag } else { ZERO }, timeline, lasts };
+        tell_agent(rt, executor, AgentMessage::KeepTime { task, attempt, start });
+    }
+}
+
+pub(crate) fn hear_executors_lag(rt: &mut Runtime<impl Host>, task: TaskId, attempt: u32, elapsed: Elapsed) {
+    let (now, first_launch) = (rt.now, launch_before_retries(rt, task));
+    set_results(rt, task, |result| {
+        let at = time(now) - result.untold.unwrap_or_default() - elapsed.lag;
+        let began = at - result.timeline.lost - elapsed.age;
+        let clean = *result.attempts.clean_start.get_or_insert(first_launch.unwrap_or(began).min(began));
+        result.count_faults(at, clean + elapsed.age);
+        result.attempts.heard_from = Some(attempt);
+        at
+    });
+}
+
+/// The result's clock has stood still since the executor's last word, and this one must not move it on.
+pub(crate) fn leave_out_redone_work(rt: &mut Runtime<impl Host>, task: TaskId, elapsed: Elapsed) {
+    let now = rt.now;
+    set_results(rt, task, |result| {
+        result.untold = result.untold.max(Some(result.clock.lag(now) - elapsed.lag));
+        result.clock.read(now)
+    });
+}
+
+/// An adopted attempt counts as having begun with its new launch, and as being `age` old when it was `lag` behind.
+pub(crate) fn take_head_start(rt: &mut Runtime<impl Host>, task: TaskId, Elapsed { lag, age }: Elapsed) {
+    let (now, attempt) = (time(rt.now), rt.owner.get(&task).map(|owned| owned.attempt));
+    set_results(rt, task, |result| {
+        let (start, late_by) = *result.attempts.dispatched.get_or_insert((now, ZERO));
+        // As of the dispatch, since this word may have been slower to come than the next.
+        (result.untold, result.attempts.heard_from) = (Some(late_by - age - lag), attempt);
+        start + age
+    });
+}
+
+/// The debugger is about to keep a task back for this long, with no hold.
+pub(crate) fn credit_delay(rt: &mut Runtime<impl Host>, task: TaskId, delay: Duration) {
+    let now = rt.now;
+    set_results(rt, task, |result| result.clock.read(now) - time(delay));
+}
+
+/// An attempt that never spoke of its lag has none, whatever has held the result's clock since it was sent.
+#[cold]
+pub(crate) fn on_verdict(rt: &mut Runtime<impl Host>, task: TaskId, attempt: u32) {
+    if time_of_task(rt, task).is_some_and(|it| it.is_known && it.attempts.heard_from != Some(attempt)) {
+        let (now, stall) = (time(rt.now), race::stall_just_ended(rt));
+        let first_launch = launch_before_retries(rt, task);
+        set_results(rt, task, |result| {
+            result.timeline.lost += match (result.attempts.dispatched, first_launch) {
+                (None, Some(launched)) => now - launched,
+                _ => stall,
+            };
+            now - result.attempts.dispatched.map_or(ZERO, |(_, lag)| lag)
+        });
+    }
+    if let Some((result, owned)) = time_of_task(rt, task).zip(rt.owner.get(&task)) {
+        let clean = result.clock.read(rt.now) - result.timeline.lost;
+        race::tell_submitter(rt, task, clean - time(owned.debug.launched_at));
+    }
+}
+
+/// For a task that was retried before anybody timed it. Any of the time since may be a fault's.
+fn launch_before_retries(rt: &Runtime<impl Host>, task: TaskId) -> Option<Time> {
+    rt.owner.get(&task).filter(|it| it.attempt > 1).map(|it| time(it.debug.launched_at))
+}
+
+/// `is_fault` is false for a failure that the program would have met anyway, whose time is the program's own.
+pub(crate) fn time_failure(rt: &mut Runtime<impl Host>, task: TaskId, is_fault: bool) {
+    let now = rt.now;
+    for id in results_of(rt, task) {
+        let Some(result) = existing_watch(rt, id).map(|watch| &mut watch.time) else { continue };
+        result.timeline.is_renewed |= is_fault;
+        if !is_fault {
+            result.attempts.clean_start = Some(result.clock.read(now) - result.timeline.lost);
+        }
+    }
+}
+
+/// An attempt that was not told of its lag has dated the refs that it returns wrongly.
+pub(crate) fn time_returned_refs(rt: &mut Runtime<impl Host>, source: TaskId, objects: &[ObjectId]) {
+    if time_of_task(rt, source).is_some_and(|it| it.attempts.is_untimed || it.is_misdated) {
+        for id in objects {
+            rt.objects.change_debug(*id, |it| it.debug.watch_mut().time.is_misdated = true);
+        }
+    }
+}
+
+fn results_of(rt: &Runtime<impl Host>, task: TaskId) -> Vec<ObjectId> {
+    rt.owner.get(&task).map(|owned| owned.spec.call.results().collect()).unwrap_or_default()
+}
+
+fn time_of_task(rt: &Runtime<impl Host>, task: TaskId) -> Option<&ResultTime> {
+    rt.owner.get(&task)?.spec.call.results().find_map(|id| result_time(rt, id))
+}
+
+fn set_results(rt: &mut Runtime<impl Host>, task: TaskId, time_of: impl Fn(&mut ResultTime) -> Time) {
+    let saved_job = rt.owner.get(&task).and_then(|owned| saved_job_of(&owned.spec));
+    for id in results_of(rt, task) {
+        set_result(rt, id, |result| {
+            result.saved_job = saved_job;
+            time_of(result)
+        });
+    }
+}

@@ -1,0 +1,385 @@
+//! Holds: stopping exactly the timers that depend on a paused task.
+//!
+//! Each attempt, task, object and request goes at the slowest pace of what it waits for. A change travels the
+//! path that the result would take, and sets out earlier. So a timer that fires before the change arrives would
+//! have fired with no debugger too.
+
+use hopstep_protocol::debug::{AgentMessage, Elapsed, History, Hold, Pace};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
+use hopstep_runtime::view::objects::Waiter;
+use hopstep_runtime::view::owner::OwnedState;
+use hopstep_runtime::view::requests;
+use hopstep_runtime::view::room::Crowd;
+use hopstep_runtime::view::saved::Purpose;
+use hopstep_runtime::{DebugRequest, Runtime};
+
+use crate::pace::stands_still;
+use crate::runtime::{Alarm, Host, Object, Request};
+use crate::send::{report_waiting, tell_agent};
+use crate::state::{attempt_state, change_attempt, change_task, existing_watch};
+use crate::{credit, follow, launches, race, reports, showing, spares, strays};
+
+#[derive(Clone, Copy)]
+pub enum Timed {
+    Attempt(Ticket),
+    Task(TaskId),
+    Request(u64),
+}
+
+fn pace_if(condition: bool, pace: Pace) -> Pace {
+    if condition { pace } else { Pace::Normal }
+}
+
+#[inline]
+pub(crate) fn spread_holds(rt: &mut Runtime<impl Host>) {
+    if !rt.agent.unsettled.is_empty() || !rt.agent.probes.is_empty() {
+        settle_paces(rt);
+    }
+}
+
+#[cold]
+fn settle_paces(rt: &mut Runtime<impl Host>) {
+    race::beat_if_due(rt);
+    while let Some(timed) = rt.agent.unsettled.pop_front() {
+        match timed {
+            Timed::Attempt(ticket) => settle_attempt(rt, ticket),
+            Timed::Task(task) => settle_task(rt, task),
+            Timed::Request(key) => settle_request(rt, key),
+        }
+    }
+    showing::pass_probes_on(rt);
+}
+
+fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.debug_mut(ticket).filter(|attempt| !attempt.given_up) else {
+        return;
+    };
+    let Some(state) = &mut attempt.debug.record else { return };
+    state.pause_share = (!state.pauses.is_empty()).then(|| rt.room.pauses.clone());
+    let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
+    let is_kept_back = state.replaying || state.is_twin || state.caught_by.is_some() || state.cancelled;
+    let held = paused.max(pace_if(is_kept_back, Pace::Stopped));
+    let work = pace_if(state.setting_up, Pace::Stopped).max(state.tracing);
+    let own = held.max(work);
+    // A sleep goes on through a pause, so the result falls behind only once that is over.
+    let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1 && !state.replaying;
+    let awaited = state.waits.slowest().max(state.launching);
+    let result = if is_sleeping { Pace::Sleeping } else { own }.max(awaited);
+    let hold = Hold { below: own.max(state.children.slowest()), result };
+    let old = std::mem::replace(&mut state.hold, hold);
+    if old.below.max(hold.below) == Pace::Paused {
+        state.paused_at = Some(rt.now);
+    }
+    state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut rt.timers, rt.now);
+    state.time.set_pace(own, hold.result, state.marker.is_some(), rt.now);
+    let is_owed = std::mem::take(&mut state.unreported);
+    race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited) == Pace::Normal);
+    reports::report_if_news(rt, ticket, is_owed);
+    race::clock_settled(rt, ticket);
+}
+
+pub(crate) fn on_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if attempt_state(rt, ticket).is_some() {
+        spares::note_warm(rt, ticket);
+        reports::linger_if_landing(rt, ticket);
+        change_attempt(rt, ticket, |state| {
+            // Its timeout has just been set, at the normal pace.
+            state.timer = Default::default();
+            state.time.start();
+            state.setting_up = false;
+            state.entry = None;
+        });
+    }
+}
+
+pub(crate) fn take_hold(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    task: TaskId,
+    attempt: u32,
+    hold: Hold,
+    lag: Elapsed,
+) {
+    if rt
+        .owner
+        .get(&task)
+        .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
+    {
+        if launches::is_redoing(rt, task) {
+            credit::leave_out_redone_work(rt, task, lag);
+        }
+        credit::hear_executors_lag(rt, task, attempt, lag);
+        change_task(rt, task, |state| state.reported = state.inquiry.take_hold(hold));
+    }
+}
+
+fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.debug_mut(task) else { return };
+    let Some(state) = &mut owned.debug.record else { return };
+    // A step is on its way to the task, and its machine's silence must end that step before any timer does.
+    let is_awaited = matches!(owned.state, OwnedState::Sent(_))
+        && state.marker.as_ref().is_some_and(|it| it.step.is_some());
+    let gate = pace_if(state.is_gated() || is_awaited, Pace::Stopped);
+    let hold = Hold {
+        below: gate.max(state.reported.below),
+        result: gate.max(state.reported.result).max(state.arguments.slowest()),
+    };
+    let old = std::mem::replace(&mut state.hold, hold);
+    state.share = stands_still(hold.result).then(|| rt.room.hold(owned.spec.call.args.bytes.len()));
+    let (launcher, results) = (owned.launcher, owned.spec.call.results());
+    shift_child(rt, launcher, old.below, hold.below);
+    strays::hold_ancestors(rt, task);
+    if old.result != hold.result {
+        for id in results {
+            // One that was freed and then borrowed again goes at its lender's pace.
+            if rt.objects.get(&id).is_some_and(|object| object.task == Some(task)) {
+                set_object_pace(rt, id, hold.result);
+            }
+        }
+    }
+}
+
+/// A task that back-pressure blocks waits for its children, as in a `wait`.
+pub(crate) fn on_launcher_waits(rt: &mut Runtime<impl Host>, ticket: Ticket, crowd: Option<Crowd>) {
+    let state = attempt_state(rt, ticket);
+    let pace = match crowd {
+        Some(Crowd::Held) => Pace::Stopped,
+        Some(Crowd::Moving) => {
+            pace_if(state.is_some_and(|it| it.children.slowest() == Pace::Slow), Pace::Slow)
+        }
+        None => Pace::Normal,
+    };
+    if pace != state.map_or(Pace::Normal, |state| state.launching) {
+        change_attempt(rt, ticket, |state| state.launching = pace);
+    }
+}
+
+pub(crate) fn shift_child(rt: &mut Runtime<impl Host>, launcher: Option<Ticket>, from: Pace, to: Pace) {
+    if let Some(launcher) = launcher.filter(|_| from != to) {
+        change_attempt(rt, launcher, |state| state.children.shift(from, to));
+        // A catch holds its match before the job is marked, and may then let it go.
+        if launcher != Ticket::CLIENT && attempt_state(rt, launcher).is_some_and(|state| !state.ordered) {
+            race::begin_keeping_order(rt, launcher);
+        }
+    }
+}
+
+pub(crate) fn on_changed_launcher(rt: &mut Runtime<impl Host>, task: TaskId, old: Option<Ticket>) {
+    let owned = &rt.owner[&task];
+    let Some((below, new)) = owned.debug.record.as_ref().map(|state| (state.hold.below, owned.launcher))
+    else {
+        return;
+    };
+    shift_child(rt, old, below, Pace::Normal);
+    shift_child(rt, new, Pace::Normal, below);
+    rt.agent.unsettled.push_back(Timed::Task(task));
+}
+
+pub(crate) fn hear_pace(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    id: ObjectId,
+    pace: Pace,
+    lag: Option<History>,
+) {
+    // Only the peer that is to send a value speaks for it. An adoption may have given the ref another source.
+    let has_other_source = |object: &Object| object.task.is_none() && object.asked != Some(from);
+    if JobId::with_result(id).is_none() && rt.objects.get(&id).is_some_and(has_other_source) {
+        return;
+    }
+    match JobId::with_result(id) {
+        Some(_) => credit::hear_jobs_lag(rt, from, id, lag),
+        None => lag.into_iter().for_each(|lag| credit::hear_lenders_lag(rt, from, id, lag)),
+    }
+    take_pace(rt, from, id, pace);
+    if let Some(watch) = existing_watch(rt, id) {
+        watch.paced_by = Some(from);
+    }
+}
+
+/// A result has a new source. A hold ends only on a source's word, so it lasts until this one has spoken.
+pub(crate) fn ask_if_held(rt: &mut Runtime<impl Host>, source: PeerId, id: ObjectId) {
+    if object_pace(rt, id) != Pace::Normal {
+        tell_agent(rt, source, AgentMessage::AskPace(id));
+    }
+}
+
+pub(crate) fn answer_pace(rt: &mut Runtime<impl Host>, asker: PeerId, id: ObjectId) {
+    match JobId::with_result(id) {
+        Some(job) => tell_job_pace(rt, job, asker),
+        None => credit::tell_pace(rt, asker, id, object_pace(rt, id)),
+    }
+}
+
+pub(crate) fn take_pace(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, pace: Pace) {
+    let Some(task) = rt.objects.get(&id).and_then(|object| object.task) else {
+        return set_object_pace(rt, id, pace);
+    };
+    // Only its maker speaks for an inherited task. The ref can come round to us again, and its pace with it.
+    let owned = rt.owner.get(&task).filter(|owned| owned.state == OwnedState::Inherited(from));
+    if owned.is_some_and(|owned| owned.debug.record.is_some() || pace != Pace::Normal) {
+        change_task(rt, task, |state| state.reported = Hold { below: pace, result: pace });
+    }
+}
+
+pub(crate) fn object_pace(rt: &Runtime<impl Host>, id: ObjectId) -> Pace {
+    rt.objects
+        .get(&id)
+        .and_then(|object| object.debug.watch.as_ref())
+        .map_or(Pace::Normal, |watch| watch.time.clock.pace)
+}
+
+/// Whether the timers that wait for a result stand still. `None` unless it is pending.
+pub fn is_result_held(rt: &Runtime<impl Host>, id: ObjectId) -> Option<bool> {
+    rt.objects.is_pending(id).then(|| stands_still(object_pace(rt, id)))
+}
+
+/// Whether an attempt's timeout stands still. `None` unless it works for an owner.
+pub fn is_attempt_held(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<bool> {
+    let state = attempt_state(rt, ticket).filter(|it| rt.executor.is_working(ticket) && !it.orphan)?;
+    Some(stands_still(state.timer.pace))
+}
+
+pub(crate) fn set_object_pace(rt: &mut Runtime<impl Host>, id: ObjectId, pace: Pace) {
+    let old = object_pace(rt, id);
+    let Some(object) = rt.objects.debug_mut(id).filter(|object| object.outcome.is_none() && old != pace)
+    else {
+        return;
+    };
+    object.debug.watch_mut().time.clock.set_pace(pace, rt.now);
+    let waiters = object.waiters.to_vec();
+    for waiter in waiters {
+        shift_waiter(rt, id, waiter, old, pace);
+    }
+}
+
+#[cold]
+pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
+    shift_waiter(rt, id, waiter, Pace::Normal, object_pace(rt, id));
+    if let (Waiter::Request(key), true) = (waiter, credit::is_late(rt, id)) {
+        rt.agent.unsettled.push_back(Timed::Request(key));
+    }
+    if let Some(peer) = waiter.peer() {
+        follow::on_sent_value(rt, id, peer);
+    }
+}
+
+#[cold]
+pub(crate) fn on_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: &[Waiter]) {
+    let old = object_pace(rt, id);
+    let Some(watch) = rt.objects.debug_mut(id).map(|object| object.debug.watch_mut()) else { return };
+    let was_late = watch.time.clock.is_late(rt.now);
+    watch.time.end(rt.now);
+    if let Some(token) = watch.token {
+        report_waiting(rt, token, None, "a reader of the result, which is ready".into());
+        follow::report_if_produced(rt, token);
+    }
+    if was_late {
+        credit::tell_borrowers_lag(rt, id, waiters);
+    }
+    for &waiter in waiters.iter().filter(|waiter| waiter.peer().is_none()) {
+        shift_waiter(rt, id, waiter, old, Pace::Normal);
+    }
+}
+
+pub(crate) fn shift_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter, from: Pace, to: Pace) {
+    if from == to {
+        return;
+    }
+    match waiter {
+        Waiter::Request(key) => {
+            if let Some(request) = rt.requests.debug_mut(key).filter(|request| request.blocks) {
+                request.debug.record.get_or_insert_default().objects.shift(from, to);
+                rt.agent.unsettled.push_back(Timed::Request(key));
+            }
+        }
+        Waiter::Task(task) => shift_argument(rt, task, from, to),
+        Waiter::Borrower(peer) | Waiter::Heir(peer) => credit::tell_pace(rt, peer, id, to),
+        Waiter::Job(job) => tell_job_watchers(rt, job, to),
+        Waiter::Seal(seal) => match rt.seals.get(&seal).map(|seal| &seal.purpose) {
+            Some(&Purpose::Finish { job, .. }) => tell_job_watchers(rt, job, to),
+            Some(&Purpose::Submit { by, .. }) => shift_wait(rt, by, false, from, to),
+            None => {}
+        },
+        Waiter::Attempt(_) | Waiter::Agent => {}
+    }
+}
+
+fn shift_argument(rt: &mut Runtime<impl Host>, task: TaskId, from: Pace, to: Pace) {
+    let mut is_timed = true;
+    change_task(rt, task, |state| {
+        state.arguments.shift(from, to);
+        is_timed = std::mem::replace(&mut state.times_arguments, true);
+    });
+    if !is_timed {
+        rt.owner[&task].spec.clone().call.deps.iter().for_each(|id| credit::time_result(rt, *id));
+    }
+}
+
+pub(crate) fn tell_job_watchers(rt: &mut Runtime<impl Host>, job: JobId, pace: Pace) {
+    let Some(running) = rt.saved.running(job) else { return };
+    let watchers = running.watchers.clone();
+    rt.saved.debug_mut(job).into_iter().for_each(|its| *its = pace);
+    watchers.into_iter().for_each(|watcher| tell_job_pace(rt, job, watcher));
+}
+
+pub(crate) fn on_new_job_watcher(rt: &mut Runtime<impl Host>, job: JobId, watcher: PeerId) {
+    let is_late = credit::is_late(rt, job.0.result(0));
+    if rt.saved.running(job).is_some_and(|running| is_late || running.debug != Pace::Normal) {
+        tell_job_pace(rt, job, watcher);
+    }
+}
+
+fn tell_job_pace(rt: &mut Runtime<impl Host>, job: JobId, watcher: PeerId) {
+    if let Some(pace) = rt.saved.running(job).map(|running| running.debug) {
+        let lag = credit::history_of(rt, job.0.result(0));
+        tell_agent(rt, watcher, AgentMessage::Pace { object: job.result(), pace, lag });
+    }
+}
+
+/// A job that was submitted as marked work counts as held until its owner, who may be silent, says otherwise.
+pub(crate) fn on_watching_job(rt: &mut Runtime<impl Host>, job: JobId, node: Option<PeerId>) {
+    if rt.agent.sessions.values().any(|subscription| subscription.submitted.contains(&job)) {
+        set_object_pace(rt, job.result(), object_pace(rt, job.result()).max(Pace::Stopped));
+    }
+    if let Some(node) = node.filter(|_| object_pace(rt, job.result()) != Pace::Normal) {
+        tell_agent(rt, node, AgentMessage::AskPace(job.result()));
+    }
+}
+
+fn settle_request(rt: &mut Runtime<impl Host>, key: u64) {
+    race::order_late_request(rt, key);
+    let Some(request) = rt.requests.debug_mut(key) else { return };
+    let Some(state) = &mut request.debug.record else { return };
+    let (old, pace) = (state.timer.pace, state.objects.slowest());
+    state.timer.set_pace(pace, Alarm::Request(key), &mut rt.timers, rt.now);
+    let (by, aside, keeps_order) = (request.by, request.aside, request.debug.keeps_order());
+    shift_wait(rt, by, aside, old, pace);
+    if keeps_order {
+        requests::try_finish(rt, key);
+    }
+}
+
+#[inline]
+pub(crate) fn on_closed_request(rt: &mut Runtime<impl Host>, key: u64, request: &Request) {
+    if let Some(state) = &request.debug.record {
+        shift_wait(rt, request.by, request.aside, state.timer.pace, Pace::Normal);
+        race::catch_up(rt, key, request);
+    }
+}
+
+fn shift_wait(rt: &mut Runtime<impl Host>, by: Ticket, aside: bool, from: Pace, to: Pace) {
+    if from == to {
+        return;
+    }
+    if by != Ticket::CLIENT {
+        rt.room.held_waits += u32::from(stands_still(to));
+        rt.room.held_waits -= u32::from(stands_still(from));
+    }
+    change_attempt(rt, by, |state| {
+        state.waits.shift(from, to);
+        if !aside {
+            state.time.blocked.shift(from, to);
+        }
+    });
+}

@@ -1,0 +1,448 @@
+//! What the agent does at each of the runtime's hooks. `hopstep_runtime::Agent` says when each is called.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopstep_protocol::peer::{Abort, Heirloom, Resolved, Run, Verdict};
+use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
+use hopstep_protocol::{JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId, debug};
+use hopstep_runtime::view::objects::Waiter;
+use hopstep_runtime::view::owner::Mishap;
+use hopstep_runtime::view::room::Crowd;
+use hopstep_runtime::{Records, Runtime};
+use rustc_hash::FxHashSet;
+
+use crate::runtime::{Host, Object, Owned, Request};
+use crate::state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
+use crate::{
+    Agent, Alarm, adoption, attach, claims, credit, follow, haunts, holds, input, job_steps, launches,
+    leases, listing, marking, origins, orphans, race, recall, renaming, reservations, retries, spares, stops,
+    stored, subscriptions, twin_jobs,
+};
+
+impl Records for Agent {
+    type Task = OwnedDebug;
+    type Attempt = AttemptDebug;
+    type Object = ObjectDebug;
+    type Request = RequestDebug;
+    type Job = debug::Pace;
+    type Alarm = Alarm;
+
+    #[inline]
+    fn is_dormant(&self) -> bool {
+        Arc::strong_count(&self.records) == 1 && self.catches.is_empty() && self.sought.is_empty()
+    }
+}
+
+impl<H: Host> hopstep_runtime::Agent<H> for Agent {
+    #[inline]
+    fn message(rt: &mut Runtime<H>, from: PeerId, message: debug::Debug) {
+        input::on_debug(rt, from, message)
+    }
+
+    #[inline]
+    fn tracer_message(rt: &mut Runtime<H>, worker: WorkerId, message: debug::FromTracer) {
+        input::on_tracer(rt, worker, message)
+    }
+
+    #[inline]
+    fn lapse(rt: &mut Runtime<H>, lapse: Lapse) {
+        leases::take_lapse(rt, lapse)
+    }
+
+    #[inline]
+    fn alarm(rt: &mut Runtime<H>, alarm: Alarm) {
+        input::ring_agent(rt, alarm)
+    }
+
+    #[inline]
+    fn peer_lost(rt: &mut Runtime<H>, peer: PeerId) {
+        input::on_lost_peer(rt, peer)
+    }
+
+    #[inline]
+    fn peer_quiet(rt: &mut Runtime<H>, peer: PeerId, is_quiet: bool) {
+        leases::on_found_quiet(rt, peer, is_quiet)
+    }
+
+    #[inline]
+    fn worker_lost(rt: &mut Runtime<H>, worker: WorkerId) {
+        subscriptions::on_lost_worker(rt, worker)
+    }
+
+    #[inline]
+    fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker) {
+        if !rt.agent.is_dormant() {
+            renaming::with_refs_renamed(rt, worker, message)
+        }
+    }
+
+    #[inline]
+    fn settle(rt: &mut Runtime<H>) {
+        holds::spread_holds(rt)
+    }
+
+    #[inline]
+    fn sessions_and_pauses(rt: &Runtime<H>) -> (u64, u64) {
+        input::sessions_and_pauses(rt)
+    }
+
+    #[inline]
+    fn has_leftovers(rt: &Runtime<H>) -> bool {
+        !input::agent_is_idle(rt)
+    }
+
+    #[inline]
+    fn new_task(rt: &mut Runtime<H>, by: Ticket) -> OwnedDebug {
+        marking::debug_task(rt, by)
+    }
+
+    #[inline]
+    fn launching_in_retry(rt: &mut Runtime<H>, launch: &mut Launch) {
+        origins::add_launcher(rt, launch, None)
+    }
+
+    #[inline]
+    fn launched(rt: &mut Runtime<H>, by: Ticket, task: TaskId, debug: Option<Box<debug::LaunchDebug>>) {
+        if debug.is_some() || !rt.agent.is_dormant() {
+            marking::mark_launch(rt, by, task, debug)
+        }
+    }
+
+    #[inline]
+    fn withholds(rt: &mut Runtime<H>, task: TaskId) -> bool {
+        !rt.agent.is_dormant() && !retries::is_cleared_for_dispatch(rt, task)
+    }
+
+    #[inline]
+    fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId> {
+        if rt.agent.is_dormant() { None } else { haunts::choose_haunt(rt, task) }
+    }
+
+    #[inline]
+    fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool {
+        !rt.agent.is_dormant() && marking::mark_run(rt, run, node)
+    }
+
+    #[inline]
+    fn dispatched(rt: &mut Runtime<H>, task: TaskId, node: PeerId) {
+        if !rt.agent.is_dormant() {
+            credit::on_dispatched(rt, task, node)
+        }
+    }
+
+    #[inline]
+    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, attempt: u32) {
+        if !rt.agent.is_dormant() {
+            credit::on_verdict(rt, task, attempt)
+        }
+    }
+
+    #[inline]
+    fn launcher_changed(rt: &mut Runtime<H>, task: TaskId, old: Option<Ticket>) {
+        holds::on_changed_launcher(rt, task, old)
+    }
+
+    #[inline]
+    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, cost: Option<&Outcome>) -> bool {
+        retries::defers_retry(rt, task, mishap, cost)
+    }
+
+    #[inline]
+    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, error: &Outcome, will_retry: bool) {
+        retries::on_mishap(rt, task, mishap, error, will_retry)
+    }
+
+    #[inline]
+    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) {
+        if !rt.agent.is_dormant() {
+            launches::on_failing(rt, task, error)
+        }
+    }
+
+    #[inline]
+    fn task_removed(rt: &mut Runtime<H>, owned: &Owned) {
+        if !rt.agent.is_dormant() {
+            stops::on_disowned(rt, owned)
+        }
+    }
+
+    #[inline]
+    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Crowd>) {
+        holds::on_launcher_waits(rt, ticket, by)
+    }
+
+    #[inline]
+    fn marker_arrived(rt: &mut Runtime<H>, ticket: Ticket, marker: debug::Marker) {
+        marking::mark_arrival(rt, ticket, marker)
+    }
+
+    #[inline]
+    fn arrived(rt: &mut Runtime<H>, ticket: Ticket) {
+        twin_jobs::hold_attempt_if_twin(rt, ticket)
+    }
+
+    #[inline]
+    fn prepared(rt: &mut Runtime<H>, ticket: Ticket) {
+        if !rt.agent.is_dormant() {
+            race::on_prepared(rt, ticket)
+        }
+    }
+
+    #[inline]
+    fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket) {
+        spares::end_spares_unfit_for(rt, ticket)
+    }
+
+    #[inline]
+    fn claims_arguments(rt: &mut Runtime<H>, ticket: Ticket) -> bool {
+        claims::must_claim_arguments(rt, ticket)
+    }
+
+    #[inline]
+    fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer) {
+        if !rt.agent.is_dormant() {
+            offer.debug = marking::debug_offer(rt, worker, offer.ticket)
+        }
+    }
+
+    #[inline]
+    fn started(rt: &mut Runtime<H>, ticket: Ticket) {
+        holds::on_started(rt, ticket)
+    }
+
+    #[inline]
+    fn defers_abort(rt: &mut Runtime<H>, ticket: Ticket, why: Abort) -> bool {
+        orphans::defers_abort(rt, ticket, why)
+    }
+
+    #[inline]
+    fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>) {
+        if !rt.agent.is_dormant() {
+            *verdict = stops::on_concluding(rt, ticket, verdict.take())
+        }
+    }
+
+    #[inline]
+    fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId) {
+        marking::on_put(rt, by, id)
+    }
+
+    #[inline]
+    fn new_waiter(rt: &mut Runtime<H>, id: ObjectId, waiter: Waiter) {
+        holds::on_new_waiter(rt, id, waiter)
+    }
+
+    #[inline]
+    fn resolved(rt: &mut Runtime<H>, id: ObjectId, waiters: &[Waiter]) {
+        holds::on_resolved(rt, id, waiters)
+    }
+
+    #[inline]
+    fn woken(rt: &mut Runtime<H>) {
+        adoption::on_key_changed(rt)
+    }
+
+    #[inline]
+    fn sending_value(rt: &mut Runtime<H>, id: ObjectId, to: PeerId) {
+        follow::on_sent_value(rt, id, to)
+    }
+
+    #[inline]
+    fn read_by_borrower(rt: &mut Runtime<H>, id: ObjectId) {
+        recall::note_handed_out(rt, id)
+    }
+
+    #[inline]
+    fn pending_again(rt: &mut Runtime<H>, id: ObjectId) {
+        renaming::on_revived(rt, id)
+    }
+
+    #[inline]
+    fn freed(rt: &mut Runtime<H>, object: &Object) {
+        follow::on_freed(rt, object)
+    }
+
+    #[inline]
+    fn client_leaving(rt: &mut Runtime<H>) {
+        listing::report_unfinished_marked_tasks(rt)
+    }
+
+    #[inline]
+    fn returning_ref(rt: &Runtime<H>, returned: &mut Heirloom) {
+        marking::mark_heirloom(rt, returned)
+    }
+
+    #[inline]
+    fn taking_ref(rt: &mut Runtime<H>, from: PeerId, returned: &mut Heirloom) {
+        marking::take_heirloom(rt, from, returned)
+    }
+
+    #[inline]
+    fn took_pending_ref(
+        rt: &mut Runtime<H>,
+        from: PeerId,
+        id: ObjectId,
+        is_new: bool,
+        debug: (Option<Box<debug::Marker>>, debug::Pace),
+    ) {
+        marking::take_pending(rt, from, id, is_new, debug)
+    }
+
+    #[inline]
+    fn took_refs(rt: &mut Runtime<H>, source: TaskId, objects: &[ObjectId]) {
+        attach::on_inherited(rt, source, objects)
+    }
+
+    #[inline]
+    fn asked_earlier_owner(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId) {
+        holds::ask_if_held(rt, owner, id)
+    }
+
+    #[inline]
+    fn next_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]) {
+        follow::fail_follows_lent_to(rt, owner, objects)
+    }
+
+    #[inline]
+    fn new_request(_: &Runtime<H>, waiting: &Waiting) -> RequestDebug {
+        RequestDebug::new(waiting)
+    }
+
+    #[inline]
+    fn requested(rt: &mut Runtime<H>, key: u64, timeout: Option<Duration>) {
+        if !rt.agent.is_dormant() {
+            race::on_new_request(rt, key, timeout)
+        }
+    }
+
+    #[inline]
+    fn request_waits(rt: &mut Runtime<H>, key: u64) {
+        race::on_waiting(rt, key)
+    }
+
+    #[inline]
+    fn defers_lost_read(rt: &mut Runtime<H>, key: u64) -> bool {
+        !rt.agent.is_dormant() && renaming::puts_off_lost_read(rt, key)
+    }
+
+    #[inline]
+    fn finish_in_order(rt: &mut Runtime<H>, key: u64) -> bool {
+        race::finish_in_order(rt, key)
+    }
+
+    #[inline]
+    fn is_too_late(rt: &Runtime<H>, request: &Request, id: ObjectId) -> bool {
+        race::is_too_late(rt, request, id)
+    }
+
+    #[inline]
+    fn misses_deadline(rt: &Runtime<H>, key: u64) -> bool {
+        race::misses_deadline(rt, key)
+    }
+
+    #[inline]
+    fn reading(rt: &mut Runtime<H>, by: Ticket, objects: &[ObjectId]) {
+        if !rt.agent.is_dormant() {
+            renaming::on_reading(rt, by, objects)
+        }
+    }
+
+    #[inline]
+    fn claim_and_reply(
+        rt: &mut Runtime<H>,
+        key: u64,
+        arbiters: Vec<(ObjectId, PeerId)>,
+        outcomes: Vec<Outcome>,
+    ) {
+        claims::claim_for_request(rt, key, arbiters, outcomes)
+    }
+
+    #[inline]
+    fn extends_timeout(rt: &mut Runtime<H>, key: u64) -> bool {
+        race::extends_timeout(rt, key)
+    }
+
+    #[inline]
+    fn timed_out(rt: &mut Runtime<H>, key: u64) {
+        race::on_timed_out(rt, key)
+    }
+
+    #[inline]
+    fn request_closed(rt: &mut Runtime<H>, key: u64, request: &Request) {
+        holds::on_closed_request(rt, key, request)
+    }
+
+    #[inline]
+    fn set_origin(rt: &mut Runtime<H>, launch: &mut Launch) {
+        origins::set_origin_of_job(rt, launch)
+    }
+
+    #[inline]
+    fn marker_to_save(rt: &mut Runtime<H>, launch: &Launch) -> Option<Bytes> {
+        reservations::marker_to_save(rt, launch)
+    }
+
+    #[inline]
+    fn defers_lost_submit(rt: &mut Runtime<H>, by: Ticket) -> bool {
+        renaming::puts_off_lost_submit(rt, by)
+    }
+
+    #[inline]
+    fn submitting(rt: &mut Runtime<H>, by: Ticket, job: JobId, values: &[(ObjectId, Outcome)]) {
+        race::on_submitting(rt, by, job, values)
+    }
+
+    #[inline]
+    fn saving_job(rt: &mut Runtime<H>, gateway: PeerId, job: JobId, values: &[(ObjectId, Outcome)]) {
+        stored::lend_beside_store(rt, gateway, job, values.iter().map(|(id, _)| *id).collect())
+    }
+
+    #[inline]
+    fn job_assigned(rt: &mut Runtime<H>, job: JobId, marker: Option<Bytes>) {
+        reservations::mark_saved_job(rt, job.0, marker);
+        job_steps::on_job_assigned(rt, job);
+    }
+
+    #[inline]
+    fn job_status(rt: &mut Runtime<H>, job: JobId, status: &JobStatus) {
+        job_steps::on_job_status(rt, job, status)
+    }
+
+    #[inline]
+    fn watching_job(rt: &mut Runtime<H>, job: JobId, node: Option<PeerId>) {
+        holds::on_watching_job(rt, job, node)
+    }
+
+    #[inline]
+    fn new_job_watcher(rt: &mut Runtime<H>, job: JobId, watcher: PeerId) {
+        holds::on_new_job_watcher(rt, job, watcher)
+    }
+
+    #[inline]
+    fn job_ended(rt: &mut Runtime<H>, job: JobId) {
+        stored::on_job_ended(rt, job)
+    }
+
+    #[inline]
+    fn storing(rt: &mut Runtime<H>, job: JobId, id: ObjectId, value: &Resolved) {
+        claims::on_stored(rt, job, id, value)
+    }
+
+    #[inline]
+    fn withholds_values(rt: &Runtime<H>, objects: &FxHashSet<ObjectId>) -> bool {
+        claims::is_claiming_for_store(rt, objects)
+    }
+
+    #[inline]
+    fn withholds_result(rt: &Runtime<H>, job: JobId) -> bool {
+        stored::is_result_followed(rt, job)
+    }
+
+    #[inline]
+    fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool) {
+        stored::settle_stored_loans(rt, job, is_wanted)
+    }
+}

@@ -1,0 +1,214 @@
+//! Where each of the agent's own inputs goes.
+
+use hopstep_protocol::debug::{Admin, AgentMessage, Command, Debug, FromTracer, Notice};
+use hopstep_protocol::{PeerId, WorkerId};
+use hopstep_runtime::Runtime;
+use hopstep_runtime::view::requests;
+
+use crate::claims::Claimant;
+use crate::runtime::Host;
+use crate::send::{notify, relay, route_to};
+use crate::state::change_attempt;
+use crate::{
+    Agent, Alarm, adoption, attach, catch, claims, credit, fence, follow, halt, haunts, holds, job_steps,
+    launches, leases, leave, listing, marking, needs, orphans, permits, race, recall, renaming, reports,
+    reservations, retries, showing, spares, stops, stored, strays, subscriptions, twin_jobs, urge,
+};
+
+#[cold]
+pub(crate) fn on_debug(rt: &mut Runtime<impl Host>, from: PeerId, message: Debug) {
+    match message {
+        Debug::Command(command) => on_command(rt, from, command),
+        Debug::Agent(message) => on_agent_message(rt, from, message),
+        Debug::Admin(Admin::Record(what)) => {
+            let user = rt.host.identity(from).map(|asker| asker.user).unwrap_or_default();
+            tracing::info!("session {from} of {user:?}: {what:?}");
+        }
+        Debug::Notice(_) | Debug::Admin(_) => {}
+    }
+}
+
+fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
+    // One that is detaching still vouches, and its `End` may come after another node's word of it.
+    if rt.agent.leases.has_ended(session) && !matches!(command, Command::End | Command::Sure(_)) {
+        return notify(rt, session, Notice::Expired);
+    }
+    match command {
+        Command::Configure(config) => subscriptions::configure(rt, session, config),
+        Command::Rest => subscriptions::note_rest_heard(rt, session),
+        Command::End => fence::pass_fence(rt, session, fence::Release::End),
+        Command::Move { stop, motion, step, by } => permits::take_move(rt, session, stop, motion, step, by),
+        Command::Renew { step, by } => permits::take_renewal(rt, session, step, by),
+        Command::Discard(ticket) => fence::pass_fence(rt, session, fence::Release::Discard(ticket)),
+        Command::Launch(command) => launches::on_launch_command(rt, session, *command),
+        Command::Disarm(step) => stops::disarm(rt, session, step),
+        Command::Ask { id, ticket, query } => stops::ask(rt, session, id, ticket, query),
+        Command::Pause { task, step } => halt::pause_task(rt, session, task, step),
+        Command::Attach { job, passive } => reservations::attach(rt, session, job, passive),
+        Command::Confirm { job, is_wanted } => reservations::confirm_attach(rt, session, job, is_wanted),
+        Command::Leave(job) => leave::leave_job(rt, session, job),
+        Command::Sweep { id, jobs } => strays::sweep(rt, session, id, jobs),
+        Command::Urge { step, followed, round } => {
+            needs::report_needs(rt, session, step, &followed);
+            stored::report_if_unasked(rt, session, step, &followed);
+            urge::urge_step(rt, session, step, !followed.is_empty(), round);
+        }
+        Command::GoFirst { request, asked_at } => urge::let_step_go_first(rt, request, asked_at),
+        Command::Retry(task, last) => retries::allow_retry(rt, session, task, last),
+        Command::Sure(nonce) => fence::take_assurance(rt, session, nonce),
+        Command::Catch { catches, lasts } => catch::set_catches(rt, session, catches, lasts),
+        Command::Take { ticket, take } => catch::take_caught(rt, session, ticket, take),
+        Command::Guard { id, guards } => twin_jobs::set_guards(rt, session, id, guards),
+        Command::Keep(ticket) => catch::keep_match(rt, session, ticket),
+        Command::List { id, job } => listing::list_tasks(rt, session, id, job),
+        Command::AnyWork(id) => stored::tell_if_working(rt, session, id),
+        Command::Describe { id, object } => listing::describe(rt, route_to(rt, session), id, object),
+    }
+}
+
+fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMessage) {
+    match message {
+        AgentMessage::Hold { task, attempt, hold, lag } => {
+            holds::take_hold(rt, from, task, attempt, hold, lag)
+        }
+        AgentMessage::Below { ancestors, stray, pace } => {
+            strays::take_below(rt, from, ancestors, stray, pace)
+        }
+        AgentMessage::Urge { object, round } => urge::urge_object(rt, object, round),
+        AgentMessage::UrgeAttempt { task, round } => urge::urge_producer(rt, from, task, round),
+        AgentMessage::FindReader(search) => urge::search_for_reader(rt, search),
+        AgentMessage::UrgeHolders { object, round } => urge::urge_holders(rt, object, round),
+        AgentMessage::Probe { task, origin, id } => showing::take_probe(rt, task, origin, id),
+        AgentMessage::Probed(id) => showing::take_probed(rt, id),
+        AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),
+        AgentMessage::Pace { object, pace, lag } => holds::hear_pace(rt, from, object, pace, lag),
+        AgentMessage::AskPace(object) => holds::answer_pace(rt, from, object),
+        AgentMessage::Ended(_) | AgentMessage::Released(_) if from.is_guest() => {}
+        AgentMessage::Ended(session) => leases::take_end(rt, session),
+        AgentMessage::Released(session) => leases::take_release(rt, session),
+        AgentMessage::Silent { session, wants_release } => {
+            leases::relay_silence(rt, from, session, wants_release)
+        }
+        AgentMessage::KeepTime { task, attempt, start } => race::keep_time(rt, from, (task, attempt), start),
+        AgentMessage::Renewed { task, by } => race::take_renewed(rt, from, task, by),
+        AgentMessage::JobTook { job, ticket, took } => race::hear_job_took(rt, job, ticket, took),
+        AgentMessage::History { object, history } => credit::take_history(rt, from, object, history),
+        AgentMessage::HaltTask { object, halt } => halt::halt_task(rt, object, halt),
+        AgentMessage::HaltAttempt { task, halt } => halt::halt_attempt(rt, from, task, halt),
+        AgentMessage::HaltJob { job, halt } => job_steps::await_job(rt, job, halt),
+        AgentMessage::Arm { objects, token, origin, has_value } => {
+            follow::take_arm(rt, objects, token, origin, has_value)
+        }
+        AgentMessage::Armed { token, refusal } => halt::take_armed(rt, token, refusal),
+        AgentMessage::Stored { job, arbiters } => stored::take_stored(rt, from, job, arbiters),
+        AgentMessage::FollowedInStore { job, object, arbiter, is_followed } => {
+            rt.agent.stored.hear(job, object, arbiter, is_followed)
+        }
+        AgentMessage::Claim { claim, object, is_for_store } => {
+            claims::arbitrate(rt, Claimant { peer: from, claim, is_for_store }, object)
+        }
+        AgentMessage::Claimed { claim, object, token } => {
+            claims::take_claimed(rt, from, claim, object, token)
+        }
+        AgentMessage::Recall { id, objects, arbiter } => recall::take_recall(rt, from, id, objects, arbiter),
+        AgentMessage::Recalled { id, read } => recall::take_recalled(rt, from, id, read),
+        AgentMessage::Mark { job, task, marker } => attach::take_mark(rt, from, job, task, marker),
+        AgentMessage::Unmark { session, task } => leave::take_unmark(rt, from, session, task),
+        AgentMessage::HeadStart { task, by } => credit::take_head_start(rt, task, by),
+        AgentMessage::Adopt(adoption) => adoption::adopt(rt, from, *adoption),
+        AgentMessage::AdoptedReads { task, refs } => claims::take_adopted_reads(rt, task, refs),
+        AgentMessage::SawId { task, object } => renaming::take_seen_id(rt, task, object),
+        AgentMessage::Prepare { route, spare } => spares::expect_step(rt, from, route, spare),
+        AgentMessage::Describe { id, object, route } => listing::describe(rt, route, id, object),
+    }
+}
+
+#[cold]
+pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: FromTracer) {
+    match message {
+        FromTracer::Enlist(route) => marking::enlist(rt, route),
+        FromTracer::Configured { session, version } => {
+            subscriptions::note_configured(rt, session, worker, version)
+        }
+        FromTracer::Imported => _ = rt.agent.importing.remove(&worker),
+        FromTracer::Paused(paused) => stops::note_paused(rt, worker, paused),
+        FromTracer::Resumed(stop) => stops::note_resumed(rt, stop),
+        FromTracer::SawId { ticket, object } => renaming::note_seen_id(rt, ticket, object),
+        FromTracer::Free { ticket, chosen } => halt::free_launches(rt, ticket, chosen),
+        FromTracer::StopChild { ticket, step, child } => halt::stop_child(rt, ticket, step, child),
+        FromTracer::Follow { ticket, step, object } => follow::follow(rt, ticket, step, object),
+        FromTracer::Progress { ticket, step, progress } => {
+            stops::relay_progress(rt, worker, ticket, step, progress)
+        }
+        FromTracer::Pace { ticket, pace } => change_attempt(rt, ticket, |state| state.tracing = pace),
+        FromTracer::Remark { ticket, remark } => {
+            if let Some(who) = marking::who(rt, ticket) {
+                relay(rt, ticket, Notice::Remark(who, remark));
+            }
+        }
+        FromTracer::Answer { id, answer } => stops::take_answer(rt, id, answer),
+        FromTracer::CatchSeen { session, catch } => notify(rt, session, Notice::CatchSeen(catch)),
+        FromTracer::CatchFailed { session, catch, error } => {
+            notify(rt, session, Notice::CatchFailed(catch, error))
+        }
+        FromTracer::Raised { ticket, session, catch } => {
+            catch::note_raised(rt, worker, ticket, session, catch)
+        }
+        FromTracer::Matched { ticket, session, catch } => catch::note_matched(rt, ticket, session, catch),
+    }
+}
+
+#[cold]
+pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
+    match alarm {
+        Alarm::Fence(session) => fence::open_fence(rt, session),
+        Alarm::LastWord(task) => rt.owner.unblock(task),
+        Alarm::Clock(session) => permits::tell_time_if_paused(rt, session),
+        Alarm::Show(id) => showing::show(rt, id),
+        Alarm::Linger(ticket) => reports::end_lingering(rt, ticket),
+        Alarm::Order(request) => _ = requests::try_finish(rt, request),
+        Alarm::Beat => race::beat_if_due(rt),
+        Alarm::Cancel(ticket) => orphans::cancel_unless_paused(rt, ticket),
+        Alarm::Orphan(ticket) => orphans::end_orphan(rt, ticket),
+        Alarm::Kept(ticket) => adoption::drop_kept(rt, ticket),
+        Alarm::Keys => adoption::renew_keys(rt),
+        Alarm::LostReads(ticket) => renaming::resume_lost_reads(rt, ticket),
+        Alarm::Catches(session) => rt.agent.catches.retain(|catching| catching.session != session),
+        Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
+        Alarm::Spare(session) => spares::top_up_spare(rt, session),
+        Alarm::Prepare(ticket) => haunts::prepare_next_step(rt, ticket),
+        Alarm::Leases => leases::report_silences(rt),
+        Alarm::Sought(job) => _ = rt.agent.sought.remove(&job),
+    }
+}
+
+pub(crate) fn on_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    fence::note_eviction(rt, peer);
+    claims::claims_lost_peer(rt, peer);
+    recall::recalls_lost_peer(rt, peer);
+    strays::strays_lost_peer(rt, peer);
+    if rt.agent.sessions.contains_key(&peer) {
+        // It has said goodbye, as no silence ends this channel.
+        leases::take_end(rt, peer);
+    } else if !rt.peers.is_gone(peer) && !rt.agent.leases.has_ended(peer) {
+        for session in rt.agent.sessions.keys().copied().collect::<Vec<_>>() {
+            notify(rt, session, Notice::LostTouch(peer));
+        }
+    }
+}
+
+pub(crate) fn sessions_and_pauses(rt: &Runtime<impl Host>) -> (u64, u64) {
+    let paused = rt.executor.values().filter(|attempt| attempt.debug.is_paused());
+    (rt.agent.sessions.len() as u64, paused.count() as u64)
+}
+
+pub(crate) fn agent_is_idle(rt: &Runtime<impl Host>) -> bool {
+    let Agent { followed, arming, claims, adoptions, catches, .. } = &rt.agent;
+    followed.is_empty()
+        && arming.is_empty()
+        && claims.is_empty()
+        && adoptions.is_empty()
+        && catches.is_empty()
+        && rt.agent.stored.is_empty()
+        && rt.agent.guards.is_empty()
+}

@@ -1,0 +1,114 @@
+//! The agent: a runtime's side of debugging.
+//!
+//! The runtime reaches it only through `hooks`, and it reaches the runtime only through `hopstep_runtime::view`.
+//! It changes no record of the runtime's but its `debug` field. For work that no session has touched, each hook is
+//! one test of a count or of an empty `Option`.
+
+mod adoption;
+mod attach;
+mod catch;
+mod claims;
+mod credit;
+mod fence;
+mod follow;
+mod halt;
+mod haunts;
+mod holds;
+mod hooks;
+mod input;
+mod job_steps;
+mod keys;
+mod launches;
+mod leases;
+mod leave;
+mod listing;
+mod marking;
+mod needs;
+mod origins;
+mod orphans;
+mod pace;
+mod permits;
+mod race;
+mod recall;
+mod renaming;
+mod reports;
+mod reservations;
+mod retries;
+mod runtime;
+mod send;
+mod showing;
+mod siblings;
+mod spares;
+mod state;
+mod stops;
+mod stored;
+mod strays;
+mod subscriptions;
+mod twin_jobs;
+mod urge;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{Halt, Paused, SessionRoute, Sought, StepId};
+use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub use self::holds::{is_attempt_held, is_result_held};
+
+#[derive(Default)]
+pub struct Agent {
+    sessions: FxHashMap<PeerId, subscriptions::Subscription>,
+    leases: leases::Leases,
+    /// When each of the latest evictions was heard of, oldest first.
+    evictions: VecDeque<(std::time::Duration, PeerId)>,
+    /// Whatever may have changed its pace.
+    unsettled: VecDeque<holds::Timed>,
+    stalls: race::Stalls,
+    /// Pauses whose holds are still on their way up, oldest first.
+    unshown: BTreeMap<u64, Paused>,
+    probes: Vec<showing::Probe>,
+    /// The objects that each `follow` has armed here.
+    followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
+    /// Steps that wait for `Armed`, and the workers that they come from.
+    arming: FxHashMap<(PeerId, StepId), WorkerId>,
+    /// Steps into saved jobs that are on their way here.
+    coming_jobs: FxHashMap<JobId, Halt>,
+    /// The function groups that each worker has loaded for marked tasks.
+    warm: FxHashMap<WorkerId, FxHashSet<BlobId>>,
+    /// The spares that are still importing these modules.
+    importing: FxHashMap<WorkerId, Vec<String>>,
+    stored: stored::Stored,
+    claims: FxHashMap<u64, claims::Claim>,
+    recalls: BTreeMap<u64, recall::Recall>,
+    adoptions: adoption::Adoptions,
+    catches: Vec<catch::Catching>,
+    guards: twin_jobs::Guards,
+    reservations: reservations::Reservations,
+    /// Each record on an attempt or a task holds a clone.
+    records: Arc<()>,
+    /// The jobs that were swept for lately, and each one's last sweep.
+    sought: FxHashMap<JobId, (SessionRoute, Sought, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Alarm {
+    Fence(PeerId),
+    LastWord(TaskId),
+    Clock(PeerId),
+    Order(u64),
+    Beat,
+    Show(u64),
+    Linger(Ticket),
+    Cancel(Ticket),
+    Orphan(Ticket),
+    Kept(Ticket),
+    Keys,
+    LostReads(Ticket),
+    Catches(PeerId),
+    Untaken(Ticket),
+    Sought(JobId),
+    Leases,
+    Prepare(Ticket),
+    Spare(PeerId),
+}

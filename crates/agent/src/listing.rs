@@ -1,0 +1,182 @@
+//! Live listings of tasks and refs, read off the owners' and executors' own records.
+//!
+//! Anyone may see what runs. Arguments and values are only for their own user, and for the oncall role.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Notice, ObjectRow, SessionRoute, TaskRow, TaskState};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
+use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor::AttemptState;
+use hopstep_runtime::view::objects;
+use hopstep_runtime::view::owner::OwnedState;
+use hopstep_runtime::view::survey::permits;
+use rustc_hash::FxHashMap;
+
+use crate::runtime::{Host, Owned};
+use crate::send::{notify, tell_agent};
+use crate::state::tasks_where;
+use crate::subscriptions;
+
+/// One peer's part of a listing is cut here.
+const MAX_ROWS: usize = 10_000;
+const MAX_AWAITED: usize = 64;
+const SUMMARY_WIDTH: usize = 120;
+const HIDDEN: &str = "<hidden: needs the oncall role>";
+
+pub(crate) fn list_tasks(rt: &mut Runtime<impl Host>, asker: PeerId, id: u64, job: Option<JobId>) {
+    let rows = job.map_or_else(|| job_rows(rt, asker), |job| task_rows(rt, asker, job));
+    subscriptions::answer_broadcast(rt, asker, Notice::Tasks(id, rows));
+}
+
+fn task_rows(rt: &Runtime<impl Host>, asker: PeerId, job: JobId) -> Vec<TaskRow> {
+    let owned = rt.owner.values().filter(|owned| owned.spec.job == job);
+    let running = rt.executor.iter().filter(|(ticket, attempt)| {
+        attempt.spec.job == job && !attempt.given_up && **ticket != Ticket::CLIENT
+    });
+    let running = running.map(|(ticket, _)| attempt_row(rt, asker, *ticket));
+    running.chain(owned.map(|owned| owned_row(rt, asker, owned))).take(MAX_ROWS).collect()
+}
+
+/// Every live task leads up to one whose launcher has ended, or to a paused one that has outlived its owner.
+fn job_rows(rt: &Runtime<impl Host>, asker: PeerId) -> Vec<TaskRow> {
+    let has_parent =
+        |owned: &Owned| owned.launcher.is_some_and(|it| it != Ticket::CLIENT && rt.executor.is_working(it));
+    let mut tops = FxHashMap::<JobId, &Owned>::default();
+    for owned in rt.owner.values().filter(|owned| !has_parent(owned)) {
+        let top = tops.entry(owned.spec.job).or_insert(owned);
+        *top = std::cmp::min_by_key(*top, &**owned, |it| (it.spec.depth, it.spec.call.task));
+    }
+    let paused = rt.executor.iter().filter(|(ticket, it)| **ticket != Ticket::CLIENT && it.debug.is_paused());
+    let paused = paused.map(|(ticket, _)| attempt_row(rt, asker, *ticket));
+    paused.chain(tops.into_values().map(|owned| owned_row(rt, asker, owned))).take(MAX_ROWS).collect()
+}
+
+/// A session that has never spoken to this peer is not known here. Its request came through a peer that checked it.
+pub(crate) fn may_see(rt: &Runtime<impl Host>, session: PeerId, spec: &Spec) -> bool {
+    rt.host.identity(session).is_none_or(|asker| permits(&asker, &spec.call.options.tenant.user))
+}
+
+/// An object has no user of its own, so this asks whether work that the session may see has it.
+fn may_see_object(rt: &Runtime<impl Host>, session: PeerId, id: ObjectId) -> bool {
+    let Some(asker) = rt.host.identity(session).filter(|asker| !permits(asker, &rt.user)) else {
+        return true;
+    };
+    let is_own = |spec: &Spec| permits(&asker, &spec.call.options.tenant.user);
+    let task = rt.objects.get(&id).and_then(|object| object.task).unwrap_or(id.0);
+    rt.owner.get(&task).is_some_and(|owned| is_own(&owned.spec))
+        || rt.executor.values().filter(|attempt| is_own(&attempt.spec)).any(|attempt| {
+            let worker = attempt.worker().and_then(|worker| rt.workers.get(&worker));
+            worker.is_some_and(|worker| worker.grants.contains_key(&id))
+        })
+}
+
+/// A client's tasks end with it, which would otherwise look as if the debugger had missed them.
+pub(crate) fn report_unfinished_marked_tasks(rt: &mut Runtime<impl Host>) {
+    let marked = tasks_where(rt, |owned| owned.debug.session().is_some());
+    let Some(first) = marked.first().map(|task| rt.owner[task].spec.clone()) else { return };
+    let function = rt.blobs.function_name(&first.call);
+    let others = if marked.len() > 1 { format!(" and {} more", marked.len() - 1) } else { String::new() };
+    let text = format!(
+        "hopstep: the script has ended, which ends its unfinished tasks: {function}{others}. \
+         To debug a task, have the script wait for it.\n"
+    );
+    objects::tell_client(rt, first.job, first.call.task, text);
+}
+
+fn row(
+    rt: &Runtime<impl Host>,
+    asker: PeerId,
+    spec: &Spec,
+    attempt: u32,
+    state: TaskState,
+    since: Duration,
+) -> TaskRow {
+    TaskRow {
+        task: spec.call.task,
+        job: spec.job,
+        adopted_as: None,
+        parent: None,
+        user: spec.call.options.tenant.user.to_string(),
+        function: spec.call.options.name.as_deref().unwrap_or(rt.blobs.function_name(&spec.call)).into(),
+        args: if may_see(rt, asker, spec) {
+            hopstep_pickled::arguments(&spec.call.args.bytes, SUMMARY_WIDTH)
+        } else {
+            HIDDEN.into()
+        },
+        attempt,
+        at: None,
+        state,
+        age: rt.now - since,
+        waits_for: Vec::new(),
+        session: None,
+    }
+}
+
+fn still_pending<'a>(
+    rt: &Runtime<impl Host>,
+    objects: impl IntoIterator<Item = &'a ObjectId>,
+) -> Vec<ObjectId> {
+    objects.into_iter().copied().filter(|id| rt.objects.is_pending(*id)).take(MAX_AWAITED).collect()
+}
+
+fn owned_row(rt: &Runtime<impl Host>, asker: PeerId, owned: &Owned) -> TaskRow {
+    let state = match owned.state {
+        _ if owned.debug.record.as_ref().is_some_and(|state| state.is_gated()) => TaskState::Held,
+        OwnedState::Needs(_) => TaskState::NeedsArguments,
+        OwnedState::Ready => TaskState::Queued,
+        OwnedState::Sent(_) | OwnedState::Inherited(_) => TaskState::Sent,
+    };
+    let parent =
+        owned.launcher.filter(|launcher| *launcher != Ticket::CLIENT).and_then(|it| rt.executor.get(&it));
+    TaskRow {
+        parent: parent.map(|parent| parent.spec.call.task),
+        at: owned.peer(),
+        waits_for: still_pending(rt, &owned.spec.call.deps),
+        session: owned.debug.session(),
+        ..row(rt, asker, &owned.spec, owned.attempt, state, owned.debug.launched_at)
+    }
+}
+
+fn attempt_row(rt: &Runtime<impl Host>, asker: PeerId, ticket: Ticket) -> TaskRow {
+    let attempt = &rt.executor[&ticket];
+    let state = match attempt.state {
+        _ if attempt.debug.is_paused() => TaskState::Paused,
+        _ if attempt.waits > 0 => TaskState::Blocked,
+        AttemptState::Running(_) => TaskState::Running,
+        AttemptState::Offered { worker, .. } if rt.host.running(worker) == Some(ticket) => TaskState::Running,
+        _ => TaskState::Queued,
+    };
+    let requests = rt.requests.values().filter(|request| request.by == ticket).take(attempt.waits as usize);
+    TaskRow {
+        at: Some(rt.me),
+        adopted_as: Some(attempt.known_as.0).filter(|task| *task != attempt.spec.call.task),
+        waits_for: still_pending(rt, requests.flat_map(|request| &request.objects)),
+        session: attempt.debug.session(),
+        ..row(rt, asker, &attempt.spec, attempt.number, state, attempt.arrived)
+    }
+}
+
+pub(crate) fn describe(rt: &mut Runtime<impl Host>, route: SessionRoute, id: u64, object: ObjectId) {
+    let (found, is_visible) = (rt.objects.get(&object), may_see_object(rt, route.session, object));
+    if let Some(borrowed) = found.filter(|it| is_visible && it.outcome.is_none() && it.owner != rt.me) {
+        return tell_agent(rt, borrowed.owner, AgentMessage::Describe { id, object, route });
+    }
+    let outcome = rt.objects.outcome(object);
+    let pending =
+        rt.owner.get(&found.and_then(|it| it.task).unwrap_or(object.0)).filter(|_| outcome.is_none());
+    let row = (found.is_some() || pending.is_some()).then(|| ObjectRow {
+        pending: pending.map(|owned| owned_row(rt, route.session, owned)),
+        made_on: found.and_then(|it| it.debug.watch.as_ref()?.made_on),
+        value: outcome.map(|outcome| match outcome {
+            _ if !is_visible => HIDDEN.into(),
+            Outcome::Value(value) | Outcome::Raised(value) => {
+                hopstep_pickled::summary(&value.bytes, SUMMARY_WIDTH)
+            }
+            Outcome::Failed(_, why) => why.clone(),
+        }),
+        failed: outcome.is_some_and(|outcome| !outcome.is_value()),
+    });
+    subscriptions::learn_route(rt, route);
+    notify(rt, route.session, Notice::Object(id, row));
+}

@@ -1,0 +1,316 @@
+//! The marker on the call path: from a launch to its owner, to its executor, to a worker's tracer.
+
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{
+    AttemptAt, Fingerprint, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Pace, Reason, SessionRoute,
+    ToTracer, Who,
+};
+use hopstep_protocol::peer::{Heirloom, HeirloomState, Run};
+use hopstep_protocol::worker::Launch;
+use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
+use hopstep_runtime::view::{executor, workers};
+use hopstep_runtime::{DebugAttempt, Runtime};
+
+use crate::holds::Timed;
+use crate::runtime::Host;
+use crate::send::tell_tracer;
+use crate::state::{OwnedDebug, attempt_state, change_attempt, change_task, route_of};
+use crate::{
+    catch, credit, follow, halt, haunts, holds, launches, race, renaming, siblings, spares, subscriptions,
+    twin_jobs,
+};
+
+/// Only this many of a task's nearest ancestors keep their variables, or a deep recursion's markers would be huge.
+const HOPS_WITH_VARIABLES: usize = 16;
+/// How many jobs above it a saved job remembers, as each can submit the next for ever.
+const MAX_SUBMITTERS: usize = 4;
+
+/// As `Who::retry_above`.
+pub(crate) fn retry_above(spec: &Spec) -> Option<AttemptAt> {
+    let retry = spec.call.options.origin.as_ref()?.retries().filter(|it| it.job == spec.job).last()?;
+    Some(AttemptAt { peer: retry.attempt.0, ticket: retry.attempt.1 })
+}
+
+pub(crate) fn who(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Who> {
+    let attempt = rt.executor.get(&ticket)?;
+    Some(Who {
+        at: AttemptAt { peer: rt.me, ticket },
+        task: attempt.spec.call.task,
+        attempt: attempt.number,
+        depth: attempt.spec.depth,
+        retry_above: retry_above(&attempt.spec),
+        fingerprint: attempt.debug.marker()?.fingerprint.clone(),
+        node: rt.name.clone(),
+        function: rt.blobs.function_name(&attempt.spec.call).into(),
+    })
+}
+
+/// The marker that an attempt gives a child.
+pub(crate) fn child_marker(
+    rt: &Runtime<impl Host>,
+    parent: Ticket,
+    frames: Vec<LaunchFrame>,
+) -> Option<Marker> {
+    let mut marker = rt.executor.get(&parent)?.debug.marker()?.clone();
+    (marker.step, marker.fingerprint) = Default::default();
+    marker.lineage.push(Arc::new(Hop { who: who(rt, parent)?, frames }));
+    if let Some(distant) = marker.lineage.iter_mut().nth_back(HOPS_WITH_VARIABLES) {
+        Arc::make_mut(distant).frames.iter_mut().for_each(|frame| frame.variables.clear());
+    }
+    Some(marker)
+}
+
+#[cold]
+pub(crate) fn mark_launch(
+    rt: &mut Runtime<impl Host>,
+    by: Ticket,
+    task: TaskId,
+    launch: Option<Box<LaunchDebug>>,
+) {
+    if !rt.agent.catches.is_empty() && route_of(rt, by).is_none() {
+        siblings::note_unmarked_launch(rt, by, &rt.owner[&task].spec.clone().call);
+    }
+    if launch.is_none() && attempt_state(rt, by).is_none() {
+        return;
+    }
+    credit::inherit_lag(rt, by, task);
+    let (marking, frames, held) =
+        launch.map(|launch| (launch.marking, launch.frames, launch.held)).unwrap_or_default();
+    let marker = marking.map(Marker::new).or_else(|| child_marker(rt, by, frames));
+    let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };
+    let (spec, turn) = (rt.owner[&task].spec.clone(), rt.owner[&task].debug.turn);
+    let fingerprint = siblings::fingerprint(rt, by, &spec.call, turn);
+    set_marker(rt, task, Marker { fingerprint, ..marker });
+    if held {
+        change_task(rt, task, |state| state.held = true);
+        change_attempt(rt, by, |state| state.held_launches.push(task));
+    }
+}
+
+/// Marks a task that was launched unmarked, with its parent's marker.
+pub(crate) fn mark_task(rt: &mut Runtime<impl Host>, task: TaskId, marker: Marker) {
+    let Some(owned) = rt.owner.get(&task) else { return };
+    let (bare, is_stray) =
+        (siblings::bare_fingerprint(rt, &owned.spec.call, owned.debug.turn), marker.fingerprint.is_stray);
+    let fingerprint = Fingerprint { is_stray, ..bare };
+    set_marker(rt, task, Marker { fingerprint, ..marker });
+}
+
+/// For the top-level task of a job that is being submitted.
+pub(crate) fn submitted_marker(
+    rt: &mut Runtime<impl Host>,
+    Launch { by, call, .. }: &Launch,
+    route: SessionRoute,
+) -> Marker {
+    let Some(parent) = child_marker(rt, *by, Vec::new()).filter(|_| *by != Ticket::CLIENT) else {
+        return Marker::new(route);
+    };
+    let chain: Vec<_> = parent.lineage.iter().map(|hop| hop.who.clone()).collect();
+    let earlier = &parent.submitters[parent.submitters.len().saturating_sub(MAX_SUBMITTERS - 1)..];
+    Marker {
+        submitters: earlier.iter().cloned().chain([chain]).collect(),
+        fingerprint: siblings::fingerprint(rt, *by, call, 0),
+        ..Marker::new(route)
+    }
+}
+
+/// From now on, reads of the task's results are claimed here.
+pub(crate) fn set_marker(rt: &mut Runtime<impl Host>, task: TaskId, marker: Marker) {
+    for id in rt.owner[&task].spec.call.results() {
+        rt.objects.change_debug(id, |object| object.debug.watch_mut().arbiter = Some(rt.me));
+    }
+    twin_jobs::tell_leaves_if_submitted(rt, marker.route.session, task);
+    change_task(rt, task, |state| state.marker = Some(marker));
+}
+
+fn mark_inherited(rt: &mut Runtime<impl Host>, task: TaskId, marker: Option<Box<Marker>>) {
+    if let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) {
+        set_marker(rt, task, Marker { step: None, ..*marker });
+    }
+}
+
+/// A put takes a turn, so that an attach can tell that the attempt may have passed its refs on.
+pub(crate) fn on_put(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
+    let Some(attempt) = rt.executor.debug_mut(by) else { return };
+    attempt.debug.count_launch();
+    if let (Some(_), Some(object)) = (attempt.debug.marker(), rt.objects.debug_mut(id)) {
+        object.debug.watch_mut().arbiter = Some(rt.me);
+    }
+}
+
+#[cold]
+pub(crate) fn marked_task_sent(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
+    change_task(rt, task, |_| {});
+    haunts::note_haunt_taken(rt, task, node);
+    for id in rt.owner[&task].spec.call.results() {
+        rt.objects.change_debug(id, |object| object.debug.watch_mut().made_on = Some(node));
+    }
+    halt::report_child(rt, task);
+    follow::report_producer(rt, task);
+    follow::warn_reader(rt, task, node);
+}
+
+#[cold]
+pub(crate) fn mark_arrival(rt: &mut Runtime<impl Host>, ticket: Ticket, mut marker: Marker) {
+    // Its owner may take it to be held.
+    let is_retry = rt.executor[&ticket].number > 1 || marker.version > 0;
+    change_attempt(rt, ticket, |state| state.unreported = is_retry);
+    if subscriptions::subscribe(rt, marker.route) {
+        let step = marker.step.take();
+        change_attempt(rt, ticket, |state| {
+            (state.marker, state.step, state.awaits_landing) = (Some(marker), step, true);
+            state.entry = step.map(|step| (Some(step), Reason::Into));
+        });
+        launches::review_replay(rt, ticket);
+        apply_marker(rt, ticket);
+    } else {
+        race::begin_keeping_order(rt, ticket);
+    }
+}
+
+/// Marks an attempt that a step or a catch has come to. False if another session has it.
+pub(crate) fn take_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, route: SessionRoute) -> bool {
+    if route_of(rt, ticket).is_some_and(|other| other.session != route.session)
+        || !subscriptions::subscribe(rt, route)
+    {
+        return false;
+    }
+    let active = rt.executor.get(&ticket).is_some_and(|attempt| attempt.debug.lane().is_some());
+    change_attempt(rt, ticket, |state| {
+        state.marker.get_or_insert(Marker { unattached: true, ..Marker::new(route) }).passive = false;
+    });
+    if !active {
+        apply_marker(rt, ticket);
+    }
+    true
+}
+
+/// Moves a newly marked attempt to its session's workers or, if it has started, traces it where it is.
+pub(crate) fn apply_marker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    renaming::track_refs(rt, ticket);
+    race::begin_keeping_order(rt, ticket);
+    let marker = rt.executor.get(&ticket).and_then(|attempt| attempt.debug.marker());
+    let Some(&Marker { route: SessionRoute { session, .. }, passive, version, .. }) = marker else {
+        return;
+    };
+    // Passive work needs no breakpoints, but it has to know if it is replaying.
+    if passive && (version == 0 || !subscriptions::lacks_config(rt, ticket)) {
+        return;
+    }
+    if !executor::unschedule(rt, ticket) {
+        if !passive {
+            trace_in_place(rt, ticket, session);
+        }
+        return;
+    }
+    rt.executor.add_prerequisite(ticket);
+    let must_wait = subscriptions::lacks_config(rt, ticket);
+    match rt.agent.sessions.get_mut(&session).filter(|_| must_wait) {
+        Some(subscription) => {
+            subscription.waiting.push(ticket);
+            change_attempt(rt, ticket, |state| state.setting_up = true);
+            if !passive {
+                spares::fork_ahead_for(rt, session, ticket);
+            }
+        }
+        None => executor::prerequisite_ready(rt, ticket),
+    }
+}
+
+fn trace_in_place(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId) {
+    let (Some(worker), Some(false)) =
+        (rt.executor[&ticket].worker(), attempt_state(rt, ticket).map(|it| it.traced))
+    else {
+        return;
+    };
+    change_attempt(rt, ticket, |state| state.traced = true);
+    subscriptions::introduce(rt, session, worker);
+    tell_tracer(rt, worker, ToTracer::Trace { ticket, session });
+    workers::drain(rt, worker);
+}
+
+#[cold]
+pub(crate) fn debug_offer(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    ticket: Ticket,
+) -> Option<Box<OfferDebug>> {
+    let Some(session) = rt.executor[&ticket].debug.lane() else {
+        rt.agent.unsettled.push_back(Timed::Attempt(ticket));
+        return catch::catches_to_test(rt, ticket);
+    };
+    subscriptions::introduce(rt, session, worker);
+    haunts::prepare_if_it_may_stop(rt, session, ticket);
+    spares::note_worker_taken(rt, session, ticket);
+    let cold = !spares::is_warm_for(rt, ticket);
+    let mut stop = None;
+    change_attempt(rt, ticket, |state| {
+        (state.traced, state.setting_up) = (true, cold);
+        stop = state.entry.clone();
+    });
+    Some(Box::new(OfferDebug::Marked { session, stop }))
+}
+
+/// A script under `hopstep debug` makes its own code marked work.
+pub(crate) fn enlist(rt: &mut Runtime<impl Host>, route: SessionRoute) {
+    if rt.me.is_guest() && subscriptions::subscribe(rt, route) {
+        change_attempt(rt, Ticket::CLIENT, |state| {
+            (state.marker, state.ordered) = (Some(Marker::new(route)), true)
+        });
+        trace_script(rt, route.session);
+    }
+}
+
+/// Only once the breakpoints are here, as the script starts when it is traced.
+pub(crate) fn trace_script(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let configured =
+        rt.agent.sessions.get(&session).is_some_and(|subscription| subscription.config.is_some());
+    if configured && attempt_state(rt, Ticket::CLIENT).is_some_and(|state| state.is_marked_by(session)) {
+        trace_in_place(rt, Ticket::CLIENT, session);
+    }
+}
+
+#[inline]
+pub(crate) fn debug_task(rt: &mut Runtime<impl Host>, by: Ticket) -> OwnedDebug {
+    let parent = rt.executor.debug_mut(by).filter(|_| by != Ticket::CLIENT);
+    OwnedDebug { turn: parent.map_or(0, |parent| parent.debug.count_launch()), ..OwnedDebug::default() }
+}
+
+/// Gives a task that is about to be sent its marker, and says whether it has one.
+pub(crate) fn mark_run(rt: &mut Runtime<impl Host>, run: &mut Run, node: PeerId) -> bool {
+    let task = run.spec.call.task;
+    run.marker = rt.owner[&task].debug.marker().cloned().map(Box::new);
+    if run.marker.is_some() {
+        marked_task_sent(rt, task, node);
+    }
+    run.marker.is_some()
+}
+
+pub(crate) fn mark_heirloom(rt: &Runtime<impl Host>, heirloom: &mut Heirloom) {
+    let id = heirloom.object;
+    if let HeirloomState::Pending { spec, debug, .. } = &mut heirloom.state {
+        *debug =
+            (rt.owner[&spec.call.task].debug.marker().cloned().map(Box::new), holds::object_pace(rt, id));
+    }
+    heirloom.history = credit::history_of(rt, id).map(Box::new);
+}
+
+pub(crate) fn take_heirloom(rt: &mut Runtime<impl Host>, from: PeerId, heirloom: &mut Heirloom) {
+    if let Some(history) = heirloom.history.take() {
+        credit::take_history(rt, from, heirloom.object, *history);
+    }
+}
+
+pub(crate) fn take_pending(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    id: ObjectId,
+    is_new: bool,
+    debug: (Option<Box<Marker>>, Pace),
+) {
+    if let Some(task) = rt.objects[&id].task.filter(|_| is_new) {
+        mark_inherited(rt, task, debug.0);
+    }
+    holds::take_pace(rt, from, id, debug.1);
+}

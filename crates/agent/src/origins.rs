@@ -1,0 +1,29 @@
+//! Adding a retry, or the submitter of a job, to a call's `Origin`. Any other launch only inherits its parent's.
+
+use hopstep_protocol::worker::Launch;
+use hopstep_protocol::{Ancestor, Origin, Submission, Ticket};
+use hopstep_runtime::Runtime;
+
+use crate::runtime::Host;
+
+pub(crate) fn set_origin_of_job(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
+    if let Some(parent) = rt.executor.debug_mut(launch.by).filter(|_| launch.by != Ticket::CLIENT) {
+        let turn = parent.debug.count_submit();
+        let function = rt.blobs.function_name(&launch.call).into();
+        add_launcher(rt, launch, Some(Submission { function, turn }));
+    }
+}
+
+#[cold]
+pub(crate) fn add_launcher(rt: &Runtime<impl Host>, launch: &mut Launch, submitted: Option<Submission>) {
+    let parent = &rt.executor[&launch.by];
+    let ancestor = Ancestor {
+        job: parent.spec.job,
+        task: parent.spec.call.task,
+        depth: parent.spec.depth,
+        attempt: (rt.me, launch.by),
+        number: parent.number,
+        submitted,
+    };
+    launch.call.options.origin = Some(Origin::below(parent.spec.call.options.origin.as_deref(), ancestor));
+}

@@ -1,0 +1,124 @@
+//! Clocks and timers that leave out the debugger's time.
+
+use std::num::Saturating;
+use std::time::Duration;
+
+use hopstep_protocol::debug::Pace;
+pub use hopstep_protocol::debug::Time;
+
+use crate::runtime::{Alarm, Timers};
+
+pub const ZERO: Time = Saturating(0);
+pub const LONG_AGO: Time = Saturating(i64::MIN);
+/// A smaller correction is not worth a message or a wait.
+pub const NEGLIGIBLE: Time = Saturating(10_000_000);
+/// Marked work is a little slower in ways that are not measured, which must neither cause a timeout nor pass for a fault.
+pub const TOLERANCE: Time = Saturating(100_000_000);
+
+pub fn time(duration: Duration) -> Time {
+    Saturating(duration.as_nanos().try_into().unwrap_or(i64::MAX))
+}
+
+/// Zero for a negative time.
+pub fn duration(time: Time) -> Duration {
+    Duration::from_nanos(time.0.try_into().unwrap_or_default())
+}
+
+pub fn stands_still(pace: Pace) -> bool {
+    pace > Pace::Slow
+}
+
+/// How many things go at each pace.
+#[derive(Default)]
+pub struct Tally([u32; 5]);
+
+impl Tally {
+    pub fn shift(&mut self, from: Pace, to: Pace) {
+        self.0[from as usize] = self.0[from as usize].saturating_sub(1);
+        self.0[to as usize] += 1;
+    }
+
+    pub fn slowest(&self) -> Pace {
+        let paces = [Pace::Paused, Pace::Stopped, Pace::Sleeping, Pace::Slow];
+        paces.into_iter().find(|pace| self.0[*pace as usize] > 0).unwrap_or_default()
+    }
+}
+
+/// The time at which something would have got this far with no debugger. By default it is the real time.
+#[derive(Clone, Copy, Default)]
+pub struct Clock {
+    pub pace: Pace,
+    set_at: Duration,
+    set_to: Time,
+}
+
+impl Clock {
+    pub fn read(&self, now: Duration) -> Time {
+        let real = now.saturating_sub(self.set_at);
+        self.set_to
+            + match self.pace {
+                Pace::Normal | Pace::Sleeping => time(real),
+                Pace::Slow => time(real / Pace::SLOWDOWN),
+                Pace::Stopped | Pace::Paused => ZERO,
+            }
+    }
+
+    /// How far it is behind the real time.
+    pub fn lag(&self, now: Duration) -> Time {
+        time(now) - self.read(now)
+    }
+
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.pace != Pace::Normal || self.lag(now) > NEGLIGIBLE
+    }
+
+    pub fn set(&mut self, to: Time, now: Duration) {
+        (self.set_to, self.set_at) = (to, now);
+    }
+
+    pub fn set_pace(&mut self, pace: Pace, now: Duration) {
+        self.set(self.read(now), now);
+        self.pace = pace;
+    }
+}
+
+/// Makes an alarm run at a pace.
+#[derive(Default)]
+pub struct PacedTimer {
+    pub pace: Pace,
+    /// Negative once it is overspent.
+    left_while_stopped: Option<Time>,
+}
+
+impl PacedTimer {
+    pub fn set_pace(&mut self, pace: Pace, alarm: Alarm, timers: &mut Timers, now: Duration) {
+        if pace != self.pace {
+            let left = self.take_left(alarm, timers, now);
+            self.pace = pace;
+            left.into_iter().for_each(|left| self.set_left(left, alarm, timers, now));
+        }
+    }
+
+    /// Takes `spent` off what is left, which may be negative. True if that uses it up.
+    pub fn spend(&mut self, spent: Time, alarm: Alarm, timers: &mut Timers, now: Duration) -> bool {
+        let Some(left) = self.take_left(alarm, timers, now) else { return false };
+        self.set_left(left - spent, alarm, timers, now);
+        spent > left
+    }
+
+    fn take_left(&mut self, alarm: Alarm, timers: &mut Timers, now: Duration) -> Option<Time> {
+        let slowdown = if self.pace == Pace::Slow { Pace::SLOWDOWN } else { 1 };
+        let running = timers.cancel(alarm).map(|due| time(due.saturating_sub(now) / slowdown));
+        running.or(self.left_while_stopped.take())
+    }
+
+    pub fn set_left(&mut self, left: Time, alarm: Alarm, timers: &mut Timers, now: Duration) {
+        match self.pace {
+            Pace::Normal => _ = timers.set(alarm, now.saturating_add(duration(left))),
+            Pace::Slow => {
+                _ = timers.set(alarm, now.saturating_add(duration(left).saturating_mul(Pace::SLOWDOWN)))
+            }
+            Pace::Sleeping | Pace::Stopped | Pace::Paused => self.left_while_stopped = Some(left),
+        }
+    }
+}

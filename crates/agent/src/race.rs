@@ -1,0 +1,266 @@
+//! A pause must not decide which refs a `wait` returns.
+//!
+//! An attempt that a pause has touched has a clock. A wait ends, by that clock, when its results would have come.
+//! It goes on for as long as a pending result could still turn out to be among the first.
+
+mod clock;
+mod deadlines;
+mod futures;
+mod jobs;
+mod stalls;
+mod timelines;
+
+use std::time::Duration;
+
+pub use clock::AttemptTime;
+use hopstep_protocol::debug::Pace;
+use hopstep_protocol::worker::Reply;
+use hopstep_protocol::{ObjectId, Outcome, Ticket};
+use hopstep_runtime::view::requests;
+use hopstep_runtime::view::requests::Goal;
+use hopstep_runtime::{DebugRequest, Runtime};
+pub use stalls::Stalls;
+pub use timelines::Reader;
+
+pub(crate) use self::clock::{
+    clock_of, clock_settled, head_start, keep_time, on_prepared, passes_time_on_until,
+};
+use self::clock::{end_request_at, set_clock, spend_timeout};
+pub(crate) use self::deadlines::{extends_timeout, is_too_late, misses_deadline, on_timed_out};
+use self::futures::{forget_future, is_future, queue_future, release_futures};
+use self::jobs::end_of_own_job;
+pub(crate) use self::jobs::{hear_job_took, on_submitting, tell_submitter};
+pub(crate) use self::stalls::{beat_if_due, note_work_on, stall_just_ended};
+pub(crate) use self::timelines::{arrival_for, reader, renew, take_renewed};
+use crate::credit::Arrival;
+use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
+use crate::runtime::{Host, Request};
+use crate::send::{cancel_alarm, set_alarm};
+use crate::state::{attempt_state, change_attempt, existing_watch};
+use crate::{Alarm, credit, holds};
+
+/// A request that goes by undebugged time.
+#[derive(Clone, Copy)]
+pub struct Order {
+    /// When it was made, or first met a late result.
+    asked_at: Time,
+    /// Its asker's lag then.
+    lag: Time,
+    /// The part of that for which the asker is known to have stood still.
+    sure_lag: Time,
+    /// How much of its asker's time faults had taken.
+    lost: Time,
+    timeout: Option<Time>,
+    /// Another of the attempt's threads was held as it began, so it says nothing of the attempt's clock.
+    is_beside_a_hold: bool,
+    /// Its place among the attempt's futures that are ready.
+    queued: Option<Time>,
+}
+
+impl Order {
+    fn began(&self) -> Time {
+        self.asked_at - self.lag
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.queued.is_some()
+    }
+}
+
+fn order_of(request: &Request) -> Option<Order> {
+    request.debug.record.as_ref()?.order
+}
+
+/// Orders a new request if its asker has a clock.
+#[cold]
+pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Option<Duration>) {
+    let request = &rt.requests[&key];
+    let Some(state) = attempt_state(rt, request.by) else { return };
+    let lag = if state.ordered {
+        state.time.clock.lag(rt.now)
+    } else {
+        let results = request.objects.iter().filter_map(|id| credit::result_time(rt, *id));
+        match results.map(|it| it.waiters_lag).max() {
+            Some(lag) if lag > ZERO && holds_out(rt, request) => lag,
+            _ => return,
+        }
+    };
+    order_request(rt, key, lag, timeout);
+}
+
+/// Orders a request that has met a late result. If it is a task's, the task has a clock from now on.
+pub(crate) fn order_late_request(rt: &mut Runtime<impl Host>, key: u64) {
+    let Some(request) = rt.requests.get(&key).filter(|it| it.blocks && !it.debug.keeps_order()) else {
+        return;
+    };
+    if request.by != Ticket::CLIENT {
+        begin_keeping_order(rt, request.by);
+    } else if !is_future(request) {
+        change_attempt(rt, Ticket::CLIENT, |_| {});
+        order_running_request(rt, key);
+    }
+}
+
+/// An attach may find the attempt in the middle of a wait.
+pub(crate) fn begin_keeping_order(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    change_attempt(rt, ticket, |state| state.ordered = true);
+    if rt.executor.get(&ticket).is_some_and(|attempt| attempt.waits > 0) {
+        let waits = rt.requests.iter().filter(|(_, it)| it.by == ticket && !it.debug.keeps_order());
+        let mut keys: Vec<_> = waits.map(|(key, _)| *key).collect();
+        keys.sort_unstable();
+        keys.into_iter().for_each(|key| order_running_request(rt, key));
+    }
+}
+
+fn order_running_request(rt: &mut Runtime<impl Host>, key: u64) {
+    let due = rt.timers.due(crate::runtime::Alarm::Request(key));
+    order_request(rt, key, ZERO, due.map(|due| due.saturating_sub(rt.now)));
+    on_waiting(rt, key);
+}
+
+fn order_request(rt: &mut Runtime<impl Host>, key: u64, lag: Time, timeout: Option<Duration>) {
+    let Some(request) = rt.requests.debug_mut(key).filter(|request| request.blocks) else { return };
+    let mut order = Order {
+        asked_at: time(rt.now),
+        lag,
+        sure_lag: ZERO,
+        lost: ZERO,
+        timeout: timeout.map(time),
+        is_beside_a_hold: false,
+        queued: None,
+    };
+    let state = rt.executor.debug_mut(request.by).and_then(|attempt| attempt.debug.record.as_mut());
+    if let Some(state) = state.filter(|state| state.ordered) {
+        order.is_beside_a_hold = stands_still(state.waits.slowest()) || !state.pauses.is_empty();
+        let is_alone = !request.aside && (request.by != Ticket::CLIENT || state.time.requests.is_empty());
+        order.sure_lag = if is_alone { state.time.sure_lag(rt.now) } else { ZERO };
+        order.lost = state.time.timeline.lost;
+        state.time.requests.insert(key);
+    }
+    request.debug.record.get_or_insert_default().order = Some(order);
+}
+
+/// The thread that drives a session must not wait out a pause that only it can end.
+fn holds_out(rt: &Runtime<impl Host>, request: &Request) -> bool {
+    !request.debug.drives_session && !is_future(request)
+        || attempt_state(rt, request.by).is_some_and(|it| it.ordered)
+}
+
+/// An ordered request has to wait. It can order only results whose ends are noted.
+#[cold]
+pub(crate) fn on_waiting(rt: &mut Runtime<impl Host>, key: u64) {
+    let Some(request) = rt.requests.get(&key).filter(|it| it.debug.keeps_order()) else { return };
+    let objects = request.objects.clone();
+    objects.iter().for_each(|id| credit::time_result(rt, *id));
+    wait_from_behind(rt, key);
+}
+
+/// Whoever waits for a result may turn out to be as late. `catch_up` settles that.
+pub(crate) fn wait_from_behind(rt: &mut Runtime<impl Host>, key: u64) {
+    let Some(request) = rt.requests.get(&key).filter(|it| it.blocks) else { return };
+    let by = request.by;
+    let Some(earliest) = credit::earliest_pending(rt, reader(rt, by), &request.objects) else { return };
+    order_late_request(rt, key);
+    if clock_of(rt, by).is_some_and(|clock| earliest < clock.read(rt.now)) {
+        set_clock(rt, by, earliest);
+    }
+}
+
+/// With no debugger the asker would have waited until these results came, or until its timeout, and no longer.
+pub(crate) fn catch_up(rt: &mut Runtime<impl Host>, key: u64, request: &Request) {
+    let Some(order) = order_of(request) else { return };
+    cancel_alarm(rt, Alarm::Order(key));
+    let (objects, needed) = match request.goal {
+        // It ends at the first error.
+        Goal::Values { .. } => {
+            let is_last = |id: &ObjectId| !rt.objects.outcome(*id).is_some_and(Outcome::is_value);
+            (request.objects.split_inclusive(is_last).next().unwrap_or_default(), usize::MAX)
+        }
+        Goal::Ready { count, .. } => (&request.objects[..], count as usize),
+    };
+    let came = objects.iter().filter(|id| !rt.objects.is_pending(**id) && !is_too_late(rt, request, **id));
+    let reader = reader(rt, request.by);
+    let arrivals: Vec<_> = came.map(|id| arrival_for(rt, reader, *id)).collect();
+    let has_timed_out = request.debug.record.as_ref().is_some_and(|state| state.has_timed_out);
+    let end = |began: Time, mut times: Vec<Time>| match needed
+        .min(objects.len())
+        .checked_sub(1)
+        .filter(|last| *last < times.len())
+    {
+        Some(last) => began.max(*times.select_nth_unstable(last).1),
+        None => began + order.timeout.filter(|_| has_timed_out).unwrap_or_default(),
+    };
+    let ended = end(order.began(), arrivals.iter().map(|it| it.earliest(order.lag)).collect());
+    if clock_of(rt, request.by).is_some() {
+        // Of an unknown result, nothing says that a fault delayed it any less than its reader.
+        let lost = |it: &Arrival| if it.is_known { it.lost } else { order.lost };
+        let clean = arrivals.iter().map(|it| it.earliest(order.lag) - lost(it)).collect();
+        let lost = ended - end(order.began() - order.lost, clean);
+        forget_future(rt, request.by, key, order);
+        end_request_at(rt, request.by, key, (ended, lost), is_future(request), order.is_beside_a_hold);
+    } else if holds_out(rt, request) {
+        let lag = Some(time(rt.now) - ended).filter(|lag| *lag > NEGLIGIBLE).unwrap_or_default();
+        for id in &request.objects {
+            if let Some(watch) = existing_watch(rt, *id) {
+                watch.time.waiters_lag = lag;
+            }
+        }
+    }
+}
+
+/// For a wait that has enough results. Replies and returns true, unless a pending one may be ahead of them.
+#[cold]
+pub(crate) fn finish_in_order(rt: &mut Runtime<impl Host>, key: u64) -> bool {
+    let request = &rt.requests[&key];
+    let (Goal::Ready { count, .. }, Some(order)) = (request.goal, order_of(request)) else {
+        return false;
+    };
+    if is_future(request) {
+        return queue_future(rt, key);
+    }
+    let holds_out = holds_out(rt, request) && request.debug.record.as_ref().is_some_and(|it| !it.urged);
+    let reader = reader(rt, request.by);
+    let mut runners = Vec::with_capacity(request.objects.len());
+    for (index, &id) in (0u32..).zip(&request.objects) {
+        let (arrival, is_pending) = (arrival_for(rt, reader, id), rt.objects.is_pending(id));
+        if is_pending && !holds_out || is_too_late(rt, request, id) {
+            continue;
+        }
+        // A lender says nothing of unmarked work. If that comes at once, it would have with no pause too.
+        let at =
+            if arrival.at <= order.asked_at + TOLERANCE { arrival.earliest(order.lag) } else { arrival.at };
+        // What was ready when the wait began goes in list order, as it does with no debugger.
+        runners.push((at.max(order.began()), is_pending && at >= order.began(), index, at, is_pending));
+    }
+    let count = request.objects.len().min(count as usize);
+    if runners.iter().filter(|(.., is_pending)| !is_pending).count() < count {
+        // What it lacks has come too late, or is yet to come.
+        let is_over = !request.objects.iter().any(|id| rt.objects.is_pending(*id));
+        if is_over {
+            requests::reply_timed_out(rt, key);
+        }
+        return is_over;
+    }
+    runners.sort_unstable();
+    let mut ready = runners.iter().filter(|(.., is_pending)| !is_pending).take(count);
+    let last = ready.clone().last().map_or(LONG_AGO, |(at, ..)| *at);
+    let rivals = || runners.iter().take(count).filter(|(.., is_pending)| *is_pending);
+    let Some(earliest) = rivals().map(|(_, _, _, at, _)| *at).min() else {
+        let mut indices: Vec<_> = ready.by_ref().map(|(_, _, index, ..)| *index).collect();
+        indices.sort_unstable();
+        requests::reply(rt, key, Reply::Ready(indices));
+        return true;
+    };
+    // A rival that stands still brings the wait back here when it moves.
+    if rivals()
+        .any(|(_, _, index, ..)| holds::object_pace(rt, request.objects[*index as usize]) < Pace::Stopped)
+    {
+        look_again(rt, key, last - earliest);
+    }
+    false
+}
+
+fn look_again(rt: &mut Runtime<impl Host>, key: u64, after: Time) {
+    cancel_alarm(rt, Alarm::Order(key));
+    set_alarm(rt, Alarm::Order(key), duration(after).max(Duration::from_millis(1)));
+}

@@ -1,0 +1,211 @@
+//! An attempt's clock. It stops while the attempt is paused or waits for something that is, and its waits set it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Elapsed, Pace, Start, Timeline, ToTracer};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
+use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor;
+use hopstep_runtime::view::executor::AttemptState;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::jobs::Submitted;
+use super::{begin_keeping_order, reader, release_futures, renew};
+use crate::credit;
+use crate::holds::Timed;
+use crate::pace::{Clock, NEGLIGIBLE, TOLERANCE, Tally, Time, ZERO, time};
+use crate::runtime::{Alarm, Host};
+use crate::send::tell_tracer;
+use crate::state::{attempt_state, change_attempt};
+
+/// What a job launches is timed for this long after its session has left it. It must not pay for ever.
+const AFTERMATH: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct AttemptTime {
+    pub clock: Clock,
+    /// Its lag is the part of `clock`'s that is a guess: the attempt's own thread may have been running meanwhile.
+    guessed: Clock,
+    /// The lag that it began with.
+    inherited: Time,
+    /// The latest end of any of its waits. Its result comes no sooner.
+    latest: Option<Time>,
+    /// `None` while it is marked.
+    timed_until: Option<Duration>,
+    /// The paces of the waits that block its own thread.
+    pub blocked: Tally,
+    /// Its waits would have used up its timeout.
+    pub is_overdue: bool,
+    pub(super) timeline: Timeline,
+    /// What faults had taken before it came here, and before its timeout began to run.
+    lost_at_arrival: Time,
+    pub(super) lost_at_start: Time,
+    /// Its worker has yet to hear of a change.
+    has_changed: bool,
+    /// Its ordered requests.
+    pub(super) requests: FxHashSet<u64>,
+    pub(super) jobs: FxHashMap<JobId, Submitted>,
+    /// Its futures whose results are here, by when they would have come.
+    pub(super) ready: BTreeSet<(Time, u64)>,
+}
+
+impl AttemptTime {
+    fn passes_on_until(&self, now: Duration) -> Duration {
+        self.timed_until.unwrap_or(now.saturating_add(AFTERMATH))
+    }
+
+    pub(super) fn sure_lag(&self, now: Duration) -> Time {
+        self.clock.lag(now) - self.guessed.lag(now)
+    }
+
+    /// Its timeout has just been set.
+    pub fn start(&mut self) {
+        (self.is_overdue, self.lost_at_start) = (false, self.timeline.lost);
+    }
+
+    /// The reading for its result.
+    pub fn elapsed(&self, arrived: Duration, now: Duration) -> Elapsed {
+        let at = self.latest.into_iter().fold(self.clock.read(now), Ord::max);
+        let lost = self.timeline.lost - self.lost_at_arrival;
+        Elapsed { lag: time(now) - at, age: at - (time(arrived) - self.inherited) - lost }
+    }
+
+    /// `own` is what the debugger does to the attempt itself, and `pace` includes what it waits for.
+    pub fn set_pace(&mut self, own: Pace, pace: Pace, is_marked: bool, now: Duration) {
+        let is_sure = own.max(self.blocked.slowest()) >= Pace::Stopped;
+        self.guessed.set_pace(if is_sure { Pace::Normal } else { pace }, now);
+        self.has_changed |= pace != self.clock.pace;
+        // The aftermath begins when the last hold ends.
+        self.timed_until.take_if(|_| self.clock.pace != Pace::Normal);
+        self.clock.set_pace(pace, now);
+        self.timed_until = (!is_marked).then(|| self.passes_on_until(now));
+    }
+}
+
+pub(crate) fn clock_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Clock> {
+    attempt_state(rt, ticket).filter(|state| state.ordered).map(|state| state.time.clock)
+}
+
+/// Until when what the attempt launches unmarked is timed.
+pub(crate) fn passes_time_on_until(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Duration> {
+    attempt_state(rt, ticket).filter(|state| state.ordered).map(|it| it.time.passes_on_until(rt.now))
+}
+
+/// The attempt has been launched by one that was late, or has been adopted.
+pub(crate) fn keep_time(rt: &mut Runtime<impl Host>, owner: PeerId, known_as: (TaskId, u32), start: Start) {
+    let (now, Some(ticket)) = (rt.now, rt.executor.ticket_of(owner, known_as.0)) else { return };
+    let Some(attempt) = rt.executor.get(&ticket).filter(|it| it.known_as == known_as) else { return };
+    let Start { lag, timeline, lasts } = start;
+    if known_as != (attempt.spec.call.task, attempt.number) {
+        // It keeps the clock that its children go by, and notes how far off that is.
+        let (own, shift) = (head_start(rt, ticket), timeline.shift - reader(rt, ticket).timeline.shift);
+        return renew(rt, ticket, own.lag + own.age - lag + shift);
+    }
+    change_attempt(rt, ticket, |state| {
+        let it = &mut state.time;
+        it.clock.set(it.clock.read(now) + it.inherited - lag, now);
+        (it.inherited, it.timed_until) = (lag, Some(now.saturating_add(lasts.min(AFTERMATH))));
+        (it.timeline, it.lost_at_arrival, it.lost_at_start) = (timeline, timeline.lost, timeline.lost);
+    });
+    begin_keeping_order(rt, ticket);
+}
+
+/// Its lag, and for how long a new launch of its call would have run to get as far.
+pub(crate) fn head_start(rt: &Runtime<impl Host>, ticket: Ticket) -> Elapsed {
+    let Some(it) = attempt_state(rt, ticket).map(|state| &state.time) else { return Elapsed::default() };
+    let Elapsed { lag, age } = it.elapsed(rt.executor[&ticket].arrived, rt.now);
+    Elapsed { lag, age: (age + (it.timeline.lost - it.lost_at_arrival).min(ZERO)).max(ZERO) }
+}
+
+/// It has its code and its arguments. Only a fault keeps those from it for long.
+#[cold]
+pub(crate) fn on_prepared(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let waited = head_start(rt, ticket).age;
+    if waited > TOLERANCE {
+        change_attempt(rt, ticket, |state| state.time.timeline.lost += waited);
+    }
+}
+
+/// Its timeout goes by its clock, so what the clock skips is spent.
+pub(super) fn set_clock(rt: &mut Runtime<impl Host>, ticket: Ticket, to: Time) {
+    let (now, Some(state)) = (rt.now, rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()))
+    else {
+        return;
+    };
+    let skipped = to - state.time.clock.read(now);
+    state.time.clock.set(to, now);
+    let is_news = skipped.abs() > NEGLIGIBLE;
+    state.unreported |= is_news;
+    state.time.has_changed |= is_news;
+    spend_timeout(rt, ticket, skipped);
+}
+
+pub(super) fn spend_timeout(rt: &mut Runtime<impl Host>, ticket: Ticket, spent: Time) {
+    let state = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut());
+    if let Some(state) = state.filter(|_| spent != ZERO) {
+        let alarm = Alarm::Attempt(ticket);
+        state.time.is_overdue = state.timer.spend(spent, alarm, &mut rt.timers, rt.now);
+        rt.agent.unsettled.push_back(Timed::Attempt(ticket));
+    }
+}
+
+/// With no debugger, one of the attempt's requests would have been answered at `ended`, of which faults took `lost`.
+pub(super) fn end_request_at(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    key: u64,
+    (ended, lost): (Time, Time),
+    is_future: bool,
+    is_beside_a_hold: bool,
+) {
+    let Some(state) = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()) else {
+        return;
+    };
+    let it = &mut state.time;
+    it.requests.remove(&key);
+    // A thread that runs on through a pause would drag the clock along with it.
+    if is_beside_a_hold && !is_future {
+        return;
+    }
+    let (current, latest) = (it.clock.read(rt.now), it.latest.into_iter().fold(ended, Ord::max));
+    it.latest = Some(latest);
+    if ended == latest {
+        it.timeline.lost = lost;
+    }
+    let mut target = if is_future { ended } else { latest };
+    // The clock must not pass a result that the attempt still waits for.
+    if target > current + NEGLIGIBLE {
+        let others = attempt_state(rt, ticket).into_iter().flat_map(|state| &state.time.requests);
+        let awaited = others.filter_map(|key| Some(&rt.requests.get(key)?.objects));
+        let pending = awaited.filter_map(|objects| credit::earliest_pending(rt, reader(rt, ticket), objects));
+        target = pending.fold(target, Ord::min).max(current);
+    } else if is_future || !it.requests.is_empty() {
+        target = current;
+    }
+    set_clock(rt, ticket, target);
+}
+
+/// The attempt's pace has been worked out.
+pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.debug_mut(ticket) else { return };
+    let Some(state) = attempt.debug.record.as_mut() else { return };
+    if !state.ordered {
+        // Whatever has held a task back, all that it does afterwards is late.
+        if ticket != Ticket::CLIENT && state.time.clock.pace != Pace::Normal {
+            begin_keeping_order(rt, ticket);
+        }
+        return;
+    }
+    if state.time.is_overdue && state.timer.pace == Pace::Normal {
+        return executor::attempt_timed_out(rt, ticket);
+    }
+    if let AttemptState::Running(worker) = attempt.state
+        && std::mem::take(&mut state.time.has_changed)
+    {
+        let Clock { pace, .. } = state.time.clock;
+        let lag = state.time.clock.lag(rt.now) - state.time.inherited;
+        tell_tracer(rt, worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0 });
+    }
+    release_futures(rt, ticket);
+}

@@ -1,0 +1,78 @@
+//! A fault is not taken out of time, even while the debugger is at work on an attempt.
+//!
+//! Set-up, conditions and slow tracing stop or slow an attempt's clock. A machine that stalls does none of that work,
+//! so they earn credit only while its loop runs. Otherwise a stall would cost a racer nothing, and its rival all of it.
+//!
+//! What a runtime reads just after a stall of its own may have waited for all of that, which is then a fault's time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hopstep_protocol::Ticket;
+use hopstep_runtime::Runtime;
+
+use super::{clock_of, set_clock};
+use crate::Alarm;
+use crate::pace::{TOLERANCE, Time, ZERO, time};
+use crate::runtime::Host;
+use crate::send::{cancel_alarm, set_alarm};
+use crate::state::change_attempt;
+
+/// The start of a stall is known to within this, while the debugger is at work here.
+const BEAT: Duration = Duration::from_millis(20);
+/// The same at other times.
+const SLOW_BEAT: Duration = Duration::from_secs(1);
+
+/// The heartbeat runs only while a session is known here, or the debugger is at work.
+#[derive(Default)]
+pub struct Stalls {
+    /// The attempts whose clocks only that work holds back.
+    worked_on: BTreeSet<Ticket>,
+    next_beat: Option<Duration>,
+    /// When the last stall ended, and how long it was.
+    last: (Duration, Time),
+}
+
+pub(crate) fn note_work_on(rt: &mut Runtime<impl Host>, ticket: Ticket, is_worked_on: bool) {
+    let stalls = &mut rt.agent.stalls;
+    if !is_worked_on {
+        stalls.worked_on.remove(&ticket);
+    } else if stalls.worked_on.insert(ticket) && stalls.worked_on.len() == 1 {
+        beat(rt);
+    }
+}
+
+/// Before any clock changes its pace, as what came in during a stall may be read before the alarm rings.
+pub(crate) fn beat_if_due(rt: &mut Runtime<impl Host>) {
+    if rt.agent.stalls.next_beat.map_or(!rt.agent.sessions.is_empty(), |due| due <= rt.now) {
+        beat(rt);
+    }
+}
+
+/// The length of a stall that may have kept a message waiting until now.
+pub(crate) fn stall_just_ended(rt: &mut Runtime<impl Host>) -> Time {
+    beat_if_due(rt);
+    let (ended, length) = rt.agent.stalls.last;
+    if time(rt.now - ended) <= TOLERANCE { length } else { ZERO }
+}
+
+fn beat(rt: &mut Runtime<impl Host>) {
+    cancel_alarm(rt, Alarm::Beat);
+    let (now, stalls) = (rt.now, &mut rt.agent.stalls);
+    stalls.worked_on.retain(|ticket| rt.executor.get(ticket).is_some_and(|it| !it.given_up));
+    let missed = stalls.next_beat.take().filter(|due| time(now) - time(*due) > TOLERANCE);
+    if !stalls.worked_on.is_empty() || !rt.agent.sessions.is_empty() {
+        let period = if stalls.worked_on.is_empty() { SLOW_BEAT } else { BEAT };
+        stalls.next_beat = Some(now + period);
+        set_alarm(rt, Alarm::Beat, period);
+    }
+    let Some(due) = missed else { return };
+    rt.agent.stalls.last = (now, time(now - due));
+    for ticket in rt.agent.stalls.worked_on.clone() {
+        if let Some(clock) = clock_of(rt, ticket) {
+            let to = time(now) - clock.lag(due);
+            change_attempt(rt, ticket, |state| state.time.timeline.lost += time(now - due));
+            set_clock(rt, ticket, to);
+        }
+    }
+}

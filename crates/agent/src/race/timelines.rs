@@ -1,0 +1,88 @@
+//! Which faults count against an attempt.
+//!
+//! A retry or an adopted attempt stands for a launch that an undebugged job would have made after the fault. Only its
+//! own later children can have met a fault since. Of any other result, it takes on no more lost time than it has itself.
+
+use hopstep_protocol::debug::{AgentMessage, Timeline};
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
+use hopstep_runtime::Runtime;
+use hopstep_runtime::view::owner::OwnedState;
+
+use super::{end_of_own_job, spend_timeout, wait_from_behind};
+use crate::credit;
+use crate::credit::{Arrival, saved_job_of};
+use crate::holds::Timed;
+use crate::pace::{LONG_AGO, Time, ZERO, time};
+use crate::runtime::Host;
+use crate::send::tell_agent;
+use crate::state::{attempt_state, tasks_where};
+
+/// An attempt that waits for results, or a task that takes them as arguments.
+#[derive(Clone, Copy)]
+pub struct Reader {
+    /// The attempt, or the task's launcher.
+    pub ticket: Option<Ticket>,
+    pub timeline: Timeline,
+    pub saved_job: Option<JobId>,
+}
+
+pub(crate) fn reader(rt: &Runtime<impl Host>, ticket: Ticket) -> Reader {
+    let timeline = attempt_state(rt, ticket).map(|state| state.time.timeline).unwrap_or_default();
+    let saved_job = rt.executor.get(&ticket).and_then(|attempt| saved_job_of(&attempt.spec));
+    Reader { ticket: Some(ticket), timeline, saved_job }
+}
+
+/// A result's time, by a reader's clock.
+pub(crate) fn arrival_for(rt: &Runtime<impl Host>, reader: Reader, id: ObjectId) -> Arrival {
+    let (arrival, Timeline { lost, shift, is_renewed }) = (credit::arrival(rt, id), reader.timeline);
+    let Some(result) = credit::result_time(rt, id).filter(|_| arrival.is_known) else {
+        return Arrival { not_before: end_of_own_job(rt, reader, id).unwrap_or(LONG_AGO), ..arrival };
+    };
+    if result.saved_job != reader.saved_job {
+        // A value goes into or out of a saved job only once it is ready.
+        return Arrival::unknown(if rt.objects.is_pending(id) { time(rt.now) } else { LONG_AGO });
+    }
+    if !is_renewed {
+        return arrival;
+    }
+    let is_later_child = result.launcher.is_some() && result.launcher == reader.ticket;
+    let sooner = if is_later_child { shift } else { shift.max(arrival.lost - lost) };
+    Arrival { at: arrival.at - sooner, lost: arrival.lost - sooner, ..arrival }
+}
+
+/// The attempt, or an ancestor, has been adopted by a launch that comes later `by` this much.
+pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
+    let Some(state) = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()) else {
+        return;
+    };
+    let time = &mut state.time;
+    time.timeline = renewed(time.timeline, by);
+    let refund = time.timeline.lost - std::mem::replace(&mut time.lost_at_start, time.timeline.lost);
+    let mut requests = Vec::from_iter(time.requests.iter().copied());
+    requests.sort_unstable();
+    spend_timeout(rt, ticket, -refund.max(ZERO));
+    for (_, object) in rt.objects.all_debug_mut().filter(|(_, object)| object.maker == Some(ticket)) {
+        if let Some(result) = object.debug.watch.as_mut().map(|watch| &mut watch.time) {
+            (result.timeline, result.launcher) = (renewed(result.timeline, by), None);
+        }
+    }
+    for task in tasks_where(rt, |owned| owned.launcher == Some(ticket)) {
+        if let OwnedState::Sent(executor) = rt.owner[&task].state {
+            tell_agent(rt, executor, AgentMessage::Renewed { task, by });
+        }
+    }
+    for key in requests {
+        wait_from_behind(rt, key);
+        rt.agent.unsettled.push_back(Timed::Request(key));
+    }
+}
+
+pub(crate) fn take_renewed(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, by: Time) {
+    if let Some(ticket) = rt.executor.ticket_of(owner, task) {
+        renew(rt, ticket, by);
+    }
+}
+
+fn renewed(timeline: Timeline, by: Time) -> Timeline {
+    Timeline { shift: timeline.shift + by, is_renewed: true, ..timeline }
+}

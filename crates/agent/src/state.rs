@@ -1,0 +1,385 @@
+//! What the agent records on each object, task, attempt and request. It is empty until a session is involved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Hold, Marker, Pace, Reason, SessionRoute, StepId, StopId, Token};
+use hopstep_protocol::peer::{Message, Resolved};
+use hopstep_protocol::worker::Waiting;
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
+use hopstep_runtime::view::room::HeldShare;
+use hopstep_runtime::{DebugAttempt, DebugObject, DebugRequest, DebugTask, Records, Runtime};
+use rustc_hash::FxHashMap;
+
+use crate::credit::ResultTime;
+use crate::holds::Timed;
+use crate::launches::Inquiry;
+use crate::pace::{PacedTimer, Tally};
+use crate::race::{AttemptTime, Order};
+use crate::renaming::GivenRefs;
+use crate::reports::Report;
+use crate::runtime::Host;
+use crate::strays::Told;
+
+#[derive(Default)]
+pub struct ObjectDebug {
+    /// It has gone to a reader or an heir without an arbiter, here or at a borrower.
+    pub(crate) handed_out: bool,
+    /// It has gone to a borrower without one.
+    pub(crate) has_loose_copies: bool,
+    /// It came without one, so only the sender can find out whether it has been read.
+    pub(crate) is_loose_copy: bool,
+    /// A task here that was given the ref has looked at its id.
+    pub(crate) is_id_seen: bool,
+    pub(crate) watch: Option<Box<Watch>>,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    /// Where reads are claimed, until the first one.
+    pub arbiter: Option<PeerId>,
+    pub read: bool,
+    pub token: Option<Token>,
+    pub time: ResultTime,
+    pub made_on: Option<PeerId>,
+    /// The peer that last said how it goes.
+    pub paced_by: Option<PeerId>,
+    /// The last round of urging that came through.
+    pub urged: Option<u64>,
+}
+
+impl DebugObject for ObjectDebug {
+    #[inline]
+    fn is_watched(&self) -> bool {
+        self.watch.is_some()
+    }
+
+    #[inline]
+    fn is_unread(&self) -> bool {
+        self.arbiter().is_some()
+    }
+
+    #[inline]
+    fn hand_out(&mut self, is_copy: bool) -> Option<PeerId> {
+        let arbiter = self.arbiter();
+        *(if is_copy { &mut self.has_loose_copies } else { &mut self.handed_out }) |= arbiter.is_none();
+        arbiter
+    }
+
+    #[inline]
+    fn arrive(&mut self, value: &Resolved) -> bool {
+        self.is_loose_copy = value.arbiter.is_none();
+        if value.arbiter.is_some() || self.is_watched() {
+            self.watch_mut().arbiter = value.arbiter;
+        }
+        value.arbiter.is_some()
+    }
+
+    #[inline]
+    fn repayment(&self, id: ObjectId) -> Message {
+        if self.handed_out { Message::RepayRead(id) } else { Message::Repay(id) }
+    }
+}
+
+impl ObjectDebug {
+    pub(crate) fn watch_mut(&mut self) -> &mut Watch {
+        self.watch.get_or_insert_default()
+    }
+
+    pub(crate) fn arbiter(&self) -> Option<PeerId> {
+        self.watch.as_ref()?.arbiter
+    }
+
+    pub(crate) fn token(&self) -> Option<Token> {
+        self.watch.as_ref()?.token
+    }
+}
+
+#[derive(Default)]
+pub struct OwnedDebug {
+    pub(crate) launched_at: Duration,
+    /// As `Fingerprint::turn`. Unmarked work keeps it for an attach.
+    pub(crate) turn: u32,
+    pub(crate) record: Option<Box<TaskRecord>>,
+}
+
+#[derive(Default)]
+pub struct TaskRecord {
+    _counted: Arc<()>,
+    pub marker: Option<Marker>,
+    /// An `into` has yet to choose among its siblings.
+    pub held: bool,
+    /// It waits for the session: to allow its retry, or to answer its question.
+    pub asking: bool,
+    pub inquiry: Inquiry,
+    /// It is the top-level task of a job that a `Guard` holds back.
+    pub is_twin: bool,
+    /// It has yet to pay for a retry that may adopt its last attempt, and fails with this if it cannot.
+    pub owed: Option<Outcome>,
+    /// Its last attempt was on a node that has been evicted, and the next has yet to be sent.
+    pub was_evicted: bool,
+    /// Until when the word of a session that has ended may still move that attempt.
+    pub vouched_until: Duration,
+    /// If it is sent unmarked before this, its executor measures its lag all the same.
+    pub timed_until: Duration,
+    /// Its executor's last word. It outlasts a lost attempt, until the session approves the retry.
+    pub reported: Hold,
+    pub arguments: Tally,
+    /// The ends of its arguments are being noted.
+    pub times_arguments: bool,
+    /// What its launcher and its results have been told.
+    pub hold: Hold,
+    pub share: Option<HeldShare>,
+    pub told: Told,
+}
+
+impl TaskRecord {
+    /// The debugger keeps it from being sent.
+    pub fn is_gated(&self) -> bool {
+        self.held || self.asking || self.is_twin
+    }
+}
+
+impl DebugTask for OwnedDebug {
+    #[inline]
+    fn is_held(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| state.share.is_some())
+    }
+
+    #[inline]
+    fn is_touched(&self) -> bool {
+        self.record.is_some()
+    }
+
+    #[inline]
+    fn note_launch(&mut self, now: Duration) {
+        self.launched_at = now;
+    }
+}
+
+impl OwnedDebug {
+    pub fn marker(&self) -> Option<&Marker> {
+        self.record.as_ref()?.marker.as_ref()
+    }
+
+    pub(crate) fn is_adopting(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| matches!(state.inquiry, Inquiry::Adopting))
+    }
+
+    pub(crate) fn marker_mut(&mut self) -> Option<&mut Marker> {
+        self.record.as_mut()?.marker.as_mut()
+    }
+
+    pub(crate) fn session(&self) -> Option<PeerId> {
+        Some(self.marker()?.route.session)
+    }
+
+    pub(crate) fn token(&self) -> Option<Token> {
+        self.marker().and_then(|marker| Some(Token { route: marker.route, step: marker.step? }))
+    }
+}
+
+#[derive(Default)]
+pub struct AttemptDebug {
+    /// Its launches and puts so far. Unmarked work counts them for an attach.
+    pub(crate) launches: u32,
+    submits: u32,
+    /// Of the launches that a session may yet need to know of.
+    pub(crate) digests: Vec<u64>,
+    pub(crate) record: Option<Box<AttemptRecord>>,
+}
+
+#[derive(Default)]
+pub struct AttemptRecord {
+    _counted: Arc<()>,
+    pub marker: Option<Marker>,
+    /// What an attach brought while another session still had the attempt.
+    pub next_marker: Option<Marker>,
+    /// It or a recent ancestor was marked once, or it has waited for a late result. So its waits go by its clock.
+    pub ordered: bool,
+    /// Its worker's tracer knows of it.
+    pub traced: bool,
+    /// Why it is to stop before its first statement.
+    pub entry: Option<(Option<StepId>, Reason)>,
+    pub pauses: Vec<StopId>,
+    /// Counts it in the allowance of held work, while it has any.
+    pub pause_share: Option<Arc<()>>,
+    /// The step that it is taking, or that is to land in it.
+    pub step: Option<StepId>,
+    /// That step began in another task, and fails if this one ends without stopping.
+    pub awaits_landing: bool,
+    /// Every step that has come to it or begun in it, and has yet to land or go on. Each fails if it ends first.
+    pub landings: Vec<StepId>,
+    pub held_launches: Vec<TaskId>,
+    pub refs: GivenRefs,
+
+    pub tracing: Pace,
+    pub setting_up: bool,
+    /// A `Guard` keeps it from starting.
+    pub is_twin: bool,
+    /// It is a retry, and has yet to reach a descendant that is paused.
+    pub replaying: bool,
+    pub children: Tally,
+    /// Descendants whose parents have ended and that are not at the normal pace, by owner. They count as children.
+    pub strays: FxHashMap<(PeerId, TaskId), Pace>,
+    pub waits: Tally,
+    /// The pace of the children that have it blocked in a launch.
+    pub launching: Pace,
+    pub hold: Hold,
+    pub report: Report,
+    /// The owner may believe another `Hold`.
+    pub unreported: bool,
+    pub timer: PacedTimer,
+    pub time: AttemptTime,
+    /// When it or a descendant was last paused.
+    pub paused_at: Option<Duration>,
+
+    pub cancelled: bool,
+    /// Its owner has gone, and it waits to be adopted.
+    pub orphan: bool,
+    /// The session expects no adoption.
+    pub unwanted: bool,
+    /// The session whose catch it matched, until that has answered.
+    pub caught_by: Option<PeerId>,
+    /// The catches that have had their turn at it. One that lets it go leaves it to the others.
+    pub matched: Vec<(PeerId, u32)>,
+}
+
+impl DebugAttempt for AttemptDebug {
+    #[inline]
+    fn lane(&self) -> Option<PeerId> {
+        self.marker().filter(|marker| !marker.passive).map(|marker| marker.route.session)
+    }
+
+    #[inline]
+    fn is_awaited(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| state.entry.is_some())
+    }
+
+    #[inline]
+    fn is_protected(&self) -> bool {
+        self.is_paused()
+            || self
+                .record
+                .as_ref()
+                .is_some_and(|state| state.step.is_some() || state.hold.below == Pace::Paused)
+    }
+}
+
+impl AttemptDebug {
+    pub(crate) fn marker(&self) -> Option<&Marker> {
+        self.record.as_ref()?.marker.as_ref()
+    }
+
+    pub(crate) fn session(&self) -> Option<PeerId> {
+        Some(self.marker()?.route.session)
+    }
+
+    pub(crate) fn is_paused(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| !state.pauses.is_empty())
+    }
+
+    pub(crate) fn count_launch(&mut self) -> u32 {
+        self.launches = self.launches.wrapping_add(1);
+        self.launches
+    }
+
+    pub(crate) fn count_submit(&mut self) -> u32 {
+        self.submits = self.submits.wrapping_add(1);
+        self.submits
+    }
+}
+
+#[derive(Default)]
+pub struct RequestDebug {
+    pub(crate) record: Option<Box<RequestRecord>>,
+    /// The asker is a client's thread that drives a session.
+    pub(crate) drives_session: bool,
+}
+
+#[derive(Default)]
+pub struct RequestRecord {
+    pub objects: Tally,
+    pub timer: PacedTimer,
+    pub order: Option<Order>,
+    pub has_timed_out: bool,
+    /// A step is stuck behind it, so it takes what is ready.
+    pub urged: bool,
+    pub claiming: bool,
+    /// It has come to a lost ref, and waits for its task's resume or an adoption.
+    pub put_off: bool,
+}
+
+impl DebugRequest for RequestDebug {
+    #[inline]
+    fn is_claiming(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| state.claiming)
+    }
+
+    #[inline]
+    fn keeps_order(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| state.order.is_some())
+    }
+}
+
+impl RequestDebug {
+    #[inline]
+    pub(crate) fn new(waiting: &Waiting) -> Self {
+        Self { record: None, drives_session: waiting.by == Ticket::CLIENT && !waiting.marking }
+    }
+}
+
+pub(crate) fn attempt_state(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<&AttemptRecord> {
+    if rt.agent.is_dormant() { None } else { rt.executor.get(&ticket)?.debug.record.as_deref() }
+}
+
+pub(crate) fn existing_watch(rt: &mut Runtime<impl Host>, id: ObjectId) -> Option<&mut Watch> {
+    rt.objects.debug_mut(id)?.debug.watch.as_deref_mut()
+}
+
+pub(crate) fn route_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<SessionRoute> {
+    Some(rt.executor.get(&ticket)?.debug.marker()?.route)
+}
+
+/// Changes an attempt's record, if the attempt exists. Its pace is worked out again.
+pub(crate) fn change_attempt(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    change: impl FnOnce(&mut AttemptRecord),
+) {
+    if let Some(attempt) = rt.executor.debug_mut(ticket) {
+        let new = || Box::new(AttemptRecord { _counted: rt.agent.records.clone(), ..Default::default() });
+        change(attempt.debug.record.get_or_insert_with(new));
+        rt.agent.unsettled.push_back(Timed::Attempt(ticket));
+    }
+}
+
+pub(crate) fn change_task(rt: &mut Runtime<impl Host>, task: TaskId, change: impl FnOnce(&mut TaskRecord)) {
+    if let Some(owned) = rt.owner.debug_mut(task) {
+        let new = || Box::new(TaskRecord { _counted: rt.agent.records.clone(), ..Default::default() });
+        change(owned.debug.record.get_or_insert_with(new));
+        rt.agent.unsettled.push_back(Timed::Task(task));
+    }
+}
+
+pub(crate) fn attempts_where(rt: &Runtime<impl Host>, test: impl Fn(&AttemptRecord) -> bool) -> Vec<Ticket> {
+    let all = rt.executor.iter().filter(|(_, attempt)| attempt.debug.record.as_deref().is_some_and(&test));
+    let mut tickets: Vec<_> = all.map(|(ticket, _)| *ticket).collect();
+    tickets.sort_unstable();
+    tickets
+}
+
+pub(crate) fn tasks_where(
+    rt: &Runtime<impl Host>,
+    test: impl Fn(&crate::runtime::Owned) -> bool,
+) -> Vec<TaskId> {
+    let mut tasks: Vec<_> = rt.owner.iter().filter(|(_, owned)| test(owned)).map(|(task, _)| *task).collect();
+    tasks.sort_unstable();
+    tasks
+}
+
+impl AttemptRecord {
+    pub fn is_marked_by(&self, session: PeerId) -> bool {
+        self.marker.as_ref().is_some_and(|marker| marker.route.session == session)
+    }
+}

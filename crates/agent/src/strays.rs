@@ -1,0 +1,208 @@
+//! Strays: tasks whose parent has ended. No running task leads to them, so an attach sweeps every node for them,
+//! and their holds go straight to their ancestors' nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{
+    AgentMessage, AttemptAt, Due, Fingerprint, Hop, LaunchNotice, Marker, Notice, Pace, Rival, SessionRoute,
+    Sought,
+};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
+use hopstep_runtime::{DebugAttempt, Runtime};
+
+use crate::attach::reach;
+use crate::holds::Timed;
+use crate::marking::retry_above;
+use crate::runtime::{Host, Owned};
+use crate::send::{cancel_alarm, notify, route_to, set_alarm, tell_agent};
+use crate::state::{attempts_where, change_attempt, change_task, tasks_where};
+use crate::{Alarm, attach, launches, listing, reservations, subscriptions};
+
+/// A sweep gets to the nodes at different times, and a job can hop from one that it has yet to reach to one that
+/// it has passed. So a node goes on looking for this long.
+const SOUGHT_FOR: Duration = Duration::from_secs(5);
+
+/// What a stray's ancestors have been told.
+#[derive(Default)]
+pub struct Told {
+    pace: Pace,
+    ancestors: Vec<AttemptAt>,
+}
+
+/// A stray, or one that was a stray as the attach came by, and whose ref has been returned to this node since.
+fn was_passed_by(rt: &Runtime<impl Host>, owned: &Owned, session: PeerId) -> bool {
+    match owned.launcher.and_then(|launcher| rt.executor.get(&launcher)).filter(|it| !it.given_up) {
+        // The attach goes on from there when the other session ends, and gives the task its true place.
+        Some(parent) if parent.debug.session().is_some_and(|other| other != session) => false,
+        Some(parent) => reach(owned.debug.marker()) < reach(parent.debug.marker()),
+        None => owned.spec.depth > 0,
+    }
+}
+
+pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs: Vec<Sought>) {
+    let route = route_to(rt, session);
+    let mut swept = Vec::new();
+    for mut sought in jobs {
+        let job = sought.job;
+        let is_whole =
+            |(earlier, it, _): &(SessionRoute, Sought, _)| earlier.session == session && !it.passive;
+        sought.passive &= !rt.agent.sought.get(&job).is_some_and(is_whole);
+        report_rivals(
+            rt,
+            session,
+            &tasks_where(rt, |owned| owned.spec.job == job && owned.debug.session() != Some(session)),
+        );
+        let strays = tasks_where(rt, |owned| owned.spec.job == job && was_passed_by(rt, owned, session));
+        if !strays.is_empty() {
+            let taken = reservations::taken_by_another(rt, session, &strays);
+            swept.push((job, taken.map_or_else(|| Ok(mark_strays(rt, strays, route, &sought)), Err)));
+        }
+        swept.extend(attach::rival_for(rt, session, job).map(|taken| (job, Err(taken))));
+        rt.agent.sought.insert(job, (route, sought, id));
+        cancel_alarm(rt, Alarm::Sought(job));
+        set_alarm(rt, Alarm::Sought(job), SOUGHT_FOR);
+    }
+    subscriptions::answer_broadcast(rt, session, Notice::Swept(id, swept));
+}
+
+/// Tells the session which of these tasks are retries or below one, and so may repeat a stray.
+pub(crate) fn report_rivals(rt: &mut Runtime<impl Host>, session: PeerId, tasks: &[TaskId]) {
+    let rival = |task| {
+        let Owned { spec, launcher, attempt, .. } = &*rt.owner[task];
+        let retry_above = retry_above(spec);
+        if *attempt == 1 && retry_above.is_none() || !listing::may_see(rt, session, spec) {
+            return None;
+        }
+        let parent = launcher.and_then(|it| rt.executor.get(&it)).filter(|it| !it.given_up);
+        let has_known_parent = parent.is_some_and(|it| it.spec.depth + 1 == spec.depth);
+        let function = rt.blobs.function_name(&spec.call).into();
+        Some(Rival { job: spec.job, depth: spec.depth, function, retry_above, has_known_parent })
+    };
+    for rival in tasks.iter().filter_map(rival).collect::<BTreeSet<_>>() {
+        launches::tell_launch(rt, session, LaunchNotice::Found(rival));
+    }
+}
+
+/// A stray's marker comes from its owner, and so can meet another session after the sweep has been here.
+pub(crate) fn report_late_rival(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
+    let sweep = rt.agent.sought.get(&job).filter(|(route, ..)| route.session == session);
+    if let Some(&(_, _, id)) = sweep
+        && let Some(taken) = attach::rival_for(rt, session, job)
+    {
+        notify(rt, session, Notice::Swept(id, vec![(job, Err(taken))]));
+    }
+}
+
+fn mark_strays(
+    rt: &mut Runtime<impl Host>,
+    mut strays: Vec<TaskId>,
+    route: SessionRoute,
+    sought: &Sought,
+) -> Vec<Due> {
+    strays.retain(|task| listing::may_see(rt, route.session, &rt.owner[task].spec));
+    if strays.is_empty() || !subscriptions::subscribe(rt, route) {
+        return Vec::new();
+    }
+    // Unmarked work keeps no record of who launched it, so the top-level task is the only known ancestor.
+    let lineage: Vec<_> =
+        sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
+    let fingerprint = Fingerprint { is_stray: true, ..Fingerprint::default() };
+    let marker = Marker { lineage, fingerprint, passive: sought.passive, ..Marker::new(route) };
+    let top_runs = sought.top.as_ref().is_some_and(|top| top.at.ticket != Ticket::NONE && top.attempt > 1);
+    let mark = |task| {
+        // Its parent was a top-level attempt and has ended, so the one that runs is a retry, and no ancestor.
+        let owned = &rt.owner[&task];
+        let has_parent = owned.launcher.is_some_and(|it| rt.executor.is_working(it));
+        let is_left_over = top_runs && owned.spec.depth == 1 && !has_parent;
+        attach::mark_running_task(
+            rt,
+            task,
+            Marker { lineage: marker.lineage[usize::from(is_left_over)..].into(), ..marker.clone() },
+        )
+    };
+    strays.into_iter().filter_map(mark).collect()
+}
+
+/// The attempt is about to end, which makes strays of its children.
+pub(crate) fn leave_children(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.get(&ticket) else { return };
+    let is_left = |child: &TaskId| rt.owner.get(child).is_some_and(|it| it.launcher == Some(ticket));
+    let children: Vec<_> = attempt.children.iter().copied().filter(is_left).collect();
+    rt.agent.unsettled.extend(children.iter().copied().map(Timed::Task));
+    let sought = rt.agent.sought.get(&attempt.spec.job).filter(|_| attempt.debug.lane().is_none());
+    if let Some((route, sought, _)) = sought.cloned() {
+        mark_strays(rt, children, route, &sought);
+    }
+}
+
+/// Does for a stray what its parent would have done: passes `Hold::below` up.
+pub(crate) fn hold_ancestors(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let is_stray = rt.owner[&task].launcher.is_some_and(|launcher| !rt.executor.is_working(launcher));
+    let Some(state) = rt.owner.debug_mut(task).and_then(|it| it.debug.record.as_mut()) else { return };
+    let pace = if is_stray { state.hold.below } else { Pace::Normal };
+    if pace == state.told.pace {
+        return;
+    }
+    let mut told = Told { pace, ..std::mem::take(&mut state.told) };
+    if let Some(marker) = state.marker.as_ref().filter(|_| told.ancestors.is_empty()) {
+        let line = marker.lineage.iter().map(|hop| hop.who.at);
+        told.ancestors = line.filter(|at| !at.peer.is_guest()).collect();
+    }
+    // An attach may yet say who they are.
+    if !told.ancestors.is_empty() {
+        tell_ancestors(rt, task, &told, pace);
+        change_task(rt, task, |state| state.told = told);
+    }
+}
+
+pub(crate) fn release_ancestors(rt: &mut Runtime<impl Host>, task: TaskId, told: &Told) {
+    if told.pace != Pace::Normal {
+        tell_ancestors(rt, task, told, Pace::Normal);
+    }
+}
+
+/// All of them, as any may have ended too.
+fn tell_ancestors(rt: &mut Runtime<impl Host>, stray: TaskId, told: &Told, pace: Pace) {
+    let mut by_peer: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    told.ancestors.iter().for_each(|at| by_peer.entry(at.peer).or_default().push(at.ticket));
+    for (peer, ancestors) in by_peer {
+        tell_agent(rt, peer, AgentMessage::Below { ancestors, stray, pace });
+    }
+}
+
+pub(crate) fn take_below(
+    rt: &mut Runtime<impl Host>,
+    owner: PeerId,
+    ancestors: Vec<Ticket>,
+    stray: TaskId,
+    pace: Pace,
+) {
+    for ticket in ancestors {
+        change_attempt(rt, ticket, |state| {
+            let old = state.strays.remove(&(owner, stray)).unwrap_or_default();
+            state.strays.extend((pace != Pace::Normal).then_some(((owner, stray), pace)));
+            state.children.shift(old, pace);
+        });
+    }
+}
+
+pub(crate) fn strays_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    rt.agent.sought.retain(|_, (route, ..)| route.session != peer);
+    for ticket in attempts_where(rt, |state| !state.strays.is_empty()) {
+        change_attempt(rt, ticket, |state| {
+            for (_, pace) in state.strays.extract_if(|(owner, _), _| *owner == peer) {
+                state.children.shift(pace, Pace::Normal);
+            }
+        });
+    }
+    // A peer that has lost only its channel has just done the same with this one's strays.
+    let has_told_it =
+        |told: &Told| told.pace != Pace::Normal && told.ancestors.iter().any(|at| at.peer == peer);
+    if !rt.peers.is_gone(peer) {
+        for task in tasks_where(rt, |it| it.debug.record.as_ref().is_some_and(|it| has_told_it(&it.told))) {
+            change_task(rt, task, |state| state.told.pace = Pace::Normal);
+        }
+    }
+}

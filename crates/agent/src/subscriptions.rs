@@ -1,0 +1,289 @@
+//! The sessions that have work here: their breakpoints, and what happens when they end.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Answer, Config, Marker, Notice, Pace, SessionRoute, ToTracer};
+use hopstep_protocol::{JobId, PeerId, Ticket, WorkerId};
+use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor::AttemptState;
+use hopstep_runtime::view::lanes::LaneId;
+use hopstep_runtime::view::{executor, workers};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::fence::{Fence, LAST_WORD};
+use crate::runtime::Host;
+use crate::send::{notify, route_to, tell_agent, tell_tracer};
+use crate::state::{attempt_state, attempts_where, change_attempt, change_task, tasks_where};
+use crate::{
+    adoption, attach, catch, follow, halt, launches, marking, orphans, reservations, spares, twin_jobs,
+};
+
+/// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
+const REST_AFTER: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Subscription {
+    pub config: Option<Config>,
+    /// The session waits to hear that every tracer has the config.
+    unacknowledged: bool,
+    /// It has dropped its config, and must subscribe again for the next piece of work.
+    is_resting: bool,
+    /// Until the session has heard of that, what it sends is of no use.
+    rest_unheard: bool,
+    /// When one of its tasks was last offered to a worker, or was announced.
+    pub used_at: Option<Duration>,
+    pub expected: Option<crate::spares::ExpectedStep>,
+    pub haunts: crate::haunts::Haunts,
+    /// Attempts that must not start before the config is here.
+    pub waiting: Vec<Ticket>,
+    /// The tracers that know the session, and the version that each has confirmed.
+    pub tracers: FxHashMap<WorkerId, Option<u64>>,
+    /// Queries that tracers have yet to answer, by our id: the session's id, and the worker.
+    pub queries: FxHashMap<u64, (u64, WorkerId)>,
+    /// The saved jobs that were submitted here under its marker.
+    pub submitted: FxHashSet<JobId>,
+    pub fence: Fence,
+}
+
+pub(crate) fn learn_route(rt: &mut Runtime<impl Host>, route: SessionRoute) {
+    if !route.via.is_guest() && !rt.agent.sessions.contains_key(&route.session) {
+        rt.host.route_hint(route.session, route.via);
+    }
+}
+
+/// Makes sure that we hear of the session's edits and of its end. False if it has ended.
+pub(crate) fn subscribe(rt: &mut Runtime<impl Host>, route: SessionRoute) -> bool {
+    if let Some(subscription) = rt.agent.sessions.get_mut(&route.session) {
+        if std::mem::take(&mut subscription.is_resting) {
+            rt.host.set_idle(route.session, false);
+            notify(rt, route.session, Notice::Subscribe);
+        }
+        return true;
+    }
+    if rt.agent.leases.has_ended(route.session) || !route.session.is_guest() {
+        return false;
+    }
+    learn_route(rt, route);
+    rt.host.hold_open(route.session, true);
+    rt.host.set_idle(route.session, false);
+    rt.agent.sessions.insert(route.session, Subscription::default());
+    notify(rt, route.session, Notice::Subscribe);
+    true
+}
+
+/// For a question that went to every node. They must not all go on pinging the session.
+pub(crate) fn answer_broadcast(rt: &mut Runtime<impl Host>, session: PeerId, answer: Notice) {
+    if !rt.agent.sessions.contains_key(&session) {
+        rt.host.set_idle(session, true);
+    }
+    notify(rt, session, answer);
+}
+
+/// For a session that speaks to us itself.
+pub(crate) fn welcome(rt: &mut Runtime<impl Host>, session: PeerId) -> SessionRoute {
+    let route = route_to(rt, session);
+    subscribe(rt, route);
+    route
+}
+
+fn config_version(rt: &Runtime<impl Host>, session: PeerId) -> Option<u64> {
+    Some(rt.agent.sessions.get(&session)?.config.as_ref()?.version)
+}
+
+pub(crate) fn lacks_config(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    let marker = rt.executor.get(&ticket).and_then(|attempt| attempt.debug.marker());
+    marker.is_some_and(|&Marker { route: SessionRoute { session, .. }, version, .. }| {
+        // A released runtime stops nothing, so it needs no breakpoints.
+        let needs_none = version == 0 && rt.agent.leases.is_released(session);
+        !needs_none && config_version(rt, session) < Some(version)
+    })
+}
+
+pub(crate) fn configure(rt: &mut Runtime<impl Host>, session: PeerId, config: Config) {
+    spares::forget_vacant_tracers(rt, session);
+    rest_if_unused(rt, session);
+    let Some(subscription) = rt.agent.sessions.get_mut(&session).filter(|it| !it.rest_unheard) else {
+        return notify(rt, session, Notice::Configured(config.version));
+    };
+    let replaying_changed =
+        subscription.config.as_ref().map_or(&Default::default(), |old| &old.replaying) != &config.replaying;
+    (subscription.config, subscription.unacknowledged) = (Some(config), true);
+    for worker in subscription.tracers.keys().copied().collect::<Vec<_>>() {
+        send_config(rt, session, worker);
+    }
+    marking::trace_script(rt, session);
+    acknowledge(rt, session);
+    if replaying_changed {
+        for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {
+            launches::review_replay(rt, ticket);
+        }
+    }
+    start_configured(rt, session);
+}
+
+/// Lets those attempts go that no longer lack the config.
+pub(crate) fn start_configured(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
+    let waiting = std::mem::take(&mut subscription.waiting);
+    let (behind, ready): (Vec<_>, Vec<_>) = waiting.into_iter().partition(|ticket| lacks_config(rt, *ticket));
+    rt.agent.sessions.entry(session).and_modify(|subscription| subscription.waiting.extend(behind));
+    ready.into_iter().for_each(|ticket| stop_awaiting_config(rt, ticket));
+}
+
+pub(crate) fn has_work_of(rt: &Runtime<impl Host>, session: PeerId) -> bool {
+    rt.agent.catches.iter().any(|catching| catching.session == session)
+        || rt.agent.guards.has_any_of(session)
+        || rt.agent.reservations.has_any_of(session)
+        || rt.agent.adoptions.is_watched_by(session)
+        || !attempts_where(rt, |state| state.is_marked_by(session)).is_empty()
+        || !tasks_where(rt, |owned| owned.debug.session() == Some(session)).is_empty()
+}
+
+/// A long session's work passes through every node, and its edits must not go on reaching them all.
+fn rest_if_unused(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let is_idle = |it: &Subscription| {
+        it.config.is_some() && it.tracers.is_empty() && it.used_at.is_none_or(|at| rt.now >= at + REST_AFTER)
+    };
+    let is_unused = !rt.me.is_guest()
+        && rt.agent.sessions.get(&session).is_some_and(is_idle)
+        && !has_work_of(rt, session);
+    if let Some(subscription) = rt.agent.sessions.get_mut(&session).filter(|_| is_unused) {
+        (subscription.config, subscription.is_resting, subscription.rest_unheard) = (None, true, true);
+        rt.host.set_idle(session, true);
+        notify(rt, session, Notice::Resting);
+    }
+}
+
+pub(crate) fn note_rest_heard(rt: &mut Runtime<impl Host>, session: PeerId) {
+    rt.agent.sessions.entry(session).and_modify(|subscription| subscription.rest_unheard = false);
+}
+
+fn stop_awaiting_config(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    change_attempt(rt, ticket, |state| state.setting_up = false);
+    executor::prerequisite_ready(rt, ticket);
+}
+
+fn send_config(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId) {
+    let config = rt.agent.sessions.get(&session).and_then(|subscription| subscription.config.as_ref());
+    let (version, breakpoints) =
+        config.map(|config| (config.version, config.breakpoints.clone())).unwrap_or_default();
+    tell_tracer(rt, worker, ToTracer::Configure { session, version, breakpoints });
+}
+
+/// Makes the session known to a worker's tracer.
+pub(crate) fn introduce(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId) {
+    let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
+    subscription.used_at = Some(rt.now);
+    if let Entry::Vacant(unknown) = subscription.tracers.entry(worker) {
+        unknown.insert(None);
+        send_config(rt, session, worker);
+    }
+}
+
+pub(crate) fn note_configured(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId, version: u64) {
+    let subscription = rt.agent.sessions.get_mut(&session);
+    if let Some(confirmed) = subscription.and_then(|subscription| subscription.tracers.get_mut(&worker)) {
+        *confirmed = Some(version);
+    }
+    acknowledge(rt, session);
+}
+
+fn forget_tracer(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId) {
+    rt.agent.sessions.entry(session).and_modify(|subscription| _ = subscription.tracers.remove(&worker));
+    acknowledge(rt, session);
+}
+
+fn acknowledge(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
+    let Some(version) = subscription.config.as_ref().map(|config| config.version) else { return };
+    let everywhere = subscription.tracers.values().all(|confirmed| *confirmed >= Some(version));
+    if everywhere && std::mem::take(&mut subscription.unacknowledged) {
+        notify(rt, session, Notice::Configured(version));
+    }
+}
+
+pub(crate) fn on_lost_worker(rt: &mut Runtime<impl Host>, worker: WorkerId) {
+    rt.agent.arming.retain(|_, from| *from != worker);
+    rt.agent.warm.remove(&worker);
+    rt.agent.importing.remove(&worker);
+    for session in rt.agent.sessions.keys().copied().collect::<Vec<_>>() {
+        let Some(subscription) = rt.agent.sessions.get_mut(&session) else { continue };
+        let unanswered: Vec<_> = subscription.queries.extract_if(|_, (_, asked)| *asked == worker).collect();
+        for (_, (id, _)) in unanswered {
+            notify(rt, session, Notice::Answer(id, Answer::Gone));
+        }
+        forget_tracer(rt, session, worker);
+    }
+    follow::fail_follows_held_by(rt, worker);
+}
+
+/// Lets all of the session's work run on as if it had never been marked. Nothing else removes its marker.
+pub(crate) fn end_session(rt: &mut Runtime<impl Host>, session: PeerId) {
+    rt.agent.leases.note_end(session);
+    drop_subscription(rt, session);
+}
+
+pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
+    debug_assert!(rt.agent.leases.has_ended(session) || !has_work_of(rt, session));
+    catch::end_catches(rt, session);
+    twin_jobs::end_guards(rt, session);
+    let Some(subscription) = rt.agent.sessions.remove(&session) else { return };
+    rt.host.hold_open(session, false);
+    for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {
+        unmark_attempt(rt, ticket);
+    }
+    unmark_tasks(rt, session);
+    for step in
+        rt.agent.followed.keys().filter(|(owner, _)| *owner == session).map(|key| key.1).collect::<Vec<_>>()
+    {
+        follow::unfollow(rt, session, step);
+    }
+    rt.agent.arming.retain(|(owner, _), _| *owner != session);
+    adoption::end_adoptions(rt, session);
+    subscription.waiting.into_iter().for_each(|ticket| stop_awaiting_config(rt, ticket));
+    for &worker in subscription.tracers.keys() {
+        tell_tracer(rt, worker, ToTracer::End { session });
+    }
+    let lane = LaneId::Session(session);
+    for worker in workers::workers_where(rt, |worker| worker.lane == lane && worker.alive > 0) {
+        tell_tracer(rt, worker, ToTracer::End { session });
+    }
+    workers::drain_lane(rt, lane);
+    attach::resume_attaches(rt);
+}
+
+pub(crate) fn unmark_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    halt::free_launches(rt, ticket, None);
+    change_attempt(rt, ticket, |state| {
+        (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);
+        (state.traced, state.setting_up, state.replaying) = (false, false, false);
+        state.landings.clear();
+    });
+    match attempt_state(rt, ticket).map(|state| (state.cancelled, state.orphan)) {
+        Some((true, _)) => return orphans::carry_out_abort(rt, ticket),
+        Some((false, true)) => return executor::give_up(rt, ticket, None),
+        _ => {}
+    }
+    let waiting = |state| matches!(state, AttemptState::Queued { .. } | AttemptState::Offered { .. });
+    if rt.executor.get(&ticket).is_some_and(|attempt| waiting(attempt.state))
+        && executor::unschedule(rt, ticket)
+    {
+        executor::enqueue(rt, ticket, true);
+    }
+}
+
+fn unmark_tasks(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let (mut executors, vouched_until) = (Vec::new(), rt.now + LAST_WORD);
+    for task in tasks_where(rt, |owned| owned.debug.session() == Some(session)) {
+        executors.extend(rt.owner[&task].peer());
+        reservations::save_marker(rt, task, None);
+        change_task(rt, task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
+        halt::open_gates(rt, task, |state| (state.held, state.asking, state.inquiry) = Default::default());
+    }
+    // A client's word is not believed.
+    executors.retain(|_| !rt.me.is_guest());
+    executors.sort_unstable();
+    executors.dedup();
+    executors.into_iter().for_each(|peer| tell_agent(rt, peer, AgentMessage::Ended(session)));
+}
