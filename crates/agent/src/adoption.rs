@@ -142,7 +142,7 @@ pub(crate) fn keep_for_adoption(
         launches::end_replay(rt, ticket);
         let inputs = (orphans::may_be_adopted(rt, ticket) && !is_unwanted)
             .then(|| keys::inputs_of_attempt(rt, ticket));
-        // The refs in a result pass to one heir.
+        // The refs in a result pass to one later owner.
         let can_be_copied = |inputs: &Inputs| {
             let size = inputs.size() + outcomes_of(result).iter().map(Outcome::size).sum::<usize>();
             size <= KEPT_BYTES && refs_in(result).next().is_none()

@@ -14,7 +14,7 @@ use hopstep_runtime::{DebugAttempt, Runtime};
 use crate::runtime::{Host, Owned};
 use crate::send::{notify, relay, tell_agent};
 use crate::state::{attempts_where, change_attempt, change_task, tasks_where};
-use crate::{credit, marking, reservations, siblings, strays, subscriptions};
+use crate::{credit, marking, parentless, reservations, siblings, subscriptions};
 
 /// Orders unmarked, passive and debugged work.
 pub(crate) fn reach(marker: Option<&Marker>) -> Option<bool> {
@@ -70,7 +70,7 @@ pub(crate) fn mark_running_task(
             change_task(rt, task, |state| state.marker = Some(Marker { passive: marker.passive, ..old }))
         }
         None => {
-            strays::report_rivals(rt, marker.route.session, &[task]);
+            parentless::report_rivals(rt, marker.route.session, &[task]);
             marking::mark_task(rt, task, marker)
         }
     }
@@ -106,14 +106,14 @@ pub(crate) fn take_mark(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, t
     }
     let next = match rt.executor.ticket_of(from, task) {
         Some(ticket) => mark_running_attempt(rt, ticket, marker),
-        // From an heir: the task is ours to see through.
+        // From a later owner: the task is ours to see through.
         None if from != rt.me => match mark_running_task(rt, task, marker) {
             Some((executor, _)) if executor == rt.me => return,
             onward => onward.into_iter().collect(),
         },
         None => Vec::new(),
     };
-    strays::report_late_rival(rt, session, job);
+    parentless::report_late_rival(rt, session, job);
     notify(rt, session, Notice::Attached { job, task: Some(task), next });
 }
 

@@ -239,7 +239,7 @@ fn finish_claim(rt: &mut Runtime<impl Host>, key: u64) {
         }
         (Reader::Get { request, outcomes }, None) => requests::reply(rt, request, Reply::Got(outcomes)),
         (Reader::Arguments(ticket), _) => start_reader(rt, ticket, landing),
-        (Reader::Store(_, id), _) => saved::advance_seals_with(rt, id),
+        (Reader::Store(_, id), _) => saved::advance_gatherings_with(rt, id),
         (Reader::Peer(..) | Reader::Unknown | Reader::Adopted, _) => {}
     }
 }

@@ -242,7 +242,7 @@ pub(crate) fn tell_borrowers_lag(rt: &mut Runtime<impl Host>, id: ObjectId, wait
     let pace = holds::object_pace(rt, id);
     for &waiter in waiters {
         match waiter {
-            Waiter::Borrower(peer) | Waiter::Heir(peer) => tell_pace(rt, peer, id, pace),
+            Waiter::Borrower(peer) | Waiter::LaterOwner(peer) => tell_pace(rt, peer, id, pace),
             Waiter::Job(job) => holds::tell_job_watchers(rt, job, pace),
             _ => {}
         }

@@ -103,7 +103,7 @@ pub(crate) fn note_eviction(rt: &mut Runtime<impl Host>, peer: PeerId) {
     evictions.extend(rt.peers.is_gone(peer).then_some((rt.now, peer)));
 }
 
-/// The session must not vouch for them once it has allowed a retry. An heir does not know where the attempt ran.
+/// The session must not vouch for them once it has allowed a retry. A later owner does not know where the attempt ran.
 pub(crate) fn tell_evictions(rt: &mut Runtime<impl Host>, session: PeerId) {
     let latest = rt.agent.evictions.iter().filter(|(at, _)| rt.now <= *at + GRACE);
     let latest: Vec<_> = latest.map(|(_, peer)| *peer).collect();

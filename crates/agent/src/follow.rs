@@ -57,7 +57,7 @@ pub(crate) fn take_arm(
     origin: PeerId,
     has_value: bool,
 ) {
-    // An arbiter can lose its heir, forget the result and borrow the ref again. The step would go round for ever.
+    // An arbiter can lose its later owner, forget the result and borrow the ref again. The step would go round for ever.
     if has_value
         && objects.first().is_some_and(|id| rt.objects.is_pending(*id) && rt.objects.outcome(*id).is_none())
     {
@@ -78,7 +78,7 @@ fn nearer_the_arbiter(rt: &Runtime<impl Host>, object: &Object) -> Option<PeerId
 }
 
 pub(crate) fn arm(rt: &mut Runtime<impl Host>, mut objects: Vec<ObjectId>, token: Token, origin: PeerId) {
-    objects.retain(|id| rt.objects.get(id).is_some_and(|object| object.holds > 0));
+    objects.retain(|id| rt.objects.get(id).is_some_and(|object| object.ref_count > 0));
     if let Some(next) = objects.first().and_then(|id| nearer_the_arbiter(rt, &rt.objects[id])) {
         return forward_arm(rt, next, objects, token, origin);
     }
@@ -200,11 +200,11 @@ pub(crate) fn on_freed(rt: &mut Runtime<impl Host>, object: &Object) {
     }
 }
 
-/// The readers may have gone with the heir, and the refs are kept for longer than a step may take to say so.
-pub(crate) fn fail_follows_lent_to(rt: &mut Runtime<impl Host>, heir: PeerId, objects: &[ObjectId]) {
+/// The readers may have gone with the later owner, and the refs are kept for longer than a step may take to say so.
+pub(crate) fn fail_follows_lent_to(rt: &mut Runtime<impl Host>, later_owner: PeerId, objects: &[ObjectId]) {
     let tokens = objects.iter().filter_map(|id| rt.objects.get(id)?.debug.token());
     for token in tokens.collect::<Vec<_>>() {
-        let why = format!("{} had the ref, and was lost", rt.peers.name_of(heir));
+        let why = format!("{} had the ref, and was lost", rt.peers.name_of(later_owner));
         fail_step(rt, token, StepError::MachineLost, why);
     }
 }

@@ -9,7 +9,7 @@ use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::objects::Waiter;
 use hopstep_runtime::view::owner::OwnedState;
 use hopstep_runtime::view::requests;
-use hopstep_runtime::view::room::Crowd;
+use hopstep_runtime::view::room::Children;
 use hopstep_runtime::view::saved::Purpose;
 use hopstep_runtime::{DebugRequest, Runtime};
 
@@ -17,7 +17,7 @@ use crate::pace::stands_still;
 use crate::runtime::{Alarm, Host, Object, Request};
 use crate::send::{report_waiting, tell_agent};
 use crate::state::{attempt_state, change_attempt, change_task, existing_watch};
-use crate::{credit, follow, launches, race, reports, showing, spares, strays};
+use crate::{credit, follow, launches, parentless, preforks, race, reports, showing};
 
 #[derive(Clone, Copy)]
 pub enum Timed {
@@ -80,7 +80,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 
 pub(crate) fn on_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if attempt_state(rt, ticket).is_some() {
-        spares::note_warm(rt, ticket);
+        preforks::note_warm(rt, ticket);
         reports::linger_if_landing(rt, ticket);
         change_attempt(rt, ticket, |state| {
             // Its timeout has just been set, at the normal pace.
@@ -128,7 +128,7 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     state.share = stands_still(hold.result).then(|| rt.room.hold(owned.spec.call.args.bytes.len()));
     let (launcher, results) = (owned.launcher, owned.spec.call.results());
     shift_child(rt, launcher, old.below, hold.below);
-    strays::hold_ancestors(rt, task);
+    parentless::hold_ancestors(rt, task);
     if old.result != hold.result {
         for id in results {
             // One that was freed and then borrowed again goes at its lender's pace.
@@ -140,11 +140,15 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 /// A task that back-pressure blocks waits for its children, as in a `wait`.
-pub(crate) fn on_launcher_waits(rt: &mut Runtime<impl Host>, ticket: Ticket, crowd: Option<Crowd>) {
+pub(crate) fn on_launcher_waits(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    children_kind: Option<Children>,
+) {
     let state = attempt_state(rt, ticket);
-    let pace = match crowd {
-        Some(Crowd::Held) => Pace::Stopped,
-        Some(Crowd::Moving) => {
+    let pace = match children_kind {
+        Some(Children::Held) => Pace::Stopped,
+        Some(Children::Moving) => {
             pace_if(state.is_some_and(|it| it.children.slowest() == Pace::Slow), Pace::Slow)
         }
         None => Pace::Normal,
@@ -294,13 +298,15 @@ pub(crate) fn shift_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Wa
             }
         }
         Waiter::Task(task) => shift_argument(rt, task, from, to),
-        Waiter::Borrower(peer) | Waiter::Heir(peer) => credit::tell_pace(rt, peer, id, to),
+        Waiter::Borrower(peer) | Waiter::LaterOwner(peer) => credit::tell_pace(rt, peer, id, to),
         Waiter::Job(job) => tell_job_watchers(rt, job, to),
-        Waiter::Seal(seal) => match rt.seals.get(&seal).map(|seal| &seal.purpose) {
-            Some(&Purpose::Finish { job, .. }) => tell_job_watchers(rt, job, to),
-            Some(&Purpose::Submit { by, .. }) => shift_wait(rt, by, false, from, to),
-            None => {}
-        },
+        Waiter::Gathering(gathering) => {
+            match rt.gatherings.get(&gathering).map(|gathering| &gathering.purpose) {
+                Some(&Purpose::Finish { job, .. }) => tell_job_watchers(rt, job, to),
+                Some(&Purpose::Submit { by, .. }) => shift_wait(rt, by, false, from, to),
+                None => {}
+            }
+        }
         Waiter::Attempt(_) | Waiter::Agent => {}
     }
 }

@@ -4,22 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::peer::{Abort, Heirloom, Resolved, Run, Verdict};
+use hopstep_protocol::peer::{Abort, Resolved, ReturnedRef, Run, Verdict};
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
 use hopstep_protocol::{JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId, debug};
 use hopstep_runtime::view::objects::Waiter;
-use hopstep_runtime::view::owner::Mishap;
-use hopstep_runtime::view::room::Crowd;
+use hopstep_runtime::view::owner::AttemptEnd;
+use hopstep_runtime::view::room::Children;
 use hopstep_runtime::{Records, Runtime};
 use rustc_hash::FxHashSet;
 
 use crate::runtime::{Host, Object, Owned, Request};
 use crate::state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
 use crate::{
-    Agent, Alarm, adoption, attach, claims, credit, follow, haunts, holds, input, job_steps, launches,
-    leases, listing, marking, origins, orphans, race, recall, renaming, reservations, retries, spares, stops,
-    stored, subscriptions, twin_jobs,
+    Agent, Alarm, adoption, attach, claims, credit, follow, holds, input, job_steps, launches, leases,
+    listing, marking, origins, orphans, preforks, race, recall, renaming, reservations, retries, stops,
+    stored, subscriptions, twin_jobs, warm_nodes,
 };
 
 impl Records for Agent {
@@ -32,7 +32,7 @@ impl Records for Agent {
 
     #[inline]
     fn is_dormant(&self) -> bool {
-        Arc::strong_count(&self.records) == 1 && self.catches.is_empty() && self.sought.is_empty()
+        Arc::strong_count(&self.records) == 1 && self.catches.is_empty() && self.sweeps.is_empty()
     }
 }
 
@@ -118,7 +118,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId> {
-        if rt.agent.is_dormant() { None } else { haunts::choose_haunt(rt, task) }
+        if rt.agent.is_dormant() { None } else { warm_nodes::choose_warm_node(rt, task) }
     }
 
     #[inline]
@@ -146,13 +146,13 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, cost: Option<&Outcome>) -> bool {
-        retries::defers_retry(rt, task, mishap, cost)
+    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool {
+        retries::defers_retry(rt, task, end, cost)
     }
 
     #[inline]
-    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, error: &Outcome, will_retry: bool) {
-        retries::on_mishap(rt, task, mishap, error, will_retry)
+    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool) {
+        retries::on_attempt_failed(rt, task, end, error, will_retry)
     }
 
     #[inline]
@@ -170,7 +170,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Crowd>) {
+    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>) {
         holds::on_launcher_waits(rt, ticket, by)
     }
 
@@ -193,7 +193,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket) {
-        spares::end_spares_unfit_for(rt, ticket)
+        preforks::end_preforks_unfit_for(rt, ticket)
     }
 
     #[inline]
@@ -271,13 +271,13 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn returning_ref(rt: &Runtime<H>, returned: &mut Heirloom) {
-        marking::mark_heirloom(rt, returned)
+    fn returning_ref(rt: &Runtime<H>, returned: &mut ReturnedRef) {
+        marking::mark_returned_ref(rt, returned)
     }
 
     #[inline]
-    fn taking_ref(rt: &mut Runtime<H>, from: PeerId, returned: &mut Heirloom) {
-        marking::take_heirloom(rt, from, returned)
+    fn taking_ref(rt: &mut Runtime<H>, from: PeerId, returned: &mut ReturnedRef) {
+        marking::take_returned_ref(rt, from, returned)
     }
 
     #[inline]
@@ -302,7 +302,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn next_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]) {
+    fn later_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]) {
         follow::fail_follows_lent_to(rt, owner, objects)
     }
 

@@ -10,9 +10,9 @@ use crate::runtime::Host;
 use crate::send::{notify, relay, route_to};
 use crate::state::change_attempt;
 use crate::{
-    Agent, Alarm, adoption, attach, catch, claims, credit, fence, follow, halt, haunts, holds, job_steps,
-    launches, leases, leave, listing, marking, needs, orphans, permits, race, recall, renaming, reports,
-    reservations, retries, showing, spares, stops, stored, strays, subscriptions, twin_jobs, urge,
+    Agent, Alarm, adoption, attach, catch, claims, credit, fence, follow, halt, holds, job_steps, launches,
+    leases, leave, listing, marking, needs, orphans, parentless, permits, poll_step, preforks, race, recall,
+    renaming, reports, reservations, retries, showing, stops, stored, subscriptions, twin_jobs, warm_nodes,
 };
 
 #[cold]
@@ -47,13 +47,13 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::Attach { job, passive } => reservations::attach(rt, session, job, passive),
         Command::Confirm { job, is_wanted } => reservations::confirm_attach(rt, session, job, is_wanted),
         Command::Leave(job) => leave::leave_job(rt, session, job),
-        Command::Sweep { id, jobs } => strays::sweep(rt, session, id, jobs),
-        Command::Urge { step, followed, round } => {
+        Command::Sweep { id, jobs } => parentless::sweep(rt, session, id, jobs),
+        Command::PollStep { step, followed, round } => {
             needs::report_needs(rt, session, step, &followed);
             stored::report_if_unasked(rt, session, step, &followed);
-            urge::urge_step(rt, session, step, !followed.is_empty(), round);
+            poll_step::poll_step(rt, session, step, !followed.is_empty(), round);
         }
-        Command::GoFirst { request, asked_at } => urge::let_step_go_first(rt, request, asked_at),
+        Command::GoFirst { request, asked_at } => poll_step::let_step_go_first(rt, request, asked_at),
         Command::Retry(task, last) => retries::allow_retry(rt, session, task, last),
         Command::Sure(nonce) => fence::take_assurance(rt, session, nonce),
         Command::Catch { catches, lasts } => catch::set_catches(rt, session, catches, lasts),
@@ -71,13 +71,13 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Hold { task, attempt, hold, lag } => {
             holds::take_hold(rt, from, task, attempt, hold, lag)
         }
-        AgentMessage::Below { ancestors, stray, pace } => {
-            strays::take_below(rt, from, ancestors, stray, pace)
+        AgentMessage::Below { ancestors, task, pace } => {
+            parentless::take_below(rt, from, ancestors, task, pace)
         }
-        AgentMessage::Urge { object, round } => urge::urge_object(rt, object, round),
-        AgentMessage::UrgeAttempt { task, round } => urge::urge_producer(rt, from, task, round),
-        AgentMessage::FindReader(search) => urge::search_for_reader(rt, search),
-        AgentMessage::UrgeHolders { object, round } => urge::urge_holders(rt, object, round),
+        AgentMessage::PollObject { object, round } => poll_step::poll_object(rt, object, round),
+        AgentMessage::PollAttempt { task, round } => poll_step::poll_producer(rt, from, task, round),
+        AgentMessage::FindReader(search) => poll_step::search_for_reader(rt, search),
+        AgentMessage::PollHolders { object, round } => poll_step::poll_holders(rt, object, round),
         AgentMessage::Probe { task, origin, id } => showing::take_probe(rt, task, origin, id),
         AgentMessage::Probed(id) => showing::take_probed(rt, id),
         AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),
@@ -118,7 +118,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Adopt(adoption) => adoption::adopt(rt, from, *adoption),
         AgentMessage::AdoptedReads { task, refs } => claims::take_adopted_reads(rt, task, refs),
         AgentMessage::SawId { task, object } => renaming::take_seen_id(rt, task, object),
-        AgentMessage::Prepare { route, spare } => spares::expect_step(rt, from, route, spare),
+        AgentMessage::Prepare { route, prefork } => preforks::expect_step(rt, from, route, prefork),
         AgentMessage::Describe { id, object, route } => listing::describe(rt, route, id, object),
     }
 }
@@ -175,10 +175,10 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::LostReads(ticket) => renaming::resume_lost_reads(rt, ticket),
         Alarm::Catches(session) => rt.agent.catches.retain(|catching| catching.session != session),
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
-        Alarm::Spare(session) => spares::top_up_spare(rt, session),
-        Alarm::Prepare(ticket) => haunts::prepare_next_step(rt, ticket),
+        Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),
+        Alarm::Prepare(ticket) => warm_nodes::prepare_next_step(rt, ticket),
         Alarm::Leases => leases::report_silences(rt),
-        Alarm::Sought(job) => _ = rt.agent.sought.remove(&job),
+        Alarm::SweepTarget(job) => _ = rt.agent.sweeps.remove(&job),
     }
 }
 
@@ -186,7 +186,7 @@ pub(crate) fn on_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     fence::note_eviction(rt, peer);
     claims::claims_lost_peer(rt, peer);
     recall::recalls_lost_peer(rt, peer);
-    strays::strays_lost_peer(rt, peer);
+    parentless::parentless_lost_peer(rt, peer);
     if rt.agent.sessions.contains_key(&peer) {
         // It has said goodbye, as no silence ends this channel.
         leases::take_end(rt, peer);

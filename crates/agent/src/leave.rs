@@ -16,7 +16,7 @@ fn is_passive(marker: Option<&Marker>, session: PeerId) -> bool {
 }
 
 pub(crate) fn leave_job(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
-    rt.agent.sought.retain(|_, (route, it, _)| (route.session, it.job, it.passive) != (session, job, true));
+    rt.agent.sweeps.retain(|_, (route, it, _)| (route.session, it.job, it.passive) != (session, job, true));
     let has_parent =
         |owned: &Owned| owned.launcher.is_some_and(|by| by != Ticket::CLIENT && rt.executor.is_working(by));
     let roots = tasks_where(rt, |owned| {
@@ -45,7 +45,7 @@ fn leave_task(rt: &mut Runtime<impl Host>, session: PeerId, task: TaskId) {
 
 pub(crate) fn take_unmark(rt: &mut Runtime<impl Host>, from: PeerId, session: PeerId, task: TaskId) {
     let Some(ticket) = rt.executor.ticket_of(from, task) else {
-        // From an heir.
+        // From a later owner.
         return leave_task(rt, session, task);
     };
     if attempt_state(rt, ticket).is_some_and(|state| is_passive(state.next_marker.as_ref(), session)) {

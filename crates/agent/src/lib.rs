@@ -12,7 +12,6 @@ mod credit;
 mod fence;
 mod follow;
 mod halt;
-mod haunts;
 mod holds;
 mod hooks;
 mod input;
@@ -27,7 +26,10 @@ mod needs;
 mod origins;
 mod orphans;
 mod pace;
+mod parentless;
 mod permits;
+mod poll_step;
+mod preforks;
 mod race;
 mod recall;
 mod renaming;
@@ -38,19 +40,17 @@ mod runtime;
 mod send;
 mod showing;
 mod siblings;
-mod spares;
 mod state;
 mod stops;
 mod stored;
-mod strays;
 mod subscriptions;
 mod twin_jobs;
-mod urge;
+mod warm_nodes;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{Halt, Paused, SessionRoute, Sought, StepId};
+use hopstep_protocol::debug::{Halt, Paused, SessionRoute, StepId, SweepTarget};
 use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -76,7 +76,7 @@ pub struct Agent {
     coming_jobs: FxHashMap<JobId, Halt>,
     /// The function groups that each worker has loaded for marked tasks.
     warm: FxHashMap<WorkerId, FxHashSet<BlobId>>,
-    /// The spares that are still importing these modules.
+    /// The preforked workers that are still importing these modules.
     importing: FxHashMap<WorkerId, Vec<String>>,
     stored: stored::Stored,
     claims: FxHashMap<u64, claims::Claim>,
@@ -88,7 +88,7 @@ pub struct Agent {
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
     /// The jobs that were swept for lately, and each one's last sweep.
-    sought: FxHashMap<JobId, (SessionRoute, Sought, u64)>,
+    sweeps: FxHashMap<JobId, (SessionRoute, SweepTarget, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -107,8 +107,8 @@ pub enum Alarm {
     LostReads(Ticket),
     Catches(PeerId),
     Untaken(Ticket),
-    Sought(JobId),
+    SweepTarget(JobId),
     Leases,
     Prepare(Ticket),
-    Spare(PeerId),
+    Prefork(PeerId),
 }

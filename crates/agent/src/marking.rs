@@ -6,7 +6,7 @@ use hopstep_protocol::debug::{
     AttemptAt, Fingerprint, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Pace, Reason, SessionRoute,
     ToTracer, Who,
 };
-use hopstep_protocol::peer::{Heirloom, HeirloomState, Run};
+use hopstep_protocol::peer::{ReturnedRef, ReturnedRefState, Run};
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::{executor, workers};
@@ -17,8 +17,8 @@ use crate::runtime::Host;
 use crate::send::tell_tracer;
 use crate::state::{OwnedDebug, attempt_state, change_attempt, change_task, route_of};
 use crate::{
-    catch, credit, follow, halt, haunts, holds, launches, race, renaming, siblings, spares, subscriptions,
-    twin_jobs,
+    catch, credit, follow, halt, holds, launches, preforks, race, renaming, siblings, subscriptions,
+    twin_jobs, warm_nodes,
 };
 
 /// Only this many of a task's nearest ancestors keep their variables, or a deep recursion's markers would be huge.
@@ -91,9 +91,11 @@ pub(crate) fn mark_launch(
 /// Marks a task that was launched unmarked, with its parent's marker.
 pub(crate) fn mark_task(rt: &mut Runtime<impl Host>, task: TaskId, marker: Marker) {
     let Some(owned) = rt.owner.get(&task) else { return };
-    let (bare, is_stray) =
-        (siblings::bare_fingerprint(rt, &owned.spec.call, owned.debug.turn), marker.fingerprint.is_stray);
-    let fingerprint = Fingerprint { is_stray, ..bare };
+    let (bare, is_parentless) = (
+        siblings::bare_fingerprint(rt, &owned.spec.call, owned.debug.turn),
+        marker.fingerprint.is_parentless,
+    );
+    let fingerprint = Fingerprint { is_parentless, ..bare };
     set_marker(rt, task, Marker { fingerprint, ..marker });
 }
 
@@ -142,7 +144,7 @@ pub(crate) fn on_put(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
 #[cold]
 pub(crate) fn marked_task_sent(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     change_task(rt, task, |_| {});
-    haunts::note_haunt_taken(rt, task, node);
+    warm_nodes::note_warm_node_taken(rt, task, node);
     for id in rt.owner[&task].spec.call.results() {
         rt.objects.change_debug(id, |object| object.debug.watch_mut().made_on = Some(node));
     }
@@ -211,7 +213,7 @@ pub(crate) fn apply_marker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
             subscription.waiting.push(ticket);
             change_attempt(rt, ticket, |state| state.setting_up = true);
             if !passive {
-                spares::fork_ahead_for(rt, session, ticket);
+                preforks::fork_ahead_for(rt, session, ticket);
             }
         }
         None => executor::prerequisite_ready(rt, ticket),
@@ -241,9 +243,9 @@ pub(crate) fn debug_offer(
         return catch::catches_to_test(rt, ticket);
     };
     subscriptions::introduce(rt, session, worker);
-    haunts::prepare_if_it_may_stop(rt, session, ticket);
-    spares::note_worker_taken(rt, session, ticket);
-    let cold = !spares::is_warm_for(rt, ticket);
+    warm_nodes::prepare_if_it_may_stop(rt, session, ticket);
+    preforks::note_worker_taken(rt, session, ticket);
+    let cold = !preforks::is_warm_for(rt, ticket);
     let mut stop = None;
     change_attempt(rt, ticket, |state| {
         (state.traced, state.setting_up) = (true, cold);
@@ -287,18 +289,18 @@ pub(crate) fn mark_run(rt: &mut Runtime<impl Host>, run: &mut Run, node: PeerId)
     run.marker.is_some()
 }
 
-pub(crate) fn mark_heirloom(rt: &Runtime<impl Host>, heirloom: &mut Heirloom) {
-    let id = heirloom.object;
-    if let HeirloomState::Pending { spec, debug, .. } = &mut heirloom.state {
+pub(crate) fn mark_returned_ref(rt: &Runtime<impl Host>, returned_ref: &mut ReturnedRef) {
+    let id = returned_ref.object;
+    if let ReturnedRefState::Pending { spec, debug, .. } = &mut returned_ref.state {
         *debug =
             (rt.owner[&spec.call.task].debug.marker().cloned().map(Box::new), holds::object_pace(rt, id));
     }
-    heirloom.history = credit::history_of(rt, id).map(Box::new);
+    returned_ref.history = credit::history_of(rt, id).map(Box::new);
 }
 
-pub(crate) fn take_heirloom(rt: &mut Runtime<impl Host>, from: PeerId, heirloom: &mut Heirloom) {
-    if let Some(history) = heirloom.history.take() {
-        credit::take_history(rt, from, heirloom.object, *history);
+pub(crate) fn take_returned_ref(rt: &mut Runtime<impl Host>, from: PeerId, returned_ref: &mut ReturnedRef) {
+    if let Some(history) = returned_ref.history.take() {
+        credit::take_history(rt, from, returned_ref.object, *history);
     }
 }
 

@@ -29,10 +29,10 @@ pub(crate) fn report_needs(
         needs.extend(executors_given(rt, id));
     }
     for &id in followed {
-        for heir in lost_heirs_of(rt, id) {
-            match rt.peers.is_gone(heir) {
-                true => follow::fail_follows_lent_to(rt, heir, &[id]),
-                false => _ = needs.insert(heir),
+        for later_owner in lost_later_owners_of(rt, id) {
+            match rt.peers.is_gone(later_owner) {
+                true => follow::fail_follows_lent_to(rt, later_owner, &[id]),
+                false => _ = needs.insert(later_owner),
             }
         }
     }
@@ -46,11 +46,16 @@ pub(crate) fn report_needs(
 }
 
 /// If the object is only kept in case they come back, no other peer can have its reader.
-fn lost_heirs_of(rt: &Runtime<impl Host>, id: ObjectId) -> Vec<PeerId> {
-    let kept = rt.objects.unclaimed().iter().flat_map(|(heir, ids)| ids.iter().map(move |it| (*heir, *it)));
-    let heirs: Vec<_> = kept.filter(|(_, it)| *it == id).map(|(heir, _)| heir).collect();
-    let has_no_other_holder = rt.objects.get(&id).is_some_and(|it| it.holds as usize <= heirs.len());
-    if has_no_other_holder { heirs } else { Vec::new() }
+fn lost_later_owners_of(rt: &Runtime<impl Host>, id: ObjectId) -> Vec<PeerId> {
+    let kept = rt
+        .objects
+        .unclaimed()
+        .iter()
+        .flat_map(|(later_owner, ids)| ids.iter().map(move |it| (*later_owner, *it)));
+    let later_owners: Vec<_> = kept.filter(|(_, it)| *it == id).map(|(later_owner, _)| later_owner).collect();
+    let has_no_other_holder =
+        rt.objects.get(&id).is_some_and(|it| it.ref_count as usize <= later_owners.len());
+    if has_no_other_holder { later_owners } else { Vec::new() }
 }
 
 /// A small argument travels with its task, and is not lent.

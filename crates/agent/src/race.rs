@@ -218,7 +218,7 @@ pub(crate) fn finish_in_order(rt: &mut Runtime<impl Host>, key: u64) -> bool {
     if is_future(request) {
         return queue_future(rt, key);
     }
-    let holds_out = holds_out(rt, request) && request.debug.record.as_ref().is_some_and(|it| !it.urged);
+    let holds_out = holds_out(rt, request) && request.debug.record.as_ref().is_some_and(|it| !it.polled);
     let reader = reader(rt, request.by);
     let mut runners = Vec::with_capacity(request.objects.len());
     for (index, &id) in (0u32..).zip(&request.objects) {

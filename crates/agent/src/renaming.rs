@@ -264,10 +264,10 @@ fn rename_in_request(rt: &mut Runtime<impl Host>, key: u64, renames: &Renames) {
 /// Only the old owner knew how the object stood, and whether it had been read.
 pub(crate) fn on_revived(rt: &mut Runtime<impl Host>, id: ObjectId) {
     holds::set_object_pace(rt, id, Pace::Normal);
-    if let Some(token) = rt.objects.get(&id).filter(|it| it.stranded).and_then(|it| it.debug.token()) {
+    if let Some(token) = rt.objects.get(&id).filter(|it| it.is_ownerless).and_then(|it| it.debug.token()) {
         fail_step(rt, token, StepError::MachineLost, "the result's owner was lost, and it has another now");
     }
-    rt.objects.change_debug(id, |object| object.debug.handed_out |= object.stranded);
+    rt.objects.change_debug(id, |object| object.debug.handed_out |= object.is_ownerless);
 }
 
 fn has_lost(rt: &Runtime<impl Host>, id: ObjectId) -> bool {

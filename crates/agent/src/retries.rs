@@ -4,7 +4,7 @@ use hopstep_protocol::debug::{Fate, Hold, Notice, Pace, StepError};
 use hopstep_protocol::{Outcome, PeerId, TaskId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::owner;
-use hopstep_runtime::view::owner::{Mishap, OwnedState};
+use hopstep_runtime::view::owner::{AttemptEnd, OwnedState};
 
 use crate::launches::Inquiry;
 use crate::runtime::{Host, Owned};
@@ -17,12 +17,12 @@ use crate::{credit, fence, follow, halt, launches};
 pub(crate) fn defers_retry(
     rt: &mut Runtime<impl Host>,
     task: TaskId,
-    mishap: Mishap,
+    end: AttemptEnd,
     cost: Option<&Outcome>,
 ) -> bool {
     let Some(owned) = rt.owner.debug_mut(task) else { return false };
     let may_live = matches!(owned.state, OwnedState::Inherited(_))
-        || mishap == Mishap::MachineLost && owned.state.peer().is_some_and(|on| !rt.peers.is_gone(on));
+        || end == AttemptEnd::MachineLost && owned.state.peer().is_some_and(|on| !rt.peers.is_gone(on));
     let Some(state) = &mut owned.debug.record else { return false };
     state.owed = cost.filter(|_| may_live && state.marker.is_some()).cloned();
     state.owed.is_some()
@@ -37,15 +37,15 @@ fn pays_for_retry(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     if rt.owner.spend_retry(task) {
         return true;
     }
-    on_mishap(rt, task, Mishap::MachineLost, &error, false);
+    on_attempt_failed(rt, task, AttemptEnd::MachineLost, &error, false);
     owner::fail(rt, task, error);
     false
 }
 
-pub(crate) fn on_mishap(
+pub(crate) fn on_attempt_failed(
     rt: &mut Runtime<impl Host>,
     task: TaskId,
-    mishap: Mishap,
+    end: AttemptEnd,
     error: &Outcome,
     retry: bool,
 ) {
@@ -53,21 +53,21 @@ pub(crate) fn on_mishap(
         return;
     };
     let (failed, on, child_step) = (owned.attempt, owned.state.peer(), owned.debug.token());
-    let fate = match (owned.state, mishap) {
+    let fate = match (owned.state, end) {
         (OwnedState::Inherited(_), _) => Fate::Ownerless,
-        (_, Mishap::MachineLost) if on.is_some_and(|on| !rt.peers.is_gone(on)) => Fate::CutOff,
-        (_, Mishap::MachineLost) => Fate::Lost,
-        (_, Mishap::TimedOut) => Fate::TimedOut,
-        (_, Mishap::Raised) => Fate::Raised,
+        (_, AttemptEnd::MachineLost) if on.is_some_and(|on| !rt.peers.is_gone(on)) => Fate::CutOff,
+        (_, AttemptEnd::MachineLost) => Fate::Lost,
+        (_, AttemptEnd::TimedOut) => Fate::TimedOut,
+        (_, AttemptEnd::Raised) => Fate::Raised,
         _ => Fate::Ended,
     };
-    let loss = !matches!(mishap, Mishap::Raised | Mishap::TimedOut);
+    let loss = !matches!(end, AttemptEnd::Raised | AttemptEnd::TimedOut);
     let why = if let Outcome::Failed(_, why) = error {
         why.clone()
     } else {
         format!("task {task} raised an exception")
     };
-    let was_evicted = mishap == Mishap::MachineLost && on.is_some_and(|on| rt.peers.is_gone(on));
+    let was_evicted = end == AttemptEnd::MachineLost && on.is_some_and(|on| rt.peers.is_gone(on));
     if let Some(state) = &mut owned.debug.record {
         state.was_evicted = was_evicted;
     }
@@ -86,7 +86,7 @@ pub(crate) fn on_mishap(
     }
     if retry {
         ask_to_retry(rt, task, failed, on, fate, why);
-    } else if mishap != Mishap::Raised {
+    } else if end != AttemptEnd::Raised {
         notify(rt, session, Notice::GaveUp { task, why });
     }
 }

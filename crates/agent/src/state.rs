@@ -15,15 +15,15 @@ use crate::credit::ResultTime;
 use crate::holds::Timed;
 use crate::launches::Inquiry;
 use crate::pace::{PacedTimer, Tally};
+use crate::parentless::Told;
 use crate::race::{AttemptTime, Order};
 use crate::renaming::GivenRefs;
 use crate::reports::Report;
 use crate::runtime::Host;
-use crate::strays::Told;
 
 #[derive(Default)]
 pub struct ObjectDebug {
-    /// It has gone to a reader or an heir without an arbiter, here or at a borrower.
+    /// It has gone to a reader or a later owner without an arbiter, here or at a borrower.
     pub(crate) handed_out: bool,
     /// It has gone to a borrower without one.
     pub(crate) has_loose_copies: bool,
@@ -44,8 +44,8 @@ pub struct Watch {
     pub made_on: Option<PeerId>,
     /// The peer that last said how it goes.
     pub paced_by: Option<PeerId>,
-    /// The last round of urging that came through.
-    pub urged: Option<u64>,
+    /// The last round of polling that came through.
+    pub polled: Option<u64>,
 }
 
 impl DebugObject for ObjectDebug {
@@ -221,7 +221,7 @@ pub struct AttemptRecord {
     pub replaying: bool,
     pub children: Tally,
     /// Descendants whose parents have ended and that are not at the normal pace, by owner. They count as children.
-    pub strays: FxHashMap<(PeerId, TaskId), Pace>,
+    pub parentless: FxHashMap<(PeerId, TaskId), Pace>,
     pub waits: Tally,
     /// The pace of the children that have it blocked in a launch.
     pub launching: Pace,
@@ -304,7 +304,7 @@ pub struct RequestRecord {
     pub order: Option<Order>,
     pub has_timed_out: bool,
     /// A step is stuck behind it, so it takes what is ready.
-    pub urged: bool,
+    pub polled: bool,
     pub claiming: bool,
     /// It has come to a lost ref, and waits for its task's resume or an adoption.
     pub put_off: bool,

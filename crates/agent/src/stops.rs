@@ -12,8 +12,8 @@ use crate::runtime::Host;
 use crate::send::{fail_step, notify, relay, tell_tracer};
 use crate::state::{attempt_state, attempts_where, change_attempt, change_task, route_of, tasks_where};
 use crate::{
-    adoption, catch, follow, halt, haunts, holds, launches, orphans, permits, renaming, reports, showing,
-    strays,
+    adoption, catch, follow, halt, holds, launches, orphans, parentless, permits, renaming, reports, showing,
+    warm_nodes,
 };
 
 /// The worker of an attempt that this session has marked.
@@ -42,7 +42,7 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
     if rt.executor.is_working(ticket) && rt.executor[&ticket].debug.lane().is_some() {
         showing::show_when_held(rt, paused);
         adoption::keep_values_of(rt, ticket);
-        haunts::prepare_after_stop(rt, ticket);
+        warm_nodes::prepare_after_stop(rt, ticket);
     } else {
         tell_tracer(rt, worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
     }
@@ -165,8 +165,8 @@ pub(crate) fn on_concluding(
     verdict: Option<Verdict>,
 ) -> Option<Verdict> {
     let is_touched = attempt_state(rt, ticket).is_some();
-    if is_touched || !rt.agent.sought.is_empty() {
-        strays::leave_children(rt, ticket);
+    if is_touched || !rt.agent.sweeps.is_empty() {
+        parentless::leave_children(rt, ticket);
     }
     if !is_touched {
         return verdict;
@@ -219,7 +219,7 @@ pub(crate) fn on_disowned(rt: &mut Runtime<impl Host>, owned: &crate::runtime::O
     let Some(state) = &owned.debug.record else { return };
     launches::withdraw_question(rt, owned);
     holds::shift_child(rt, owned.launcher, state.hold.below, Pace::Normal);
-    strays::release_ancestors(rt, owned.spec.call.task, &state.told);
+    parentless::release_ancestors(rt, owned.spec.call.task, &state.told);
     if let Some(token) = owned.debug.token() {
         let why = format!(
             "{} ended before it could stop: it was cancelled, one of its arguments failed, or it could not be loaded",

@@ -67,10 +67,10 @@ pub(crate) fn take_stored(
     rt.agent.stored.lent.entry(job).or_default().extend(lent);
 }
 
-/// Takes up the loans that came ahead of a job, just before its values are unsealed, or else repays them.
-pub(crate) fn settle_stored_loans(rt: &mut Runtime<impl Host>, job: JobId, is_unsealing: bool) {
+/// Takes up the loans that came ahead of a job, just before its values are loaded, or else repays them.
+pub(crate) fn settle_stored_loans(rt: &mut Runtime<impl Host>, job: JobId, is_loading: bool) {
     for (id, arbiter) in rt.agent.stored.heard_of(job) {
-        if is_unsealing && rt.objects.outcome(id).is_none() {
+        if is_loading && rt.objects.outcome(id).is_none() {
             objects::keep(rt, id).debug.watch_mut().arbiter = Some(arbiter);
         }
         // Its gateway tells a client with each answer.
@@ -79,7 +79,7 @@ pub(crate) fn settle_stored_loans(rt: &mut Runtime<impl Host>, job: JobId, is_un
         }
     }
     for (lender, id, arbiter) in rt.agent.stored.lent.remove(&job).unwrap_or_default() {
-        if is_unsealing && !rt.peers.is_gone(arbiter) {
+        if is_loading && !rt.peers.is_gone(arbiter) {
             let object = objects::keep(rt, id);
             if object.outcome.is_none() {
                 object.debug.watch_mut().arbiter = Some(arbiter);
@@ -190,10 +190,10 @@ pub(crate) fn hand_out_stored(rt: &mut Runtime<impl Host>, job: JobId, status: &
     let objects: Vec<_> = followed.map(|(.., id)| *id).collect();
     let watchers = rt.saved.running(job).map(|it| it.watchers.clone()).unwrap_or_default();
     if objects.contains(&job.result()) {
-        objects::take_ownership(rt, job.result());
+        objects::become_owner(rt, job.result());
         // An arbiter gives a step only to the reader of a value that it has.
         if !watchers.contains(&rt.me) {
-            objects::unseal(rt, result.objects.clone());
+            objects::load_stored(rt, result.objects.clone());
             objects::resolve(rt, job.result(), result.outcome.clone());
         }
     }

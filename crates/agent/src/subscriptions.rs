@@ -16,7 +16,7 @@ use crate::runtime::Host;
 use crate::send::{notify, route_to, tell_agent, tell_tracer};
 use crate::state::{attempt_state, attempts_where, change_attempt, change_task, tasks_where};
 use crate::{
-    adoption, attach, catch, follow, halt, launches, marking, orphans, reservations, spares, twin_jobs,
+    adoption, attach, catch, follow, halt, launches, marking, orphans, preforks, reservations, twin_jobs,
 };
 
 /// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
@@ -33,8 +33,8 @@ pub struct Subscription {
     rest_unheard: bool,
     /// When one of its tasks was last offered to a worker, or was announced.
     pub used_at: Option<Duration>,
-    pub expected: Option<crate::spares::ExpectedStep>,
-    pub haunts: crate::haunts::Haunts,
+    pub expected: Option<crate::preforks::ExpectedStep>,
+    pub warm_nodes: crate::warm_nodes::WarmNodes,
     /// Attempts that must not start before the config is here.
     pub waiting: Vec<Ticket>,
     /// The tracers that know the session, and the version that each has confirmed.
@@ -101,7 +101,7 @@ pub(crate) fn lacks_config(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
 }
 
 pub(crate) fn configure(rt: &mut Runtime<impl Host>, session: PeerId, config: Config) {
-    spares::forget_vacant_tracers(rt, session);
+    preforks::forget_vacant_tracers(rt, session);
     rest_if_unused(rt, session);
     let Some(subscription) = rt.agent.sessions.get_mut(&session).filter(|it| !it.rest_unheard) else {
         return notify(rt, session, Notice::Configured(config.version));

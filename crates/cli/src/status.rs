@@ -47,9 +47,9 @@ pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
 }
 
 async fn gather(net: &mut Net) -> Result<Status> {
-    let standing = admin::standing(net).await?;
+    let group_status = admin::group_status(net).await?;
     // With no majority nobody is evicted, so the list of members cannot say who is lost.
-    let silent = if standing.has_lease { HashSet::new() } else { probe(net).await };
+    let silent = if group_status.has_lease { HashSet::new() } else { probe(net).await };
     let row = |member: &Member| Row {
         name: member.name.clone(),
         address: member.address.clone(),
@@ -59,12 +59,12 @@ async fn gather(net: &mut Net) -> Result<Status> {
         workers: member.slots,
         incarnation: member.incarnation,
         draining: member.is_draining(),
-        voter: standing.voters.contains(&member.name),
+        voter: group_status.voters.contains(&member.name),
     };
     let mut nodes: Vec<_> = net.members().map(row).collect();
     // Shorter names first, so that n2 comes before n10.
     nodes.sort_by_cached_key(|row| (row.name.len(), row.name.clone()));
-    Ok(Status { nodes, leader: standing.leader.filter(|_| standing.has_lease) })
+    Ok(Status { nodes, leader: group_status.leader.filter(|_| group_status.has_lease) })
 }
 
 /// The members that do not answer.

@@ -269,7 +269,7 @@ impl Driver {
             Event::Lost(peer) => self.runtime.on_peer_lost(peer),
             Event::Quiet(peer, quiet) => self.runtime.on_peer_quiet(peer, quiet),
             Event::Member(member) => self.runtime.on_member(&member),
-            Event::Spared(nodes) => self.runtime.on_spared(nodes),
+            Event::Dedicated(nodes) => self.runtime.on_dedicated(nodes),
             Event::Gateway(_) => self.failure = None,
             Event::Unreachable(why) => {
                 let why = format!("no node has answered for {} s ({why})", GIVE_UP_AFTER.as_secs());

@@ -33,7 +33,7 @@ pub enum Event {
     /// A name's old life is reported down before its new one is reported.
     Member(Member),
     /// The whole set of nodes that are to get no work that another could do. It starts empty.
-    Spared(Vec<PeerId>),
+    Dedicated(Vec<PeerId>),
     /// This life is a member. It comes once.
     Joined,
     /// This life is over. Drop the `Control`, end all attempts, and start again as a new peer.

@@ -7,37 +7,38 @@ use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId};
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-openraft::declare_raft_types!(pub Types: D = Command, R = Vec<Effect>, Node = Seat);
+openraft::declare_raft_types!(pub Types: D = Command, R = Vec<Effect>, Node = RaftNode);
 
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
-pub type Seating = alias::StoredMembershipOf<Types>;
+pub type RaftMembership = alias::StoredMembershipOf<Types>;
 
 /// A node's Raft id. It follows from the name, so it outlasts restarts and disks.
-pub type SeatId = u64;
+pub type RaftNodeId = u64;
 
-pub fn seat_of(name: &str) -> SeatId {
+pub fn raft_id_of(name: &str) -> RaftNodeId {
     (u128::from_be_bytes(BlobId::of(name.as_bytes()).0) >> 64) as u64
 }
 
-/// A voter or a learner, and the address that it had when it was seated.
+/// A voter or a learner, and the address that it had when it became one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct RaftNode {
     pub name: String,
     pub address: String,
 }
 
-impl Seat {
+impl RaftNode {
     pub fn of(member: &Member) -> Self {
         Self { name: member.name.clone(), address: member.address.clone() }
     }
 }
 
 /// Whether `has` holds for a majority of the voters, and during a change, of both the old and the new.
-pub fn is_majority(seating: &Seating, has: impl Fn(SeatId) -> bool) -> bool {
-    let sets = seating.get_joint_config();
-    !sets.is_empty() && sets.iter().all(|set| set.iter().filter(|seat| has(**seat)).count() * 2 > set.len())
+pub fn is_majority(raft_membership: &RaftMembership, has: impl Fn(RaftNodeId) -> bool) -> bool {
+    let sets = raft_membership.get_joint_config();
+    !sets.is_empty()
+        && sets.iter().all(|set| set.iter().filter(|raft_node| has(**raft_node)).count() * 2 > set.len())
 }
 
 /// Times are milliseconds on the group's clock, as the leader read it, so that every replica applies the same.

@@ -65,7 +65,7 @@ async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<(
 
 impl Crowd {
     fn leader(&self) -> &Control {
-        let leads = |voter: &&Control| voter.life.post.replica().is_some_and(|it| it.raft.is_leader());
+        let leads = |voter: &&Control| voter.life.supervisor.replica().is_some_and(|it| it.raft.is_leader());
         self.voters.iter().find(leads).unwrap_or(&self.voters[0])
     }
 
@@ -93,12 +93,12 @@ impl Crowd {
             }
         };
         let stand_in = Arc::new(StandIn { seen: roster.version.into(), ..StandIn::default() });
-        for (seat, voter) in self.voters.iter().enumerate() {
+        for (raft_node, voter) in self.voters.iter().enumerate() {
             let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
             let link = self.dial(
                 voter,
-                seat == 0 && index < WITH_SOCKETS,
-                Purpose::Replica(voter.life.seat, service),
+                raft_node == 0 && index < WITH_SOCKETS,
+                Purpose::Replica(voter.life.raft_node, service),
             );
             tokio::spawn(beat(stand_in.clone(), link.await));
         }
@@ -114,7 +114,7 @@ impl Crowd {
 
     /// Waits until at most this many are members, and all of `nodes` know it. Then prints what that took.
     async fn report(&self, what: &str, (began, cpu): (Instant, f64), nodes: &[Arc<StandIn>], live: usize) {
-        let roster = || self.voters[0].life.post.replica().unwrap().store.machine.roster();
+        let roster = || self.voters[0].life.supervisor.replica().unwrap().store.machine.roster();
         while Some(roster()).is_some_and(|it| {
             it.live().count() > live || nodes.iter().any(|node| node.seen.load(Relaxed) < it.version)
         }) {

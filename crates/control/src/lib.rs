@@ -71,7 +71,7 @@ impl Control {
                 stopped.await
             });
             drop(runtime);
-            shared.post.vacate();
+            shared.supervisor.vacate();
         });
         let thread = Some((stop, thread.map_err(Error::Thread)?));
         Ok((Self { life, runtime: handle, requests, thread }, events))
@@ -115,21 +115,22 @@ impl Control {
         self.order(DRAIN_WITHIN, move || Order::Drain(node))
     }
 
-    /// Whether this node is a voter, and another can still take over its seat or its leadership.
+    /// Whether this node is a voter, and another can still take its place or its leadership.
     pub fn awaits_successor(&self) -> bool {
         let roster = self.life.roster.borrow();
-        let votes = |seat| roster.seating.voter_ids().any(|voter| voter == seat);
-        let leads = self.life.leader_seat() == Some(self.life.seat);
+        let votes = |raft_node| roster.raft_membership.voter_ids().any(|voter| voter == raft_node);
+        let leads = self.life.leader_id() == Some(self.life.raft_node);
         let mut staying = roster.live().filter(|record| !record.member.is_draining());
-        let can_succeed = |record: &roster::Record| leads || !votes(command::seat_of(&record.member.name));
-        self.has_lease() && votes(self.life.seat) && staying.any(can_succeed)
+        let can_succeed = |record: &roster::Record| leads || !votes(command::raft_id_of(&record.member.name));
+        self.has_lease() && votes(self.life.raft_node) && staying.any(can_succeed)
     }
 
     pub fn group(&self) -> Group {
-        let leader = self.life.leader_seat().filter(|seat| self.life.lease.hears(*seat));
+        let leader = self.life.leader_id().filter(|raft_node| self.life.lease.hears(*raft_node));
         let roster = self.life.roster.borrow();
-        let name = |seat| roster.seating.get_node(&seat).map(|seat| seat.name.clone());
-        let mut voters: Vec<_> = roster.seating.voter_ids().filter_map(name).collect();
+        let name =
+            |raft_node| roster.raft_membership.get_node(&raft_node).map(|raft_node| raft_node.name.clone());
+        let mut voters: Vec<_> = roster.raft_membership.voter_ids().filter_map(name).collect();
         voters.sort();
         Group { leader: leader.and_then(name), voters, complete: roster.is_complete() }
     }

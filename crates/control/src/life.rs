@@ -10,9 +10,9 @@ use hopstep_protocol::{Guest, Silence};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
-use crate::command::{Seat, SeatId, Vote, seat_of};
+use crate::command::{RaftNode, RaftNodeId, Vote, raft_id_of};
 use crate::member::Lease;
-use crate::replica::Post;
+use crate::replica::Supervisor;
 use crate::roster::Roster;
 use crate::store::ClusterId;
 use crate::wire::{Connection, Hello, Purpose, Service};
@@ -23,7 +23,7 @@ const SIGHTING_LASTS: Duration = Duration::from_secs(10);
 
 pub struct Life {
     pub config: Config,
-    pub seat: SeatId,
+    pub raft_node: RaftNodeId,
     pub cluster: OnceLock<ClusterId>,
     /// Empty until this life has joined.
     pub roster: watch::Sender<Roster>,
@@ -33,17 +33,17 @@ pub struct Life {
     pub guests: watch::Sender<Vec<Guest>>,
     pub silences: Mutex<Vec<Silence>>,
     /// The voter that was last asked for the whole cluster's guests, and the last answer.
-    pub asked_for_guests: watch::Sender<SeatId>,
+    pub asked_for_guests: watch::Sender<RaftNodeId>,
     pub all_guests: watch::Sender<Vec<Guest>>,
-    pub post: Post,
-    sightings: Mutex<HashMap<SeatId, (String, Instant)>>,
+    pub supervisor: Supervisor,
+    sightings: Mutex<HashMap<RaftNodeId, (String, Instant)>>,
     events: mpsc::UnboundedSender<Event>,
 }
 
 impl Life {
     pub fn new(config: Config, events: mpsc::UnboundedSender<Event>) -> Self {
         Self {
-            seat: seat_of(&config.me.name),
+            raft_node: raft_id_of(&config.me.name),
             config,
             cluster: OnceLock::new(),
             roster: watch::Sender::default(),
@@ -53,7 +53,7 @@ impl Life {
             silences: Mutex::default(),
             asked_for_guests: watch::Sender::default(),
             all_guests: watch::Sender::default(),
-            post: Post::default(),
+            supervisor: Supervisor::default(),
             sightings: Mutex::default(),
             events,
         }
@@ -82,7 +82,7 @@ impl Life {
                 self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
             }
             let lapses = news.lapses_since(roster.version);
-            let (was_spared, changes) = (roster.spared(), roster.merge(news));
+            let (was_dedicated, changes) = (roster.dedicated(), roster.merge(news));
             let me = &self.config.me;
             if roster.living(&me.name).is_none_or(|record| record.member.peer != me.peer) && self.lease.end()
             {
@@ -91,9 +91,9 @@ impl Life {
             if !self.lease.has_ended() {
                 changes.into_iter().for_each(|member| self.tell(Event::Member(member)));
                 lapses.into_iter().for_each(|(_, lapse)| self.tell(Event::Lapse(lapse)));
-                let spared = roster.spared();
-                if spared != was_spared {
-                    self.tell(Event::Spared(spared));
+                let dedicated = roster.dedicated();
+                if dedicated != was_dedicated {
+                    self.tell(Event::Dedicated(dedicated));
                 }
             }
             true
@@ -104,31 +104,33 @@ impl Life {
         self.leader.send_if_modified(|known| Some(vote) > *known && known.replace(vote) != Some(vote));
     }
 
-    pub fn leader_seat(&self) -> Option<SeatId> {
+    pub fn leader_id(&self) -> Option<RaftNodeId> {
         self.leader.borrow().map(|vote| vote.leader_id.node_id)
     }
 
     /// A replica can restart at a new address while there is no leader to record it.
-    pub fn note_sighting(&self, seat: Seat) {
-        self.sightings.lock().insert(seat_of(&seat.name), (seat.address, Instant::now()));
+    pub fn note_sighting(&self, raft_node: RaftNode) {
+        self.sightings.lock().insert(raft_id_of(&raft_node.name), (raft_node.address, Instant::now()));
     }
 
     pub fn sighted_addresses(&self) -> Vec<String> {
         self.sightings.lock().values().map(|(address, _)| address.clone()).collect()
     }
 
-    pub fn address_in(&self, roster: &Roster, seat: &Seat) -> String {
-        match self.sightings.lock().get(&seat_of(&seat.name)) {
+    pub fn address_in(&self, roster: &Roster, raft_node: &RaftNode) -> String {
+        match self.sightings.lock().get(&raft_id_of(&raft_node.name)) {
             Some((address, when)) if when.elapsed() < SIGHTING_LASTS => address.clone(),
-            _ => {
-                roster.records.get(&seat.name).map_or(&seat.address, |record| &record.member.address).clone()
-            }
+            _ => roster
+                .records
+                .get(&raft_node.name)
+                .map_or(&raft_node.address, |record| &record.member.address)
+                .clone(),
         }
     }
 
-    pub fn address_of(&self, seat: SeatId) -> Option<String> {
+    pub fn address_of(&self, raft_node: RaftNodeId) -> Option<String> {
         let roster = self.roster.borrow();
-        Some(self.address_in(&roster, roster.seating.get_node(&seat)?))
+        Some(self.address_in(&roster, roster.raft_membership.get_node(&raft_node)?))
     }
 
     /// A refusal of the credential or the version has the kind `PermissionDenied`.
@@ -152,8 +154,12 @@ impl Life {
         Ok(connection)
     }
 
-    pub async fn dial_replica(self: &Arc<Self>, seat: SeatId, service: Service) -> io::Result<Connection> {
-        let address = self.address_of(seat).ok_or(io::ErrorKind::NotFound)?;
-        self.dial(&address, Purpose::Replica(seat, service)).await
+    pub async fn dial_replica(
+        self: &Arc<Self>,
+        raft_node: RaftNodeId,
+        service: Service,
+    ) -> io::Result<Connection> {
+        let address = self.address_of(raft_node).ok_or(io::ErrorKind::NotFound)?;
+        self.dial(&address, Purpose::Replica(raft_node, service)).await
     }
 }

@@ -1,24 +1,24 @@
-//! One task for each seat of a set that changes.
+//! One task for each replica of a set that changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::task::JoinSet;
 
-use crate::command::SeatId;
+use crate::command::RaftNodeId;
 
 /// Dropping it ends the tasks.
 #[derive(Default)]
-pub struct Links(BTreeMap<SeatId, JoinSet<()>>);
+pub struct Links(BTreeMap<RaftNodeId, JoinSet<()>>);
 
 impl Links {
-    pub fn keep<F>(&mut self, seats: impl Iterator<Item = SeatId>, start: impl Fn(SeatId) -> F)
+    pub fn keep<F>(&mut self, raft_nodes: impl Iterator<Item = RaftNodeId>, start: impl Fn(RaftNodeId) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let seats: BTreeSet<_> = seats.collect();
-        self.0.retain(|seat, _| seats.contains(seat));
-        for seat in seats {
-            self.0.entry(seat).or_insert_with(|| JoinSet::from_iter([start(seat)]));
+        let raft_nodes: BTreeSet<_> = raft_nodes.collect();
+        self.0.retain(|raft_node, _| raft_nodes.contains(raft_node));
+        for raft_node in raft_nodes {
+            self.0.entry(raft_node).or_insert_with(|| JoinSet::from_iter([start(raft_node)]));
         }
     }
 }

@@ -6,16 +6,16 @@ use std::sync::{Arc, OnceLock};
 use hopstep_protocol::{Lapse, Member, PeerId};
 use serde::{Deserialize, Serialize};
 
-use crate::command::Seating;
+use crate::command::RaftMembership;
 
 pub const MOST_VOTERS: usize = 5;
 const MAX_RECENT: usize = 1024;
 /// A node that has missed an older one reports the session again, and gets the same answer.
 const MAX_LAPSES: usize = 256;
 /// From this many live nodes, heartbeats are a job in themselves, and there are plenty of others to do the rest.
-const SPARED_FROM_NODES: usize = 100;
-/// Sparing the voters may cost a cluster one slot in this many.
-const SLOTS_FOR_ONE_SPARED: u64 = 20;
+const DEDICATED_FROM_NODES: usize = 100;
+/// Dedicating the voters may cost a cluster one slot in this many.
+const SLOTS_FOR_ONE_DEDICATED: u64 = 20;
 
 /// How many voters a cluster of this many live nodes calls for.
 pub fn voters_for(nodes: usize) -> usize {
@@ -41,7 +41,7 @@ pub struct Roster {
     /// The log index of the last change.
     pub version: u64,
     pub records: BTreeMap<String, Record>,
-    pub seating: Seating,
+    pub raft_membership: RaftMembership,
     /// The voters' lives that have caught up.
     pub ready: Vec<PeerId>,
     pub revoked: BTreeSet<String>,
@@ -60,22 +60,22 @@ pub struct Roster {
 pub struct RosterRow {
     version: u64,
     records: BTreeMap<String, Record>,
-    seating: Seating,
+    raft_membership: RaftMembership,
     ready: Vec<PeerId>,
     revoked: BTreeSet<String>,
 }
 
 impl Roster {
     pub fn from_row(row: RosterRow, lapses: Vec<(u64, Lapse)>) -> Self {
-        let RosterRow { version, records, seating, ready, revoked } = row;
-        Self { version, records, seating, ready, revoked, lapses, ..Self::default() }
+        let RosterRow { version, records, raft_membership, ready, revoked } = row;
+        Self { version, records, raft_membership, ready, revoked, lapses, ..Self::default() }
     }
 
     pub fn row(&self) -> RosterRow {
         RosterRow {
             version: self.version,
             records: self.records.clone(),
-            seating: self.seating.clone(),
+            raft_membership: self.raft_membership.clone(),
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
         }
@@ -99,12 +99,13 @@ impl Roster {
     }
 
     /// The nodes that are to get no work that another could do: in a large cluster, the voters and those about to be.
-    pub fn spared(&self) -> Vec<PeerId> {
-        let seated: Vec<_> = self.seating.nodes().filter_map(|(_, seat)| self.living(&seat.name)).collect();
+    pub fn dedicated(&self) -> Vec<PeerId> {
+        let replicas: Vec<_> =
+            self.raft_membership.nodes().filter_map(|(_, raft_node)| self.living(&raft_node.name)).collect();
         let slots = |record: &Record| u64::from(record.member.slots);
-        let cost = seated.iter().copied().map(slots).sum::<u64>() * SLOTS_FOR_ONE_SPARED;
-        let can_afford = self.live_count() >= SPARED_FROM_NODES && cost <= self.live().map(slots).sum();
-        seated.iter().filter(|_| can_afford).map(|record| record.member.peer).collect()
+        let cost = replicas.iter().copied().map(slots).sum::<u64>() * SLOTS_FOR_ONE_DEDICATED;
+        let can_afford = self.live_count() >= DEDICATED_FROM_NODES && cost <= self.live().map(slots).sum();
+        replicas.iter().filter(|_| can_afford).map(|record| record.member.peer).collect()
     }
 
     /// The life of this name, if it is up.
@@ -175,7 +176,7 @@ impl Roster {
             records,
             recent: VecDeque::new(),
             live_count: OnceLock::new(),
-            seating: self.seating.clone(),
+            raft_membership: self.raft_membership.clone(),
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
             lapses: self.lapses_since(version),
@@ -209,7 +210,7 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::command::{Seat, seat_of};
+    use crate::command::{RaftNode, raft_id_of};
 
     /// Its first five nodes vote, and all but those have one slot.
     fn cluster(nodes: u64, voter_slots: u32) -> Roster {
@@ -220,17 +221,17 @@ mod tests {
             roster.join(Member { name, peer, incarnation: 0, address, slots, pid: 1, data_dir, up: true }, n);
         }
         let voters = roster.live().map(|it| &it.member).filter(|it| it.peer.0 <= 5);
-        let seats: BTreeMap<_, _> = voters.map(|it| (seat_of(&it.name), Seat::of(it))).collect();
-        let membership = openraft::Membership::new(vec![seats.keys().copied().collect()], seats);
-        Roster { seating: Seating::new(None, membership.unwrap()), ..roster }
+        let raft_nodes: BTreeMap<_, _> = voters.map(|it| (raft_id_of(&it.name), RaftNode::of(it))).collect();
+        let membership = openraft::Membership::new(vec![raft_nodes.keys().copied().collect()], raft_nodes);
+        Roster { raft_membership: RaftMembership::new(None, membership.unwrap()), ..roster }
     }
 
     #[test]
-    fn voters_are_spared_only_in_a_large_cluster_that_can_afford_it() {
-        let spared = |nodes, voter_slots| BTreeSet::from_iter(cluster(nodes, voter_slots).spared());
-        assert_eq!(spared(100, 1), (1..=5).map(PeerId).collect());
-        assert_eq!([spared(99, 1), spared(99, 0), spared(194, 2)].map(|it| it.len()), [0; 3]);
-        assert_eq!(spared(195, 2).len(), 5);
+    fn voters_are_dedicated_only_in_a_large_cluster_that_can_afford_it() {
+        let dedicated = |nodes, voter_slots| BTreeSet::from_iter(cluster(nodes, voter_slots).dedicated());
+        assert_eq!(dedicated(100, 1), (1..=5).map(PeerId).collect());
+        assert_eq!([dedicated(99, 1), dedicated(99, 0), dedicated(194, 2)].map(|it| it.len()), [0; 3]);
+        assert_eq!(dedicated(195, 2).len(), 5);
     }
 
     #[test]
@@ -240,7 +241,7 @@ mod tests {
         assert_eq!((roster.live_count(), copy.live_count()), (800, 800));
         roster.change(&(11..=800).map(PeerId).collect::<Vec<_>>(), 801, |it| it.member.up = false);
         copy.merge(roster.since(copy.version));
-        assert_eq!((roster.live_count(), copy.live_count(), copy.spared()), (10, 10, vec![]));
+        assert_eq!((roster.live_count(), copy.live_count(), copy.dedicated()), (10, 10, vec![]));
     }
 
     #[test]

@@ -39,13 +39,13 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
         Purpose::Join(_) if is_foreign => connection.send(Welcome::OtherCluster).await,
         _ if is_foreign => Ok(()),
         Purpose::Join(member) => connection.send(Box::pin(welcome(life, member)).await?).await,
-        Purpose::Recover(seat) => Box::pin(replica::answer_recovery(life, seat, connection)).await,
+        Purpose::Recover(raft_node) => Box::pin(replica::answer_recovery(life, raft_node, connection)).await,
         Purpose::News(seen) => {
             let news = life.roster.borrow().since(seen);
             connection.send(news).await
         }
-        Purpose::Replica(seat, service) if seat == life.seat => {
-            let replica = within(REPLICA_WITHIN, life.post.replica_for(&service)).await?;
+        Purpose::Replica(raft_node, service) if raft_node == life.raft_node => {
+            let replica = within(REPLICA_WITHIN, life.supervisor.replica_for(&service)).await?;
             if cluster != Some(replica.store.cluster) {
                 return Ok(());
             }
@@ -58,10 +58,10 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
 async fn welcome(life: &Life, member: Member) -> io::Result<Welcome> {
     let (mut backoff, mut waited) = (Backoff::default(), Duration::ZERO);
     while waited < HOLD_JOIN_FOR {
-        let elsewhere = match life.post.replica() {
+        let elsewhere = match life.supervisor.replica() {
             Some(replica) if replica.raft.is_leader() => return replica.admit(member).await,
             Some(replica) => replica.leader_elsewhere().map(|(_, address)| address),
-            None => life.leader_seat().and_then(|seat| life.address_of(seat)),
+            None => life.leader_id().and_then(|raft_node| life.address_of(raft_node)),
         };
         if let Some(address) = elsewhere {
             return Ok(Welcome::AskAt(address));

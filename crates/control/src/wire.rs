@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::command::{LogId, Seat, SeatId, Seating, Vote, Work, size_of};
+use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Vote, Work, size_of};
 use crate::roster::Roster;
 use crate::store::{ClusterId, Pending, blocking};
 
@@ -30,12 +30,12 @@ pub struct Hello {
 pub enum Purpose {
     /// Answered by a `Welcome`.
     Join(Member),
-    /// From a restarted replica. Answered by a `Standing`; a `Floor` may follow.
-    Recover(Seat),
+    /// From a restarted replica. Answered by a `ReplicaStatus`; a `Floor` may follow.
+    Recover(RaftNode),
     /// Answered by what any node's `Roster` holds past this version.
     News(u64),
     /// For the replica with this id, and no other node.
-    Replica(SeatId, Service),
+    Replica(RaftNodeId, Service),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +80,7 @@ pub struct Floor {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ReplicaStatus {
     pub name: String,
     pub disk: Option<Disk>,
 }
@@ -90,7 +90,7 @@ pub struct Standing {
 pub struct Disk {
     pub vote: Option<Vote>,
     pub log: Option<LogId>,
-    pub seating: Seating,
+    pub raft_membership: RaftMembership,
     /// It has caught up before, and is not a copy.
     pub is_sealed: bool,
 }

@@ -1,7 +1,7 @@
 //! A few links that stay warm in a large cluster, and join any two nodes in two hops.
 //!
 //! The low bits of its id put each node in one of about √n groups. A node keeps a link to all of its own
-//! group, and to one contact in each of the others. A spared node is reached like any other, but is no contact.
+//! group, and to one contact in each of the others. A dedicated node is reached like any other, but is no contact.
 
 use std::hash::BuildHasher;
 
@@ -16,23 +16,24 @@ pub(crate) struct Backbone {
     /// By group. Our own has none.
     contacts: Vec<Option<PeerId>>,
     mates: Vec<PeerId>,
-    spared: Vec<PeerId>,
+    dedicated: Vec<PeerId>,
 }
 
 impl Backbone {
-    pub fn new(me: PeerId, nodes: &[PeerId], spared: &[PeerId]) -> Self {
+    pub fn new(me: PeerId, nodes: &[PeerId], dedicated: &[PeerId]) -> Self {
         if nodes.len() <= LARGEST_WITHOUT {
             return Self::default();
         }
         // With a power of two, each hop matches more of the id, so nodes that disagree on it cause no loop.
         let groups = nodes.len().isqrt().next_power_of_two();
-        let mut backbone = Self { contacts: vec![None; groups], mates: Vec::new(), spared: spared.into() };
+        let mut backbone =
+            Self { contacts: vec![None; groups], mates: Vec::new(), dedicated: dedicated.into() };
         for &node in nodes.iter().filter(|node| **node != me) {
             if group_of(node, groups) == group_of(me, groups) {
                 backbone.mates.push(node);
             } else {
                 let contact = &mut backbone.contacts[group_of(node, groups)];
-                *contact = contact.iter().copied().chain([node]).min_by_key(|it| rank(me, *it, spared));
+                *contact = contact.iter().copied().chain([node]).min_by_key(|it| rank(me, *it, dedicated));
             }
         }
         backbone
@@ -61,14 +62,14 @@ impl Backbone {
             return self.mates.iter().copied().filter(|mate| *mate != node).collect();
         }
         let its_contact =
-            self.mates.iter().copied().chain([me]).min_by_key(|it| rank(node, *it, &self.spared));
+            self.mates.iter().copied().chain([me]).min_by_key(|it| rank(node, *it, &self.dedicated));
         self.towards(node).into_iter().chain(its_contact.filter(|it| *it != me)).collect()
     }
 }
 
 /// The runtime ranks its neighbours the same way, so many of these links are open anyway.
-fn rank(chooser: PeerId, candidate: PeerId, spared: &[PeerId]) -> (bool, u64) {
-    (spared.contains(&candidate), FxBuildHasher.hash_one(candidate.0 ^ chooser.0))
+fn rank(chooser: PeerId, candidate: PeerId, dedicated: &[PeerId]) -> (bool, u64) {
+    (dedicated.contains(&candidate), FxBuildHasher.hash_one(candidate.0 ^ chooser.0))
 }
 
 fn group_of(node: PeerId, groups: usize) -> usize {
@@ -116,14 +117,14 @@ mod tests {
     }
 
     #[test]
-    fn spared_nodes_are_reached_in_two_hops_and_are_on_nobodys_way() {
+    fn dedicated_nodes_are_reached_in_two_hops_and_are_on_nobodys_way() {
         let nodes = ids(800);
-        let spared = &nodes[..5];
-        let backbone = |node| Backbone::new(node, &nodes, spared);
+        let dedicated = &nodes[..5];
+        let backbone = |node| Backbone::new(node, &nodes, dedicated);
         for &from in &nodes[5..] {
             let ours = backbone(from);
-            assert!(nodes.iter().filter_map(|to| ours.towards(*to)).all(|relay| !spared.contains(&relay)));
-            for to in spared {
+            assert!(nodes.iter().filter_map(|to| ours.towards(*to)).all(|relay| !dedicated.contains(&relay)));
+            for to in dedicated {
                 assert!(backbone(ours.towards(*to).unwrap_or(from)).nodes().any(|node| node == *to));
             }
         }

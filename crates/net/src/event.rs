@@ -20,7 +20,7 @@ pub enum Event {
     /// For a guest: a node has joined or its life is over. Those known at the start come first.
     Member(Member),
     /// For a guest: the whole set of nodes that are to get no work that another could do. It starts empty.
-    Spared(Vec<PeerId>),
+    Dedicated(Vec<PeerId>),
     /// For a guest: it has moved to this node. Its channels carry on.
     Gateway(PeerId),
     /// For a guest: it reaches no node, and why. It keeps trying, and `Gateway` follows if it succeeds.

@@ -19,7 +19,7 @@ pub(crate) enum Frame {
     /// Asks for a receipt at once.
     Ping,
     Member(Member),
-    Spared(Vec<PeerId>),
+    Dedicated(Vec<PeerId>),
     ListGuests,
     Guests(Vec<Guest>),
     Request(u64),
@@ -36,8 +36,8 @@ impl Frame {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Packet {
-    pub from: Place,
-    pub to: Place,
+    pub from: Endpoint,
+    pub to: Endpoint,
     /// How often a sending guest has changed its gateway, so that a late packet teaches no old route.
     pub moves: u32,
     /// A relay has it, or has had it. It takes no second detour, so nothing can loop.
@@ -51,12 +51,12 @@ pub(crate) struct Packet {
 
 /// A peer and the node where it is found: itself, or its gateway.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct Endpoint {
     pub peer: PeerId,
     pub node: PeerId,
 }
 
-impl Place {
+impl Endpoint {
     pub fn node(node: PeerId) -> Self {
         Self { peer: node, node }
     }
@@ -77,7 +77,7 @@ pub(crate) enum Signal {
 }
 
 impl Packet {
-    pub fn new(from: Place, to: Place, signal: Signal) -> Self {
+    pub fn new(from: Endpoint, to: Endpoint, signal: Signal) -> Self {
         Self { from, to, moves: 0, detoured: false, redirected: false, identity: None, signal }
     }
 

@@ -34,8 +34,8 @@ const UNREACHABLE_AFTER: Duration = Duration::from_secs(2);
 const CANDIDATES: usize = 3;
 /// A first connection fails once this many nodes have refused the credential or the version.
 const ENOUGH_REFUSALS: usize = 3;
-/// The first and the longest pause between tries to leave a spared node, which may be the only kind in reach.
-const SPARING_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(64));
+/// The first and the longest pause between tries to leave a dedicated node, which may be the only kind in reach.
+const MOVE_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(64));
 
 #[derive(Default)]
 struct Search {
@@ -46,7 +46,7 @@ struct Search {
     /// It ends after one round, and does not mean that the gateway has failed.
     optional: bool,
     /// It is only for the gateway's sake, and gives way to any other search.
-    is_sparing: bool,
+    is_leaving_dedicated: bool,
     refusals: usize,
 }
 
@@ -56,10 +56,10 @@ pub(crate) struct Guest {
     nonce: u64,
     kind: GuestKind,
     listed: Vec<NodeAddress>,
-    /// The node that the user named, which is kept even if it is spared.
+    /// The node that the user named, which is kept even if it is dedicated.
     named: Option<String>,
-    next_sparing: Duration,
-    sparing_pause: Duration,
+    next_move: Duration,
+    move_pause: Duration,
     link: Option<LinkId>,
     shortcuts: Shortcuts,
     /// Of the gateway, as it was dialled.
@@ -93,8 +93,8 @@ impl Guest {
             kind,
             listed,
             named: named.map(str::to_owned),
-            next_sparing: Duration::ZERO,
-            sparing_pause: SPARING_PAUSE.0,
+            next_move: Duration::ZERO,
+            move_pause: MOVE_PAUSE.0,
             link: None,
             shortcuts: Shortcuts::default(),
             address: String::new(),
@@ -124,23 +124,24 @@ impl Guest {
         }
     }
 
-    /// Looks for another gateway if this one is spared. False if there is no call for that now.
-    pub fn spare_gateway(&mut self, shared: &mut Shared) -> bool {
+    /// Looks for another gateway if this one is dedicated. False if there is no call for that now.
+    pub fn leave_dedicated_gateway(&mut self, shared: &mut Shared) -> bool {
         let (now, gateway, members) = (shared.links.now, shared.peers.here.node, &shared.members);
         let named = self.named.as_ref().and_then(|name| members.named(name));
         let is_unwanted =
-            members.is_spared(gateway) && named.is_none_or(|it| it.peer != gateway || it.is_draining());
-        if !is_unwanted || self.is_searching() || now < self.next_sparing {
+            members.is_dedicated(gateway) && named.is_none_or(|it| it.peer != gateway || it.is_draining());
+        if !is_unwanted || self.is_searching() || now < self.next_move {
             return false;
         }
-        self.next_sparing = now + self.sparing_pause;
-        self.sparing_pause = (2 * self.sparing_pause).min(SPARING_PAUSE.1);
-        // A member comes first, or every guest would end up on the few listed nodes that are not spared.
+        self.next_move = now + self.move_pause;
+        self.move_pause = (2 * self.move_pause).min(MOVE_PAUSE.1);
+        // A member comes first, or every guest would end up on the few listed nodes that are not dedicated.
         let is_fit =
-            |node: &&NodeAddress| !members.named(&node.name).is_some_and(|it| members.is_spared(it.peer));
+            |node: &&NodeAddress| !members.named(&node.name).is_some_and(|it| members.is_dedicated(it.peer));
         let listed = self.sample(self.listed.iter().filter(is_fit).map(|node| &node.address));
         let candidates = in_turn(&self.sample_members(members), &listed, []);
-        self.search = Some(Search { candidates, optional: true, is_sparing: true, ..Search::default() });
+        self.search =
+            Some(Search { candidates, optional: true, is_leaving_dedicated: true, ..Search::default() });
         self.continue_search(shared);
         true
     }
@@ -182,7 +183,7 @@ impl Guest {
         match frame {
             Frame::Packet(packet) => shared.peers.on_packet(packet, body),
             Frame::Member(member) => self.on_member(&member, shared),
-            Frame::Spared(nodes) => note_spared(nodes, shared),
+            Frame::Dedicated(nodes) => note_dedicated(nodes, shared),
             Frame::Guests(directory) => {
                 shared.peers.on_directory(&directory);
                 if std::mem::take(&mut self.wants_guests) {
@@ -201,8 +202,8 @@ impl Guest {
         if self.link.is_some() && shared.peers.is_gone(shared.peers.here.node) {
             self.leave(shared);
         } else if member.is_draining() && member.peer == shared.peers.here.node {
-            (self.next_sparing, self.sparing_pause) = (Duration::ZERO, SPARING_PAUSE.0);
-            self.spare_gateway(shared);
+            (self.next_move, self.move_pause) = (Duration::ZERO, MOVE_PAUSE.0);
+            self.leave_dedicated_gateway(shared);
         }
     }
 
@@ -251,7 +252,7 @@ impl Guest {
         for member in &welcome.members {
             self.on_member(member, shared);
         }
-        note_spared(welcome.spared.clone(), shared);
+        note_dedicated(welcome.dedicated.clone(), shared);
         if shared.peers.moves > 1 {
             shared.peers.emit(Event::Gateway(welcome.node));
         }
@@ -266,7 +267,7 @@ impl Guest {
 
     fn begin_search(&mut self, optional: bool, shared: &mut Shared) {
         let now = shared.links.now;
-        if self.search.as_ref().is_some_and(|search| search.is_sparing) {
+        if self.search.as_ref().is_some_and(|search| search.is_leaving_dedicated) {
             self.end_search(shared);
         }
         match &mut self.search {
@@ -291,7 +292,7 @@ impl Guest {
     }
 
     fn sample_members(&self, members: &Members) -> Vec<String> {
-        self.sample(members.iter().filter(|it| it.up && !members.is_spared(it.peer)).map(|it| &it.address))
+        self.sample(members.iter().filter(|it| it.up && !members.is_dedicated(it.peer)).map(|it| &it.address))
     }
 
     fn sample<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Vec<String> {
@@ -376,7 +377,7 @@ impl Guest {
             _ => self.continue_search(shared),
         }
         if now - self.steady_since >= STAY_FOR {
-            self.spare_gateway(shared);
+            self.leave_dedicated_gateway(shared);
         }
         if findings.needs_directory && now >= self.next_look_up {
             self.next_look_up = now + LOOK_UP_EVERY;
@@ -435,10 +436,10 @@ fn in_turn<'a>(
     candidates
 }
 
-fn note_spared(nodes: Vec<PeerId>, shared: &mut Shared) {
-    if shared.members.spared != nodes {
-        shared.members.spared.clone_from(&nodes);
-        shared.peers.emit(Event::Spared(nodes));
+fn note_dedicated(nodes: Vec<PeerId>, shared: &mut Shared) {
+    if shared.members.dedicated != nodes {
+        shared.members.dedicated.clone_from(&nodes);
+        shared.peers.emit(Event::Dedicated(nodes));
     }
 }
 

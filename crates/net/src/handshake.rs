@@ -48,7 +48,7 @@ pub(crate) struct Welcome {
     pub node: PeerId,
     /// For a guest.
     pub members: Vec<Member>,
-    pub spared: Vec<PeerId>,
+    pub dedicated: Vec<PeerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -153,7 +153,7 @@ mod tests {
     use hopstep_protocol::{Identity, Role};
 
     use super::*;
-    use crate::frame::{Frame, Packet, Place, Signal};
+    use crate::frame::{Endpoint, Frame, Packet, Signal};
     use crate::peers::Peers;
     use crate::{Authority, Event, Listener, Net};
 
@@ -195,7 +195,7 @@ mod tests {
         let packet = Packet { identity, ..packets.remove(0) };
         assert!(matches!(
             packet,
-            Packet { from: Place { peer: PeerId(2), .. }, signal: Signal::Segment(_), .. }
+            Packet { from: Endpoint { peer: PeerId(2), .. }, signal: Signal::Segment(_), .. }
         ));
         // A receipt, the frame, and a body of one byte.
         write(&mut socket, &([0u8; 4], Frame::Packet(packet), 1u8)).await.unwrap();

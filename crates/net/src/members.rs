@@ -11,7 +11,7 @@ pub(crate) struct Members {
     /// Of those that are up.
     addresses: FxHashMap<PeerId, String>,
     /// The voters of a large cluster. They are relays and gateways only when no other node will do.
-    pub spared: Vec<PeerId>,
+    pub dedicated: Vec<PeerId>,
     draining: Vec<PeerId>,
 }
 
@@ -28,9 +28,9 @@ impl Members {
         self.addresses.get(&node).map(String::as_str)
     }
 
-    /// A node that is draining is spared too.
-    pub fn is_spared(&self, node: PeerId) -> bool {
-        self.spared.contains(&node) || self.is_draining(node)
+    /// A node that is draining is avoided too.
+    pub fn is_dedicated(&self, node: PeerId) -> bool {
+        self.dedicated.contains(&node) || self.is_draining(node)
     }
 
     pub fn is_draining(&self, node: PeerId) -> bool {

@@ -27,7 +27,7 @@ use crate::shared::Shared;
 /// A tick that is later than this shows that we were frozen. That time is not held against any peer.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
 const CONNECT_WITHIN: Duration = Duration::from_secs(15);
-/// How long a new guest waits to be off a spared node. The search goes on after that, while it works.
+/// How long a new guest waits to be off a dedicated node. The search goes on after that, while it works.
 const MOVE_ON_WITHIN: Duration = Duration::from_millis(200);
 /// How long `close` waits for a silent peer, and then for a silent link.
 const CLOSE_PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(300)];
@@ -79,7 +79,7 @@ impl Net {
                 net.connect(Some(&member.address), CLOSE_PATIENCE[0]).await?;
             }
         }
-        if net.as_guest(Guest::spare_gateway) == Some(true) {
+        if net.as_guest(Guest::leave_dedicated_gateway) == Some(true) {
             net.wait_for_search(MOVE_ON_WITHIN).await;
         }
         Ok(net)
@@ -259,8 +259,8 @@ impl Net {
     }
 
     /// For a node: the whole set of nodes that are to be no relay or gateway if another can. Its guests are told.
-    pub fn set_spared(&mut self, nodes: &[PeerId]) {
-        self.as_node(|node, shared| node.set_spared(nodes, shared));
+    pub fn set_dedicated(&mut self, nodes: &[PeerId]) {
+        self.as_node(|node, shared| node.set_dedicated(nodes, shared));
     }
 
     /// For a node: whether the control group can evict. While it cannot, long idle channels are probed too.

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::credential::Holder;
 use crate::event::{Asker, Event};
-use crate::frame::{Frame, Packet, Place, Signal};
+use crate::frame::{Endpoint, Frame, Packet, Signal};
 use crate::handshake::{Accepted, Hello, Refusal, Welcome, guest_id};
 use crate::link::{Input, LinkId, Links};
 use crate::listener::Listener;
@@ -87,7 +87,8 @@ impl Node {
         Accepted { socket, holder, hello }: Accepted,
         shared: &mut Shared,
     ) -> std::io::Result<()> {
-        let welcome = |members| Ok(Welcome { node: self.me, members, spared: shared.members.spared.clone() });
+        let welcome =
+            |members| Ok(Welcome { node: self.me, members, dedicated: shared.members.dedicated.clone() });
         match hello {
             Hello::Node(node) => {
                 self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)
@@ -159,7 +160,7 @@ impl Node {
                 // Nothing that a guest says of itself is passed on.
                 let introduce = matches!(packet.signal, Signal::Segment(segment) if segment.introduce);
                 let identity = introduce.then(|| identity.clone());
-                let from = Place { peer: *peer, node: self.me };
+                let from = Endpoint { peer: *peer, node: self.me };
                 self.pass_on(Packet { from, identity, detoured: false, ..packet }, body, shared);
             }
             Frame::Ping => {}
@@ -183,7 +184,7 @@ impl Node {
         if packet.to.peer == self.me {
             shared.peers.on_packet(packet, body);
         } else if matches!(packet.signal, Signal::Segment(_)) && shared.peers.is_gone(packet.to.peer) {
-            let gone = Packet::new(Place::node(self.me), packet.from, Signal::Gone(packet.to.peer));
+            let gone = Packet::new(Endpoint::node(self.me), packet.from, Signal::Gone(packet.to.peer));
             self.route(gone, &[], &mut shared.links, &shared.members);
         } else {
             if packet.to.node == self.me
@@ -210,7 +211,12 @@ impl Node {
                 links.send(*link, &Frame::Packet(packet), body);
             }
         } else if !self.mesh.send(links, members, packet, body) && is_ping && to.peer == to.node {
-            self.route(Packet::new(Place::node(self.me), from, Signal::Gone(to.node)), &[], links, members);
+            self.route(
+                Packet::new(Endpoint::node(self.me), from, Signal::Gone(to.node)),
+                &[],
+                links,
+                members,
+            );
         }
     }
 
@@ -281,9 +287,9 @@ impl Node {
         });
     }
 
-    pub fn set_spared(&mut self, nodes: &[PeerId], shared: &mut Shared) {
-        shared.members.spared = nodes.into();
-        self.tell_guests(&Frame::Spared(nodes.into()), &mut shared.links);
+    pub fn set_dedicated(&mut self, nodes: &[PeerId], shared: &mut Shared) {
+        shared.members.dedicated = nodes.into();
+        self.tell_guests(&Frame::Dedicated(nodes.into()), &mut shared.links);
         self.mesh.plan_rebuild(shared.links.now);
     }
 
@@ -330,7 +336,7 @@ fn on_shortcut_frame(guest: &Guest, frame: Frame, body: Bytes, shared: &mut Shar
         && packet.to.peer == shared.peers.here.peer
         && !packet.from.node.is_guest()
     {
-        let from = Place { peer: guest.peer, node: packet.from.node };
+        let from = Endpoint { peer: guest.peer, node: packet.from.node };
         let identity = segment.introduce.then(|| guest.identity.clone());
         shared.peers.on_packet(Packet { from, identity, ..packet }, body);
     }

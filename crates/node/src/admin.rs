@@ -16,14 +16,14 @@ const MAX_REVOKED_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Standing,
+    GroupStatus,
     Revoke(String),
     Drain(PeerId),
 }
 
 /// The control group, as one node sees it.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Standing {
+pub struct GroupStatus {
     pub leader: Option<String>,
     pub voters: Vec<String>,
     /// As many voters as the live nodes call for are up and have caught up.
@@ -33,8 +33,8 @@ pub struct Standing {
 }
 
 /// Put a timeout on it.
-pub async fn standing(net: &mut Net) -> Result<Standing> {
-    ask(net, &Request::Standing).await
+pub async fn group_status(net: &mut Net) -> Result<GroupStatus> {
+    ask(net, &Request::GroupStatus).await
 }
 
 /// Revokes a user or one credential's fingerprint, and ends once a majority has synced that.
@@ -65,9 +65,9 @@ pub(crate) fn answer(
 ) -> Pin<Box<dyn Future<Output = Bytes> + Send>> {
     let refusal = |why: &str| encode(&Err::<(), _>(why));
     let reply = match wire::decode_one(body) {
-        Ok(Request::Standing) => {
+        Ok(Request::GroupStatus) => {
             let Group { leader, voters, complete } = control.group();
-            encode(&Ok::<_, String>(Standing { leader, voters, complete, has_lease: control.has_lease() }))
+            encode(&Ok::<_, String>(GroupStatus { leader, voters, complete, has_lease: control.has_lease() }))
         }
         Ok(Request::Revoke(_)) if asker.role < Role::Operator => {
             refusal("only an operator can revoke a credential")

@@ -20,7 +20,7 @@ use tracing::debug;
 
 use crate::drain::{self, Drain};
 use crate::host::NodeHost;
-use crate::lull::Lull;
+use crate::idle_watch::IdleWatch;
 use crate::metrics::{self, Scrape};
 use crate::{Ending, admin};
 
@@ -46,7 +46,7 @@ pub struct Driver {
     from_workers: Vec<(WorkerId, FromWorker)>,
     has_lease: bool,
     born: Instant,
-    lull: Lull,
+    idle_watch: IdleWatch,
     drain: Option<Drain>,
     alarm: Pin<Box<Sleep>>,
 }
@@ -69,7 +69,7 @@ impl Driver {
             from_workers: Vec::new(),
             has_lease: true,
             born: Instant::now(),
-            lull: Lull::new(Instant::now()),
+            idle_watch: IdleWatch::new(Instant::now()),
             drain: None,
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
         }
@@ -92,7 +92,7 @@ impl Driver {
         self.runtime.settle();
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
-        if self.lull.begins(now, || self.runtime.stats()) {
+        if self.idle_watch.begins(now, || self.runtime.stats()) {
             hopstep_ring::trim_heap();
         }
 
@@ -148,9 +148,9 @@ impl Driver {
                     self.begin_drain();
                 }
             }
-            control::Event::Spared(nodes) => {
-                self.runtime.host.net.set_spared(&nodes);
-                self.runtime.on_spared(nodes);
+            control::Event::Dedicated(nodes) => {
+                self.runtime.host.net.set_dedicated(&nodes);
+                self.runtime.on_dedicated(nodes);
             }
             control::Event::JobAssigned(assigned) => self.runtime.on_job_assigned(assigned),
             control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),

@@ -9,7 +9,7 @@ use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::wire::SHARED_BYTES;
-use hopstep_protocol::worker::{Profile, Seat, ToWorker};
+use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
 use hopstep_protocol::{Identity, PeerId, PrintGate, Silence, Ticket, WorkerId};
 use hopstep_ring::Files;
 use hopstep_runtime::Host;
@@ -111,9 +111,9 @@ impl Host for NodeHost {
         self.workers.kill(worker);
     }
 
-    fn take_back(&mut self, worker: WorkerId, seat: Seat) -> bool {
+    fn take_back(&mut self, worker: WorkerId, cell: OfferCell) -> bool {
         // A worker that never got a ring has started nothing.
-        self.workers.link(worker).is_none_or(|link| link.take_back(seat))
+        self.workers.link(worker).is_none_or(|link| link.take_back(cell))
     }
 
     fn running(&self, worker: WorkerId) -> Option<Ticket> {

@@ -97,7 +97,7 @@ impl Workers {
     }
 
     /// Adds every waiting message to `messages`, and returns the workers that ended after writing theirs.
-    /// Each of those keeps its seats until `forget`. The task is woken when there is more.
+    /// Each of those keeps its offer cells until `forget`. The task is woken when there is more.
     pub fn drain(
         &mut self,
         context: &mut Context,

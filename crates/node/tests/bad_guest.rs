@@ -17,7 +17,7 @@ async fn misbehave(mut bad: Net, mut good: Net) {
     bad.flush();
     while bad.next().await != Event::Lost(node) {}
 
-    assert_eq!(admin::standing(&mut good).await.unwrap().voters, ["n0"]);
+    assert_eq!(admin::group_status(&mut good).await.unwrap().voters, ["n0"]);
     assert!(std::iter::from_fn(|| good.try_next()).all(|event| event != Event::Lost(node)));
 }
 

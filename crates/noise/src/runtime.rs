@@ -5,9 +5,9 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     FromTracer, LaunchDebug, Paused, Reason, SessionRoute, StepId, StopId, ToTracer,
 };
-use hopstep_protocol::peer::{Estate, Message, Run, Verdict};
+use hopstep_protocol::peer::{Message, Run, Transfer, Verdict};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus};
-use hopstep_protocol::worker::{Ending, FromWorker, Launch, Seat, ToWorker, Waiting};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, OfferCell, ToWorker, Waiting};
 use hopstep_protocol::{Blob, BlobId, Call, Identity, ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Host, Runtime, Settings};
 use serde::Deserialize;
@@ -20,11 +20,11 @@ enum Event {
     // These three are among `Any`, but lead the furthest.
     Run(PeerId, Run),
     Debug(PeerId, hopstep_protocol::debug::Debug),
-    Done(u8, Verdict, Estate),
+    Done(u8, Verdict, Transfer),
     Pass(u8),
     Lost { peer: PeerId, is_evicted: bool },
     Quiet(PeerId, bool),
-    Spared(Vec<PeerId>),
+    Dedicated(Vec<PeerId>),
     Lease(bool),
     Start,
     Do(u8, Deed),
@@ -49,7 +49,7 @@ enum Deed {
 #[derive(Default)]
 struct World {
     outputs: usize,
-    offers: Vec<(WorkerId, Seat, Ticket)>,
+    offers: Vec<(WorkerId, OfferCell, Ticket)>,
     running: Vec<(WorkerId, Ticket)>,
     answers: Vec<(WorkerId, FromTracer)>,
     killed: Vec<WorkerId>,
@@ -87,7 +87,7 @@ impl Host for World {
     fn tell(&mut self, worker: WorkerId, message: ToWorker) {
         self.count_output();
         match message {
-            ToWorker::Run(offer) => self.offers.push((worker, offer.seat, offer.ticket)),
+            ToWorker::Run(offer) => self.offers.push((worker, offer.cell, offer.ticket)),
             ToWorker::Debug(message) => {
                 if let ToTracer::Configure { session, version, .. } = *message {
                     self.answers.push((worker, FromTracer::Configured { session, version }));
@@ -119,8 +119,8 @@ impl Host for World {
         self.killed.push(worker);
     }
 
-    fn take_back(&mut self, worker: WorkerId, seat: Seat) -> bool {
-        self.offers.extract_if(.., |offer| (offer.0, offer.1) == (worker, seat)).count() > 0
+    fn take_back(&mut self, worker: WorkerId, cell: OfferCell) -> bool {
+        self.offers.extract_if(.., |offer| (offer.0, offer.1) == (worker, cell)).count() > 0
     }
 
     fn running(&self, worker: WorkerId) -> Option<Ticket> {
@@ -171,16 +171,16 @@ fn happen(runtime: &mut Runtime<World>, me: PeerId, event: Event) {
         Event::Any(from, sent) => sent.arrive().into_iter().for_each(|it| runtime.on_message(from, it)),
         Event::Run(from, run) => runtime.on_message(from, Message::Run(run)),
         Event::Debug(from, message) => runtime.on_message(from, Message::Debug(message.into())),
-        Event::Done(choice, verdict, estate) => {
+        Event::Done(choice, verdict, transfer) => {
             if let Some(&(from, task, attempt)) = pick(&runtime.host.sent, choice) {
-                runtime.on_message(from, Message::Done { task, attempt, verdict, estate });
+                runtime.on_message(from, Message::Done { task, attempt, verdict, transfer });
             }
         }
         Event::Pass(_) => {}
         Event::Lost { peer, is_evicted: true } if !peer.is_guest() => runtime.on_member(&member(peer, false)),
         Event::Lost { peer, .. } => runtime.on_peer_lost(peer),
         Event::Quiet(peer, quiet) => runtime.on_peer_quiet(peer, quiet),
-        Event::Spared(nodes) => runtime.on_spared(nodes),
+        Event::Dedicated(nodes) => runtime.on_dedicated(nodes),
         Event::Lease(is_held) => runtime.host.lacks_lease = !is_held,
         Event::Start if runtime.host.offers.is_empty() => {}
         Event::Start => {

@@ -7,12 +7,12 @@ use pyo3::types::PyString;
 use rustc_hash::FxHasher;
 
 pub const SHORT_BYTES: usize = 23;
-const PLACES: usize = 1024;
+const ENTRIES: usize = 1024;
 
-/// Each string has one place, and takes it from the last.
-pub struct Strings([Place; PLACES]);
+/// Each string has one entry, and takes it from the last.
+pub struct Strings([Entry; ENTRIES]);
 
-struct Place {
+struct Entry {
     string: Option<Py<PyString>>,
     length: u8,
     text: [u8; SHORT_BYTES],
@@ -20,7 +20,7 @@ struct Place {
 
 impl Strings {
     pub const fn new() -> Self {
-        Self([const { Place { string: None, length: 0, text: [0; SHORT_BYTES] } }; PLACES])
+        Self([const { Entry { string: None, length: 0, text: [0; SHORT_BYTES] } }; ENTRIES])
     }
 
     /// `None` unless `text` is UTF-8.
@@ -30,14 +30,14 @@ impl Strings {
         }
         let mut hasher = FxHasher::default();
         hasher.write(text);
-        let place = &mut self.0[hasher.finish() as usize % PLACES];
-        if let Some(string) = place.string.as_ref().filter(|_| place.text[..place.length.into()] == *text) {
+        let entry = &mut self.0[hasher.finish() as usize % ENTRIES];
+        if let Some(string) = entry.string.as_ref().filter(|_| entry.text[..entry.length.into()] == *text) {
             return Some(string.bind(py).clone());
         }
         let string = PyString::from_bytes(py, text).ok()?;
-        place.length = text.len() as u8;
-        place.text[..text.len()].copy_from_slice(text);
-        place.string = Some(string.clone().unbind());
+        entry.length = text.len() as u8;
+        entry.text[..text.len()].copy_from_slice(text);
+        entry.string = Some(string.clone().unbind());
         Some(string)
     }
 }

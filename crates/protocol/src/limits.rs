@@ -18,7 +18,7 @@ pub const MAX_DEPTH: u32 = 10_000;
 pub const LAUNCH_RATION: usize = 1024;
 pub const LAUNCH_RATION_BYTES: usize = 16 << 20;
 /// The most tasks that one worker has been offered and has not yet started.
-pub const SEATS: usize = 256;
+pub const MAX_OFFERS: usize = 256;
 
 pub use crate::timing::{ASSURANCE, GRACE, MOVE_WITHIN, SUSPECT_AFTER, VOUCHES_AFTER_END};
 

@@ -27,7 +27,7 @@ pub enum Message {
         task: TaskId,
         attempt: u32,
         verdict: Verdict,
-        estate: Estate,
+        transfer: Transfer,
     },
     /// How busy the sender is. It rides at the end of batches.
     Load(Load, Stamp),
@@ -39,18 +39,18 @@ pub enum Message {
     NoBlob(BlobId),
     Fetch(ObjectId),
     Copies(Box<crate::copies::CopyMessage>),
-    /// To an earlier owner of a pending heirloom, after a lost channel. Answered by `Value`.
+    /// To an earlier owner of a pending returned ref, after a lost channel. Answered by `Value`.
     Inherit(ObjectId),
     Value {
         object: ObjectId,
         value: Resolved,
-        estate: Estate,
+        transfer: Transfer,
     },
-    /// To an heir: say when the ref's last heir has the value, or none wants it.
+    /// To a later owner: say when the ref's last owner has the value, or none wants it.
     AskReceipt(ObjectId),
     Receipt {
         object: ObjectId,
-        /// A later heir is out of reach, and may come to run the call again.
+        /// A later owner is out of reach, and may come to run the call again.
         is_lost: bool,
     },
     /// To a ref's owner: count me as a borrower.
@@ -67,7 +67,7 @@ pub enum Message {
         why: Abort,
     },
     /// Takes the way of the `Cancel` or `Abort` that follows it, if that has other keywords than the defaults.
-    Manner(ObjectId, Manner),
+    CancelMode(ObjectId, CancelMode),
     /// Climbs from owner to owner, so it reaches the client before the result does.
     Output {
         job: JobId,
@@ -153,10 +153,10 @@ pub enum Abort {
 
 /// The keywords of `cancel`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manner {
+pub struct CancelMode {
     /// Its process is killed at once, so no `finally` block runs.
     pub is_forced: bool,
-    pub spares_children: bool,
+    pub keeps_children: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -180,41 +180,41 @@ pub enum Verdict {
 pub struct Loan {
     pub object: ObjectId,
     pub owner: PeerId,
-    pub standing: Standing,
+    pub provenance: Provenance,
 }
 
 /// What a loan's owner has. A peer gives up its own only for a better one, so no two come to borrow from each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Provenance {
     Lost,
     /// A value that has outlived the real owner.
     Copy,
-    Title,
+    Original,
 }
 
 /// The refs that come with a result.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Estate {
+pub struct Transfer {
     /// Refs that outlive the sender anyway.
     pub loans: Vec<Loan>,
     /// Refs that the task made itself, which the receiver now owns. Each is a loan too.
-    pub heirlooms: Vec<Heirloom>,
-    /// The code of pending heirlooms.
+    pub returned_refs: Vec<ReturnedRef>,
+    /// The code of pending returned refs.
     pub blobs: Vec<Blob>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Heirloom {
+pub struct ReturnedRef {
     pub object: ObjectId,
-    pub state: HeirloomState,
+    pub state: ReturnedRefState,
     #[cfg(feature = "debugger")]
     pub history: Option<Box<debug::History>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum HeirloomState {
+pub enum ReturnedRefState {
     Ready(Resolved),
-    /// The sender sends the value when it has it. The heir runs the task again only if no earlier owner is left.
+    /// The sender sends the value when it has it. The later owner runs the task again only if no earlier owner is left.
     Pending {
         spec: Arc<Spec>,
         /// Its owners so far. The first sees the task through.

@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 
 #[cfg(feature = "debugger")]
 use crate::debug;
-use crate::limits::SEATS;
-use crate::peer::Manner;
+use crate::limits::MAX_OFFERS;
+use crate::peer::CancelMode;
 use crate::survey::{Response, Survey};
 use crate::{
     Blob, BlobId, Call, Function, JobId, Mint, ObjectId, Outcome, Payload, Printed, Spec, Stream, Ticket,
@@ -79,7 +79,7 @@ pub enum ToWorker {
     Functions(Blob),
     /// Offers that have come keep theirs. Each comes again before any other task that needs it.
     DropFunctions(Vec<BlobId>),
-    /// An offer: the worker must win the seat before it starts the task, as the node can take it back.
+    /// An offer: the worker must win the cell before it starts the task, as the node can take it back.
     Run(Offer),
     Reply {
         request: RequestId,
@@ -127,26 +127,26 @@ impl ToWorker {
     }
 }
 
-/// One of a worker's `SEATS` words, and what it holds for one offer. No two offers have the same, so one that
-/// was taken back cannot win the seat of a later offer of the same attempt.
+/// One of a worker's `MAX_OFFERS` words, and what it holds for one offer. No two offers have the same, so one that
+/// was taken back cannot win the cell of a later offer of the same attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seat(pub u64);
+pub struct OfferCell(pub u64);
 
-impl Seat {
+impl OfferCell {
     /// `offer` counts the worker's offers, from 1.
     pub fn new(offer: u64, index: usize) -> Self {
-        Self(offer * SEATS as u64 + index as u64)
+        Self(offer * MAX_OFFERS as u64 + index as u64)
     }
 
     pub fn index(self) -> usize {
-        (self.0 % SEATS as u64) as usize
+        (self.0 % MAX_OFFERS as u64) as usize
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub ticket: Ticket,
-    pub seat: Seat,
+    pub cell: OfferCell,
     #[serde(deserialize_with = "crate::wire::shared")]
     pub spec: Arc<Spec>,
     /// From 1.
@@ -207,7 +207,7 @@ pub enum FromWorker {
     /// The asker has stopped waiting, as after Ctrl-C. A reply may still come.
     Withdraw(RequestId),
     Cancel(ObjectId),
-    CancelAs(ObjectId, Manner),
+    CancelAs(ObjectId, CancelMode),
     Release(ObjectId),
     Nodes(RequestId),
     Slots(RequestId),

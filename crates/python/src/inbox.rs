@@ -5,18 +5,22 @@ use std::thread::{self, Thread};
 
 use parking_lot::Mutex;
 
-use crate::worker::leash::Leash;
+use crate::worker::core_pin::CorePin;
 
 pub struct Inbox<T> {
     thread: Thread,
     value: Mutex<Option<T>>,
-    pub leash: Arc<Leash>,
+    pub core_pin: Arc<CorePin>,
 }
 
 impl<T> Inbox<T> {
     /// For the calling thread.
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { thread: thread::current(), value: Mutex::new(None), leash: Leash::of_this_thread() })
+        Arc::new(Self {
+            thread: thread::current(),
+            value: Mutex::new(None),
+            core_pin: CorePin::of_this_thread(),
+        })
     }
 
     /// Follow with `wake`.

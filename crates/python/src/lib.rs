@@ -2,8 +2,8 @@
 
 mod buffers;
 mod bundle;
+mod callback_thread;
 mod client;
-mod courier;
 #[cfg(feature = "debugger")]
 mod debug;
 mod decorated;
@@ -95,7 +95,7 @@ mod _core {
         state::{check_ref, note_pickled, origin_of},
         waits::{cancel, cluster_resources, get, nodes, put, wait, when_ready, withdraw},
         worker::attempts::{TaskContext, current, owned, unowned},
-        worker::leash::untie,
+        worker::core_pin::untie,
         worker::output::print_for_task,
         worker::serve,
     };

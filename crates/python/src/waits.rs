@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hopstep_protocol::Outcome;
-use hopstep_protocol::peer::Manner;
+use hopstep_protocol::peer::CancelMode;
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, Waiting};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -248,12 +248,12 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
 #[pyfunction]
 #[pyo3(signature = (object_ref, *, force=false, recursive=true))]
 pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
-    let manner = Manner { is_forced: force, spares_children: !recursive };
+    let cancel_mode = CancelMode { is_forced: force, keeps_children: !recursive };
     let id = object_ref.live_id()?;
-    object_ref.link.send(if manner == Manner::default() {
+    object_ref.link.send(if cancel_mode == CancelMode::default() {
         FromWorker::Cancel(id)
     } else {
-        FromWorker::CancelAs(id, manner)
+        FromWorker::CancelAs(id, cancel_mode)
     });
     Ok(())
 }

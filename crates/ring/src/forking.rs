@@ -190,12 +190,12 @@ fn reap(pid: Pid) -> String {
 }
 
 /// What a dead worker leaves comes to this process, one generation at a time.
-fn kill_children_but(spared: impl Iterator<Item = Pid>) {
-    let spared: HashSet<_> = spared.collect();
+fn kill_children_but(dedicated: impl Iterator<Item = Pid>) {
+    let dedicated: HashSet<_> = dedicated.collect();
     loop {
         let listed = fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
         let children = listed.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
-        let is_killed = |pid: &Pid| !spared.contains(pid) && kill_process(*pid, Signal::KILL).is_ok();
+        let is_killed = |pid: &Pid| !dedicated.contains(pid) && kill_process(*pid, Signal::KILL).is_ok();
         let killed: Vec<_> = children.filter(is_killed).collect();
         if killed.is_empty() {
             return;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Release, SeqCst};
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
+use hopstep_protocol::worker::{FromWorker, OfferCell, ToWorker};
 
 use crate::frames::{Frames, Outgoing};
 use crate::segment::{Direction, Segment};
@@ -45,10 +45,10 @@ impl NodeEnd {
         Ok((end, Descriptors([memory, theirs.into(), page, event])))
     }
 
-    /// Queues a message until `flush`. An offer also fills its seat.
+    /// Queues a message until `flush`. An offer also fills its offer cell.
     pub fn tell(&mut self, message: ToWorker) {
         if let ToWorker::Run(offer) = &message {
-            self.segment.header().seats[offer.seat.index()].store(offer.seat.0, Release);
+            self.segment.header().cells[offer.cell.index()].store(offer.cell.0, Release);
         }
         self.has_urgent |= message.is_urgent();
         // One reply may carry many values of the largest size, so this direction has no limit.
@@ -99,8 +99,8 @@ impl NodeEnd {
     }
 
     /// Withdraws an offer. False if the worker has claimed it.
-    pub fn take_back(&self, seat: Seat) -> bool {
-        self.segment.header().win_seat(seat)
+    pub fn take_back(&self, cell: OfferCell) -> bool {
+        self.segment.header().win_cell(cell)
     }
 
     /// The attempt that has the worker's slot, or had it when the worker died.

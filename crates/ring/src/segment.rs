@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use hopstep_protocol::limits::SEATS;
-use hopstep_protocol::worker::Seat;
+use hopstep_protocol::limits::MAX_OFFERS;
+use hopstep_protocol::worker::OfferCell;
 use rustix::io::Errno;
 use rustix::thread::futex;
 
@@ -59,7 +59,7 @@ pub struct Header {
     /// 1 from when the node rings the urgent doorbell until the worker answers it.
     pub urgent: AtomicU32,
     pub running: Line<AtomicU64>,
-    pub seats: [AtomicU64; SEATS],
+    pub cells: [AtomicU64; MAX_OFFERS],
 }
 
 impl Header {
@@ -67,9 +67,9 @@ impl Header {
         &self.cursors[direction as usize]
     }
 
-    /// Empties a seat if it still holds this offer. Of two callers, exactly one succeeds.
-    pub fn win_seat(&self, seat: Seat) -> bool {
-        self.seats[seat.index()].compare_exchange(seat.0, 0, SeqCst, SeqCst).is_ok()
+    /// Empties an offer cell if it still holds this offer. Of two callers, exactly one succeeds.
+    pub fn win_cell(&self, cell: OfferCell) -> bool {
+        self.cells[cell.index()].compare_exchange(cell.0, 0, SeqCst, SeqCst).is_ok()
     }
 }
 

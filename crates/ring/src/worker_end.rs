@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::worker::{FromWorker, Seat, ToWorker};
+use hopstep_protocol::worker::{FromWorker, OfferCell, ToWorker};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
@@ -100,7 +100,7 @@ impl Receiver {
     }
 }
 
-/// Seats and doorbells. Any thread may use them with no lock.
+/// Offer cells and doorbells. Any thread may use them with no lock.
 pub struct Signals {
     segment: Arc<Segment>,
     urgent_bell: OwnedFd,
@@ -109,9 +109,9 @@ pub struct Signals {
 }
 
 impl Signals {
-    /// Wins an offer's seat. False if the node has taken the offer back: forget it.
-    pub fn claim(&self, seat: Seat) -> bool {
-        self.segment.header().win_seat(seat)
+    /// Wins an offer's cell. False if the node has taken the offer back: forget it.
+    pub fn claim(&self, cell: OfferCell) -> bool {
+        self.segment.header().win_cell(cell)
     }
 
     /// Says which attempt has the slot, so that the node knows whom to blame for a crash.
@@ -120,8 +120,8 @@ impl Signals {
     }
 
     /// Whether the node has yet to take this offer back.
-    pub fn is_offered(&self, seat: Seat) -> bool {
-        self.segment.header().seats[seat.index()].load(SeqCst) == seat.0
+    pub fn is_offered(&self, cell: OfferCell) -> bool {
+        self.segment.header().cells[cell.index()].load(SeqCst) == cell.0
     }
 
     /// Has the node read what was sent. False if it is left to look by itself, as it will soon enough.

@@ -4,7 +4,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::thread;
 
 use bytes::Bytes;
-use hopstep_protocol::worker::{FromWorker, Offer, Seat, ToWorker};
+use hopstep_protocol::worker::{FromWorker, Offer, OfferCell, ToWorker};
 use hopstep_protocol::{Blob, BlobId, Call, Function, JobId, Options, Payload, Spec, TaskId, Ticket};
 use hopstep_ring::{Doorbell, NodeEnd, Urgency, WorkerEnd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -54,7 +54,7 @@ fn blob(size: usize) -> Blob {
     Blob { id: BlobId::of(&bytes), functions: Vec::new(), bytes }
 }
 
-fn offer(seat: Seat) -> ToWorker {
+fn offer(cell: OfferCell) -> ToWorker {
     let (task, code) = (TaskId { origin: 1, serial: 1 }, BlobId([0; 16]));
     let function = Function { group: code, index: 0 };
     let call =
@@ -62,7 +62,7 @@ fn offer(seat: Seat) -> ToWorker {
     let spec = std::sync::Arc::new(Spec { call, job: JobId(task), depth: 0 });
     // The marker's field exists only in some builds, and zeros decode as its absence.
     let mut bytes = Vec::new();
-    hopstep_protocol::wire::encode(&(Ticket(2), seat, spec, 1u32, [0u8; 2]), &mut bytes);
+    hopstep_protocol::wire::encode(&(Ticket(2), cell, spec, 1u32, [0u8; 2]), &mut bytes);
     ToWorker::Run(hopstep_protocol::wire::decode::<Offer>(&bytes).next().unwrap().unwrap())
 }
 
@@ -133,15 +133,15 @@ fn what_a_worker_wrote_outlives_it() {
 }
 
 #[test]
-fn exactly_one_side_wins_each_seat() {
+fn exactly_one_side_wins_each_cell() {
     let (_doorbell, mut node, WorkerEnd { signals, .. }) = link();
     for round in 0..200 {
-        let seats = || (0..64).map(|index| Seat::new(round + 2, index));
-        seats().for_each(|seat| node.tell(offer(seat)));
-        assert!(!signals.claim(Seat::new(round + 1, 0)), "a stale offer won a seat");
+        let cells = || (0..64).map(|index| OfferCell::new(round + 2, index));
+        cells().for_each(|cell| node.tell(offer(cell)));
+        assert!(!signals.claim(OfferCell::new(round + 1, 0)), "a stale offer won a seat");
         let (claimed, taken) = thread::scope(|scope| {
-            let worker = scope.spawn(|| seats().map(|seat| signals.claim(seat)).collect());
-            let taken: Vec<bool> = seats().map(|seat| node.take_back(seat)).collect();
+            let worker = scope.spawn(|| cells().map(|cell| signals.claim(cell)).collect());
+            let taken: Vec<bool> = cells().map(|cell| node.take_back(cell)).collect();
             let claimed: Vec<bool> = worker.join().unwrap();
             (claimed, taken)
         });

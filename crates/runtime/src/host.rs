@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::worker::{Profile, Seat, ToWorker};
+use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
 use hopstep_protocol::{Identity, ObjectId, PeerId, Silence, Ticket, WorkerId};
 
 /// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
@@ -18,7 +18,7 @@ pub trait Host: Sized {
     /// Queues a message for another peer. It arrives once and in order, or `on_peer_lost` follows.
     fn send(&mut self, to: PeerId, message: Message);
 
-    /// Queues a message for a worker, which may still be starting. For an offer, this also fills its seat.
+    /// Queues a message for a worker, which may still be starting. For an offer, this also fills its offer cell.
     fn tell(&mut self, worker: WorkerId, message: ToWorker);
 
     /// The node through which a guest is connected, or a node's own id.
@@ -64,7 +64,7 @@ pub trait Host: Sized {
     fn kill_worker(&mut self, _worker: WorkerId) {}
 
     /// Withdraws an offer. False if the worker has already started it. It works during `on_worker_exit` too.
-    fn take_back(&mut self, _worker: WorkerId, _seat: Seat) -> bool {
+    fn take_back(&mut self, _worker: WorkerId, _cell: OfferCell) -> bool {
         false
     }
 

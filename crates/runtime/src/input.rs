@@ -23,8 +23,8 @@ impl<H: Host> Runtime<H> {
         match message {
             Message::Run(run) => executor::accept_run(self, from, run),
             Message::Abort { task, why } => executor::abort_attempt(self, from, task, why),
-            Message::Done { task, attempt, verdict, estate } => {
-                owner::take_verdict(self, from, task, attempt, verdict, estate)
+            Message::Done { task, attempt, verdict, transfer } => {
+                owner::take_verdict(self, from, task, attempt, verdict, transfer)
             }
             Message::Needed(task) => executor::take_needed(self, from, task),
             Message::Load(load, stamp) => balance::note_load(self, from, load, stamp),
@@ -34,11 +34,11 @@ impl<H: Host> Runtime<H> {
             Message::NoBlob(blob) => blobs::take_no_blob(self, from, blob),
             Message::Fetch(object) => objects::serve_value(self, from, object),
             Message::Copies(message) => objects::on_copy_message(self, from, *message),
-            Message::Inherit(object) => objects::serve_heir(self, from, object),
+            Message::Inherit(object) => objects::serve_later_owner(self, from, object),
             Message::AskReceipt(object) => objects::take_ask_for_receipt(self, from, object),
             Message::Receipt { object, is_lost } => objects::take_receipt(self, from, object, is_lost),
-            Message::Value { object, value, estate } => {
-                objects::take_value(self, from, object, value, estate)
+            Message::Value { object, value, transfer } => {
+                objects::take_value(self, from, object, value, transfer)
             }
             Message::Borrow(object) => objects::lend_directly(self, from, object),
             Message::Lent(object) => objects::switch_lender(self, from, object),
@@ -49,7 +49,9 @@ impl<H: Host> Runtime<H> {
                 objects::take_repayment(self, from, object);
             }
             Message::Cancel { object, why } => owner::abort_producer(self, object, why),
-            Message::Manner(object, manner) => owner::pass_manner_on(self, from, object, manner),
+            Message::CancelMode(object, cancel_mode) => {
+                owner::pass_cancel_mode_on(self, from, object, cancel_mode)
+            }
             Message::Output { job, below, printed } => output::pass_output_up(self, job, below, printed),
             Message::JobRequest(request) => saved::relay_job_request(self, from, request),
             Message::WatchJob(job) => saved::watch_job(self, from, job),
@@ -83,8 +85,8 @@ impl<H: Host> Runtime<H> {
             }
             FromWorker::Withdraw(request) => requests::withdraw(self, worker, request),
             FromWorker::Cancel(object) => owner::abort_producer(self, object, Abort::Cancelled),
-            FromWorker::CancelAs(object, manner) => {
-                owner::pass_manner_on(self, self.me, object, manner);
+            FromWorker::CancelAs(object, cancel_mode) => {
+                owner::pass_cancel_mode_on(self, self.me, object, cancel_mode);
                 owner::abort_producer(self, object, Abort::Cancelled);
             }
             FromWorker::Release(object) => objects::take_grant_back(self, worker, object),
@@ -125,9 +127,9 @@ impl<H: Host> Runtime<H> {
         executor::abandon_attempts_of(self, peer);
         owner::backups_lost_peer(self, peer);
         owner::retry_tasks_on(self, peer);
-        objects::keep_heirlooms_of(self, peer);
+        objects::keep_returned_refs_of(self, peer);
         objects::settle_loans_with(self, peer);
-        owner::reclaim_heirlooms_from(self, peer);
+        owner::reclaim_returned_refs_from(self, peer);
         objects::ask_again_for_receipts(self, peer);
         blobs::blobs_lost_peer(self, peer);
         objects::copies_lost_peer(self, peer);
@@ -144,8 +146,8 @@ impl<H: Host> Runtime<H> {
     }
 
     /// The whole set of nodes that are to get no work that another could do.
-    pub fn on_spared(&mut self, nodes: Vec<PeerId>) {
-        peers::on_spared(self, nodes)
+    pub fn on_dedicated(&mut self, nodes: Vec<PeerId>) {
+        peers::on_dedicated(self, nodes)
     }
 
     /// Whether a peer has stopped answering. Such a node gets no new work, and its tasks get backups.

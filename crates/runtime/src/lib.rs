@@ -53,7 +53,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 pub use survey::Totals;
 
-use crate::cluster::{balance, outbox, peers, tempo};
+use crate::cluster::{arrival_rate, balance, outbox, peers};
 use crate::timers::Alarm;
 
 pub struct Settings {
@@ -93,14 +93,14 @@ pub struct Runtime<H: Host> {
     pub user: String,
     pub now: Duration,
     pub random: SmallRng,
-    /// The last number given to a ticket, a request, a seal or a claim.
+    /// The last number given to a ticket, a request, a gathering or a claim.
     serial: u64,
     /// Messages to this runtime from itself.
     inbox: VecDeque<Message>,
     pub timers: timers::Timers<<H::Agent as Records>::Alarm>,
     pub peers: peers::Peers,
     balance: balance::Balance,
-    tempo: tempo::Tempo,
+    arrival_rate: arrival_rate::ArrivalRate,
     outbox: outbox::Outbox,
     pub blobs: blobs::Blobs,
 
@@ -113,7 +113,7 @@ pub struct Runtime<H: Host> {
     pub requests: requests::Requests<H::Agent>,
     pub room: room::Room,
     pub saved: saved::Saved<H::Agent>,
-    pub seals: saved::Seals,
+    pub gatherings: saved::Gatherings,
 
     surveys: survey::Surveys,
     cancelled_jobs: survey::CancelledJobs,
@@ -139,12 +139,12 @@ impl<H: Host> Runtime<H> {
             timers: Default::default(),
             peers: Default::default(),
             balance: Default::default(),
-            tempo: Default::default(),
+            arrival_rate: Default::default(),
             outbox: Default::default(),
             blobs: Default::default(),
             objects: Default::default(),
             requests: Default::default(),
-            seals: Default::default(),
+            gatherings: Default::default(),
             saved: Default::default(),
             owner: Default::default(),
             room: Default::default(),
@@ -164,7 +164,7 @@ impl<H: Host> Runtime<H> {
     pub fn set_time(&mut self, now: Duration) {
         self.now = now;
         self.lanes.set_time(now);
-        self.tempo.advance(now, self.slots);
+        self.arrival_rate.advance(now, self.slots);
     }
 
     /// Fires due timers, places ready tasks and fills workers.
@@ -209,7 +209,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Copies => objects::check_copies(self),
             Alarm::Reap => workers::reap_workers(self),
             Alarm::Release(object) => objects::release(self, object),
-            Alarm::Unclaimed(heir) => objects::release_heirlooms_of(self, heir),
+            Alarm::Unclaimed(later_owner) => objects::release_returned_refs_of(self, later_owner),
             Alarm::Unplaceable(task) => owner::place_for_the_last_time(self, task),
             Alarm::Executors => owner::look_at_executors(self),
             Alarm::Room => room::wake_launchers(self),

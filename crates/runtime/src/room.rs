@@ -58,7 +58,7 @@ impl Drop for HeldShare {
 
 /// Which of its children a blocked launcher waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Crowd {
+pub enum Children {
     Held,
     Moving,
 }
@@ -81,11 +81,11 @@ impl Room {
     }
 }
 
-fn is_too_large(rt: &Runtime<impl Host>, crowd: Crowd) -> bool {
+fn is_too_large(rt: &Runtime<impl Host>, children_kind: Children) -> bool {
     let held = (rt.room.held.tasks.load(Relaxed), rt.room.held.bytes.load(Relaxed));
-    let (tasks, bytes) = match crowd {
-        Crowd::Held => held,
-        Crowd::Moving => {
+    let (tasks, bytes) = match children_kind {
+        Children::Held => held,
+        Children::Moving => {
             (rt.owner.len().saturating_sub(held.0), rt.owner.argument_bytes().saturating_sub(held.1))
         }
     };
@@ -93,17 +93,17 @@ fn is_too_large(rt: &Runtime<impl Host>, crowd: Crowd) -> bool {
 }
 
 pub(crate) fn is_overloaded(rt: &Runtime<impl Host>) -> bool {
-    is_too_large(rt, Crowd::Moving) || is_too_large(rt, Crowd::Held)
+    is_too_large(rt, Children::Moving) || is_too_large(rt, Children::Held)
 }
 
 /// What keeps the attempt from launching, if anything does.
-fn crowd_before(rt: &Runtime<impl Host>, by: Ticket) -> Option<Crowd> {
+fn blocked_by(rt: &Runtime<impl Host>, by: Ticket) -> Option<Children> {
     let children = &rt.executor.get(&by)?.children;
-    [Crowd::Held, Crowd::Moving].into_iter().find(|&crowd| {
+    [Children::Held, Children::Moving].into_iter().find(|&children_kind| {
         let unfinished = children.iter().rev().filter_map(|child| rt.owner.get(child));
-        let among = unfinished.filter(|child| child.debug.is_held() == (crowd == Crowd::Held));
+        let among = unfinished.filter(|child| child.debug.is_held() == (children_kind == Children::Held));
         let mut bytes = 0;
-        is_too_large(rt, crowd)
+        is_too_large(rt, children_kind)
             && (1..).zip(among).any(|(count, child)| {
                 bytes += child.spec.call.args.bytes.len();
                 count >= LAUNCH_RATION || bytes >= LAUNCH_RATION_BYTES
@@ -114,13 +114,13 @@ fn crowd_before(rt: &Runtime<impl Host>, by: Ticket) -> Option<Crowd> {
 pub(crate) fn ask_room(rt: &mut Runtime<impl Host>, worker: WorkerId, ask: AskRoom) {
     // The launches that came with the question may be held.
     agent::settle(rt);
-    let crowd = crowd_before(rt, ask.by);
+    let children_kind = blocked_by(rt, ask.by);
     if ask.blocks {
         executor::begin_wait(rt, ask.by);
-        agent::launcher_blocked(rt, ask.by, crowd);
+        agent::launcher_blocked(rt, ask.by, children_kind);
         block_launcher(rt, worker, ask);
     } else {
-        requests::answer(rt, worker, ask.request, Reply::Room(crowd.is_none()));
+        requests::answer(rt, worker, ask.request, Reply::Room(children_kind.is_none()));
     }
 }
 
@@ -134,9 +134,9 @@ pub(crate) fn wake_launchers(rt: &mut Runtime<impl Host>) {
         if !rt.executor.is_working(ask.by) || !rt.workers.contains_key(&worker) {
             continue;
         }
-        let crowd = crowd_before(rt, ask.by);
-        agent::launcher_blocked(rt, ask.by, crowd);
-        if crowd.is_some() {
+        let children_kind = blocked_by(rt, ask.by);
+        agent::launcher_blocked(rt, ask.by, children_kind);
+        if children_kind.is_some() {
             block_launcher(rt, worker, ask);
         } else {
             let AskRoom { request, aside, .. } = ask;

@@ -15,7 +15,7 @@ impl<H: Host> Runtime<H> {
             ("loans", !self.objects.has_loans()),
             ("workers", stats.workers == 0),
             ("requests", self.requests.is_empty()),
-            ("saved jobs", self.seals.is_empty() && self.saved.is_empty()),
+            ("saved jobs", self.gatherings.is_empty() && self.saved.is_empty()),
             ("timers", self.next_wake().is_none()),
             ("sessions", stats.sessions == 0),
             ("steps and claims", !agent::has_leftovers(self)),

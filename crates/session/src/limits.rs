@@ -31,8 +31,8 @@ pub(crate) const SHORTEST_WAIT: Duration = Duration::from_millis(250);
 pub(crate) const MATCH_WAITS: Duration = Duration::from_secs(10);
 /// How often its node is told to keep it meanwhile, and how soon an attach that fell short is repeated.
 pub(crate) const MATCH_ROUND: Duration = Duration::from_millis(250);
-/// A step that has not landed is urged on after the first of these, and then ever less often, up to the second.
-pub(crate) const URGE_AFTER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+/// A step that has not landed is polled after the first of these, and then ever less often, up to the second.
+pub(crate) const POLL_STEP_AFTER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 /// The longest wait for a tracer that still answers probes. It is above the evaluator's own time limit.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// The longest wait for a launching frame's live variables, before those of the launch are shown.

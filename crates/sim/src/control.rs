@@ -161,9 +161,9 @@ impl World {
         for job in self.control.running.keys().copied().collect::<Vec<_>>() {
             let (owner, assigned) = &self.control.running[&job];
             if self.peers[owner].is_evicted
-                && let Some(&heir) = self.cx.choose(self.control.silences.keys())
+                && let Some(&later_owner) = self.cx.choose(self.control.silences.keys())
             {
-                self.assign(heir, Assigned { takeovers: assigned.takeovers + 1, ..assigned.clone() });
+                self.assign(later_owner, Assigned { takeovers: assigned.takeovers + 1, ..assigned.clone() });
             }
         }
     }

@@ -18,7 +18,7 @@ use crate::world::{Input, Machine, Peer, TICK, World};
 const SESSIONS: usize = 60;
 /// As the control group has it.
 const VOTERS: usize = 5;
-const SPARED_FROM_NODES: usize = 100;
+const DEDICATED_FROM_NODES: usize = 100;
 const NODES_FOR_A_CLIENT: usize = 16;
 const JOBS_FOR_A_NODE: usize = 6;
 const ARRIVALS_END: Duration = Duration::from_secs(2);
@@ -155,9 +155,9 @@ impl World {
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
             members.iter().for_each(|member| self.input(id, Input::Member(member.clone())));
         }
-        let voters = members.iter().take(if members.len() < SPARED_FROM_NODES { 0 } else { VOTERS });
+        let voters = members.iter().take(if members.len() < DEDICATED_FROM_NODES { 0 } else { VOTERS });
         for runtime in self.peers.values_mut().filter_map(Peer::runtime) {
-            runtime.on_spared(voters.clone().map(|voter| voter.peer).collect());
+            runtime.on_dedicated(voters.clone().map(|voter| voter.peer).collect());
         }
         self.cx.schedule(Event::Tick, TICK);
     }

@@ -356,9 +356,9 @@ impl Generator<'_> {
     }
 
     /// The ref of a task that has no retries, as one or more tasks have returned it.
-    fn ref_without_retries(&mut self, heir: &Draft) -> Var {
-        let saved = heir.depth == 0 && self.maybe(Feature::Saved, 0.3);
-        let draft = self.child(heir, true);
+    fn ref_without_retries(&mut self, later_owner: &Draft) -> Var {
+        let saved = later_owner.depth == 0 && self.maybe(Feature::Saved, 0.3);
+        let draft = self.child(later_owner, true);
         let var = if draft.depth < MAX_DEPTH && self.rng.random_bool(0.3) {
             self.ref_without_retries(&draft)
         } else {
@@ -372,10 +372,10 @@ impl Generator<'_> {
         let result = self.thing(draft.id, Fate::Value, inner.clone());
         self.script(draft.id).is_saved = saved;
         self.line(&draft, Op::Return(vec![(result, vec![var])]));
-        self.line(heir, Op::Launch { script: draft.id, deps: Vec::new(), nested: Vec::new(), saved });
-        let vars = vec![self.private_var(heir, result)];
-        self.line(heir, Op::Get { vars, timeout: None });
-        self.private_var(heir, inner[0])
+        self.line(later_owner, Op::Launch { script: draft.id, deps: Vec::new(), nested: Vec::new(), saved });
+        let vars = vec![self.private_var(later_owner, result)];
+        self.line(later_owner, Op::Get { vars, timeout: None });
+        self.private_var(later_owner, inner[0])
     }
 
     fn cancel(&mut self, draft: &Draft) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::worker::{Profile, Seat, ToWorker};
+use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
 use hopstep_protocol::{Identity, PeerId, Role, Silence, Ticket, WorkerId};
 use hopstep_runtime::Host;
 
@@ -68,10 +68,10 @@ impl Host for SimHost {
     fn tell(&mut self, worker: WorkerId, message: ToWorker) {
         if let (ToWorker::Run(offer), Some(worker)) = (&message, self.workers.get_mut(&worker)) {
             assert!(
-                worker.seats.iter().all(|seat| seat.index() != offer.seat.index()),
+                worker.cells.iter().all(|cell| cell.index() != offer.cell.index()),
                 "a seat is filled twice"
             );
-            worker.seats.insert(offer.seat);
+            worker.cells.insert(offer.cell);
         }
         self.told.push((worker, message));
     }
@@ -115,8 +115,8 @@ impl Host for SimHost {
         self.workers.entry(worker).and_modify(|worker| worker.is_dead = true);
     }
 
-    fn take_back(&mut self, worker: WorkerId, seat: Seat) -> bool {
-        self.workers.get_mut(&worker).is_none_or(|worker| worker.seats.remove(&seat))
+    fn take_back(&mut self, worker: WorkerId, cell: OfferCell) -> bool {
+        self.workers.get_mut(&worker).is_none_or(|worker| worker.cells.remove(&cell))
     }
 
     fn running(&self, worker: WorkerId) -> Option<Ticket> {

@@ -44,7 +44,7 @@ pub fn each_job(jobs: &[TaskInfo]) -> Text {
         let session = job.session.map_or("-".into(), |session| session.to_string());
         [
             vec![job.job.to_string(), job.user.clone()],
-            standing(job),
+            state_cells(job),
             vec![session, call(&job.function, &job.args)],
         ]
         .concat()
@@ -59,7 +59,7 @@ pub fn tasks(tasks: &[TaskInfo]) -> Text {
         if task.attempt > 1 {
             text += &format!(", attempt {}", task.attempt);
         }
-        [vec![task.task.to_string()], standing(task), vec![text, some_of(&task.waits_for)]].concat()
+        [vec![task.task.to_string()], state_cells(task), vec![text, some_of(&task.waits_for)]].concat()
     };
     Text::table(&["TASK", "MACHINE", "STATE", "AGE", "CALL", "WAITS FOR"], tasks.iter().map(row))
 }
@@ -121,7 +121,7 @@ fn role(session: &SessionInfo) -> String {
     format!("{:?}", session.role).to_lowercase()
 }
 
-fn standing(task: &TaskInfo) -> Vec<String> {
+fn state_cells(task: &TaskInfo) -> Vec<String> {
     vec![task.node.clone().unwrap_or("-".into()), task.state_name().into(), age(task.age)]
 }
 

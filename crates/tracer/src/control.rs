@@ -118,8 +118,8 @@ pub fn interrupt(ticket: Ticket, exception: &Bound<'_, PyType>) {
     }
     for thread in state::with(|state| state.threads_of(ticket)) {
         let error = PyErr::from_type(exception.clone(), ());
-        if let Some(errands) = state::with(|state| state.threads.get(&thread)?.errands.clone()) {
-            let _ = errands.send(Box::new(|_| Err(error)));
+        if let Some(callbacks) = state::with(|state| state.threads.get(&thread)?.callbacks.clone()) {
+            let _ = callbacks.send(Box::new(|_| Err(error)));
         }
         state::with(|state| {
             state.abandon_step(thread, None, StepError::TaskFinished, "the task was cancelled or timed out");

@@ -19,7 +19,7 @@ use crate::host::send;
 use crate::mode::Mode;
 use crate::pace::Meter;
 use crate::sites::Sites;
-use crate::stop::{Errand, Stop};
+use crate::stop::{Callback, Stop};
 use crate::{ThreadHandle, guard};
 
 /// An offer can arrive just after its session's end, but not much later.
@@ -66,7 +66,7 @@ pub(crate) struct Thread {
     /// A thread that was blocked when this was set parks at its next event.
     pub stop: Option<Stop>,
     /// Set while the thread is parked. Dropping it wakes the thread.
-    pub errands: Option<Sender<Errand>>,
+    pub callbacks: Option<Sender<Callback>>,
     /// The code whose first line comes next, if it has a function breakpoint.
     pub entering: Option<usize>,
     pub meter: Meter,
@@ -81,7 +81,7 @@ impl Thread {
 
     /// Whether it has been reported as paused, but is still running or blocked.
     pub fn is_unparked(&self) -> bool {
-        self.stop.is_some() && self.errands.is_none()
+        self.stop.is_some() && self.callbacks.is_none()
     }
 }
 
@@ -189,7 +189,7 @@ impl State {
                     ticket,
                     mode: Mode::Run,
                     stop: None,
-                    errands: None,
+                    callbacks: None,
                     entering: None,
                     meter,
                     serves: None,

@@ -17,7 +17,7 @@ use crate::state::{self, State};
 use crate::{ThreadHandle, alarm, backend, guard, inspect};
 
 /// Work for a parked thread. An error ends its pause, and is raised in it.
-pub(crate) type Errand = Box<dyn FnOnce(Python<'_>) -> PyResult<()> + Send>;
+pub(crate) type Callback = Box<dyn FnOnce(Python<'_>) -> PyResult<()> + Send>;
 
 pub(crate) struct Stop {
     pub paused: Paused,
@@ -130,7 +130,7 @@ impl State {
         {
             send(FromTracer::Resumed(stop.paused.stop));
             stop.held.free(thread.ticket, chosen);
-            thread.errands = None;
+            thread.callbacks = None;
             self.discard(stop);
             self.review_pace(handle);
         }
@@ -164,25 +164,25 @@ pub(crate) fn catch_up(py: Python<'_>) -> PyResult<()> {
     backend::sync(py)
 }
 
-/// Waits for as long as the calling thread has a stop, and runs its errands.
+/// Waits for as long as the calling thread has a stop, and runs its callbacks.
 pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
     let me = ThreadHandle::current(py);
     let begin = |state: &mut State| {
         let thread = state.threads.get_mut(&me).filter(|thread| thread.stop.is_some())?;
-        let (sender, errands) = mpsc::channel();
-        thread.errands = Some(sender);
+        let (sender, callbacks) = mpsc::channel();
+        thread.callbacks = Some(sender);
         let ticket = thread.ticket;
         state.review_pace(me);
-        Some((ticket, errands, host()?))
+        Some((ticket, callbacks, host()?))
     };
-    while let Some((ticket, mut errands, host)) = state::with(begin) {
+    while let Some((ticket, mut callbacks, host)) = state::with(begin) {
         let _unseen = guard::unseen();
         host.free_slot(py, ticket);
         let mut outcome = Ok(());
         loop {
-            let errands = &mut errands;
-            let Ok(errand) = py.detach(move || errands.recv()) else { break };
-            outcome = outcome.and(guard::contained(py, || errand(py)));
+            let callbacks = &mut callbacks;
+            let Ok(callback) = py.detach(move || callbacks.recv()) else { break };
+            outcome = outcome.and(guard::contained(py, || callback(py)));
         }
         host.retake_slot(py, ticket);
         outcome?;
@@ -192,12 +192,12 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
 
 /// Runs slow work on the thread if it is parked, where expressions see its thread-locals and context variables.
 pub(crate) fn run_on(handle: ThreadHandle, work: impl FnOnce(Python<'_>) -> PyResult<()> + Send + 'static) {
-    let errand: Errand = Box::new(work);
-    let unsent = match state::with(|state| state.threads.get(&handle)?.errands.clone()) {
-        Some(errands) => errands.send(errand).err().map(|returned| returned.0),
-        None => Some(errand),
+    let callback: Callback = Box::new(work);
+    let unsent = match state::with(|state| state.threads.get(&handle)?.callbacks.clone()) {
+        Some(callbacks) => callbacks.send(callback).err().map(|returned| returned.0),
+        None => Some(callback),
     };
-    if let Some(errand) = unsent {
-        alarm::after(std::time::Duration::ZERO, || alarm::attached(errand));
+    if let Some(callback) = unsent {
+        alarm::after(std::time::Duration::ZERO, || alarm::attached(callback));
     }
 }

@@ -38,7 +38,7 @@ impl ResultTime {
         }
     }
 
-    /// An heir's retry goes back to the earliest that it knows of.
+    /// A later owner's retry goes back to the earliest that it knows of.
     pub(super) fn note_earlier_owners_word(&mut self, at: Time) {
         self.attempts.clean_start.get_or_insert(at - self.timeline.lost);
     }
@@ -75,7 +75,7 @@ pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor:
     let reader =
         Reader { ticket: result.launcher, timeline: result.timeline, saved_job: saved_job_of(&owned.spec) };
     let launched = time(owned.debug.launched_at) - result.inherited;
-    // An heir's retry was launched long before it came here.
+    // A later owner's retry was launched long before it came here.
     let mut start = result.clock.read(now).max(if owned.attempt == 1 { launched } else { LONG_AGO });
     let (mut clean, mut is_renewed) = (launched.min(start) - result.timeline.lost, false);
     for id in &owned.spec.call.deps {

@@ -60,10 +60,10 @@ pub async fn wait(dir: &Path, nodes: &[(Process, NodeAddress)]) -> Result<()> {
 
 async fn sees_all(net: &mut Net, pids: &HashSet<u32>) -> Result<()> {
     loop {
-        let standing = admin::standing(net).await?;
+        let group_status = admin::group_status(net).await?;
         while net.try_next().is_some() {}
         let seen = net.members().filter(|member| member.up && pids.contains(&member.pid)).count();
-        if seen >= pids.len() && standing.complete && standing.has_lease {
+        if seen >= pids.len() && group_status.complete && group_status.has_lease {
             return Ok(());
         }
         sleep(ASK_EVERY).await;

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::lease::boot_time;
-use super::rota::{Rota, beat_every};
-use crate::command::SeatId;
+use super::schedule::{BeatSchedule, beat_every};
+use crate::command::RaftNodeId;
 use crate::life::Life;
 use crate::links::Links;
 use crate::wire::{Backoff, Beat, Pulse, Service, within};
@@ -18,12 +18,12 @@ use crate::wire::{Backoff, Beat, Pulse, Service, within};
 /// A new or restarted voter is dialled by every node, and this is the time that it gets for each.
 const DIAL_SPACING: Duration = Duration::from_millis(3);
 
-fn next_turn(life: &Life, rota: &Mutex<Rota>, seat: SeatId) -> Instant {
+fn next_turn(life: &Life, schedule: &Mutex<BeatSchedule>, raft_node: RaftNodeId) -> Instant {
     let roster = life.roster.borrow();
     // A learner's answer counts for no lease, so it takes no voter's turn.
-    let voters = || roster.seating.voter_ids();
-    let place = voters().filter(|voter| *voter < seat).count() as f64 / voters().count().max(1) as f64;
-    rota.lock().next_turn(place, beat_every(roster.live_count()), Instant::now())
+    let voters = || roster.raft_membership.voter_ids();
+    let place = voters().filter(|voter| *voter < raft_node).count() as f64 / voters().count().max(1) as f64;
+    schedule.lock().next_turn(place, beat_every(roster.live_count()), Instant::now())
 }
 
 /// A random wait that spreads the cluster's calls on one voter, while the others give this node its lease.
@@ -34,33 +34,39 @@ fn leeway(life: &Life) -> Duration {
 
 pub async fn keep_links(life: Arc<Life>) {
     let (mut links, mut changes) = (Links::default(), life.roster.subscribe());
-    let rota = Arc::new(Mutex::new(Rota::new(Instant::now())));
+    let schedule = Arc::new(Mutex::new(BeatSchedule::new(Instant::now())));
     loop {
-        let seats: Vec<_> = changes.borrow_and_update().seating.nodes().map(|(seat, _)| *seat).collect();
-        links.keep(seats.into_iter(), |seat| keep_link(life.clone(), seat, rota.clone()));
+        let raft_nodes: Vec<_> =
+            changes.borrow_and_update().raft_membership.nodes().map(|(raft_node, _)| *raft_node).collect();
+        links.keep(raft_nodes.into_iter(), |raft_node| keep_link(life.clone(), raft_node, schedule.clone()));
         if changes.changed().await.is_err() {
             return;
         }
     }
 }
 
-async fn keep_link(life: Arc<Life>, seat: SeatId, rota: Arc<Mutex<Rota>>) {
+async fn keep_link(life: Arc<Life>, raft_node: RaftNodeId, schedule: Arc<Mutex<BeatSchedule>>) {
     let mut backoff = Backoff::default();
     while !life.lease.has_ended() {
         sleep(leeway(&life)).await;
-        if let Err(why) = beat(&life, seat, &rota, &mut backoff).await {
-            tracing::trace!("the heartbeat link to {seat:x} ended: {why}");
+        if let Err(why) = beat(&life, raft_node, &schedule, &mut backoff).await {
+            tracing::trace!("the heartbeat link to {raft_node:x} ended: {why}");
         }
-        life.lease.record(&life.roster.borrow().seating, seat, None);
+        life.lease.record(&life.roster.borrow().raft_membership, raft_node, None);
         backoff.pause().await;
     }
 }
 
 /// A beat goes out only once the last is answered, so a cut in either direction is silence.
-async fn beat(life: &Arc<Life>, seat: SeatId, rota: &Mutex<Rota>, backoff: &mut Backoff) -> io::Result<()> {
+async fn beat(
+    life: &Arc<Life>,
+    raft_node: RaftNodeId,
+    schedule: &Mutex<BeatSchedule>,
+    backoff: &mut Backoff,
+) -> io::Result<()> {
     let me = &life.config.me;
     let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
-    let mut connection = life.dial_replica(seat, service).await?;
+    let mut connection = life.dial_replica(raft_node, service).await?;
     let (mut guests, mut asked) = (life.guests.subscribe(), life.asked_for_guests.subscribe());
     let (mut guests_changed, mut wants_guests) = (true, false);
     let (mut unanswered, mut due) = (None, Instant::now());
@@ -73,18 +79,18 @@ async fn beat(life: &Arc<Life>, seat: SeatId, rota: &Mutex<Rota>, backoff: &mut 
                 Pulse::Leader(vote) => life.note_leader(vote),
                 Pulse::Guests(all) => drop(life.all_guests.send_replace(all)),
                 Pulse::Ack { vouches: true } => {
-                    life.lease.record(&life.roster.borrow().seating, seat, unanswered.take());
+                    life.lease.record(&life.roster.borrow().raft_membership, raft_node, unanswered.take());
                     *backoff = Backoff::default();
-                    due = next_turn(life, rota, seat);
+                    due = next_turn(life, schedule, raft_node);
                 }
                 Pulse::Ack { vouches: false } => {
                     let soon = Instant::now() + backoff.next_pause() + leeway(life);
-                    (unanswered, due) = (None, soon.min(next_turn(life, rota, seat)));
+                    (unanswered, due) = (None, soon.min(next_turn(life, schedule, raft_node)));
                 }
             },
             _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),
             _ = asked.changed(), if unanswered.is_none() => {
-                if *asked.borrow_and_update() == seat {
+                if *asked.borrow_and_update() == raft_node {
                     (wants_guests, due) = (true, Instant::now());
                 }
             }

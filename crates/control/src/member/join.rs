@@ -46,7 +46,10 @@ pub async fn finds_cluster(life: &Arc<Life>) -> bool {
     let ask = |address| async move { life.dial(address, Purpose::News(0)).await?.recv::<Roster>().await };
     let asking = others.take(MAX_JOIN_ADDRESSES).map(|address| within(FOUNDER_WAITS, ask(address.as_str())));
     let rosters = join_all(asking.collect::<Vec<_>>()).await;
-    let is_found = rosters.iter().flatten().any(|it| it.seating.voter_ids().any(|seat| seat != life.seat));
+    let is_found = rosters
+        .iter()
+        .flatten()
+        .any(|it| it.raft_membership.voter_ids().any(|raft_node| raft_node != life.raft_node));
     if is_found {
         tracing::warn!("the cluster exists already, so this node joins it and founds none");
     }
@@ -93,7 +96,7 @@ async fn keep_asking(life: &Arc<Life>, address: &str, turns: &Turns) -> Result<(
             _ => asked_at.elapsed().min(JITTER.0),
         };
         let refusal = match answer {
-            Ok(Welcome::Joined { floor, roster }) if life.post.set_floor(life, floor) => {
+            Ok(Welcome::Joined { floor, roster }) if life.supervisor.set_floor(life, floor) => {
                 life.note_leader(floor.vote);
                 life.learn(*roster);
                 return Ok(());
@@ -140,7 +143,11 @@ pub async fn remember_voters(life: Arc<Life>) {
     loop {
         let text: String = {
             let roster = changes.borrow_and_update();
-            roster.seating.nodes().map(|(_, seat)| life.address_in(&roster, seat) + "\n").collect()
+            roster
+                .raft_membership
+                .nodes()
+                .map(|(_, raft_node)| life.address_in(&roster, raft_node) + "\n")
+                .collect()
         };
         if text != written {
             written = text.clone();

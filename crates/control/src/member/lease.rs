@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
-use crate::command::{SeatId, Seating, is_majority};
+use crate::command::{RaftMembership, RaftNodeId, is_majority};
 
 /// Unlike `Instant`, it counts the time that the machine was suspended.
 pub fn boot_time() -> Duration {
@@ -24,7 +24,7 @@ pub struct Lease {
     until_ms: AtomicU64,
     has_ended: AtomicBool,
     /// When the last beat that each voter vouched for was sent.
-    vouched: Mutex<HashMap<SeatId, Duration>>,
+    vouched: Mutex<HashMap<RaftNodeId, Duration>>,
     renewed: Notify,
 }
 
@@ -43,18 +43,20 @@ impl Lease {
     }
 
     /// Whether this voter has answered lately.
-    pub fn hears(&self, seat: SeatId) -> bool {
-        self.vouched.lock().get(&seat).is_some_and(|sent| boot_time() < *sent + LEASE)
+    pub fn hears(&self, raft_node: RaftNodeId) -> bool {
+        self.vouched.lock().get(&raft_node).is_some_and(|sent| boot_time() < *sent + LEASE)
     }
 
     /// `None` withdraws a voter's word: it takes a closed connection as a sign of death.
-    pub fn record(&self, seating: &Seating, seat: SeatId, sent: Option<Duration>) {
+    pub fn record(&self, raft_membership: &RaftMembership, raft_node: RaftNodeId, sent: Option<Duration>) {
         let mut vouched = self.vouched.lock();
         match sent {
-            Some(sent) => vouched.insert(seat, sent),
-            None => vouched.remove(&seat),
+            Some(sent) => vouched.insert(raft_node, sent),
+            None => vouched.remove(&raft_node),
         };
-        let holds = |since: &&Duration| is_majority(seating, |seat| vouched.get(&seat) >= Some(since));
+        let holds = |since: &&Duration| {
+            is_majority(raft_membership, |raft_node| vouched.get(&raft_node) >= Some(since))
+        };
         let until = vouched.values().filter(holds).max().map_or(Duration::ZERO, |since| *since + LEASE);
         self.until_ms.store(until.as_millis() as u64, Ordering::Release);
         self.renewed.notify_one();

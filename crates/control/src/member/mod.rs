@@ -4,7 +4,7 @@ mod heartbeat;
 mod join;
 mod lease;
 mod orders;
-mod rota;
+mod schedule;
 
 use std::sync::Arc;
 

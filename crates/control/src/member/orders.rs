@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::command::{Request, SeatId, Work, size_of};
+use crate::command::{RaftNodeId, Request, Work, size_of};
 use crate::life::Life;
 use crate::store::{JOB_RESERVE_BYTES, Pending, free_bytes_in, full_disk};
 use crate::wire::{Answer, Backoff, Connection, Order, Receipt, Service};
@@ -25,31 +25,31 @@ const REFUSE_AFTER: Duration = Duration::from_secs(3);
 const GUESTS_WITHIN: Duration = Duration::from_secs(1);
 
 /// The leader, or another voter that can relay if only the link to the leader is cut.
-fn route(life: &Life) -> Option<SeatId> {
-    let voters = life.roster.borrow().seating.voter_ids().collect::<Vec<_>>();
-    life.leader_seat().into_iter().chain(voters).find(|seat| life.lease.hears(*seat))
+fn route(life: &Life) -> Option<RaftNodeId> {
+    let voters = life.roster.borrow().raft_membership.voter_ids().collect::<Vec<_>>();
+    life.leader_id().into_iter().chain(voters).find(|raft_node| life.lease.hears(*raft_node))
 }
 
 /// A connection for orders, which is kept for as long as its route is the best.
 #[derive(Default)]
-struct Line(Option<(SeatId, Connection)>);
+struct Line(Option<(RaftNodeId, Connection)>);
 
 impl Line {
     async fn send(&mut self, life: &Arc<Life>, order: Order) -> io::Result<Receipt> {
-        let (seat, leader) = (route(life).ok_or(io::ErrorKind::NotConnected)?, *life.leader.borrow());
-        let open = self.0.take().filter(|(to, _)| *to == seat);
+        let (raft_node, leader) = (route(life).ok_or(io::ErrorKind::NotConnected)?, *life.leader.borrow());
+        let open = self.0.take().filter(|(to, _)| *to == raft_node);
         let sending = async {
             let mut connection = match open {
                 Some((_, connection)) => connection,
-                None => life.dial_replica(seat, Service::Orders { relayed: false }).await?,
+                None => life.dial_replica(raft_node, Service::Orders { relayed: false }).await?,
             };
             let receipt = connection.call(order).await?;
-            self.0 = Some((seat, connection));
+            self.0 = Some((raft_node, connection));
             Ok(receipt)
         };
         // A large order may take any time, so only a change of route gives it up.
         let rerouted = async {
-            while route(life) == Some(seat) && *life.leader.borrow() == leader {
+            while route(life) == Some(raft_node) && *life.leader.borrow() == leader {
                 sleep(CHECK_ROUTE_EVERY).await;
             }
         };
@@ -70,8 +70,8 @@ pub async fn order(life: &Arc<Life>, order: impl Fn() -> Order) {
 
 pub async fn list_guests(life: &Life) -> Vec<Guest> {
     // Every voter has the list, and hundreds of nodes may ask at once when a session falls silent.
-    let voters = life.roster.borrow().seating.voter_ids().collect::<Vec<_>>();
-    let voter = voters.into_iter().filter(|seat| life.lease.hears(*seat)).choose(&mut rand::rng());
+    let voters = life.roster.borrow().raft_membership.voter_ids().collect::<Vec<_>>();
+    let voter = voters.into_iter().filter(|raft_node| life.lease.hears(*raft_node)).choose(&mut rand::rng());
     let mut answers = life.all_guests.subscribe();
     let asking = async {
         life.asked_for_guests.send_replace(voter?);
@@ -112,7 +112,8 @@ pub async fn forward(life: Arc<Life>, mut requests: mpsc::UnboundedReceiver<JobR
             }
             _ => {
                 outbox.stored_code.clear();
-                if let Some(why) = life.post.failure().filter(|_| answered_at.elapsed() > REFUSE_AFTER) {
+                if let Some(why) = life.supervisor.failure().filter(|_| answered_at.elapsed() > REFUSE_AFTER)
+                {
                     outbox.refuse_saves(&life, &why);
                 }
             }

@@ -57,7 +57,10 @@ impl Replica {
 
     fn is_still_needed(&self, index: u64) -> bool {
         let matched = self.metrics(|metrics| metrics.replication.clone()).unwrap_or_default();
-        self.free_bytes.lock().keys().any(|seat| matched.get(seat).is_some_and(|id| id.index() < Some(index)))
+        self.free_bytes
+            .lock()
+            .keys()
+            .any(|raft_node| matched.get(raft_node).is_some_and(|id| id.index() < Some(index)))
     }
 
     /// The leader decides what has expired, and the log carries that to the others.

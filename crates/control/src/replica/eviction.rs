@@ -15,20 +15,28 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::Replica;
-use crate::command::{Command, SeatId, Seating, is_majority};
+use crate::command::{Command, RaftMembership, RaftNodeId, is_majority};
 use crate::links::Links;
 use crate::wire::{Backoff, Connection, Report, Service, within};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
-type Reports = BTreeMap<SeatId, Report>;
+type Reports = BTreeMap<RaftNodeId, Report>;
 
 /// What is on a majority's lists.
-fn agreed<T: Ord + Copy>(seating: &Seating, reports: &Reports, list: fn(&Report) -> &Vec<T>) -> Vec<T> {
+fn agreed<T: Ord + Copy>(
+    raft_membership: &RaftMembership,
+    reports: &Reports,
+    list: fn(&Report) -> &Vec<T>,
+) -> Vec<T> {
     let named: BTreeSet<_> = reports.values().flat_map(list).copied().collect();
-    let lists = |seat, item: &T| reports.get(&seat).is_some_and(|report| list(report).contains(item));
-    named.into_iter().filter(|item| is_majority(seating, |seat| lists(seat, item))).collect()
+    let lists =
+        |raft_node, item: &T| reports.get(&raft_node).is_some_and(|report| list(report).contains(item));
+    named
+        .into_iter()
+        .filter(|item| is_majority(raft_membership, |raft_node| lists(raft_node, item)))
+        .collect()
 }
 
 impl Replica {
@@ -37,14 +45,14 @@ impl Replica {
         let (mut links, mut changes) = (Links::default(), reports.subscribe());
         let mut decided = BTreeMap::<_, Instant>::new();
         loop {
-            let seating = self.seating();
-            links.keep(seating.nodes().map(|(seat, _)| *seat), |seat| {
-                self.clone().keep_asking(seat, accused.subscribe(), reports.clone())
+            let raft_membership = self.raft_membership();
+            links.keep(raft_membership.nodes().map(|(raft_node, _)| *raft_node), |raft_node| {
+                self.clone().keep_asking(raft_node, accused.subscribe(), reports.clone())
             });
-            let suspects = agreed(&seating, &reports.borrow(), |report| &report.suspects);
+            let suspects = agreed(&raft_membership, &reports.borrow(), |report| &report.suspects);
             accused.send_if_modified(|accused| std::mem::replace(accused, suspects) != *accused);
 
-            let condemned = agreed(&seating, &reports.borrow(), |report| &report.condemned);
+            let condemned = agreed(&raft_membership, &reports.borrow(), |report| &report.condemned);
             let roster = self.store.machine.roster();
             let live = roster.live().map(|record| &record.member);
             let (names, peers): (Vec<_>, Vec<_>) =
@@ -54,7 +62,7 @@ impl Replica {
             }
 
             decided.retain(|_, at| at.elapsed() < REPEAT_LAPSE_AFTER);
-            let mut lapses = agreed(&seating, &reports.borrow(), |report| &report.lapses);
+            let mut lapses = agreed(&raft_membership, &reports.borrow(), |report| &report.lapses);
             lapses.retain(|lapse| !decided.contains_key(lapse));
             if !lapses.is_empty() && self.commit(Command::Lapse(lapses.clone())).await.is_ok() {
                 tracing::info!("sessions were silent: {lapses:?}");
@@ -67,29 +75,29 @@ impl Replica {
     /// Each replica has a task of its own, so that a silent one delays nothing.
     async fn keep_asking(
         self: Arc<Self>,
-        seat: SeatId,
+        raft_node: RaftNodeId,
         mut accused: watch::Receiver<Vec<PeerId>>,
         reports: watch::Sender<Reports>,
     ) {
         let mut backoff = Backoff::default();
         loop {
-            if let Ok(mut connection) = within(ANSWER_WITHIN, self.dial(seat, Service::Reports)).await {
+            if let Ok(mut connection) = within(ANSWER_WITHIN, self.dial(raft_node, Service::Reports)).await {
                 loop {
                     let peers = accused.borrow_and_update().clone();
                     let Ok(report) = within::<Report>(ANSWER_WITHIN, connection.call(peers)).await else {
                         break;
                     };
-                    self.free_bytes.lock().insert(seat, report.free_bytes);
+                    self.free_bytes.lock().insert(raft_node, report.free_bytes);
                     reports.send_if_modified(|reports| {
                         let is_news = !report.suspects.is_empty();
-                        reports.insert(seat, report);
+                        reports.insert(raft_node, report);
                         is_news
                     });
                     let _ = timeout(ASK_EVERY, accused.changed()).await;
                 }
             }
-            self.free_bytes.lock().remove(&seat);
-            reports.send_modify(|reports| drop(reports.remove(&seat)));
+            self.free_bytes.lock().remove(&raft_node);
+            reports.send_modify(|reports| drop(reports.remove(&raft_node)));
             backoff.pause().await;
         }
     }
@@ -98,14 +106,14 @@ impl Replica {
         loop {
             let accused: Vec<PeerId> = within(GRACE, connection.recv()).await?;
             let roster = self.store.machine.roster();
-            let floor = self.life.post.floor().and_then(|floor| floor.log).map_or(0, |id| id.index);
-            let (report, to_knock) = self.life.post.witness.report(&roster, floor, &accused);
+            let floor = self.life.supervisor.floor().and_then(|floor| floor.log).map_or(0, |id| id.index);
+            let (report, to_knock) = self.life.supervisor.detector.report(&roster, floor, &accused);
             for member in to_knock {
                 let (life, peer, address) = (self.life.clone(), member.peer, member.address.clone());
                 tokio::spawn(async move {
                     let knock = within(ANSWER_WITHIN, TcpStream::connect(address)).await;
                     if knock.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused) {
-                        life.post.witness.note_gone(peer);
+                        life.supervisor.detector.note_gone(peer);
                     }
                 });
             }

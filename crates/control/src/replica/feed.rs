@@ -17,12 +17,12 @@ const PUSH_SPACING: Duration = Duration::from_millis(1);
 impl Replica {
     /// The leader pushes changes. The others send them only to a node whose beat shows it to be behind.
     pub(super) async fn feed(&self, name: &str, peer: PeerId, mut connection: Connection) -> io::Result<()> {
-        let listening = self.life.post.witness.listen(peer);
+        let listening = self.life.supervisor.detector.listen(peer);
         let (mut rosters, mut leaders) = (self.store.machine.watch_roster(), self.leader.subscribe());
         leaders.mark_changed();
         let (mut sent, mut push_at, mut heard_at) = (None, Instant::now(), Instant::now());
         loop {
-            let leads = leaders.borrow().is_some_and(|vote| vote.leader_id.node_id == self.life.seat);
+            let leads = leaders.borrow().is_some_and(|vote| vote.leader_id.node_id == self.life.raft_node);
             let push_due = async {
                 if Instant::now() < push_at {
                     sleep_until(push_at).await;
@@ -39,7 +39,7 @@ impl Replica {
                     let is_member = roster.living(name).is_some_and(|record| record.member.peer == peer);
                     let may_be_member = is_member || seen > roster.version;
                     let vouches = listening.hear(guests, silences) && may_be_member && self.has_caught_up();
-                    pulses.extend(wants_guests.then(|| Pulse::Guests(self.life.post.witness.guests(&roster))));
+                    pulses.extend(wants_guests.then(|| Pulse::Guests(self.life.supervisor.detector.guests(&roster))));
                     Some(Pulse::Ack { vouches })
                 }
                 _ = leaders.changed() => {

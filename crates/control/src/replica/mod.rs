@@ -2,15 +2,15 @@
 
 mod clock;
 mod compaction;
-mod desk;
+mod detector;
 mod eviction;
 mod feed;
-mod post;
+mod leader;
 mod recovery;
 mod repair;
 mod rpc;
 mod sessions;
-mod witness;
+mod supervisor;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,11 +21,11 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResponse;
 use openraft::{Raft, RaftMetrics};
 use parking_lot::Mutex;
-pub use post::{Post, hold_post};
 pub use recovery::{answer_recovery, recover};
+pub use supervisor::{Supervisor, hold_post};
 use tokio::sync::watch;
 
-use crate::command::{Command, Seat, SeatId, Seating, Types, Vote};
+use crate::command::{Command, RaftMembership, RaftNode, RaftNodeId, Types, Vote};
 use crate::life::Life;
 use crate::store::{Machine, Store};
 use crate::wire::{Connection, Purpose, Service};
@@ -37,7 +37,7 @@ pub struct Replica {
     /// The vote of the leader that this replica follows, or is.
     leader: watch::Sender<Option<Vote>>,
     /// While this one leads: the free disk space of each replica that answers.
-    free_bytes: Mutex<BTreeMap<SeatId, u64>>,
+    free_bytes: Mutex<BTreeMap<RaftNodeId, u64>>,
     /// Jobs that have been let in but are not yet applied.
     admitted_bytes: AtomicU64,
     clock: clock::Clock,
@@ -67,27 +67,30 @@ impl Replica {
     }
 
     /// As the end of this replica's log has it, committed or not.
-    fn seating(&self) -> Arc<Seating> {
+    fn raft_membership(&self) -> Arc<RaftMembership> {
         self.metrics(|metrics| metrics.membership_config.clone())
     }
 
     /// Whether it holds all that was committed before this life began.
     fn has_caught_up(&self) -> bool {
-        self.life.post.floor().is_some_and(|floor| self.store.machine.applied() >= floor.log)
+        self.life.supervisor.floor().is_some_and(|floor| self.store.machine.applied() >= floor.log)
     }
 
-    fn address_of(&self, seat: &Seat) -> String {
-        self.life.address_in(&self.store.machine.roster(), seat)
+    fn address_of(&self, raft_node: &RaftNode) -> String {
+        self.life.address_in(&self.store.machine.roster(), raft_node)
     }
 
-    pub fn leader_elsewhere(&self) -> Option<(SeatId, String)> {
-        let leader = self.metrics(|metrics| metrics.current_leader).filter(|seat| *seat != self.life.seat)?;
-        Some((leader, self.address_of(self.seating().get_node(&leader)?)))
+    pub fn leader_elsewhere(&self) -> Option<(RaftNodeId, String)> {
+        let leader = self
+            .metrics(|metrics| metrics.current_leader)
+            .filter(|raft_node| *raft_node != self.life.raft_node)?;
+        Some((leader, self.address_of(self.raft_membership().get_node(&leader)?)))
     }
 
-    async fn dial(&self, seat: SeatId, service: Service) -> io::Result<Connection> {
-        let address = self.address_of(self.seating().get_node(&seat).ok_or(io::ErrorKind::NotFound)?);
-        self.life.dial(&address, Purpose::Replica(seat, service)).await
+    async fn dial(&self, raft_node: RaftNodeId, service: Service) -> io::Result<Connection> {
+        let address =
+            self.address_of(self.raft_membership().get_node(&raft_node).ok_or(io::ErrorKind::NotFound)?);
+        self.life.dial(&address, Purpose::Replica(raft_node, service)).await
     }
 
     /// Ends once a majority has synced the command and this replica has applied it.
@@ -100,7 +103,7 @@ impl Replica {
         let mut leaders = self.leader.subscribe();
         loop {
             let leads =
-                leaders.borrow_and_update().is_some_and(|vote| vote.leader_id.node_id == self.life.seat);
+                leaders.borrow_and_update().is_some_and(|vote| vote.leader_id.node_id == self.life.raft_node);
             let duties = async { tokio::join!(self.evict_the_silent(), self.repair(), self.sweep()) };
             tokio::select! {
                 _ = duties, if leads => {}

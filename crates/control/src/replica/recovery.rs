@@ -11,16 +11,16 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::Instant;
 
-use crate::command::{Seat, SeatId, Vote, is_majority, seat_of};
+use crate::command::{RaftNode, RaftNodeId, Vote, is_majority, raft_id_of};
 use crate::life::Life;
 use crate::roster::{MOST_VOTERS, Roster};
-use crate::wire::{Backoff, Connection, Disk, Floor, Purpose, Standing, within};
+use crate::wire::{Backoff, Connection, Disk, Floor, Purpose, ReplicaStatus, within};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// How long those who could carry on wait for the absent, one of whom may hold a newer log.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-type Disks = BTreeMap<SeatId, Option<Disk>>;
+type Disks = BTreeMap<RaftNodeId, Option<Disk>>;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Evidence {
@@ -36,11 +36,12 @@ fn newest(disks: &Disks) -> Option<&Disk> {
 }
 
 fn weigh(disks: &Disks) -> Evidence {
-    let Some(Disk { seating, .. }) = newest(disks) else { return Evidence::TooLittle };
-    let is_sealed = |seat| disks.get(&seat).and_then(Option::as_ref).is_some_and(|disk| disk.is_sealed);
-    if seating.voter_ids().all(|seat| disks.contains_key(&seat)) {
+    let Some(Disk { raft_membership, .. }) = newest(disks) else { return Evidence::TooLittle };
+    let is_sealed =
+        |raft_node| disks.get(&raft_node).and_then(Option::as_ref).is_some_and(|disk| disk.is_sealed);
+    if raft_membership.voter_ids().all(|raft_node| disks.contains_key(&raft_node)) {
         Evidence::AllVoters
-    } else if is_majority(seating, is_sealed) {
+    } else if is_majority(raft_membership, is_sealed) {
         Evidence::Majority
     } else {
         Evidence::TooLittle
@@ -58,10 +59,11 @@ pub async fn recover(life: Arc<Life>, contacts: Vec<String>) {
         let answers =
             join_all(addresses.iter().map(|address| within(ANSWER_WITHIN, ask(&life, address)))).await;
         let (standings, connections): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
-        let disks: Disks = standings.into_iter().map(|it| (seat_of(&it.name), it.disk)).collect();
+        let disks: Disks = standings.into_iter().map(|it| (raft_id_of(&it.name), it.disk)).collect();
         if let Some(disk) = newest(&disks) {
-            let unheard = disk.seating.nodes().filter(|(seat, _)| !disks.contains_key(seat));
-            addresses.extend(unheard.map(|(_, seat)| life.address_in(&Roster::default(), seat)));
+            let unheard =
+                disk.raft_membership.nodes().filter(|(raft_node, _)| !disks.contains_key(raft_node));
+            addresses.extend(unheard.map(|(_, raft_node)| life.address_in(&Roster::default(), raft_node)));
         }
         let evidence = weigh(&disks);
         enough_since = (evidence != Evidence::TooLittle).then(|| enough_since.unwrap_or_else(Instant::now));
@@ -70,7 +72,7 @@ pub async fn recover(life: Arc<Life>, contacts: Vec<String>) {
         let is_certain = evidence == Evidence::AllVoters && (all_answered || disks.len() >= MOST_VOTERS);
         if is_certain || enough_since.is_some_and(|since| since.elapsed() > PATIENCE) {
             let votes = disks.values().flatten().filter_map(|disk| disk.vote);
-            let vote = votes.max_by_key(|vote| vote.leader_id).unwrap_or(Vote::new(0, life.seat));
+            let vote = votes.max_by_key(|vote| vote.leader_id).unwrap_or(Vote::new(0, life.raft_node));
             let floor = Floor { cluster, vote, log: newest(&disks).and_then(|disk| disk.log) };
             for mut connection in connections {
                 // One that misses it gets the next round's.
@@ -81,18 +83,18 @@ pub async fn recover(life: Arc<Life>, contacts: Vec<String>) {
     }
 }
 
-async fn ask(life: &Arc<Life>, address: &str) -> io::Result<(Standing, Connection)> {
-    let mut connection = life.dial(address, Purpose::Recover(Seat::of(&life.config.me))).await?;
-    let standing: Standing = connection.recv().await?;
-    life.note_sighting(Seat { name: standing.name.clone(), address: address.to_owned() });
-    Ok((standing, connection))
+async fn ask(life: &Arc<Life>, address: &str) -> io::Result<(ReplicaStatus, Connection)> {
+    let mut connection = life.dial(address, Purpose::Recover(RaftNode::of(&life.config.me))).await?;
+    let status: ReplicaStatus = connection.recv().await?;
+    life.note_sighting(RaftNode { name: status.name.clone(), address: address.to_owned() });
+    Ok((status, connection))
 }
 
 /// The floor comes on the same connection, so it was decided with this life's answer in hand.
-pub async fn answer_recovery(life: &Life, asker: Seat, mut connection: Connection) -> io::Result<()> {
+pub async fn answer_recovery(life: &Life, asker: RaftNode, mut connection: Connection) -> io::Result<()> {
     life.note_sighting(asker);
-    let standing = Standing { name: life.config.me.name.clone(), disk: life.post.disk()? };
-    let floor = within(ANSWER_WITHIN * 2, connection.call(standing)).await?;
-    life.post.set_floor(life, floor);
+    let status = ReplicaStatus { name: life.config.me.name.clone(), disk: life.supervisor.disk()? };
+    let floor = within(ANSWER_WITHIN * 2, connection.call(status)).await?;
+    life.supervisor.set_floor(life, floor);
     Ok(())
 }

@@ -10,90 +10,97 @@ use openraft::ChangeMembers;
 use tokio::time::{Instant, timeout};
 
 use super::Replica;
-use crate::command::{Command, LogId, Seat, SeatId, Seating, seat_of};
+use crate::command::{Command, LogId, RaftMembership, RaftNode, RaftNodeId, raft_id_of};
 use crate::roster::{Roster, voters_for};
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 const CHECK_WHILE_CHANGING: Duration = Duration::from_millis(10);
-/// A voter that restarts within this time keeps its seat, which saves copying the store.
+/// A voter that restarts within this time stays a voter, which saves copying the store.
 const REPLACE_DOWN_AFTER: Duration = Duration::from_millis(1500);
 /// For a node that lives while its replica does not answer, as when its disk has failed.
 const REPLACE_MUTE_AFTER: Duration = Duration::from_secs(10);
-/// A node that was replaced for that is not seated again for this long.
+/// A node that was replaced for that is not made a replica again for this long.
 const REST_FOR: Duration = Duration::from_secs(60);
 
-type Change = ChangeMembers<SeatId, Seat>;
+type Change = ChangeMembers<RaftNodeId, RaftNode>;
 
 /// The group, as the leader sees it at one moment.
 struct Survey<'a> {
     roster: &'a Roster,
-    seating: &'a Seating,
+    raft_membership: &'a RaftMembership,
     /// How far each replica's log is known to reach.
-    matched: BTreeMap<SeatId, Option<LogId>>,
-    /// Nodes that should not hold a seat.
-    unfit: BTreeSet<SeatId>,
+    matched: BTreeMap<RaftNodeId, Option<LogId>>,
+    /// Nodes that should not be replicas.
+    unfit: BTreeSet<RaftNodeId>,
 }
 
 impl Survey<'_> {
     fn next_change(&self) -> Option<Change> {
-        let voters: BTreeSet<_> = self.seating.voter_ids().collect();
-        if self.seating.get_joint_config().len() > 1 {
+        let voters: BTreeSet<_> = self.raft_membership.voter_ids().collect();
+        if self.raft_membership.get_joint_config().len() > 1 {
             return Some(Change::AddVoterIds(BTreeSet::new()));
         }
-        let (lost, fit): (Vec<_>, Vec<_>) = voters.iter().partition(|seat| self.unfit.contains(seat));
+        let (lost, fit): (Vec<_>, Vec<_>) =
+            voters.iter().partition(|raft_node| self.unfit.contains(raft_node));
         let size = voters.len().max(voters_for(self.roster.live().count()));
         let vacancies = size - fit.len();
 
-        let all_learners: BTreeSet<_> = self.seating.membership().non_write_voter_ids().collect();
+        let all_learners: BTreeSet<_> = self.raft_membership.membership().non_write_voter_ids().collect();
         let learners: BTreeSet<_> = all_learners.difference(&self.unfit).take(vacancies).copied().collect();
         if learners != all_learners {
             return Some(Change::RemoveNodes(&all_learners - &learners));
         }
-        let spares = self.spares(vacancies - learners.len());
-        if !spares.is_empty() {
-            return Some(Change::AddNodes(spares));
+        let candidates = self.candidates(vacancies - learners.len());
+        if !candidates.is_empty() {
+            return Some(Change::AddNodes(candidates));
         }
-        let has_caught_up = |seat| self.matched.get(seat) >= Some(self.seating.log_id());
-        let seats = fit.into_iter().chain(learners.iter().copied()).chain(lost).take(size);
+        let has_caught_up = |raft_node| self.matched.get(raft_node) >= Some(self.raft_membership.log_id());
+        let raft_nodes = fit.into_iter().chain(learners.iter().copied()).chain(lost).take(size);
         (!learners.is_empty() && learners.iter().all(has_caught_up))
-            .then(|| Change::ReplaceAllVoters(seats.collect()))
+            .then(|| Change::ReplaceAllVoters(raft_nodes.collect()))
     }
 
     /// A leader that is draining hands over, so that its end costs no election timeout.
-    fn next_leader(&self, leader: SeatId) -> Option<SeatId> {
-        let name = &self.seating.get_node(&leader)?.name;
+    fn next_leader(&self, leader: RaftNodeId) -> Option<RaftNodeId> {
+        let name = &self.raft_membership.get_node(&leader)?.name;
         self.roster.living(name).filter(|record| record.member.is_draining())?;
-        let is_ready = |seat: &SeatId| {
-            let life = self.seating.get_node(seat).and_then(|seat| self.roster.living(&seat.name));
-            !self.unfit.contains(seat) && life.is_some_and(|it| self.roster.ready.contains(&it.member.peer))
+        let is_ready = |raft_node: &RaftNodeId| {
+            let life = self
+                .raft_membership
+                .get_node(raft_node)
+                .and_then(|raft_node| self.roster.living(&raft_node.name));
+            !self.unfit.contains(raft_node)
+                && life.is_some_and(|it| self.roster.ready.contains(&it.member.peer))
         };
-        self.seating.voter_ids().filter(is_ready).max_by_key(|seat| self.matched.get(seat))
+        self.raft_membership.voter_ids().filter(is_ready).max_by_key(|raft_node| self.matched.get(raft_node))
     }
 
-    /// The longest-lived nodes without a seat, on other hosts than the seated where there is a choice.
-    fn spares(&self, count: usize) -> BTreeMap<SeatId, Seat> {
+    /// The longest-lived nodes that are not replicas, on other hosts than the replicas where there is a choice.
+    fn candidates(&self, count: usize) -> BTreeMap<RaftNodeId, RaftNode> {
         let mut chosen = BTreeMap::new();
         for _ in 0..count {
-            let seated = self.seating.nodes().chain(&chosen);
-            let hosts: Vec<_> = seated.map(|(_, seat)| host_of(&seat.address)).collect();
+            let replicas = self.raft_membership.nodes().chain(&chosen);
+            let hosts: Vec<_> = replicas.map(|(_, raft_node)| host_of(&raft_node.address)).collect();
             let free = self.roster.live().filter(|record| {
-                let seat = seat_of(&record.member.name);
-                self.seating.get_node(&seat).is_none()
-                    && !chosen.contains_key(&seat)
-                    && !self.unfit.contains(&seat)
+                let raft_node = raft_id_of(&record.member.name);
+                self.raft_membership.get_node(&raft_node).is_none()
+                    && !chosen.contains_key(&raft_node)
+                    && !self.unfit.contains(&raft_node)
             });
             let best = free.min_by_key(|it| (hosts.contains(&host_of(&it.member.address)), it.joined_at));
-            chosen.extend(best.map(|it| (seat_of(&it.member.name), Seat::of(&it.member))));
+            chosen.extend(best.map(|it| (raft_id_of(&it.member.name), RaftNode::of(&it.member))));
         }
         chosen
     }
 
     /// The voters' lives whose logs reach their own joining.
     fn ready(&self) -> Vec<PeerId> {
-        let is_voter = |seat| self.seating.get_joint_config().iter().all(|voters| voters.contains(seat));
-        let voters = self.seating.nodes().filter(|(seat, _)| is_voter(*seat));
-        let ready = voters.filter_map(|(id, seat)| {
-            let record = self.roster.living(&seat.name)?;
+        let is_voter = |raft_node| {
+            self.raft_membership.get_joint_config().iter().all(|voters| voters.contains(raft_node))
+        };
+        let voters = self.raft_membership.nodes().filter(|(raft_node, _)| is_voter(*raft_node));
+        let ready = voters.filter_map(|(id, raft_node)| {
+            let record = self.roster.living(&raft_node.name)?;
             ((*self.matched.get(id)?)?.index >= record.joined_at).then_some(record.member.peer)
         });
         ready.collect()
@@ -104,26 +111,26 @@ fn host_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
-/// Since when each seat has been in trouble.
+/// Since when each replica has been in trouble.
 #[derive(Default)]
 struct Troubles {
-    since: BTreeMap<SeatId, Instant>,
-    resting_until: BTreeMap<SeatId, Instant>,
+    since: BTreeMap<RaftNodeId, Instant>,
+    resting_until: BTreeMap<RaftNodeId, Instant>,
 }
 
 impl Troubles {
     fn unfit(
         &mut self,
         roster: &Roster,
-        seating: &Seating,
-        answers: impl Fn(SeatId) -> bool,
-    ) -> BTreeSet<SeatId> {
+        raft_membership: &RaftMembership,
+        answers: impl Fn(RaftNodeId) -> bool,
+    ) -> BTreeSet<RaftNodeId> {
         let now = Instant::now();
-        self.since.retain(|seat, _| seating.get_node(seat).is_some());
+        self.since.retain(|raft_node, _| raft_membership.get_node(raft_node).is_some());
         self.resting_until.retain(|_, until| now < *until);
         let mut unfit = BTreeSet::new();
-        for (&id, seat) in seating.nodes() {
-            let is_up = roster.living(&seat.name).is_some();
+        for (&id, raft_node) in raft_membership.nodes() {
+            let is_up = roster.living(&raft_node.name).is_some();
             if is_up && answers(id) {
                 self.since.remove(&id);
                 self.resting_until.remove(&id);
@@ -137,7 +144,8 @@ impl Troubles {
             }
         }
         unfit.extend(self.resting_until.keys());
-        unfit.extend(roster.live().filter(|it| it.member.is_draining()).map(|it| seat_of(&it.member.name)));
+        unfit
+            .extend(roster.live().filter(|it| it.member.is_draining()).map(|it| raft_id_of(&it.member.name)));
         unfit
     }
 }
@@ -146,18 +154,20 @@ impl Replica {
     pub(super) async fn repair(&self) {
         let (mut troubles, mut rosters) = (Troubles::default(), self.store.machine.watch_roster());
         loop {
-            let (roster, seating) = (rosters.borrow_and_update().clone(), self.seating());
-            let unfit = troubles.unfit(&roster, &seating, |seat| self.free_bytes.lock().contains_key(&seat));
+            let (roster, raft_membership) = (rosters.borrow_and_update().clone(), self.raft_membership());
+            let unfit = troubles.unfit(&roster, &raft_membership, |raft_node| {
+                self.free_bytes.lock().contains_key(&raft_node)
+            });
             let matched = self.metrics(|metrics| metrics.replication.clone()).unwrap_or_default();
-            let survey = Survey { roster: &roster, seating: &seating, matched, unfit };
+            let survey = Survey { roster: &roster, raft_membership: &raft_membership, matched, unfit };
             let ready = survey.ready();
             // A roster from before this leader's term may lack what is already committed.
             let is_current = self.store.machine.applied().map(|id| id.leader_id)
                 == Some(self.metrics(|it| it.vote.leader_id));
             let outcome = match survey.next_change() {
                 _ if !is_current => Ok(()),
-                _ if let Some(heir) = survey.next_leader(self.life.seat) => {
-                    self.raft.trigger().transfer_leader(heir).await.map_err(io::Error::other)
+                _ if let Some(successor) = survey.next_leader(self.life.raft_node) => {
+                    self.raft.trigger().transfer_leader(successor).await.map_err(io::Error::other)
                 }
                 Some(change) => {
                     self.raft.change_membership(change, false).await.map(drop).map_err(io::Error::other)

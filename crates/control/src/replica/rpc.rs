@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::command::{LogId, Seat, SeatId, Types, Vote, size_of};
+use crate::command::{LogId, RaftNode, RaftNodeId, Types, Vote, size_of};
 use crate::life::Life;
 use crate::store::{Chunk, Image, Machine, Spool, blocking};
 use crate::wire::{Connection, Purpose, Service, within};
@@ -63,7 +63,7 @@ impl Replica {
                     connection.send(answer).await?;
                 }
                 Call::PreVote(request) | Call::Vote(request)
-                    if !self.life.post.is_eligible(request.last_log_id) =>
+                    if !self.life.supervisor.is_eligible(request.last_log_id) =>
                 {
                     return Ok(());
                 }
@@ -109,16 +109,16 @@ pub struct Dialer {
 impl RaftNetworkFactory<Types> for Dialer {
     type Network = Caller;
 
-    async fn new_client(&mut self, target: SeatId, seat: &Seat) -> Caller {
-        Caller { dialer: self.clone(), target, seat: seat.clone(), connection: None }
+    async fn new_client(&mut self, target: RaftNodeId, raft_node: &RaftNode) -> Caller {
+        Caller { dialer: self.clone(), target, raft_node: raft_node.clone(), connection: None }
     }
 }
 
 /// Raft keeps one for entries and another for heartbeats, so a large entry causes no election.
 pub struct Caller {
     dialer: Dialer,
-    target: SeatId,
-    seat: Seat,
+    target: RaftNodeId,
+    raft_node: RaftNode,
     connection: Option<Connection>,
 }
 
@@ -129,7 +129,7 @@ impl Caller {
             return Ok(connection);
         }
         let Dialer { life, machine } = &self.dialer;
-        let address = life.address_in(&machine.roster(), &self.seat);
+        let address = life.address_in(&machine.roster(), &self.raft_node);
         within(ANSWER_WITHIN, life.dial(&address, Purpose::Replica(self.target, Service::Raft))).await
     }
 

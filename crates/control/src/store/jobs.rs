@@ -13,18 +13,18 @@ use serde::{Deserialize, Serialize};
 
 use super::Fallible;
 use super::rows::Rows;
-use super::shelf::Shelf;
+use super::subtable::Subtable;
 use crate::command::{Effect, Packed, Request, Work};
 
-const INDEX: Shelf<Place> = Shelf::tagged(b'i');
+const INDEX: Subtable<Stage> = Subtable::tagged(b'i');
 /// By owner, then serial.
-const PENDING: Shelf<Pending> = Shelf::tagged(b'p');
-const RESULTS: Shelf<SavedResult> = Shelf::tagged(b'r');
+const PENDING: Subtable<Pending> = Subtable::tagged(b'p');
+const RESULTS: Subtable<SavedResult> = Subtable::tagged(b'r');
 /// Under the same serial as the result: its job, and when it was saved.
-const FINISHED: Shelf<(JobId, u64)> = Shelf::tagged(b'f');
-const CODE: Shelf<Blob> = Shelf::tagged(b'c');
-const USES: Shelf<Uses> = Shelf::tagged(b'u');
-const CLOCK: Shelf<Clock> = Shelf::tagged(b'T');
+const FINISHED: Subtable<(JobId, u64)> = Subtable::tagged(b'f');
+const CODE: Subtable<Blob> = Subtable::tagged(b'c');
+const USES: Subtable<Uses> = Subtable::tagged(b'u');
+const CLOCK: Subtable<Clock> = Subtable::tagged(b'T');
 
 /// Code outlasts its last job by this long, so that the next need not bring it again.
 const IDLE_CODE_MS: u64 = 60_000;
@@ -34,7 +34,7 @@ const MOST_CLOCK_LAG_MS: u64 = 60_000;
 const RESULTS_PER_SWEEP: usize = 10_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-enum Place {
+enum Stage {
     Pending { owner: PeerId, serial: u64 },
     Done { serial: u64 },
 }
@@ -194,7 +194,7 @@ impl Jobs<'_> {
         let serial = self.next_serial();
         self.tally.used_bytes += RESULTS.put(self.rows, serial.into(), result)?;
         FINISHED.put(self.rows, serial.into(), &(job, now_ms))?;
-        INDEX.put(self.rows, job_key(job), &Place::Done { serial })?;
+        INDEX.put(self.rows, job_key(job), &Stage::Done { serial })?;
         Ok(Effect::Stored)
     }
 
@@ -207,18 +207,18 @@ impl Jobs<'_> {
         Ok(Effect::Nothing)
     }
 
-    /// Deals all of `owner`'s jobs out to `heirs`, and returns those who got any.
-    pub fn bequeath<'h>(&mut self, owner: PeerId, heirs: &'h [PeerId]) -> Fallible<&'h [PeerId]> {
+    /// Deals all of `owner`'s jobs out to `successors`, and returns those who got any.
+    pub fn reassign<'h>(&mut self, owner: PeerId, successors: &'h [PeerId]) -> Fallible<&'h [PeerId]> {
         let (mut dealt, mut after) = (0, 0);
-        for heir in heirs.iter().cycle() {
+        for successor in successors.iter().cycle() {
             let Some((serial, mut pending)) = next_pending(self.rows, owner, after)? else { break };
             after = serial;
             self.tally.used_bytes -= PENDING.remove(self.rows, pending_key(owner, serial))?;
             pending.takeovers = pending.takeovers.saturating_add(1);
-            self.put_pending(*heir, &pending)?;
+            self.put_pending(*successor, &pending)?;
             dealt += 1;
         }
-        Ok(&heirs[..dealt.min(heirs.len())])
+        Ok(&successors[..dealt.min(successors.len())])
     }
 
     pub fn owns_any(&self, owner: PeerId) -> Fallible<bool> {
@@ -244,7 +244,7 @@ impl Jobs<'_> {
     fn put_pending(&mut self, owner: PeerId, pending: &Pending) -> Fallible<()> {
         let serial = self.next_serial();
         self.tally.used_bytes += PENDING.put(self.rows, pending_key(owner, serial), pending)?;
-        INDEX.put(self.rows, job_key(pending.packed.id()), &Place::Pending { owner, serial })?;
+        INDEX.put(self.rows, job_key(pending.packed.id()), &Stage::Pending { owner, serial })?;
         Ok(())
     }
 
@@ -255,7 +255,7 @@ impl Jobs<'_> {
 }
 
 fn find_pending(rows: &Rows, job: JobId) -> Fallible<Option<(u128, Pending)>> {
-    let Some(Place::Pending { owner, serial }) = INDEX.get(rows, job_key(job))? else { return Ok(None) };
+    let Some(Stage::Pending { owner, serial }) = INDEX.get(rows, job_key(job))? else { return Ok(None) };
     let key = pending_key(owner, serial);
     Ok(PENDING.get(rows, key)?.map(|pending| (key, pending)))
 }
@@ -267,8 +267,8 @@ impl Lookup<'_> {
     pub fn status(&self, job: JobId) -> Fallible<JobStatus> {
         Ok(match INDEX.get(&self.0, job_key(job))? {
             None => JobStatus::Unknown,
-            Some(Place::Pending { owner, .. }) => JobStatus::Running { owner },
-            Some(Place::Done { serial }) => {
+            Some(Stage::Pending { owner, .. }) => JobStatus::Running { owner },
+            Some(Stage::Done { serial }) => {
                 JobStatus::Done(RESULTS.get(&self.0, serial.into())?.ok_or("a result is missing")?)
             }
         })

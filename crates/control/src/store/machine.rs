@@ -15,17 +15,17 @@ use tokio::sync::watch;
 
 use super::jobs::{Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
-use super::shelf::Shelf;
+use super::subtable::Subtable;
 use super::{Fallible, Image, blocking};
-use crate::command::{Command, Effect, Entry, LogId, Seating, Types, size_of};
+use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Types, size_of};
 use crate::roster::{Roster, RosterRow};
 
-const HEAD: Shelf<Head> = Shelf::tagged(b'H');
-const ROSTER: Shelf<RosterRow> = Shelf::tagged(b'R');
-const LAPSES: Shelf<Vec<(u64, Lapse)>> = Shelf::tagged(b'L');
+const HEAD: Subtable<Head> = Subtable::tagged(b'H');
+const ROSTER: Subtable<RosterRow> = Subtable::tagged(b'R');
+const LAPSES: Subtable<Vec<(u64, Lapse)>> = Subtable::tagged(b'L');
 
-/// A lost node's jobs go to at most this many others. Every node is told of each heir.
-const MAX_HEIRS: usize = 32;
+/// A lost node's jobs go to at most this many others. Every node is told of each successor.
+const MAX_SUCCESSORS: usize = 32;
 /// One turn applies about this much of the log.
 const APPLY_BYTES: u64 = 16 << 20;
 
@@ -142,7 +142,7 @@ impl Machine {
     fn snapshot(&self) -> Fallible<SnapshotOf<Types, Image>> {
         let writer = self.writer.lock();
         let (head, roster) = self.flush(&writer)?;
-        let meta = SnapshotMeta { last_log_id: head.applied, last_membership: roster.seating };
+        let meta = SnapshotMeta { last_log_id: head.applied, last_membership: roster.raft_membership };
         Ok(Snapshot { meta, snapshot: Image::of(self.file.begin_read()?.open_table(STATE)?) })
     }
 
@@ -171,7 +171,9 @@ impl Step<'_> {
     fn apply(mut self, entry: Entry) -> Fallible<Vec<Effect>> {
         match entry.payload {
             EntryPayload::Blank => {}
-            EntryPayload::Membership(seats) => self.edit().seating = Seating::new(Some(entry.log_id), seats),
+            EntryPayload::Membership(raft_nodes) => {
+                self.edit().raft_membership = RaftMembership::new(Some(entry.log_id), raft_nodes)
+            }
             EntryPayload::Normal(command) => return self.obey(command),
         }
         Ok(Vec::new())
@@ -182,7 +184,7 @@ impl Step<'_> {
             Command::Join(member) => {
                 let peer = member.peer;
                 if let Some(before) = Arc::make_mut(self.roster).join(member, self.id.index) {
-                    self.bequeath(before, &[peer])?;
+                    self.reassign(before, &[peer])?;
                 }
             }
             Command::Evict(peers) => {
@@ -236,22 +238,22 @@ impl Step<'_> {
 
     fn find_owners(&mut self) -> Fallible<()> {
         let all_drain = self.roster.live().all(|record| record.member.is_draining());
-        let heirs = self.roster.live().filter(|record| all_drain || !record.member.is_draining());
-        let mut live: Vec<_> = heirs.map(|record| record.member.peer).collect();
+        let successors = self.roster.live().filter(|record| all_drain || !record.member.is_draining());
+        let mut live: Vec<_> = successors.map(|record| record.member.peer).collect();
         while !live.is_empty()
             && let Some(owner) = self.departed.pop()
         {
-            // Peer ids are random, so this picks other heirs for each owner, the same on every replica.
-            live.sort_by_key(|heir| heir.0 ^ owner.0);
-            self.bequeath(owner, &live[..live.len().min(MAX_HEIRS)])?;
+            // Peer ids are random, so this picks other successors for each owner, the same on every replica.
+            live.sort_by_key(|successor| successor.0 ^ owner.0);
+            self.reassign(owner, &live[..live.len().min(MAX_SUCCESSORS)])?;
         }
         Ok(())
     }
 
-    fn bequeath(&mut self, owner: PeerId, heirs: &[PeerId]) -> Fallible<()> {
+    fn reassign(&mut self, owner: PeerId, successors: &[PeerId]) -> Fallible<()> {
         let index = self.id.index;
-        let heirs = self.jobs.bequeath(owner, heirs)?;
-        Arc::make_mut(self.roster).change(heirs, index, |record| record.inherited_at = index);
+        let successors = self.jobs.reassign(owner, successors)?;
+        Arc::make_mut(self.roster).change(successors, index, |record| record.inherited_at = index);
         self.departed.retain(|departed| *departed != owner);
         Ok(())
     }
@@ -276,8 +278,8 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotData = Image;
     type SnapshotBuilder = Self;
 
-    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Seating)> {
-        Ok((self.applied(), self.roster().seating.clone()))
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, RaftMembership)> {
+        Ok((self.applied(), self.roster().raft_membership.clone()))
     }
 
     async fn apply<S>(&mut self, mut stream: S) -> io::Result<()>

@@ -5,7 +5,7 @@ mod jobs;
 mod log;
 mod machine;
 mod rows;
-mod shelf;
+mod subtable;
 #[cfg(test)]
 mod tests;
 

@@ -49,7 +49,7 @@ fn a_damaged_store_is_an_error_and_not_an_empty_one() {
 
 #[test]
 fn buffered_rows_behave_as_one_sorted_map() {
-    const SHELF: shelf::Shelf<Bytes> = shelf::Shelf::tagged(b't');
+    const SUBTABLE: subtable::Subtable<Bytes> = subtable::Subtable::tagged(b't');
     let folder = TempDir::new().unwrap();
     let file = Database::create(folder.path().join("rows")).unwrap();
     let (mut rows, mut model) = (rows::Rows::open(&file).unwrap(), BTreeMap::new());
@@ -72,16 +72,16 @@ fn buffered_rows_behave_as_one_sorted_map() {
                     (pieces * rows::PIECE_BYTES + random.random_range(0..9))
                         .saturating_sub(5)
                 ]);
-                SHELF.put(&mut rows, key, &value).unwrap();
+                SUBTABLE.put(&mut rows, key, &value).unwrap();
                 model.insert(key, value);
             }
             _ => assert_eq!(
-                SHELF.remove(&mut rows, key).unwrap(),
+                SUBTABLE.remove(&mut rows, key).unwrap(),
                 model.remove(&key).map_or(0, |it| size_of(&it))
             ),
         }
         let start = random.random_range(0..40);
         let expected = model.range(start..=start + 3).next().map(|(key, value)| (*key, value.clone()));
-        assert_eq!(SHELF.first_in(&rows, start, start + 3).unwrap(), expected);
+        assert_eq!(SUBTABLE.first_in(&rows, start, start + 3).unwrap(), expected);
     }
 }

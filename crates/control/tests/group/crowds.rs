@@ -66,14 +66,14 @@ fn asking_for_the_guests_costs_a_voter_no_handshake() {
 }
 
 #[test]
-fn the_voters_are_spared_while_the_cluster_is_large() {
+fn the_voters_are_dedicated_while_the_cluster_is_large() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let mut rig = Rig::up(100);
     let voters: BTreeSet<_> = rig.voters().iter().map(|voter| rig.nodes[voter].peer).collect();
     assert_eq!(voters.len(), 5);
-    rig.until(|rig| rig.nodes.values().all(|node| BTreeSet::from_iter(node.spared.clone()) == voters));
+    rig.until(|rig| rig.nodes.values().all(|node| BTreeSet::from_iter(node.dedicated.clone()) == voters));
     let other = (0..100).rfind(|index| !rig.voters().contains(index)).unwrap();
     rig.kill(other);
-    rig.until(|rig| rig.nodes.values().all(|node| node.spared.is_empty()));
+    rig.until(|rig| rig.nodes.values().all(|node| node.dedicated.is_empty()));
 }

@@ -55,9 +55,9 @@ fn unfinished_jobs_run_again_after_a_clean_stop_of_all_nodes() {
     }
     rig.start_all();
     rig.until(|rig| rig.nodes.values().any(|node| !node.assigned.is_empty()));
-    let (&heir, node) = rig.nodes.iter().find(|(_, node)| !node.assigned.is_empty()).unwrap();
+    let (&successor, node) = rig.nodes.iter().find(|(_, node)| !node.assigned.is_empty()).unwrap();
     assert_eq!(node.assigned[0].job, job("a", "args"));
-    assert_eq!(rig.ask(0, find("a")), JobStatus::Running { owner: rig.nodes[&heir].peer });
+    assert_eq!(rig.ask(0, find("a")), JobStatus::Running { owner: rig.nodes[&successor].peer });
 }
 
 #[test]

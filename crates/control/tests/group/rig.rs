@@ -31,7 +31,7 @@ pub struct Node {
     pub assigned: Vec<Assigned>,
     pub statuses: HashMap<JobId, JobStatus>,
     pub revoked: Vec<String>,
-    pub spared: Vec<PeerId>,
+    pub dedicated: Vec<PeerId>,
     pub lapses: Vec<Lapse>,
 }
 
@@ -44,7 +44,7 @@ impl Node {
         while let Ok(event) = self.events.try_recv() {
             match event {
                 Event::Member(member) => self.members.push(member),
-                Event::Spared(nodes) => self.spared = nodes,
+                Event::Dedicated(nodes) => self.dedicated = nodes,
                 Event::Joined => self.joined = true,
                 Event::Evicted => self.evicted = true,
                 Event::Failed(why) => self.failure = Some(why),
@@ -138,7 +138,7 @@ impl Rig {
             credential: self.credential.clone(),
         };
         let (control, events) = Control::start(config, incoming)?;
-        let (members, assigned, statuses, revoked, spared, lapses) = Default::default();
+        let (members, assigned, statuses, revoked, dedicated, lapses) = Default::default();
         let (joined, evicted, failure) = Default::default();
         let node = Node {
             control,
@@ -152,7 +152,7 @@ impl Rig {
             assigned,
             statuses,
             revoked,
-            spared,
+            dedicated,
             lapses,
         };
         self.nodes.insert(index, node);

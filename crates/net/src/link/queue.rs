@@ -74,11 +74,11 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::{Place, Signal};
+    use crate::frame::{Endpoint, Signal};
 
     /// The body is `size` times the receiver's id.
     fn push(queue: &mut Queue, to: u8, size: usize) -> bool {
-        let packet = Packet::new(Place::node(PeerId(0)), Place::node(PeerId(to.into())), Signal::Echo);
+        let packet = Packet::new(Endpoint::node(PeerId(0)), Endpoint::node(PeerId(to.into())), Signal::Echo);
         queue.push(&packet, &vec![to; size]) > 0
     }
 

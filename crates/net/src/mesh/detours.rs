@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 
 use super::allowance::BURST;
 use super::{Detour, Mesh, is_sound};
-use crate::frame::{Frame, Packet, Place, Signal};
+use crate::frame::{Endpoint, Frame, Packet, Signal};
 use crate::link::{LinkId, Links};
 use crate::members::Members;
 
@@ -63,7 +63,7 @@ impl Mesh {
             *it != node && *it != self.me && Some(*it) != failed && members.address(*it).is_some()
         };
         let sound = self.far_ends.iter().filter(|(link, _)| is_sound(links, **link)).map(|(_, far)| *far);
-        let sound = sound.filter(|far| !members.is_spared(*far));
+        let sound = sound.filter(|far| !members.is_dedicated(*far));
         let between = self.backbone.between(self.me, node);
         let is_linked = |it: &PeerId| between.contains(it) || self.backbone.are_mates(*it, node);
         let mut linked: Vec<_> = sound.clone().filter(is_linked).filter(eligible).collect();
@@ -72,7 +72,8 @@ impl Mesh {
         let warm_to_the_end = linked.into_iter().choose(rng);
         let warm = sound.filter(eligible).choose(rng);
         let is_taken = |chance| failed.is_none() || rand::random_bool(chance);
-        let any = members.iter().map(|it| it.peer).filter(|it| failed.is_some() || !members.is_spared(*it));
+        let any =
+            members.iter().map(|it| it.peer).filter(|it| failed.is_some() || !members.is_dedicated(*it));
         warm_to_the_end.filter(|_| is_taken(0.9)).or(warm.filter(|_| is_taken(0.75))).or_else(|| {
             any.filter(eligible)
                 .filter(|it| !self.paths.get(it).is_some_and(|path| path.is_cut(links)))
@@ -117,7 +118,7 @@ impl Mesh {
     fn probe(&self, node: PeerId, signal: Signal) -> Frame {
         Frame::Packet(Packet {
             detoured: true,
-            ..Packet::new(Place::node(self.me), Place::node(node), signal)
+            ..Packet::new(Endpoint::node(self.me), Endpoint::node(node), signal)
         })
     }
 }

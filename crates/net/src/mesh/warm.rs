@@ -31,7 +31,7 @@ impl Mesh {
     fn rebuild_if_due(&mut self, now: Duration, members: &Members) {
         if self.rebuild_at.take_if(|at| now >= *at).is_some() {
             let live: Vec<_> = members.iter().filter(|it| it.up).map(|it| it.peer).collect();
-            self.backbone = Backbone::new(self.me, &live, &members.spared);
+            self.backbone = Backbone::new(self.me, &live, &members.dedicated);
         }
     }
 
@@ -49,7 +49,7 @@ impl Mesh {
             return None;
         }
         let to_contact = self.link_to(contact, links, members);
-        let can_stand_in = |far| self.backbone.are_mates(far, node) && !members.is_spared(far);
+        let can_stand_in = |far| self.backbone.are_mates(far, node) && !members.is_dedicated(far);
         let into_group = self.far_ends.iter().filter(|(_, far)| can_stand_in(**far));
         let mut ways = to_contact.into_iter().chain(into_group.map(|(link, _)| *link));
         if let Some(sound) = ways.find(|link| is_sound(links, *link)) {

@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::channel::{Channel, Segment};
 use crate::event::Event;
-use crate::frame::{Packet, Place, Signal};
+use crate::frame::{Endpoint, Packet, Signal};
 
 /// How many peers' ended lives are remembered, so that a late packet cannot deliver a batch twice.
 const MAX_ENDED: usize = 1 << 16;
@@ -57,7 +57,7 @@ struct Ending {
 pub(crate) struct Peers {
     pub now: Duration,
     /// This peer, and where it is found.
-    pub here: Place,
+    pub here: Endpoint,
     pub moves: u32,
     pub has_majority: bool,
     /// A session watches the nodes that it depends on, and leaves the hundreds of others alone. No silence ends
@@ -76,7 +76,7 @@ pub(crate) struct Peers {
     table: FxHashMap<PeerId, Peer>,
     last_epoch: u64,
     dirty: Vec<PeerId>,
-    signals: Vec<(Place, Signal)>,
+    signals: Vec<(Endpoint, Signal)>,
     events: VecDeque<Event>,
     endings: FxHashMap<PeerId, Ending>,
     /// Each peer's highest epoch that has ended here, and the order to forget them in.
@@ -92,7 +92,7 @@ impl Peers {
     pub fn new(me: PeerId) -> Self {
         Self {
             now: Duration::ZERO,
-            here: Place::node(me),
+            here: Endpoint::node(me),
             moves: 0,
             has_majority: true,
             is_session: false,
@@ -185,7 +185,7 @@ impl Peers {
             while let Some((segment, chunk)) = peer.channel.poll_segment(self.now) {
                 send(packet(to, Signal::Segment(segment)), chunk);
                 if let Some(node) = peer.scout.take() {
-                    send(packet(Place { peer: id, node }, Signal::Segment(segment)), chunk);
+                    send(packet(Endpoint { peer: id, node }, Signal::Segment(segment)), chunk);
                 }
             }
         }
@@ -250,7 +250,7 @@ impl Peers {
     }
 
     /// Ends our channel if the segment shows that the peer's has ended, and the peer's if ours has.
-    fn is_current(&mut self, from: Place, segment: &Segment) -> bool {
+    fn is_current(&mut self, from: Endpoint, segment: &Segment) -> bool {
         let epochs = |peers: &Self| {
             peers.table.get(&from.peer).map_or((0, 0), |it| (it.channel.epoch, it.channel.peer_epoch))
         };
@@ -393,7 +393,7 @@ impl Peers {
 
     /// The gateway hears it too, and tells whoever writes to us later.
     pub fn say_goodbye(&mut self) {
-        self.signals.push((Place::node(self.here.node), Signal::Goodbye));
+        self.signals.push((Endpoint::node(self.here.node), Signal::Goodbye));
         for (id, peer) in std::mem::take(&mut self.table) {
             self.signals.push((peer.place(id, self.here), Signal::Goodbye));
             self.remember_ended(id, FOR_GOOD);
@@ -403,8 +403,8 @@ impl Peers {
 
 impl Peer {
     /// With no route to a guest, the best guess is that it shares our node.
-    fn place(&self, id: PeerId, here: Place) -> Place {
-        Place { peer: id, node: if id.is_guest() { self.via.unwrap_or(here.node) } else { id } }
+    fn place(&self, id: PeerId, here: Endpoint) -> Endpoint {
+        Endpoint { peer: id, node: if id.is_guest() { self.via.unwrap_or(here.node) } else { id } }
     }
 
     fn mark_dirty(&mut self, id: PeerId, dirty: &mut Vec<PeerId>) {

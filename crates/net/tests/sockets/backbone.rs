@@ -161,10 +161,10 @@ async fn one_silent_node_among_many_does_not_move_a_client() {
     assert_eq!(guest.ask(|net| net.gateway()).await, others[0].id);
 }
 
-async fn spare(nodes: &[Peer], spared: &[PeerId]) {
+async fn dedicate(nodes: &[Peer], dedicated: &[PeerId]) {
     for node in nodes {
-        let spared = spared.to_vec();
-        node.ask(move |net| net.set_spared(&spared)).await;
+        let dedicated = dedicated.to_vec();
+        node.ask(move |net| net.set_dedicated(&dedicated)).await;
     }
 }
 
@@ -174,16 +174,16 @@ async fn guest_of_any(world: &World) -> Peer {
 }
 
 #[tokio::test]
-async fn a_guest_leaves_a_spared_node_unless_it_named_it() {
+async fn a_guest_leaves_a_dedicated_node_unless_it_named_it() {
     let (mut world, mut nodes) = World::start::<2>(&[]).await;
     world.cluster.nodes.truncate(1);
     let (mut early, mut named) = (guest_of_any(&world).await, world.guest("bob", "n0").await);
     exchange(&mut early, &mut nodes[0], 0..1).await;
     exchange(&mut named, &mut nodes[0], 0..1).await;
     let [voter, other] = [nodes[0].id, nodes[1].id];
-    spare(&nodes, &[voter]).await;
+    dedicate(&nodes, &[voter]).await;
     for mut guest in [early, guest_of_any(&world).await] {
-        guest.expect(PATIENCE, Event::Spared(vec![voter])).await;
+        guest.expect(PATIENCE, Event::Dedicated(vec![voter])).await;
         guest.expect(PATIENCE, Event::Gateway(other)).await;
         exchange(&mut guest, &mut nodes[0], 1..100).await;
     }
@@ -191,10 +191,10 @@ async fn a_guest_leaves_a_spared_node_unless_it_named_it() {
 }
 
 #[tokio::test]
-async fn a_guest_that_reaches_only_spared_nodes_uses_them_and_still_fails_over() {
+async fn a_guest_that_reaches_only_dedicated_nodes_uses_them_and_still_fails_over() {
     let (mut world, mut nodes) = World::behind_proxies((1..=6).map(PeerId::node)).await;
     world.cluster.nodes.truncate(2);
-    spare(&nodes, &[1, 2].map(PeerId::node)).await;
+    dedicate(&nodes, &[1, 2].map(PeerId::node)).await;
     (2..6).for_each(|index| world.proxies[&(index, index)].set(Flow::Cold));
     let mut guest = guest_of_any(&world).await;
     let first = usize::from(guest.ask(|net| net.gateway()).await == nodes[1].id);
@@ -207,10 +207,10 @@ async fn a_guest_that_reaches_only_spared_nodes_uses_them_and_still_fails_over()
 }
 
 #[tokio::test]
-async fn a_detour_takes_a_spared_node_only_when_it_must() {
+async fn a_detour_takes_a_dedicated_node_only_when_it_must() {
     let (world, mut nodes) = World::start::<8>(&[(0, 1)]).await;
-    let spared: Vec<_> = nodes[3..].iter().map(|node| node.id).collect();
-    spare(&nodes, &spared).await;
+    let dedicated: Vec<_> = nodes[3..].iter().map(|node| node.id).collect();
+    dedicate(&nodes, &dedicated).await;
     let [a, b, relay, voters @ ..] = &mut nodes;
     for other in voters.iter_mut().chain([&mut *relay]) {
         exchange(a, other, 0..1).await;

@@ -79,7 +79,7 @@ pub struct ReaderSearch {
 
 /// What a debug worker can load before its task is known.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Spare {
+pub struct Prefork {
     pub profile: crate::worker::Profile,
     pub modules: Vec<String>,
 }
@@ -104,22 +104,22 @@ pub enum AgentMessage {
     /// From the owner of a task whose parent has ended, to a node that runs ancestors of it: its `Hold::below`.
     Below {
         ancestors: Vec<Ticket>,
-        stray: TaskId,
+        task: TaskId,
         pace: Pace,
     },
     /// Towards the task behind a ref: a step waits for it, so its ordered waits must not wait out a pause.
-    Urge {
+    PollObject {
         object: ObjectId,
         round: Round,
     },
     /// The same, from owner to executor.
-    UrgeAttempt {
+    PollAttempt {
         task: TaskId,
         round: Round,
     },
     FindReader(ReaderSearch),
     /// Ends a `FindReader` that found everyone held up.
-    UrgeHolders {
+    PollHolders {
         object: ObjectId,
         round: Round,
     },
@@ -265,7 +265,7 @@ pub enum AgentMessage {
     /// The session's next step may land on the receiver: subscribe, and have a debug worker ready.
     Prepare {
         route: SessionRoute,
-        spare: Spare,
+        prefork: Prefork,
     },
     /// Towards a ref's owner.
     Describe {

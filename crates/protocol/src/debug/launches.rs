@@ -23,7 +23,7 @@ pub struct Fingerprint {
     /// Both digests of the parent's earlier launches, back to its last `LaunchNotice::Launched`.
     pub earlier: Arc<[u64]>,
     /// Its parent had ended when an attach found it, so nothing has confirmed that the attempts above it still count.
-    pub is_stray: bool,
+    pub is_parentless: bool,
 }
 
 /// All that a call's result can depend on.

@@ -28,7 +28,7 @@ pub type Due = (PeerId, TaskId);
 
 /// A job that a session has attached to, whose tasks may run where nothing leads to them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sought {
+pub struct SweepTarget {
     pub job: JobId,
     /// As in `Command::Attach`.
     pub passive: bool,
@@ -85,10 +85,10 @@ pub enum Command {
     /// To every node, after `Attach`: mark these jobs' tasks whose parents have ended. Answered by `Swept`.
     Sweep {
         id: u64,
-        jobs: Vec<Sought>,
+        jobs: Vec<SweepTarget>,
     },
     /// The step has yet to land: say whom it needs, and let it through any ordered wait that it is stuck behind.
-    Urge {
+    PollStep {
         step: StepId,
         /// The results that it has armed, if it waits for a reader.
         followed: Vec<ObjectId>,
@@ -181,7 +181,7 @@ pub enum Notice {
     Unsure(u64),
     /// The nodes that were evicted lately. It goes before a `Retrying`, which may outrun the session's own news.
     Evicted(Vec<PeerId>),
-    /// An `Urge` has come to an ordered wait, which gives way on `GoFirst`. The time is by the sender's clock.
+    /// A `PollStep` has come to an ordered wait, which gives way on `GoFirst`. The time is by the sender's clock.
     Stuck {
         step: StepId,
         request: u64,

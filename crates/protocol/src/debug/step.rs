@@ -89,7 +89,7 @@ pub enum Progress {
         on: Vec<PeerId>,
         what: String,
     },
-    /// These peers join those that the step depends on. Each `Urge` is answered afresh, so none need be told in order.
+    /// These peers join those that the step depends on. Each `PollStep` is answered afresh, so none need be told in order.
     Needs(Vec<PeerId>),
     /// These results are followed. The step fails once all are `DroppedUnread`.
     Following(Vec<ObjectId>),

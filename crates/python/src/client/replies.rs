@@ -12,7 +12,7 @@ use pyo3::exceptions::PyConnectionError;
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::courier::Courier;
+use crate::callback_thread::CallbackThread;
 use crate::imported;
 use crate::inbox::Inbox;
 use crate::link::granted;
@@ -31,12 +31,12 @@ pub struct Replies {
     /// Why no more replies will come.
     ended: OnceLock<String>,
     /// Takes the batches that need Python, and all behind them. So a task's printing comes before its result.
-    in_order: Courier,
+    in_order: CallbackThread,
     batches_behind: AtomicUsize,
     print_bytes_behind: AtomicUsize,
     print_gate: Mutex<PrintGate>,
     /// Apart from `in_order`, as a callback may itself wait for a reply.
-    callbacks: Courier,
+    callbacks: CallbackThread,
 }
 
 impl Replies {

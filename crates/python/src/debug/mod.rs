@@ -121,7 +121,7 @@ impl Threads {
 #[derive(Default)]
 struct Rare {
     side_threads: Vec<ThreadHandle>,
-    /// What came for it after its seat was won, and before its function and arguments were loaded.
+    /// What came for it after its offer cell was won, and before its function and arguments were loaded.
     /// A stop must not land in a module that is being imported.
     early: Vec<ToTracer>,
 }

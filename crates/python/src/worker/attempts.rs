@@ -179,7 +179,7 @@ pub fn required() -> PyResult<Arc<Attempt>> {
 
 fn no_task(why: &'static str) -> PyErr {
     #[cfg(feature = "debugger")]
-    super::spare::give_up_if_importing();
+    super::prefork::give_up_if_importing();
     PyRuntimeError::new_err(why)
 }
 

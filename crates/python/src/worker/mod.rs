@@ -6,16 +6,16 @@
 
 pub mod attempts;
 mod context;
+pub mod core_pin;
 mod ending;
-mod habit;
 mod imports;
 mod interpreter;
-pub mod leash;
 pub mod output;
 mod pace;
-mod slot;
 #[cfg(feature = "debugger")]
-mod spare;
+mod prefork;
+mod slot;
+mod stats;
 mod task;
 
 use std::io;
@@ -38,7 +38,7 @@ use task::Functions;
 pub use task::Loaded;
 
 use crate::bundle;
-use crate::courier::Courier;
+use crate::callback_thread::CallbackThread;
 use crate::inbox::Inbox;
 use crate::link::{Link, Port, Slot, granted};
 
@@ -66,7 +66,7 @@ pub struct Worker {
     /// Taken only without Python's lock, which its holder may wait for.
     incoming: Mutex<Incoming>,
     schedule: Mutex<Schedule>,
-    callbacks: Courier,
+    callbacks: CallbackThread,
     /// Why no task can run here.
     unfit: Option<String>,
 }
@@ -113,7 +113,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
         incoming: Mutex::new(Incoming { receiver, groups: FxHashMap::default() }),
         schedule: Mutex::new(Schedule::new(main.as_ref().map(|main| main.sleeper.clone()))),
         main,
-        callbacks: Courier::default(),
+        callbacks: CallbackThread::default(),
     });
     drop(code);
     worker.link.get_or_init(|| Link::install(Port::Worker(worker), mint));
@@ -204,7 +204,7 @@ impl Worker {
                 granted(&reply).for_each(|id| self.post(&FromWorker::Release(id)));
             }
         })?;
-        me.leash.before_task(is_routine);
+        me.core_pin.before_task(is_routine);
         match wake {
             Wake::Reply(reply) => Ok(reply),
             _ => Err(attempt.why_over(py)),
@@ -263,11 +263,11 @@ impl Worker {
                 return Some(wake);
             }
             if watching {
-                me.leash.before_watch();
+                me.core_pin.before_watch();
                 self.main.iter().for_each(|_| self.signals.join_marked_core());
             }
             let mut is_signalled = false;
-            me.leash.while_asleep(|| match watching {
+            me.core_pin.while_asleep(|| match watching {
                 true => is_signalled = !self.signals.wait(seen, None),
                 false => std::thread::park(),
             });
@@ -295,16 +295,16 @@ impl Worker {
         });
         if !effects.callbacks.is_empty() || !effects.spawn.is_empty() {
             // A new thread would inherit the tie.
-            leash::untie();
+            core_pin::untie();
         }
         effects.callbacks.into_iter().for_each(|callback| self.callbacks.call(callback));
         if let [next] = &effects.wake[..]
             && self.main.is_none()
             && me.is_some_and(|me| me.is_empty())
         {
-            next.leash.pull();
+            next.core_pin.pull();
         } else {
-            effects.wake.iter().for_each(|sleeper| sleeper.leash.untie());
+            effects.wake.iter().for_each(|sleeper| sleeper.core_pin.untie());
         }
         if effects.ring {
             self.signals.ring();
@@ -328,7 +328,7 @@ impl Worker {
             };
             match wake {
                 Wake::Run(next) => {
-                    me.leash.before_task(next.attempt.is_routine);
+                    me.core_pin.before_task(next.attempt.is_routine);
                     started = Some(next);
                 }
                 #[cfg(feature = "debugger")]
@@ -345,7 +345,7 @@ impl Worker {
             self.run_tasks(py, &me, first);
             // It may have been the one that watched the ring.
             self.reschedule(None);
-            me.leash.untie();
+            me.core_pin.untie();
         };
         let builder = std::thread::Builder::new().name("hopstep-task".into()).stack_size(STACK_BYTES);
         if let Err(error) = builder.spawn(move || Python::attach(pool_thread)) {

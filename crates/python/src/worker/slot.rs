@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hopstep_protocol::worker::{BRIEF_TURN, Offer, Reply, RequestId, Seat};
+use hopstep_protocol::worker::{BRIEF_TURN, Offer, OfferCell, Reply, RequestId};
 use hopstep_protocol::{Function, ObjectId, Ticket};
 use hopstep_ring::Signals;
 use pyo3::prelude::*;
@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Attempt;
-use super::habit::Habit;
+use super::stats::FunctionStats;
 use super::task::{Functions, Started};
 use crate::inbox::Inbox;
 use crate::link::{Slot, granted};
@@ -50,7 +50,7 @@ struct Answer {
     request: RequestId,
     reply: Reply,
     /// The last offer that came before it.
-    after: Option<Seat>,
+    after: Option<OfferCell>,
 }
 
 struct Request {
@@ -71,15 +71,15 @@ struct Live {
 
 struct Turn {
     function: Function,
-    habit: Arc<Habit>,
+    stats: Arc<FunctionStats>,
     began: Instant,
 }
 
 impl Turn {
     fn end(self, blocks: bool, effects: &mut Effects) {
         let length = self.began.elapsed();
-        self.habit.note_block(blocks.then_some(length));
-        if length > BRIEF_TURN && self.habit.is_warm() {
+        self.stats.note_block(blocks.then_some(length));
+        if length > BRIEF_TURN && self.stats.is_warm() {
             effects.long_turns.push(self.function);
         }
     }
@@ -117,7 +117,7 @@ pub struct Schedule {
     requests: FxHashMap<RequestId, Request>,
     /// Replies that wait for the slot.
     answered: VecDeque<Answer>,
-    last_offer: Option<Seat>,
+    last_offer: Option<OfferCell>,
     /// The node is called when the backlog falls below this, so that more comes before it has run out.
     low_mark: usize,
     /// The most recently used is last.
@@ -157,8 +157,8 @@ impl Schedule {
     pub fn queue(&mut self, offer: Offer, functions: Option<Arc<Functions>>) {
         let place = self.offers.partition_point(|other| other.offer.spec.depth >= offer.spec.depth);
         let blocks_soon =
-            functions.as_ref().and_then(|it| it.habit(&offer)).is_some_and(|it| it.blocks_soon());
-        self.last_offer = Some(offer.seat);
+            functions.as_ref().and_then(|it| it.stats(&offer)).is_some_and(|it| it.blocks_soon());
+        self.last_offer = Some(offer.cell);
         self.offers.insert(place, Queued { offer, functions, blocks_soon });
         // An empty queue is worth a call only from a worker that has had one.
         self.low_mark = (self.backlog() * 2 / 5).max(usize::from(self.backlog() + self.unblocked.len() > 1));
@@ -171,7 +171,7 @@ impl Schedule {
             return false;
         };
         self.return_grants(&offer);
-        signals.claim(offer.seat)
+        signals.claim(offer.cell)
     }
 
     fn return_grants(&mut self, offer: &Offer) {
@@ -332,7 +332,7 @@ impl Schedule {
         }
         // The node takes back what is queued behind a task that blocks. Those offers must not keep their refs.
         while let Some(gone) =
-            self.offers.pop_back_if(|it| self.unblocked.is_empty() && !signals.is_offered(it.offer.seat))
+            self.offers.pop_back_if(|it| self.unblocked.is_empty() && !signals.is_offered(it.offer.cell))
         {
             self.return_grants(&gone.offer);
         }
@@ -376,7 +376,7 @@ impl Schedule {
     /// hand-overs are one. The node knows to end the reply's wait only if the offer came before it.
     fn take_partner(&mut self, is_me: impl Fn(&Sleeper) -> bool) -> Option<Queued> {
         let last = self.answered.front().filter(|_| self.idle.last().is_some_and(is_me))?.after?;
-        let place = self.offers.iter().position(|queued| queued.blocks_soon && queued.offer.seat <= last)?;
+        let place = self.offers.iter().position(|queued| queued.blocks_soon && queued.offer.cell <= last)?;
         self.offers.remove(place)
     }
 
@@ -392,14 +392,14 @@ impl Schedule {
     }
 
     fn start(&mut self, Queued { offer, functions, .. }: Queued, signals: &Signals) {
-        if !signals.claim(offer.seat) {
+        if !signals.claim(offer.cell) {
             return self.return_grants(&offer);
         }
-        let habit = functions.as_ref().and_then(|functions| functions.habit(&offer));
+        let stats = functions.as_ref().and_then(|functions| functions.stats(&offer));
         let is_routine =
-            habit.is_some_and(|habit| habit.count_call(&offer.spec.call.options)) && self.main.is_none();
+            stats.is_some_and(|stats| stats.count_call(&offer.spec.call.options)) && self.main.is_none();
         let function = offer.spec.call.function;
-        let first_turn = habit.map(|habit| Turn { function, habit: habit.clone(), began: Instant::now() });
+        let first_turn = stats.map(|stats| Turn { function, stats: stats.clone(), began: Instant::now() });
         let attempt = Arc::new(Attempt::new(&offer, is_routine));
         let live =
             Live { attempt: attempt.clone(), blocks: 0, pauses: 0, requests: SmallVec::new(), first_turn };

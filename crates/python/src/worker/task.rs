@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::attempts::Working;
 use super::context::Context;
-use super::habit::Habit;
+use super::stats::FunctionStats;
 use super::{Attempt, Worker, die, output};
 use crate::pickling::{self, Pickled, Received};
 use crate::{group, imported};
@@ -23,17 +23,17 @@ use crate::{group, imported};
 /// A group of functions, unpickled by the first task that needs it.
 pub struct Functions {
     group: group::Received,
-    habits: Vec<Arc<Habit>>,
+    function_stats: Vec<Arc<FunctionStats>>,
 }
 
 impl Functions {
     pub fn new(blob: Blob) -> Arc<Self> {
-        let habits = blob.functions.iter().map(|_| Arc::default()).collect();
-        Arc::new(Self { group: group::Received::new(blob), habits })
+        let function_stats = blob.functions.iter().map(|_| Arc::default()).collect();
+        Arc::new(Self { group: group::Received::new(blob), function_stats })
     }
 
-    pub fn habit(&self, offer: &Offer) -> Option<&Arc<Habit>> {
-        self.habits.get(offer.spec.call.function.index as usize)
+    pub fn stats(&self, offer: &Offer) -> Option<&Arc<FunctionStats>> {
+        self.function_stats.get(offer.spec.call.function.index as usize)
     }
 
     fn get<'py>(&self, py: Python<'py>, worker: &Worker, index: u32) -> PyResult<Bound<'py, PyAny>> {
@@ -56,7 +56,7 @@ fn unknown_function() -> PyErr {
     PyRuntimeError::new_err("the task's function did not reach its worker")
 }
 
-/// An offer whose seat has been won.
+/// An offer whose cell has been won.
 pub struct Started {
     pub offer: Offer,
     pub functions: Option<Arc<Functions>>,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 #[cfg(feature = "debugger")]
 use hopstep_protocol::debug;
-use hopstep_protocol::peer::{Abort, Heirloom, Message, Resolved, Run, Verdict};
+use hopstep_protocol::peer::{Abort, Message, Resolved, ReturnedRef, Run, Verdict};
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
 use hopstep_protocol::{JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
@@ -21,9 +21,9 @@ use rustc_hash::FxHashSet;
 
 pub use self::none::NoAgent;
 use crate::objects::{Object, Waiter};
-use crate::owner::{Mishap, Owned};
+use crate::owner::{AttemptEnd, Owned};
 use crate::requests::Request;
-use crate::room::Crowd;
+use crate::room::Children;
 use crate::{Host, Runtime};
 
 hooks! {
@@ -59,11 +59,11 @@ hooks! {
     fn verdict_received(rt: &mut Runtime<H>, task: TaskId, attempt: u32);
     fn launcher_changed(rt: &mut Runtime<H>, task: TaskId, old: Option<Ticket>);
     /// True makes the retry free for now. `cost` is the error to fail with if it cannot be paid for later.
-    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, cost: Option<&Outcome>) -> bool;
-    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, mishap: Mishap, error: &Outcome, will_retry: bool);
+    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool;
+    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool);
     fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome);
     fn task_removed(rt: &mut Runtime<H>, owned: &Owned<H::Agent>);
-    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Crowd>);
+    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>);
 
     // The executor.
     #[cfg(feature = "debugger")]
@@ -94,13 +94,13 @@ hooks! {
     fn client_leaving(rt: &mut Runtime<H>);
 
     // Refs that a task returns, which change owner.
-    fn returning_ref(rt: &Runtime<H>, returned: &mut Heirloom);
-    fn taking_ref(rt: &mut Runtime<H>, from: PeerId, returned: &mut Heirloom);
+    fn returning_ref(rt: &Runtime<H>, returned: &mut ReturnedRef);
+    fn taking_ref(rt: &mut Runtime<H>, from: PeerId, returned: &mut ReturnedRef);
     #[cfg(feature = "debugger")]
     fn took_pending_ref(rt: &mut Runtime<H>, from: PeerId, id: ObjectId, is_new: bool, debug: (Option<Box<debug::Marker>>, debug::Pace));
     fn took_refs(rt: &mut Runtime<H>, source: TaskId, objects: &[ObjectId]);
     fn asked_earlier_owner(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId);
-    fn next_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]);
+    fn later_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]);
 
     // `get` and `wait`.
     fn new_request(rt: &Runtime<H>, waiting: &Waiting) -> <H::Agent as Records>::Request;
@@ -132,7 +132,7 @@ hooks! {
     fn new_job_watcher(rt: &mut Runtime<H>, job: JobId, watcher: PeerId);
     fn job_ended(rt: &mut Runtime<H>, job: JobId);
     fn storing(rt: &mut Runtime<H>, job: JobId, id: ObjectId, value: &Resolved);
-    /// True keeps these values from the store, until `saved::advance_seals_with`.
+    /// True keeps these values from the store, until `saved::advance_gatherings_with`.
     fn withholds_values(rt: &Runtime<H>, objects: &FxHashSet<ObjectId>) -> bool;
     /// True keeps the job's result from the store, until somebody asks for it.
     fn withholds_result(rt: &Runtime<H>, job: JobId) -> bool;

@@ -19,14 +19,15 @@ pub mod lanes {
 
 pub mod objects {
     pub use crate::objects::{
-        Object, ObjectMut, Waiter, borrow, hold, is_lost, keep, leads_to_lost_ref, lend, lost_text, release,
-        release_all, resolve, stop_waiting, take_loan, take_ownership, tell_client, unseal, wait_for,
+        Object, ObjectMut, Waiter, become_owner, borrow, hold, is_lost, keep, leads_to_lost_ref, lend,
+        load_stored, lost_text, release, release_all, resolve, stop_waiting, take_loan, tell_client,
+        wait_for,
     };
 }
 
 pub mod owner {
     pub use crate::owner::{
-        Mishap, Owned, OwnedMut, OwnedState, abort_task, cancelled, fail, withdraw_backup,
+        AttemptEnd, Owned, OwnedMut, OwnedState, abort_task, cancelled, fail, withdraw_backup,
     };
 }
 
@@ -37,11 +38,11 @@ pub mod requests {
 }
 
 pub mod room {
-    pub use crate::room::{Crowd, HeldShare};
+    pub use crate::room::{Children, HeldShare};
 }
 
 pub mod saved {
-    pub use crate::saved::{Purpose, Running, advance_seals_with};
+    pub use crate::saved::{Purpose, Running, advance_gatherings_with};
 }
 
 pub mod survey {

@@ -10,7 +10,7 @@ use hopstep_protocol::peer::{Backlog, Load, Message, Stamp, Verdict};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::lag::{Lag, Norm};
+use super::round_trip::{RoundTrip, UsualRoundTrip};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, executor};
 
@@ -53,7 +53,7 @@ struct Link {
     /// Whether it has work for us, and whether we have told it that we have work for it.
     has_work: bool,
     offered_work: bool,
-    lag: Lag,
+    round_trip: RoundTrip,
 }
 
 impl Link {
@@ -69,7 +69,7 @@ pub struct Balance {
     /// Something has happened since the last look.
     changed: bool,
     next_look: Duration,
-    norm: Norm,
+    usual_round_trip: UsualRoundTrip,
 }
 
 impl Balance {
@@ -142,7 +142,7 @@ pub fn note_load(rt: &mut Runtime<impl Host>, from: PeerId, load: Load, stamp: S
     let has_free_slot = load.runnable < slots_of(rt, from);
     let link = rt.balance.links.entry(from).or_default();
     (link.heard, link.heard_at) = (load, rt.now);
-    link.lag.note(stamp, rt.now, &mut rt.balance.norm);
+    link.round_trip.note(stamp, rt.now, &mut rt.balance.usual_round_trip);
     link.offered_work &= !has_free_slot;
 }
 
@@ -162,18 +162,18 @@ pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
     let silent = (rt.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
     let weight = (silent as u64).clamp(1, MOST_WEIGHT);
     let queued = reported + u64::from(link.unreported()) * weight * FULL;
-    let lag = link.lag.in_tasks(rt.now, &rt.balance.norm) * FULL as f32;
-    queued / u64::from(slots.max(1)) + lag as u64
+    let round_trip = link.round_trip.in_tasks(rt.now, &rt.balance.usual_round_trip) * FULL as f32;
+    queued / u64::from(slots.max(1)) + round_trip as u64
 }
 
 /// Whether a task would lose more on the way to this peer than it gains by finding it idle.
-pub fn is_lagging(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
+pub fn is_slow(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
     let link = rt.balance.links.get(&peer);
-    link.is_some_and(|link| link.lag.in_tasks(rt.now, &rt.balance.norm) >= 1.0)
+    link.is_some_and(|link| link.round_trip.in_tasks(rt.now, &rt.balance.usual_round_trip) >= 1.0)
 }
 
 fn patience(rt: &Runtime<impl Host>) -> Duration {
-    if rt.tempo.is_batching() { PATIENCE_WHILE_BATCHING } else { PATIENCE }
+    if rt.arrival_rate.is_batching() { PATIENCE_WHILE_BATCHING } else { PATIENCE }
 }
 
 /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
@@ -242,7 +242,7 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
     let mut look_again = !fresh.is_empty();
     rt.peers.choose_neighbours(rt.me);
     let mut others: Vec<_> =
-        rt.peers.neighbours.iter().copied().filter(|peer| *peer != rt.me && !is_lagging(rt, *peer)).collect();
+        rt.peers.neighbours.iter().copied().filter(|peer| *peer != rt.me && !is_slow(rt, *peer)).collect();
     others.shuffle(&mut rt.random);
     for &peer in &others {
         let slots = slots_of(rt, peer);
@@ -279,7 +279,7 @@ pub fn report_load(rt: &mut Runtime<impl Host>) {
         link.has_work &= !answers_offer;
         if load != link.told || answers_offer || rt.now >= link.next_stamp {
             (link.told, link.next_stamp) = (load.clone(), rt.now + STAMP_EVERY);
-            rt.host.send(peer, Message::Load(load, link.lag.stamp(rt.now, rt.tempo.pace())));
+            rt.host.send(peer, Message::Load(load, link.round_trip.stamp(rt.now, rt.arrival_rate.pace())));
         }
     }
 }

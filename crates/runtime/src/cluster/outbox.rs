@@ -39,7 +39,7 @@ impl Outbox {
 
 /// A session's work never waits, and nor does a light client's beside a batch.
 pub fn may_batch(rt: &Runtime<impl Host>, lane: LaneId) -> bool {
-    rt.tempo.is_batching() && lane.is_production() && !rt.lanes.is_dwarfed(lane)
+    rt.arrival_rate.is_batching() && lane.is_production() && !rt.lanes.is_dwarfed(lane)
 }
 
 /// Sends a task or a result of this lane.

@@ -30,8 +30,8 @@ pub struct Peers {
     gone: FxHashMap<PeerId, String>,
 
     /// The voters of a large cluster. They get only the tasks that no other node can take.
-    pub spared: Vec<PeerId>,
-    /// With this node itself, unless it is spared. Empty when it has to be chosen afresh.
+    pub dedicated: Vec<PeerId>,
+    /// With this node itself, unless it is dedicated. Empty when it has to be chosen afresh.
     pub neighbours: Vec<PeerId>,
 }
 
@@ -41,7 +41,7 @@ fn most_neighbours(me: PeerId) -> usize {
 
 impl Peers {
     fn rank(&self, me: PeerId, peer: PeerId) -> (bool, bool, u64) {
-        (self.spared.contains(&peer), peer != me, FxBuildHasher.hash_one(peer.0 ^ me.0))
+        (self.dedicated.contains(&peer), peer != me, FxBuildHasher.hash_one(peer.0 ^ me.0))
     }
 
     pub fn is_gone(&self, peer: PeerId) -> bool {
@@ -101,7 +101,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
     }
     if member.peer == rt.me {
         let address = member.address.parse::<SocketAddr>();
-        rt.tempo.is_on_one_host = address.is_ok_and(|address| address.ip().is_loopback());
+        rt.arrival_rate.is_on_one_host = address.is_ok_and(|address| address.ip().is_loopback());
     }
     peers.note_change(rt.me, member.peer);
     let life = peers.names.entry(member.name.clone()).or_default();
@@ -117,8 +117,8 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
     }
 }
 
-pub fn on_spared(rt: &mut Runtime<impl Host>, nodes: Vec<PeerId>) {
-    rt.peers.spared = nodes;
+pub fn on_dedicated(rt: &mut Runtime<impl Host>, nodes: Vec<PeerId>) {
+    rt.peers.dedicated = nodes;
     rt.peers.neighbours.clear();
 }
 

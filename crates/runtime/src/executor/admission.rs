@@ -1,6 +1,6 @@
 //! Which tasks may take a process and memory.
 //!
-//! A task that waits keeps its process. Once a client has many such, one more starts only if no peer of it waits
+//! A task that waits keeps its process. Once a client has many such, one more starts only if no task of its class waits
 //! here already: a call of the same function at the same depth of the same job, or as another job's top. So work
 //! goes on depth first, and a task that anything but its parent waits for starts regardless.
 
@@ -11,7 +11,7 @@ use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, Function, JobId, PeerId, Spec, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
-use super::habits::Habit;
+use super::blocking_history::BlockingHistory;
 use super::{AttemptState, attempts, intake, slots};
 use crate::agent::DebugAttempt;
 use crate::counts::count_down;
@@ -24,9 +24,9 @@ const THREAD: u32 = 1;
 const PROCESS: u32 = 8;
 /// The node is crowded with this much waiting.
 const CROWD: u32 = 512 * PROCESS;
-/// With this many peers waiting for each slot, the next process for one of them is forked only so often. Thousands
+/// With this many of one class waiting for each slot, the next process for one of them is forked only so often. Thousands
 /// that wait for one thing would otherwise take the machine's CPU, and gain nothing by it.
-const PEERS_PER_SLOT: u32 = 16;
+const WAITING_PER_SLOT: u32 = 16;
 const FORK_GAP: Duration = Duration::from_millis(40);
 /// So many of one kind are queued again at a time.
 const READMITTED: usize = 32;
@@ -37,14 +37,14 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Tasks that take turns when the node is crowded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Peers {
+struct TaskClass {
     depth: u32,
     client: u64,
     job: Option<JobId>,
     function: (hopstep_protocol::BlobId, u32),
 }
 
-impl Peers {
+impl TaskClass {
     fn of(spec: &Spec) -> Self {
         let (Function { group, index }, client) = (spec.call.function, spec.call.options.tenant.client);
         Self {
@@ -63,7 +63,7 @@ pub struct Footprint(u32);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
     Ordinary,
-    /// A live task other than its parent waits for it, so it does not take turns with its peers.
+    /// A live task other than its parent waits for it, so it does not take turns with its class.
     Awaited,
     /// Nothing else can run, so it does not wait for memory either.
     Overdue,
@@ -73,8 +73,8 @@ pub enum Need {
 pub struct Admission {
     waiting: u32,
     by_client: FxHashMap<u64, u32>,
-    by_peers: FxHashMap<Peers, u32>,
-    deferred: BTreeMap<Peers, BTreeSet<Ticket>>,
+    by_class: FxHashMap<TaskClass, u32>,
+    deferred: BTreeMap<TaskClass, BTreeSet<Ticket>>,
     deferred_count: usize,
     /// Whether something has ended since the deferred were last looked at, and when that last happened.
     has_changed: bool,
@@ -111,11 +111,11 @@ impl Admission {
         self.waiting >= self.allowance() || self.sixteenths >= 12
     }
 
-    fn has_turn(&self, peers: &Peers) -> bool {
+    fn has_turn(&self, class: &TaskClass) -> bool {
         let share = self.allowance().min(self.waiting) / self.by_client.len().max(1) as u32;
         !self.is_crowded()
-            || self.by_client.get(&peers.client).is_none_or(|its| *its < share)
-            || !self.by_peers.contains_key(peers)
+            || self.by_client.get(&class.client).is_none_or(|its| *its < share)
+            || !self.by_class.contains_key(class)
     }
 
     fn has_memory(&self, spec: &Spec) -> bool {
@@ -129,10 +129,10 @@ impl Admission {
     }
 
     pub fn note_blocked(&mut self, spec: &Spec, is_shared: bool) -> Footprint {
-        let (peers, cost) = (Peers::of(spec), if is_shared { THREAD } else { PROCESS });
+        let (class, cost) = (TaskClass::of(spec), if is_shared { THREAD } else { PROCESS });
         self.waiting += cost;
-        *self.by_client.entry(peers.client).or_default() += cost;
-        *self.by_peers.entry(peers).or_default() += 1;
+        *self.by_client.entry(class.client).or_default() += cost;
+        *self.by_class.entry(class).or_default() += 1;
         Footprint(cost)
     }
 
@@ -141,22 +141,22 @@ impl Admission {
         self.reserved = self.reserved.wrapping_sub(memory);
         (self.has_changed, self.changed_at) = (self.has_changed || memory > 0 || footprint.is_some(), now);
         let Some(Footprint(cost)) = footprint else { return };
-        let peers = Peers::of(spec);
+        let class = TaskClass::of(spec);
         self.waiting -= cost;
-        count_down(&mut self.by_peers, peers);
-        let its = self.by_client.entry(peers.client).or_default();
+        count_down(&mut self.by_class, class);
+        let its = self.by_client.entry(class.client).or_default();
         *its -= cost;
         if *its == 0 {
-            self.by_client.remove(&peers.client);
+            self.by_client.remove(&class.client);
         }
     }
 
     pub fn withdraw(&mut self, spec: &Spec, ticket: Ticket) {
-        let peers = Peers::of(spec);
-        let Some(queue) = self.deferred.get_mut(&peers) else { return };
+        let class = TaskClass::of(spec);
+        let Some(queue) = self.deferred.get_mut(&class) else { return };
         self.deferred_count -= usize::from(queue.remove(&ticket));
         if queue.is_empty() {
-            self.deferred.remove(&peers);
+            self.deferred.remove(&class);
         }
     }
 
@@ -167,10 +167,15 @@ impl Admission {
 }
 
 /// Whether the lane's first attempt may start. If not, it is deferred or refused.
-pub(super) fn admit(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ticket, habit: Habit) -> bool {
+pub(super) fn admit(
+    rt: &mut Runtime<impl Host>,
+    lane: LaneId,
+    ticket: Ticket,
+    history: BlockingHistory,
+) -> bool {
     let (attempt, admission) = (&rt.executor.attempts[&ticket], &rt.executor.admission);
     let spec = &attempt.spec;
-    let is_paced = habit.may_block()
+    let is_paced = history.may_block()
         && (is_paced(rt, lane, ticket)
             || intake::begins_job(rt, ticket)
                 && intake::has_jobs_enough(rt, spec.call.options.tenant.client));
@@ -181,15 +186,15 @@ pub(super) fn admit(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ticket, h
         attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
         return false;
     }
-    let peers = Peers::of(spec);
+    let class = TaskClass::of(spec);
     let has_turn =
-        attempt.need >= Need::Awaited || !habit.may_block() || admission.has_turn(&peers) && !is_paced;
+        attempt.need >= Need::Awaited || !history.may_block() || admission.has_turn(&class) && !is_paced;
     if has_turn && admission.has_memory(spec) || attempt.need == Need::Overdue || attempt.debug.is_awaited() {
         return true;
     }
     rt.lanes.remove(lane, ticket);
     rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Deferred);
-    rt.executor.admission.deferred.entry(peers).or_default().insert(ticket);
+    rt.executor.admission.deferred.entry(class).or_default().insert(ticket);
     rt.executor.admission.deferred_count += 1;
     rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
     false
@@ -197,15 +202,15 @@ pub(super) fn admit(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ticket, h
 
 fn is_paced(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
     let (spec, admission) = (&rt.executor.attempts[&ticket].spec, &rt.executor.admission);
-    let most = PEERS_PER_SLOT * rt.slots + admission.held_waits;
+    let most = WAITING_PER_SLOT * rt.slots + admission.held_waits;
     rt.now < admission.next_paced_fork
-        && admission.by_peers.get(&Peers::of(spec)).is_some_and(|waiting| *waiting >= most)
+        && admission.by_class.get(&TaskClass::of(spec)).is_some_and(|waiting| *waiting >= most)
         && !spec.call.options.process().shared
         && rt.lanes.idle(lane).next().is_none()
 }
 
 pub(super) fn note_fork(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    if rt.executor.admission.by_peers.contains_key(&Peers::of(&rt.executor.attempts[&ticket].spec)) {
+    if rt.executor.admission.by_class.contains_key(&TaskClass::of(&rt.executor.attempts[&ticket].spec)) {
         rt.executor.admission.next_paced_fork = rt.now + FORK_GAP;
     }
 }
@@ -222,8 +227,8 @@ fn refusal(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<String> {
     if call.options.process().shared || processes < MAX_PROCESSES && !admission.is_full() {
         return None;
     }
-    let is_its = |(peers, _): &(&Peers, &u32)| peers.job == Some(attempt.spec.job);
-    let its = admission.by_peers.iter().filter(is_its).map(|(_, count)| *count as usize).sum::<usize>();
+    let is_its = |(class, _): &(&TaskClass, &u32)| class.job == Some(attempt.spec.job);
+    let its = admission.by_class.iter().filter(is_its).map(|(_, count)| *count as usize).sum::<usize>();
     let its = its.saturating_sub(admission.held_waits as usize);
     (its + 1 >= MAX_PROCESSES || its >= 16 && its * 10 >= rt.workers.len() * 9).then(|| {
         format!(
@@ -241,8 +246,8 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     }
     let admission = &rt.executor.admission;
     let room = (admission.allowance().saturating_sub(admission.waiting) as usize).clamp(1, READMITTED);
-    let open = admission.deferred.iter().filter(|(peers, _)| {
-        admission.has_turn(peers) && (peers.depth > 0 || !intake::has_jobs_enough(rt, peers.client))
+    let open = admission.deferred.iter().filter(|(class, _)| {
+        admission.has_turn(class) && (class.depth > 0 || !intake::has_jobs_enough(rt, class.client))
     });
     let due = open.flat_map(|(_, queue)| {
         queue.iter().take(room).take_while(|ticket| admission.has_memory(&rt.executor.attempts[ticket].spec))

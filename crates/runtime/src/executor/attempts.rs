@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Abort, Dep, Estate, Manner, Message, Resolved, Run, Verdict};
-use hopstep_protocol::worker::{Ending, Seat};
+use hopstep_protocol::peer::{Abort, CancelMode, Dep, Message, Resolved, Run, Transfer, Verdict};
+use hopstep_protocol::worker::{Ending, OfferCell};
 use hopstep_protocol::{
     BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId,
     Ticket, WorkerId,
@@ -31,7 +31,7 @@ pub struct Attempt<A: Records> {
     /// Its verdict has been sent, but its thread has yet to end.
     pub given_up: bool,
     /// How it is to be cancelled, if it is.
-    pub manner: Manner,
+    pub cancel_mode: CancelMode,
     pub arrived: Duration,
     /// The values of its ref arguments. A lent one is `None` until it has been fetched.
     pub deps: Vec<Option<Resolved>>,
@@ -83,7 +83,7 @@ pub enum AttemptState {
     Deferred,
     Offered {
         worker: WorkerId,
-        seat: Seat,
+        cell: OfferCell,
     },
     Running(WorkerId),
 }
@@ -98,7 +98,7 @@ impl<A: Records> Attempt<A> {
             solo: false,
             state: AttemptState::Preparing(0),
             given_up: false,
-            manner: Manner::default(),
+            cancel_mode: CancelMode::default(),
             arrived,
             deps: Vec::new(),
             borrowed: Vec::new(),
@@ -151,7 +151,7 @@ impl<A: Records> Attempt<A> {
 
 pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
     rt.balance.note_received(owner);
-    rt.tempo.note_arrival(run.spec.job, !rt.executor.attempts.is_empty());
+    rt.arrival_rate.note_arrival(run.spec.job, !rt.executor.attempts.is_empty());
     let mut borrowed = Vec::with_capacity(run.loans.len());
     for &loan in &run.loans {
         objects::borrow(rt, owner, loan);
@@ -283,12 +283,12 @@ pub fn send_verdict(
     verdict: Verdict,
 ) {
     let verdict = if objects::leads_to_lost_ref(rt, refs_in(&verdict)) { Verdict::LostRef } else { verdict };
-    let (verdict, estate) = match objects::bequeath(rt, owner, Some(by), outcomes_of(&verdict)) {
-        Ok(estate) => (verdict, estate),
-        Err(why) => (Verdict::Failed(Failure::Refused, why), Estate::default()),
+    let (verdict, transfer) = match objects::transfer_refs(rt, owner, Some(by), outcomes_of(&verdict)) {
+        Ok(transfer) => (verdict, transfer),
+        Err(why) => (Verdict::Failed(Failure::Refused, why), Transfer::default()),
     };
     let lane = rt.executor.attempts.get(&by).map(|attempt| attempt.lane());
-    outbox::send_for(rt, lane, owner, Message::Done { task, attempt, verdict, estate });
+    outbox::send_for(rt, lane, owner, Message::Done { task, attempt, verdict, transfer });
 }
 
 pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {
@@ -312,11 +312,11 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
         return;
     }
     let on_purpose = matches!(verdict, Some(Verdict::Failed(Failure::Cancelled, _)));
-    let manner = rt.executor.attempts[&ticket].manner;
+    let cancel_mode = rt.executor.attempts[&ticket].cancel_mode;
     verdict.iter().for_each(|verdict| failures::record_ending(rt, ticket, verdict, None));
     conclude(rt, ticket, verdict);
     let children = rt.executor.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
-    let children = children.filter(|_| !(on_purpose && manner.spares_children));
+    let children = children.filter(|_| !(on_purpose && cancel_mode.keeps_children));
     // First, or the failure of a child would answer one of its waits.
     if slots::unschedule(rt, ticket) {
         remove_attempt(rt, ticket);
@@ -325,8 +325,8 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     }
     for child in children.unwrap_or_default() {
         if rt.owner.get(&child).is_some_and(|owned| owned.launcher == Some(ticket)) {
-            if manner.is_forced {
-                owner::pass_manner_on(rt, rt.me, child.result(0), manner);
+            if cancel_mode.is_forced {
+                owner::pass_cancel_mode_on(rt, rt.me, child.result(0), cancel_mode);
             }
             owner::abort_task(rt, child, if on_purpose { Abort::Cancelled } else { Abort::Abandoned });
         }

@@ -2,8 +2,8 @@
 
 mod admission;
 mod attempts;
+mod blocking_history;
 mod drain;
-mod habits;
 mod intake;
 mod memory;
 mod running;
@@ -11,7 +11,7 @@ mod shares;
 mod slots;
 mod starting;
 
-use hopstep_protocol::peer::Manner;
+use hopstep_protocol::peer::CancelMode;
 use hopstep_protocol::{Function, ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
@@ -35,7 +35,7 @@ pub struct Executor<A: Records> {
     attempts: FxHashMap<Ticket, Box<Attempt<A>>>,
     /// Those that have no verdict yet, by their owner and its name for them.
     tickets: FxHashMap<(PeerId, TaskId), Ticket>,
-    habits: habits::Habits,
+    blocking_history: blocking_history::BlockingHistories,
     admission: admission::Admission,
     intake: intake::Intake,
 }
@@ -65,18 +65,18 @@ impl<A: Records> Executor<A> {
     }
 
     /// Says how the attempt is to be cancelled, if it is. False if there is no such attempt here.
-    pub fn set_manner(&mut self, owner: PeerId, task: TaskId, manner: Manner) -> bool {
+    pub fn set_cancel_mode(&mut self, owner: PeerId, task: TaskId, cancel_mode: CancelMode) -> bool {
         let attempt = self.ticket_of(owner, task).and_then(|ticket| self.attempts.get_mut(&ticket));
-        attempt.map(|attempt| attempt.manner = manner).is_some()
+        attempt.map(|attempt| attempt.cancel_mode = cancel_mode).is_some()
     }
 
     /// Whether calls of the function have lately blocked here.
     pub fn may_block(&self, function: Function) -> bool {
-        self.habits.of(function).may_block()
+        self.blocking_history.of(function).may_block()
     }
 
     pub fn note_long_turn(&mut self, function: Function) {
-        self.habits.note_long_turn(function);
+        self.blocking_history.note_long_turn(function);
     }
 
     /// How many attempts wait for a process or for memory.

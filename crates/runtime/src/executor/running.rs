@@ -1,6 +1,6 @@
 //! An attempt on its worker: it starts, blocks, resumes and ends, or is interrupted, or its worker dies.
 
-use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
 use hopstep_protocol::{Failure, Ticket, WorkerId};
@@ -23,12 +23,12 @@ pub(super) fn start_worker(rt: &mut Runtime<impl Host>, lane: LaneId, ticket: Ti
     workers::fork_worker(rt, lane, Profile::of(&attempt.spec.call, is_shared(rt, attempt)))
 }
 
-/// Any word from an attempt shows that it has won its seat.
+/// Any word from an attempt shows that it has won its offer cell.
 pub fn note_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
-    if let AttemptState::Offered { worker, seat } = attempt.state {
+    if let AttemptState::Offered { worker, cell } = attempt.state {
         attempt.state = AttemptState::Running(worker);
-        rt.workers.note_started(worker, ticket, seat, &mut rt.lanes);
+        rt.workers.note_started(worker, ticket, cell, &mut rt.lanes);
     }
 }
 
@@ -40,11 +40,11 @@ pub fn begin_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let worker = rt.workers.note_blocked(id, attempt.is_runnable(), rt.now, &mut rt.lanes);
     attempt.waits += 1;
     if ticket != Ticket::CLIENT && attempt.footprint.is_none() {
-        rt.executor.habits.note_blocked(attempt.spec.call.function);
+        rt.executor.blocking_history.note_blocked(attempt.spec.call.function);
         attempt.footprint = Some(rt.executor.admission.note_blocked(&attempt.spec, worker.profile.is_shared));
     }
     let strands_offers = worker.may_block && !worker.offers.is_empty();
-    if strands_offers && slots::take_offers_back(rt, id, SEATS) {
+    if strands_offers && slots::take_offers_back(rt, id, MAX_OFFERS) {
         rt.host.tell(id, ToWorker::Nudge);
     }
 }
@@ -58,7 +58,7 @@ pub fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         was_runnable,
         is_runnable: attempt.is_runnable(),
         milli_cpus: call.options.milli_cpus,
-        is_brief: rt.executor.habits.of(call.function).is_brief(),
+        is_brief: rt.executor.blocking_history.of(call.function).is_brief(),
     };
     let worker = rt.workers.note_woken(id, waking, rt.now, &mut rt.lanes);
     if worker.interrupted > 0 {
@@ -72,8 +72,8 @@ pub fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     let leaving = Leaving {
-        offer: if let AttemptState::Offered { seat, .. } = attempt.state {
-            Some((ticket, seat))
+        offer: if let AttemptState::Offered { cell, .. } = attempt.state {
+            Some((ticket, cell))
         } else {
             None
         },
@@ -92,7 +92,7 @@ pub(super) fn note_finished(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(id) = attempt.worker() else { return };
     rt.workers.end_turn(id, rt.now);
     if attempt.footprint.is_none() {
-        rt.executor.habits.note_never_blocked(attempt.spec.call.function);
+        rt.executor.blocking_history.note_never_blocked(attempt.spec.call.function);
     }
 }
 
@@ -107,12 +107,12 @@ pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         return;
     }
     requests::drop_requests(rt, |request| request.by == ticket);
-    if rt.executor.attempts[&ticket].manner.is_forced && rt.workers[&id].alive == 1 {
+    if rt.executor.attempts[&ticket].cancel_mode.is_forced && rt.workers[&id].alive == 1 {
         return workers::kill(rt, id);
     }
     rt.host.tell(id, ToWorker::Interrupt(ticket));
     rt.host.tell(id, ToWorker::Nudge);
-    slots::take_offers_back(rt, id, SEATS);
+    slots::take_offers_back(rt, id, MAX_OFFERS);
     rt.timers.cancel(Alarm::Stuck(id));
     rt.timers.set(Alarm::Stuck(id), rt.now + CLEAN_UP_TIME);
 }
@@ -128,7 +128,7 @@ pub fn attempts_on(rt: &Runtime<impl Host>, id: WorkerId) -> Vec<Ticket> {
 }
 
 pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
-    let Some(&Worker { life, was_spare, .. }) = rt.workers.get(&id) else { return };
+    let Some(&Worker { life, was_preforked, .. }) = rt.workers.get(&id) else { return };
     workers::note_exit(rt, id);
     rt.balance.note_input();
     agent::worker_lost(rt, id);
@@ -140,7 +140,10 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
         .all(|ticket| matches!(rt.executor.attempts[ticket].state, AttemptState::Offered { .. }));
     let culprit = rt.host.running(id).filter(|running| tickets.contains(running));
     let culprit = culprit
-        .or(tickets.first().copied().filter(|_| if first_offer { !was_spare } else { tickets.len() == 1 }))
+        .or(tickets
+            .first()
+            .copied()
+            .filter(|_| if first_offer { !was_preforked } else { tickets.len() == 1 }))
         .filter(|_| life != Life::Killed);
     for ticket in tickets {
         if culprit == Some(ticket) {

@@ -11,7 +11,7 @@ use crate::{Host, Runtime};
 /// Two heavy lanes on one slot take turns, and neither falls under this part of its share meanwhile.
 const LIGHT: f32 = 0.75;
 
-/// One lane's standing among those that want the same slots.
+/// One lane's share among those that want the same slots.
 #[derive(Clone, Copy)]
 pub struct Share {
     pub lane: LaneId,
@@ -75,12 +75,11 @@ impl Shares {
 
 pub(super) fn shares(rt: &Runtime<impl Host>) -> Shares {
     let mut shares = SmallVec::<[Share; 4]>::new();
-    for (lane, standing) in rt.lanes.active() {
+    for (lane, usage) in rt.lanes.active() {
         let is_same_user =
-            |other: &Share| other.lane.shares_slots_with(lane) && rt.lanes.user(other.lane) == standing.user;
+            |other: &Share| other.lane.shares_slots_with(lane) && rt.lanes.user(other.lane) == usage.user;
         let user = shares.iter().position(is_same_user).unwrap_or(shares.len());
-        let (is_low, recent, running, is_open) =
-            (standing.is_low, standing.recent, standing.running, standing.has_queue);
+        let (is_low, recent, running, is_open) = (usage.is_low, usage.recent, usage.running, usage.has_queue);
         shares.push(Share { lane, is_low, user, slots: 0.0, recent, running, must_yield: false, is_open });
     }
     for index in 0..shares.len() {

@@ -8,12 +8,12 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::worker::{Offer, Readiness, ToWorker};
 use hopstep_protocol::{Outcome, Ticket, WorkerId};
 
-use super::habits::Habit;
+use super::blocking_history::BlockingHistory;
 use super::shares::Share;
 use super::{Attempt, AttemptState, admission, intake, running, shares, starting};
 use crate::agent::{DebugAttempt, Records};
@@ -67,7 +67,7 @@ pub fn enqueue(rt: &mut Runtime<impl Host>, ticket: Ticket, again: bool) {
     rt.lanes.push(lane, &attempt.spec.call.options.tenant, depth, ticket, awaited || again);
 }
 
-/// Takes an attempt out of its queue or its seat, so that it is `Preparing`. False if it has started.
+/// Takes an attempt out of its queue or its offer cell, so that it is `Preparing`. False if it has started.
 pub fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let attempt = &rt.executor.attempts[&ticket];
     match attempt.state {
@@ -75,7 +75,7 @@ pub fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
         AttemptState::Running(_) => return false,
         AttemptState::Queued { lane } => rt.lanes.remove(lane, ticket),
         AttemptState::Deferred => rt.executor.admission.withdraw(&attempt.spec, ticket),
-        AttemptState::Offered { worker, seat } if rt.host.take_back(worker, seat) => {
+        AttemptState::Offered { worker, cell } if rt.host.take_back(worker, cell) => {
             running::leave_worker(rt, ticket)
         }
         AttemptState::Offered { .. } => {
@@ -129,22 +129,22 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
     if !lane.is_production() {
         agent::choosing_worker(rt, ticket);
     }
-    let habit = rt.executor.habits.of(rt.executor.attempts[&ticket].spec.call.function);
-    if !admission::admit(rt, lane, ticket, habit) {
+    let history = rt.executor.blocking_history.of(rt.executor.attempts[&ticket].spec.call.function);
+    if !admission::admit(rt, lane, ticket, history) {
         return true;
     }
     let (usage, attempt) = (usage_of(rt, lane, share.is_low), &rt.executor.attempts[&ticket]);
     let must_claim = reads_marked_result(attempt);
-    let mut spot = find_spot(rt, attempt, habit, share, &usage, attempt.debug.is_awaited());
+    let mut spot = find_spot(rt, attempt, history, share, &usage, attempt.debug.is_awaited());
     if spot.is_none() && running::is_shared(rt, attempt) && may_be_deadlocked(rt, lane, attempt.spec.depth) {
-        spot = find_spot(rt, &rt.executor.attempts[&ticket], habit, share, &usage, true);
+        spot = find_spot(rt, &rt.executor.attempts[&ticket], history, share, &usage, true);
     }
     let Some(spot) = spot else { return false };
     rt.lanes.remove(lane, ticket);
     if must_claim && agent::claims_arguments(rt, ticket) {
         return true;
     }
-    if habit.may_block() && intake::begins_job(rt, ticket) {
+    if history.may_block() && intake::begins_job(rt, ticket) {
         intake::note_job(rt, ticket, lane);
     }
     share.running += u32::from(!matches!(spot, Spot::Behind(_)));
@@ -152,7 +152,7 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
         Spot::Idle(worker) | Spot::Aside(worker) | Spot::Behind(worker) => worker,
         Spot::NewWorker => running::start_worker(rt, lane, ticket),
     };
-    offer_to(rt, worker, ticket, habit, matches!(spot, Spot::Aside(_)));
+    offer_to(rt, worker, ticket, history, matches!(spot, Spot::Aside(_)));
     true
 }
 
@@ -184,7 +184,7 @@ fn usage_of(rt: &Runtime<impl Host>, lane: LaneId, is_low: bool) -> Usage {
         if is_long || !worker.may_block {
             usage.lasting_milli_cpus += u64::from(worker.milli_cpus);
             usage.own_lasting_milli_cpus += u64::from(worker.milli_cpus) * u64::from(worker.lane == lane);
-            usage.has_long_tasks |= is_long || !worker.is_brisk;
+            usage.has_long_tasks |= is_long || !worker.is_quick;
         }
     }
     usage
@@ -234,7 +234,7 @@ fn may_be_deadlocked(rt: &mut Runtime<impl Host>, lane: LaneId, depth: u32) -> b
 fn find_spot<H: Host>(
     rt: &Runtime<H>,
     attempt: &Attempt<H::Agent>,
-    habit: Habit,
+    history: BlockingHistory,
     share: &Share,
     usage: &Usage,
     awaited: bool,
@@ -246,7 +246,7 @@ fn find_spot<H: Host>(
     let is_over_share = share.is_low || usage.own_lasting_milli_cpus > u64::from(share.whole_slots()) * 1000;
     let must_shrink =
         share.must_yield && !share.is_light() || is_over_share && usage.lasting_milli_cpus > capacity;
-    if !is_shared && habit.is_brief() && milli_cpus <= 1000 && !must_shrink {
+    if !is_shared && history.is_brief() && milli_cpus <= 1000 && !must_shrink {
         let for_parents = idle.clone().find(|(_, worker)| worker.may_block);
         if let Some((id, _)) = for_parents.filter(|_| usage.brief < BRIEF_PER_SLOT * rt.slots) {
             return Some(Spot::Aside(id));
@@ -265,13 +265,13 @@ fn find_spot<H: Host>(
             // Parents and leaves keep to their own processes, whose caches are warm for them.
             idle.clone()
                 .take(16)
-                .find(|(_, worker)| worker.may_block == habit.may_block())
+                .find(|(_, worker)| worker.may_block == history.may_block())
                 .or_else(|| idle.next())
         };
         return Some(idle.map_or(Spot::NewWorker, |(id, _)| Spot::Idle(id)));
     }
     // In a session's lane, the task in front may pause at any moment.
-    let waits_for_idle = habit.may_block() && !is_shared
+    let waits_for_idle = history.may_block() && !is_shared
         || !lane.is_production()
         || call.options.process().memory > 0
         || reads_marked_result(attempt)
@@ -295,18 +295,18 @@ pub(super) fn offer_to(
     rt: &mut Runtime<impl Host>,
     id: WorkerId,
     ticket: Ticket,
-    habit: Habit,
+    history: BlockingHistory,
     is_aside: bool,
 ) {
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
-    let turn = Turn { may_block: habit.may_block(), is_aside, now: rt.now };
-    let (seat, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
+    let turn = Turn { may_block: history.may_block(), is_aside, now: rt.now };
+    let (cell, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
     rt.executor.admission.reserve(&attempt.spec);
-    attempt.state = AttemptState::Offered { worker: id, seat };
+    attempt.state = AttemptState::Offered { worker: id, cell };
     let deps = attempt.deps.iter().flatten().filter_map(|value| Outcome::payload(&value.outcome));
     let mut offer = Offer {
         ticket,
-        seat,
+        cell,
         spec: attempt.spec.clone(),
         attempt: attempt.number,
         deps: deps.cloned().collect(),
@@ -357,7 +357,7 @@ pub fn tick(rt: &mut Runtime<impl Host>) {
         if rt.workers.take_woken(id) {
             rt.host.tell(id, ToWorker::Nudge);
         }
-        take_offers_back(rt, id, SEATS);
+        take_offers_back(rt, id, MAX_OFFERS);
         rt.balance.note_input();
     }
 }
@@ -367,7 +367,7 @@ impl Worker {
         (1..self.window).contains(&self.runnable)
             && self.takes_offers()
             && !self.may_block
-            && self.is_brisk
+            && self.is_quick
             && self.milli_cpus == milli_cpus
             && self.still_ticks < LONG_TICKS
     }

@@ -19,8 +19,8 @@ pub(super) fn bypass_starting_workers(rt: &mut Runtime<impl Host>) {
         if let (Some(idle), &[ticket]) = (idle, &worker.offers[..])
             && slots::unschedule(rt, ticket)
         {
-            let habit = rt.executor.habits.of(rt.executor.attempts[&ticket].spec.call.function);
-            slots::offer_to(rt, idle, ticket, habit, false);
+            let history = rt.executor.blocking_history.of(rt.executor.attempts[&ticket].spec.call.function);
+            slots::offer_to(rt, idle, ticket, history, false);
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_protocol::copies::CopyMessage;
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
-use hopstep_protocol::peer::{Estate, Message, Resolved};
+use hopstep_protocol::peer::{Message, Resolved, Transfer};
 use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::{ObjectId, Outcome, Payload, PeerId};
 use rustc_hash::FxHashMap;
@@ -263,7 +263,7 @@ fn take_copy(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId, bytes: B
     let bytes = rt.host.keep_value(id, bytes);
     keep_copy(rt, id, bytes.clone(), Some(source));
     let value = Resolved::new(Outcome::Value(Payload { bytes, refs: Vec::new() }), None);
-    values::take_value(rt, source, id, value, Estate::default());
+    values::take_value(rt, source, id, value, Transfer::default());
 }
 
 /// The object has been freed here. A copy that came from another peer stays until that one says.

@@ -4,10 +4,10 @@
 //! reached zero, so order does not matter. A receiver then moves its loan to the owner, so that it does not
 //! depend on a machine in between.
 
-use hopstep_protocol::peer::{Loan, Message, Standing};
+use hopstep_protocol::peer::{Loan, Message, Provenance};
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
 
-use super::{Object, estate, is_lost, lost, values};
+use super::{Object, is_lost, lost, transfer, values};
 use crate::counts::count_down;
 use crate::{Host, Runtime};
 
@@ -22,60 +22,63 @@ pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
         object.was_lent_on |= object.owner != rt.me;
         object.owner
     });
-    Loan { object: id, owner: owner.unwrap_or(rt.me), standing: standing_of(rt, id) }
+    Loan { object: id, owner: owner.unwrap_or(rt.me), provenance: provenance_of(rt, id) }
 }
 
-/// An earlier owner's value is only a copy, and its heir may have made again a ref that is lost in it.
-fn is_spoilt<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
+/// An earlier owner's value is only a copy, and its later owner may have made again a ref that is lost in it.
+fn is_broken<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
     let inner = object.outcome.iter().flat_map(Outcome::refs).copied();
-    object.has_heirs && object.is_readable() && estate::leads_to_lost_ref(rt, inner)
+    object.has_later_owners && object.is_readable() && transfer::leads_to_lost_ref(rt, inner)
 }
 
-fn standing_of(rt: &Runtime<impl Host>, id: ObjectId) -> Standing {
+fn provenance_of(rt: &Runtime<impl Host>, id: ObjectId) -> Provenance {
     match rt.objects.table.get(&id) {
-        Some(object) if is_spoilt(rt, object) || is_being_mended(rt, object) => Standing::Lost,
-        Some(object) if !object.stranded => object.standing,
-        Some(_) if !estate::leads_to_lost_ref(rt, [id].into_iter()) => Standing::Copy,
-        _ => Standing::Lost,
+        Some(object) if is_broken(rt, object) || is_being_refetched(rt, object) => Provenance::Lost,
+        Some(object) if !object.is_ownerless => object.provenance,
+        Some(_) if !transfer::leads_to_lost_ref(rt, [id].into_iter()) => Provenance::Copy,
+        _ => Provenance::Lost,
     }
 }
 
 /// The object lasts to the end of the turn, and after that for as long as something here holds it.
-pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, standing }: Loan) {
+pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, provenance }: Loan) {
     let owner_is_gone = rt.peers.is_gone(owner) || owner == rt.me;
-    // The heir of a copy may keep its loan from here, and two loans in a ring would never be repaid.
-    let is_from_heir = || rt.objects.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
-    let is_outranked =
-        |own| standing > own && !(own != Standing::Lost && standing == Standing::Title && is_from_heir());
-    let was_dropped =
-        |it: &Object<_>| it.has_heirs && it.outcome.as_ref().is_some_and(is_lost) && is_from_heir();
+    // The later owner of a copy may keep its loan from here, and two loans in a ring would never be repaid.
+    let is_from_later_owner = || rt.objects.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
+    let is_outranked = |own| {
+        provenance > own
+            && !(own != Provenance::Lost && provenance == Provenance::Original && is_from_later_owner())
+    };
+    let was_dropped = |it: &Object<_>| {
+        it.has_later_owners && it.outcome.as_ref().is_some_and(is_lost) && is_from_later_owner()
+    };
     if rt
         .objects
         .table
         .get(&id)
-        .is_some_and(|it| is_spoilt(rt, it) || is_being_mended(rt, it) || was_dropped(it))
+        .is_some_and(|it| is_broken(rt, it) || is_being_refetched(rt, it) || was_dropped(it))
     {
-        if !owner_is_gone && standing != Standing::Lost {
-            mend_spoilt_copy(rt, id, owner);
+        if !owner_is_gone && provenance != Provenance::Lost {
+            refetch_broken_copy(rt, id, owner);
         }
         return rt.send(from, Message::Repay(id));
     }
-    let own = rt.objects.table.contains_key(&id).then(|| standing_of(rt, id));
+    let own = rt.objects.table.contains_key(&id).then(|| provenance_of(rt, id));
     if own.is_some_and(|own| owner_is_gone || !is_outranked(own)) {
         if let Some(object) = rt.objects.table.get_mut(&id).filter(|it| it.owner != owner && !owner_is_gone) {
-            object.other_owner = (standing == Standing::Title).then_some(owner).or(object.other_owner);
+            object.other_owner = (provenance == Provenance::Original).then_some(owner).or(object.other_owner);
         }
-        drop_spoilt_copy(rt, id);
+        drop_broken_copy(rt, id);
         return rt.send(from, Message::Repay(id));
     }
     let object = values::revive(rt, id, owner);
-    object.standing = standing;
+    object.provenance = provenance;
     let (earlier, wanted) = (object.lender.replace(from), !object.waiters.is_empty());
     if let Some(earlier) = earlier {
         rt.send(earlier, Message::Repay(id));
     }
     if owner_is_gone {
-        return strand(rt, id);
+        return lose_owner(rt, id);
     }
     if owner != from {
         rt.send(owner, Message::Borrow(id));
@@ -85,30 +88,30 @@ pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owne
     }
 }
 
-/// Fetches the value again, for the refs inside it. An earlier owner takes no loan, as its heir may have one from it.
-fn mend_spoilt_copy(rt: &mut Runtime<impl Host>, id: ObjectId, heir: PeerId) {
+/// Fetches the value again, for the refs inside it. An earlier owner takes no loan, as its later owner may have one from it.
+fn refetch_broken_copy(rt: &mut Runtime<impl Host>, id: ObjectId, later_owner: PeerId) {
     if rt.objects.table[&id].outcome.is_some() {
         let object = values::revive(rt, id, rt.me);
-        (object.has_heirs, object.asked) = (true, Some(heir));
-        rt.send(heir, Message::Fetch(id));
+        (object.has_later_owners, object.asked) = (true, Some(later_owner));
+        rt.send(later_owner, Message::Fetch(id));
     }
 }
 
-fn is_being_mended<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
-    object.has_heirs && object.outcome.is_none() && object.task.is_none() && object.owner == rt.me
+fn is_being_refetched<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
+    object.has_later_owners && object.outcome.is_none() && object.task.is_none() && object.owner == rt.me
 }
 
 /// The refs inside a value are lent only when it is fetched. If one is lost here, every retry would meet that.
-fn drop_spoilt_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
+fn drop_broken_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let object = &rt.objects.table[&id];
-    let (owner, standing) = (object.owner, object.standing);
+    let (owner, provenance) = (object.owner, object.provenance);
     let inner = object.outcome.as_ref().map_or(&[][..], Outcome::refs);
     if owner == rt.me || rt.me.is_guest() || inner.is_empty() {
         return;
     }
-    if estate::leads_to_lost_ref(rt, inner.iter().copied()) {
+    if transfer::leads_to_lost_ref(rt, inner.iter().copied()) {
         let object = values::revive(rt, id, owner);
-        object.standing = standing;
+        object.provenance = provenance;
         if !object.waiters.is_empty() {
             values::fetch(rt, id, None);
         }
@@ -123,8 +126,8 @@ pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
 
 pub fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {
     let object = rt.objects.table.get_mut(&id).filter(|object| object.owner == owner);
-    if let Some(spare) = object.map_or(Some(owner), |object| object.lender.replace(owner)) {
-        rt.send(spare, Message::Repay(id));
+    if let Some(redundant) = object.map_or(Some(owner), |object| object.lender.replace(owner)) {
+        rt.send(redundant, Message::Repay(id));
     }
 }
 
@@ -152,7 +155,11 @@ pub fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
     }
     ownerless.into_iter().for_each(|id| turn_to_other_owner(rt, id));
     for id in unanswered {
-        if is_being_mended(rt, &rt.objects.table[&id]) { strand(rt, id) } else { values::fetch(rt, id, None) }
+        if is_being_refetched(rt, &rt.objects.table[&id]) {
+            lose_owner(rt, id)
+        } else {
+            values::fetch(rt, id, None)
+        }
     }
 }
 
@@ -166,7 +173,7 @@ fn turn_to_other_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
             && object.outcome.is_none()
             && !rt.peers.is_gone(*other)
     };
-    let Some(other) = object.other_owner.filter(is_of_use) else { return strand(rt, id) };
+    let Some(other) = object.other_owner.filter(is_of_use) else { return lose_owner(rt, id) };
     (object.owner, object.other_owner) = (other, None);
     let is_wanted = !object.waiters.is_empty();
     rt.send(other, Message::Borrow(id));
@@ -176,9 +183,9 @@ fn turn_to_other_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
 }
 
 /// Goes on without the object's owner: with our copy, if we have one.
-fn strand(rt: &mut Runtime<impl Host>, id: ObjectId) {
+fn lose_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
-    (object.owner, object.stranded) = (rt.me, true);
+    (object.owner, object.is_ownerless) = (rt.me, true);
     let is_pending = object.outcome.is_none();
     repay_lender(rt, id);
     if is_pending {
@@ -200,7 +207,7 @@ pub fn take_loan(rt: &mut Runtime<impl Host>, id: ObjectId, lender: PeerId) -> b
 }
 
 /// Becomes the object's owner. It may have been borrowed, and two loans in a ring would never be repaid.
-pub fn take_ownership(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn become_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
     values::object_or_new(rt, id, rt.me).owner = rt.me;
     repay_lender(rt, id);
 }

@@ -1,10 +1,10 @@
 //! The objects: what each ref resolves to, who holds it and waits for it, and how it passes between peers.
 
 mod copies;
-mod estate;
 mod loans;
+mod owner_chain;
 mod receipts;
-mod succession;
+mod transfer;
 mod unread;
 mod values;
 
@@ -12,18 +12,22 @@ use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
 pub use self::copies::{check_copies, copies_lost_peer, on_copy_message, on_value_moved};
-pub use self::estate::{MAX_CARGO_BYTES, bequeath, decline, inherit, leads_to_lost_ref, too_large};
 pub use self::loans::{
-    borrow, lend, lend_directly, repay_lender, settle_loans_with, switch_lender, take_loan, take_ownership,
+    become_owner, borrow, lend, lend_directly, repay_lender, settle_loans_with, switch_lender, take_loan,
     take_repayment,
 };
+pub use self::owner_chain::{
+    ask_earlier_owner_for, keep_returned_refs_of, release_returned_refs_of, serve_later_owner,
+};
 pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
-pub use self::succession::{ask_earlier_owner_for, keep_heirlooms_of, release_heirlooms_of, serve_heir};
+pub use self::transfer::{
+    MAX_CARGO_BYTES, accept_transfer, decline_transfer, leads_to_lost_ref, too_large, transfer_refs,
+};
 pub use self::unread::{expect_reader_of_task, report_what_is_left, tell_client};
 pub use self::values::{
     INLINE_BYTES, Object, ObjectMut, Waiter, add_result, fetch, free_unheld, grant, hand_out, hold, is_lost,
-    keep, lost, lost_text, put, release, release_all, reset, resolve, resolve_result, restore, serve_value,
-    stop_waiting, take_grant_back, take_resolved, take_value, unseal, wait_for,
+    keep, load_stored, lost, lost_text, put, release, release_all, reset, resolve, resolve_result, restore,
+    serve_value, stop_waiting, take_grant_back, take_resolved, take_value, wait_for,
 };
 use crate::agent::Records;
 
@@ -35,7 +39,7 @@ pub struct Objects<A: Records> {
     unheld: Vec<ObjectId>,
     /// What has been lent to each peer, and how often.
     loans: FxHashMap<PeerId, FxHashMap<ObjectId, u32>>,
-    /// The heirlooms that are kept for each lost heir.
+    /// The returned refs that are kept for each lost later owner.
     unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
     copies: copies::Copies,
     unread: unread::Unread,

@@ -1,6 +1,6 @@
-//! A ref that was returned while it was pending is read nowhere until its last heir has the value.
+//! A ref that was returned while it was pending is read nowhere until its last owner has the value.
 //!
-//! Until then an heir may run the call again. So each earlier owner withholds the value from all but its heirs, and
+//! Until then a later owner may run the call again. So each earlier owner withholds the value from all but its later owners, and
 //! waits for their receipts. A value that is lost on its way has then been read by nobody.
 
 use hopstep_protocol::peer::Message;
@@ -14,7 +14,7 @@ use crate::{Host, Runtime};
 #[derive(Default)]
 pub struct Receipts {
     awaited: SmallVec<[PeerId; 1]>,
-    /// An heir has the value. It may have asked in the place of one whose eviction is not yet known here.
+    /// A later owner has the value. It may have asked in the place of one whose eviction is not yet known here.
     is_delivered: bool,
     /// The earlier owner that waits for ours.
     owed: Option<PeerId>,
@@ -25,33 +25,33 @@ impl<A: Records> Object<A> {
         self.outcome.is_some() && self.receipts.as_ref().is_none_or(|it| it.awaited.is_empty())
     }
 
-    fn awaits_receipt_from(&self, heir: PeerId) -> bool {
-        self.receipts.as_ref().is_some_and(|it| it.awaited.contains(&heir))
+    fn awaits_receipt_from(&self, later_owner: PeerId) -> bool {
+        self.receipts.as_ref().is_some_and(|it| it.awaited.contains(&later_owner))
     }
 }
 
-/// Sends the heir the value, now or when it comes.
-pub(super) fn add_heir(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId) {
+/// Sends the later owner the value, now or when it comes.
+pub(super) fn add_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
     // A borrower's copy would have the refs inside it only lent.
-    values::stop_waiting(rt, id, Waiter::Borrower(heir));
+    values::stop_waiting(rt, id, Waiter::Borrower(later_owner));
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
-    object.has_heirs = true;
-    if !object.is_readable() && !object.awaits_receipt_from(heir) {
-        object.receipts.get_or_insert_default().awaited.push(heir);
+    object.has_later_owners = true;
+    if !object.is_readable() && !object.awaits_receipt_from(later_owner) {
+        object.receipts.get_or_insert_default().awaited.push(later_owner);
     }
     if object.outcome.is_none() {
-        values::wait_for(rt, id, Waiter::Heir(heir));
+        values::wait_for(rt, id, Waiter::LaterOwner(later_owner));
     } else {
-        values::send_value(rt, heir, id, true);
-        ask_for_receipt(rt, heir, id);
+        values::send_value(rt, later_owner, id, true);
+        ask_for_receipt(rt, later_owner, id);
     }
 }
 
-/// The ref has been returned to this peer again, so its heirs so far are now earlier owners.
+/// The ref has been returned to this peer again, so its later owners so far are now earlier owners.
 pub(super) fn take_ref_back(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     for waiter in &mut object.waiters {
-        if let Waiter::Heir(peer) = *waiter {
+        if let Waiter::LaterOwner(peer) = *waiter {
             *waiter = Waiter::Borrower(peer);
         }
     }
@@ -61,33 +61,37 @@ pub(super) fn take_ref_back(rt: &mut Runtime<impl Host>, id: ObjectId) {
 
 /// Wakes those waiters that may have an outcome that has just come.
 #[cold]
-pub(super) fn wake_heirs(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {
+pub(super) fn wake_later_owners(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     if object.is_readable() || object.outcome.as_ref().is_some_and(is_lost) {
         give_receipt(rt, id);
         return values::wake(rt, id, waiters);
     }
     let awaited = object.receipts.as_ref().map(|it| it.awaited.clone()).unwrap_or_default();
-    let (heirs, readers) = waiters.into_iter().partition(|it| matches!(it, Waiter::Heir(_)));
+    let (later_owners, readers) = waiters.into_iter().partition(|it| matches!(it, Waiter::LaterOwner(_)));
     object.waiters = readers;
-    values::wake(rt, id, heirs);
-    awaited.into_iter().for_each(|heir| ask_for_receipt(rt, heir, id));
+    values::wake(rt, id, later_owners);
+    awaited.into_iter().for_each(|later_owner| ask_for_receipt(rt, later_owner, id));
 }
 
-pub(super) fn awaiting_receipts_from(rt: &Runtime<impl Host>, heir: PeerId) -> Vec<ObjectId> {
-    let awaiting = rt.objects.table.iter().filter(|(_, object)| object.awaits_receipt_from(heir));
+pub(super) fn awaiting_receipts_from(rt: &Runtime<impl Host>, later_owner: PeerId) -> Vec<ObjectId> {
+    let awaiting = rt.objects.table.iter().filter(|(_, object)| object.awaits_receipt_from(later_owner));
     let mut awaiting: Vec<_> = awaiting.map(|(id, _)| *id).collect();
     awaiting.sort_unstable();
     awaiting
 }
 
-/// An evicted heir cannot say whether it had passed the ref on.
-fn ask_for_receipt(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId) {
-    if rt.peers.is_gone(heir) {
-        take_receipt(rt, heir, id, true);
-    } else if rt.objects.table.get(&id).is_some_and(|it| it.outcome.is_some() && it.awaits_receipt_from(heir))
+/// An evicted later owner cannot say whether it had passed the ref on.
+fn ask_for_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
+    if rt.peers.is_gone(later_owner) {
+        take_receipt(rt, later_owner, id, true);
+    } else if rt
+        .objects
+        .table
+        .get(&id)
+        .is_some_and(|it| it.outcome.is_some() && it.awaits_receipt_from(later_owner))
     {
-        rt.send(heir, Message::AskReceipt(id));
+        rt.send(later_owner, Message::AskReceipt(id));
     }
 }
 
@@ -98,7 +102,8 @@ pub fn take_ask_for_receipt(rt: &mut Runtime<impl Host>, from: PeerId, id: Objec
             object.receipts.get_or_insert_default().owed = Some(from);
         }
         object => {
-            let is_lost = object.is_some_and(|it| it.has_heirs && it.outcome.as_ref().is_some_and(is_lost));
+            let is_lost =
+                object.is_some_and(|it| it.has_later_owners && it.outcome.as_ref().is_some_and(is_lost));
             rt.send(from, Message::Receipt { object: id, is_lost });
         }
     }
@@ -120,12 +125,15 @@ pub(super) fn give_last_receipt(rt: &mut Runtime<impl Host>, id: ObjectId, recei
     }
 }
 
-pub fn take_receipt(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, is_lost: bool) {
-    let object =
-        rt.objects.table.get_mut(&id).filter(|it| it.outcome.is_some() && it.awaits_receipt_from(heir));
+pub fn take_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId, is_lost: bool) {
+    let object = rt
+        .objects
+        .table
+        .get_mut(&id)
+        .filter(|it| it.outcome.is_some() && it.awaits_receipt_from(later_owner));
     let Some(receipts) = object.and_then(|object| object.receipts.as_mut()) else { return };
-    // A ref can have two heirs after a lost channel, and one that gives up does not speak for the other.
-    receipts.awaited.retain(|other| *other != heir && !rt.peers.is_gone(*other));
+    // A ref can have two later owners after a lost channel, and one that gives up does not speak for the other.
+    receipts.awaited.retain(|other| *other != later_owner && !rt.peers.is_gone(*other));
     receipts.is_delivered |= !is_lost;
     if !receipts.is_delivered && receipts.awaited.is_empty() {
         drop_unread(rt, id);
@@ -143,18 +151,18 @@ fn wake_readers(rt: &mut Runtime<impl Host>, id: ObjectId) {
     values::wake(rt, id, waiters);
 }
 
-/// An heir may yet make another value, so this one is never read.
+/// A later owner may yet make another value, so this one is never read.
 fn drop_unread(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     let unread = object.outcome.replace(lost(id));
-    object.stranded = true;
+    object.is_ownerless = true;
     values::release_all(rt, unread.iter().flat_map(|outcome| outcome.refs()).copied());
     give_receipt(rt, id);
     loans::repay_lender(rt, id);
     wake_readers(rt, id);
 }
 
-/// The channel to the heir was lost, and any question with it.
-pub fn ask_again_for_receipts(rt: &mut Runtime<impl Host>, heir: PeerId) {
-    awaiting_receipts_from(rt, heir).into_iter().for_each(|id| ask_for_receipt(rt, heir, id));
+/// The channel to the later owner was lost, and any question with it.
+pub fn ask_again_for_receipts(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
+    awaiting_receipts_from(rt, later_owner).into_iter().for_each(|id| ask_for_receipt(rt, later_owner, id));
 }

@@ -55,7 +55,7 @@ pub fn expect_reader_of_task(rt: &mut Runtime<impl Host>, task: TaskId, outcome:
     let results = owned.spec.call.results().filter(is_held).count() as u32;
     let error = Error { job: owned.spec.job, outcome: outcome.clone(), results };
     match results {
-        // With an heir, it is the heir's to read.
+        // With a later owner, it is the later owner's to read.
         0 if owned.line.is_empty() => report_unread(rt, task, error),
         0 => {}
         _ => _ = rt.objects.unread.errors.insert(task, error),

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Estate, Message, Resolved, Standing};
+use hopstep_protocol::peer::{Message, Provenance, Resolved, Transfer};
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
 use smallvec::SmallVec;
 
 use super::receipts::Receipts;
-use super::{copies, estate, loans, receipts, unread};
+use super::{copies, loans, receipts, transfer, unread};
 use crate::agent::{DebugObject, Records};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, executor, owner, requests, saved};
@@ -19,23 +19,23 @@ const LINGER: Duration = Duration::from_secs(1);
 
 pub struct Object<A: Records> {
     /// Grants to workers, loans to peers, and calls and values that contain the ref.
-    pub holds: u32,
+    pub ref_count: u32,
     /// Once set, it holds the refs inside it.
     pub outcome: Option<Outcome>,
     pub owner: PeerId,
-    /// Who keeps it alive for us. An owned object has one if it is an heirloom.
+    /// Who keeps it alive for us. An owned object has one if it is a returned ref.
     pub lender: Option<PeerId>,
     /// Another owner that a later loan named, as many nodes stand in for a client. It is asked if this one is lost.
     pub(super) other_owner: Option<PeerId>,
     /// Who is going to send the outcome.
     pub asked: Option<PeerId>,
-    /// Its owner was lost. The next loan of it is taken up, as an heir may have made it again.
-    pub stranded: bool,
-    /// What its owner has, until it is stranded.
-    pub standing: Standing,
+    /// Its owner was lost. The next loan of it is taken up, as a later owner may have made it again.
+    pub is_ownerless: bool,
+    /// What its owner has, until it is ownerless.
+    pub provenance: Provenance,
     /// It was passed on while it was pending.
-    pub has_heirs: bool,
-    /// While any is awaited, the outcome is only for heirs.
+    pub has_later_owners: bool,
+    /// While any is awaited, the outcome is only for later owners.
     pub(super) receipts: Option<Box<Receipts>>,
     /// It was lent from here in another owner's name, and the borrower may have yet to reach that owner.
     pub(super) was_lent_on: bool,
@@ -51,7 +51,7 @@ pub struct Object<A: Records> {
 pub struct ObjectMut<'a, A: Records> {
     pub debug: &'a mut A::Object,
     pub outcome: &'a Option<Outcome>,
-    pub stranded: bool,
+    pub is_ownerless: bool,
     pub maker: Option<Ticket>,
     pub task: Option<TaskId>,
     pub waiters: &'a [Waiter],
@@ -63,7 +63,7 @@ impl<A: Records> Object<A> {
         ObjectMut {
             debug: &mut self.debug,
             outcome: &self.outcome,
-            stranded: self.stranded,
+            is_ownerless: self.is_ownerless,
             maker: self.maker,
             task: self.task,
             waiters: &self.waiters,
@@ -79,8 +79,8 @@ pub enum Waiter {
     /// An attempt here that takes it as an argument.
     Attempt(Ticket),
     Borrower(PeerId),
-    Heir(PeerId),
-    Seal(u64),
+    LaterOwner(PeerId),
+    Gathering(u64),
     /// The saved job whose top-level task produces it.
     Job(JobId),
     /// The agent, which wants the value for itself.
@@ -90,7 +90,7 @@ pub enum Waiter {
 impl Waiter {
     pub fn peer(self) -> Option<PeerId> {
         match self {
-            Self::Borrower(peer) | Self::Heir(peer) => Some(peer),
+            Self::Borrower(peer) | Self::LaterOwner(peer) => Some(peer),
             _ => None,
         }
     }
@@ -99,15 +99,15 @@ impl Waiter {
 impl<A: Records> Object<A> {
     pub(super) fn new(owner: PeerId) -> Self {
         Self {
-            holds: 0,
+            ref_count: 0,
             outcome: None,
             owner,
             lender: None,
             other_owner: None,
             asked: None,
-            stranded: false,
-            standing: Standing::Title,
-            has_heirs: false,
+            is_ownerless: false,
+            provenance: Provenance::Original,
+            has_later_owners: false,
             receipts: None,
             was_lent_on: false,
             maker: None,
@@ -143,7 +143,7 @@ pub(super) fn object_or_new<H: Host>(
     })
 }
 
-/// Makes a stranded object pending again, with a new owner.
+/// Makes an ownerless object pending again, with a new owner.
 pub(super) fn revive<H: Host>(rt: &mut Runtime<H>, id: ObjectId, owner: PeerId) -> &mut Object<H::Agent> {
     let stale = object_or_new(rt, id, owner).outcome.take();
     release_all(rt, stale.iter().flat_map(Outcome::refs).copied());
@@ -152,22 +152,22 @@ pub(super) fn revive<H: Host>(rt: &mut Runtime<H>, id: ObjectId, owner: PeerId) 
         requests::wait_again(rt, id);
     }
     let object = object_or_new(rt, id, owner);
-    (object.owner, object.stranded, object.asked) = (owner, false, None);
-    (object.task, object.standing) = (None, Standing::Title);
-    (object.has_heirs, object.was_lent_on) = (false, false);
+    (object.owner, object.is_ownerless, object.asked) = (owner, false, None);
+    (object.task, object.provenance) = (None, Provenance::Original);
+    (object.has_later_owners, object.was_lent_on) = (false, false);
     object
 }
 
 pub fn hold(rt: &mut Runtime<impl Host>, id: ObjectId) {
     // A ref that nobody lent us must fail, not hang.
-    let unknown = || Object { outcome: Some(lost(id)), stranded: true, ..Object::new(rt.me) };
-    rt.objects.table.entry(id).or_insert_with(unknown).holds += 1;
+    let unknown = || Object { outcome: Some(lost(id)), is_ownerless: true, ..Object::new(rt.me) };
+    rt.objects.table.entry(id).or_insert_with(unknown).ref_count += 1;
 }
 
 pub fn release(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
-    object.holds -= 1;
-    if object.holds == 0 {
+    object.ref_count -= 1;
+    if object.ref_count == 0 {
         rt.objects.unheld.push(id);
     }
 }
@@ -181,7 +181,7 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
         let std::collections::hash_map::Entry::Occupied(entry) = rt.objects.table.entry(id) else {
             continue;
         };
-        if entry.get().holds > 0 {
+        if entry.get().ref_count > 0 {
             continue;
         }
         let object = entry.remove();
@@ -220,7 +220,7 @@ pub fn put(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, id: Object
 
 pub fn restore(rt: &mut Runtime<impl Host>, worker: WorkerId, objects: Vec<(ObjectId, Outcome)>) {
     let ids: Vec<_> = objects.iter().map(|(id, _)| *id).collect();
-    unseal(rt, objects);
+    load_stored(rt, objects);
     ids.into_iter().for_each(|id| grant(rt, worker, id));
 }
 
@@ -275,7 +275,7 @@ pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) 
     if is_error {
         unread::expect_reader_of_ref(rt, id);
     }
-    if has_receipts { receipts::wake_heirs(rt, id, waiters) } else { wake(rt, id, waiters) }
+    if has_receipts { receipts::wake_later_owners(rt, id, waiters) } else { wake(rt, id, waiters) }
 }
 
 pub(super) fn wake(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {
@@ -285,9 +285,9 @@ pub(super) fn wake(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<
             Waiter::Task(task) => owner::argument_ready(rt, task),
             Waiter::Attempt(ticket) => executor::prerequisite_ready(rt, ticket),
             Waiter::Borrower(peer) => send_value(rt, peer, id, false),
-            Waiter::Heir(peer) => send_value(rt, peer, id, true),
-            Waiter::Seal(seal) => saved::advance_seal(rt, seal),
-            Waiter::Job(job) => saved::seal_result(rt, job),
+            Waiter::LaterOwner(peer) => send_value(rt, peer, id, true),
+            Waiter::Gathering(gathering) => saved::advance_gathering(rt, gathering),
+            Waiter::Job(job) => saved::gather_result(rt, job),
             Waiter::Agent => agent::woken(rt),
         }
     }
@@ -313,33 +313,39 @@ pub fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
     }
 }
 
-/// An heir also gets the refs that the object's maker made, as heirlooms.
-pub(super) fn send_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, is_heir: bool) {
-    let maker = if is_heir { rt.objects.table[&id].maker } else { None };
+/// A later owner also gets the refs that the object's maker made, as returned refs.
+pub(super) fn send_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, is_later_owner: bool) {
+    let maker = if is_later_owner { rt.objects.table[&id].maker } else { None };
     // Any other borrower serves only the arguments of its own tasks.
     let speaks_for_it = |object: &Object<_>| object.owner == rt.me || object.owner.is_guest();
-    let mut value = resolved(rt, id, !is_heir && rt.objects.table.get(&id).is_some_and(speaks_for_it));
-    let estate =
-        estate::bequeath(rt, to, maker, std::slice::from_ref(&value.outcome)).unwrap_or_else(|why| {
+    let mut value = resolved(rt, id, !is_later_owner && rt.objects.table.get(&id).is_some_and(speaks_for_it));
+    let transfer = transfer::transfer_refs(rt, to, maker, std::slice::from_ref(&value.outcome))
+        .unwrap_or_else(|why| {
             value.outcome = Outcome::Failed(Failure::Refused, why);
-            Estate::default()
+            Transfer::default()
         });
     agent::sending_value(rt, id, to);
-    if is_heir || !copies::serve_copy(rt, to, id, &value) {
-        rt.send(to, Message::Value { object: id, value, estate });
+    if is_later_owner || !copies::serve_copy(rt, to, id, &value) {
+        rt.send(to, Message::Value { object: id, value, transfer });
     }
 }
 
-pub fn take_value(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, value: Resolved, estate: Estate) {
+pub fn take_value(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    id: ObjectId,
+    value: Resolved,
+    transfer: Transfer,
+) {
     let awaited =
         rt.objects.table.get(&id).filter(|object| object.outcome.is_none() && object.asked == Some(from));
-    let Some(object) = awaited else { return estate::decline(rt, from, estate) };
+    let Some(object) = awaited else { return transfer::decline_transfer(rt, from, transfer) };
     let (maker, borrowed) = (object.maker, object.owner != rt.me);
     let task = object.task;
     if is_lost(&value.outcome) && owner::takes_over_lost(rt, task, from) {
         return;
     }
-    estate::inherit(rt, from, task, maker, estate);
+    transfer::accept_transfer(rt, from, task, maker, transfer);
     let Some(value) = owner::unless_early(rt, from, id, value) else { return };
     if borrowed
         && value.outcome.size() > INLINE_BYTES
@@ -355,11 +361,11 @@ pub fn take_value(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, value
 pub fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     let arbitrated = object.debug.arrive(&value);
-    // An heir has no more need of the old owner, unless reads are claimed there, or its heirs or borrowers may ask there.
-    let is_needed = (arbitrated || object.has_heirs || object.was_lent_on) && !is_lost(&value.outcome);
+    // A later owner has no more need of the old owner, unless reads are claimed there, or its later owners or borrowers may ask there.
+    let is_needed = (arbitrated || object.has_later_owners || object.was_lent_on) && !is_lost(&value.outcome);
     let paid_off = object.lender.take_if(|_| object.owner == rt.me && !is_needed);
     let task = object.task;
-    object.stranded |= (task.is_none() || object.has_heirs) && is_lost(&value.outcome);
+    object.is_ownerless |= (task.is_none() || object.has_later_owners) && is_lost(&value.outcome);
     resolve(rt, id, value.outcome);
     if let Some(lender) = paid_off {
         rt.send(lender, Message::Repay(id));
@@ -371,31 +377,31 @@ pub fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved)
 #[inline]
 pub fn add_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, maker: Option<Ticket>) {
     let result = Object { maker, task: Some(task), ..Object::new(rt.me) };
-    if let Some(Object { holds, .. }) = rt.objects.table.insert(id, result) {
-        rt.objects.table.entry(id).and_modify(|result| result.holds = holds);
+    if let Some(Object { ref_count, .. }) = rt.objects.table.insert(id, result) {
+        rt.objects.table.entry(id).and_modify(|result| result.ref_count = ref_count);
     }
 }
 
 /// Gives an owned task's result its outcome.
 #[inline]
 pub fn resolve_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, outcome: Outcome) {
-    // It may have been freed and then borrowed again, from an heir that has run the task itself.
+    // It may have been freed and then borrowed again, from a later owner that has run the task itself.
     let Some(object) = rt.objects.table.get_mut(&id).filter(|object| object.task == Some(task)) else {
         return;
     };
-    // An heir may make it again and lend it here, and an earlier owner may come to borrow it from here.
+    // A later owner may make it again and lend it here, and an earlier owner may come to borrow it from here.
     if object.outcome.is_none() && is_lost(&outcome) {
-        object.stranded |= object.has_heirs;
+        object.is_ownerless |= object.has_later_owners;
         loans::repay_lender(rt, id);
     }
     resolve(rt, id, outcome);
 }
 
 /// Makes gathered values into objects again. They last the turn unless something holds them.
-pub fn unseal(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)>) {
+pub fn load_stored(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)>) {
     for (id, _) in &objects {
         let object = object_or_new(rt, *id, rt.me);
-        if object.stranded || object.standing < Standing::Title {
+        if object.is_ownerless || object.provenance < Provenance::Original {
             revive(rt, *id, rt.me);
         }
         // It needs no other peer now, and that peer may come to borrow it from here.
@@ -415,7 +421,7 @@ pub fn unseal(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)>) {
         rt.objects
             .table
             .entry(id)
-            .and_modify(|object| object.stranded |= object.outcome.is_none() && is_lost(&outcome));
+            .and_modify(|object| object.is_ownerless |= object.outcome.is_none() && is_lost(&outcome));
         resolve(rt, id, outcome);
         // Anyone may have read it from the store.
         hand_out(rt, id);

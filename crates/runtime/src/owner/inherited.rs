@@ -1,13 +1,13 @@
 //! Tasks whose refs were returned to this peer while they were pending. An earlier owner is still running each.
 //!
-//! `objects::succession` has the rule: this peer runs the call again only when no earlier owner can send its results.
+//! `objects::owner_chain` has the rule: this peer runs the call again only when no earlier owner can send its results.
 
 use std::sync::Arc;
 
-use hopstep_protocol::peer::{Abort, HeirloomState, Resolved};
+use hopstep_protocol::peer::{Abort, Resolved, ReturnedRefState};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
-use super::{Mishap, Owned, OwnedState, tasks};
+use super::{AttemptEnd, Owned, OwnedState, tasks};
 use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
@@ -35,9 +35,9 @@ pub fn inherit_task(
     true
 }
 
-/// A ref that comes back has had more owners meanwhile. They may still need it, and then later heirs ask them.
-pub fn extend_line(rt: &mut Runtime<impl Host>, state: &HeirloomState) {
-    let HeirloomState::Pending { spec, line, .. } = state else { return };
+/// A ref that comes back has had more owners meanwhile. They may still need it, and then later owners ask them.
+pub fn extend_line(rt: &mut Runtime<impl Host>, state: &ReturnedRefState) {
+    let ReturnedRefState::Pending { spec, line, .. } = state else { return };
     let Some(owned) = rt.owner.tasks.get_mut(&spec.call.task) else { return };
     for owner in [&rt.me].into_iter().chain(line) {
         if !owned.line.contains(owner) {
@@ -67,7 +67,7 @@ pub(super) fn source_of(rt: &Runtime<impl Host>, task: TaskId) -> Option<PeerId>
 }
 
 /// Asks again for all that was to come over a lost channel.
-pub fn reclaim_heirlooms_from(rt: &mut Runtime<impl Host>, peer: PeerId) {
+pub fn reclaim_returned_refs_from(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let cut_off = rt.owner.tasks.iter().filter(|(_, owned)| owned.state == OwnedState::Inherited(peer));
     let mut cut_off: Vec<_> = cut_off.map(|(task, _)| *task).collect();
     cut_off.sort_unstable();
@@ -152,6 +152,6 @@ pub fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker:
         }
     }
     let why = format!("task {task}, or a ref that it needed, was lost on {}", rt.peers.name_of(maker));
-    tasks::retry_or_fail(rt, task, Mishap::Bystander, Outcome::Failed(Failure::Crashed, why));
+    tasks::retry_or_fail(rt, task, AttemptEnd::Bystander, Outcome::Failed(Failure::Crashed, why));
     true
 }

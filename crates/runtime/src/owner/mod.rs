@@ -15,13 +15,13 @@ pub use self::backups::{
     backups_lost_peer, look_at_executors, start_backups, withdraw_backup, withdraw_backups,
 };
 pub use self::inherited::{
-    extend_line, inherit_task, prune_inherited, reclaim_heirlooms_from, takes_over_lost, unless_early,
+    extend_line, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
 };
 pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
-    Mishap, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, argument_ready,
+    AttemptEnd, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, argument_ready,
     await_arguments, cancelled, change_launcher, fail, inherit_options, launch, note_needed, own_job,
-    pass_manner_on, retry_tasks_on, take_verdict,
+    pass_cancel_mode_on, retry_tasks_on, take_verdict,
 };
 use crate::agent::Records;
 

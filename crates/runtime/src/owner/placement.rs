@@ -24,9 +24,9 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(2);
 const STRANGERS_FROM: u64 = 2 * FULL;
 /// While short tasks go in batches, a packet of its own counts as this much pressure. A task that is to be spread
 /// pays half of it for staying here, so it takes a packet that is leaving anyway.
-const PACKET_FARE: u64 = 8 * FULL;
-const HOME_FARE: u64 = PACKET_FARE / 2;
-/// Batches keep to this many neighbours. A packet to another pays double, so it goes only under imbalance.
+const PACKET_COST: u64 = 8 * FULL;
+const HOME_COST: u64 = PACKET_COST / 2;
+/// Batches keep to this many neighbours. A packet to another costs double, so it goes only under imbalance.
 const NEAR: usize = 6;
 /// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
 /// many of those that are placed together go to one node.
@@ -61,13 +61,13 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
     while let Some(task) = queue.peek() {
         if let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
             let (depth, call) = (owned.spec.depth + u32::from(owned.is_needed), &owned.spec.call);
-            let is_parent = rt.tempo.is_batching() && rt.executor.may_block(call.function);
+            let is_parent = rt.arrival_rate.is_batching() && rt.executor.may_block(call.function);
             let (spread, siblings) = (call.options.spread, if is_parent { &parents[..] } else { &[] });
             let next = run
                 .filter(|(node, left)| *left > 0 && !is_parent && balance::has_room(rt, *node, client, depth))
                 .filter(|(node, _)| spread || *node != rt.me)
                 .or_else(|| {
-                    Some((least_loaded(rt, client, depth, spread, siblings)?, rt.tempo.longest_run()))
+                    Some((least_loaded(rt, client, depth, spread, siblings)?, rt.arrival_rate.longest_run()))
                 });
             let Some((node, left)) = next else { break };
             run = Some((node, left - 1));
@@ -132,19 +132,19 @@ fn node_in_place_of(rt: &mut Runtime<impl Host>, idle: PeerId, task: TaskId) -> 
     rt.peers
         .live
         .get(&idle)
-        .filter(|node| !node.quiet && !node.is_draining && !rt.peers.spared.contains(&idle))?;
+        .filter(|node| !node.quiet && !node.is_draining && !rt.peers.dedicated.contains(&idle))?;
     rt.peers.choose_neighbours(rt.me);
     balance::refresh_own_load(rt);
     let neighbours = &rt.peers.neighbours;
-    let idle = Some(idle)
-        .filter(|idle| balance::has_room(rt, *idle, client, depth) && !balance::is_lagging(rt, *idle));
+    let idle =
+        Some(idle).filter(|idle| balance::has_room(rt, *idle, client, depth) && !balance::is_slow(rt, *idle));
     if idle.is_some_and(|idle| neighbours.contains(&idle)) {
         return idle;
     }
     let elsewhere = neighbours.iter().filter(|it| **it != rt.me && state != OwnedState::Sent(**it));
     let open = elsewhere.filter(|it| balance::has_room(rt, **it, client, depth));
     let best = open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min();
-    let packets_cost_most = rt.tempo.longest_run() > 1;
+    let packets_cost_most = rt.arrival_rate.longest_run() > 1;
     match best {
         Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
         _ => idle.filter(|_| !packets_cost_most),
@@ -177,9 +177,9 @@ fn required_node(rt: &Runtime<impl Host>, spec: &Spec) -> Choice {
         return Choice::Node(node);
     }
     let large = rt.peers.live.iter().filter(|(_, node)| fits(node.slots));
-    let is_spared = |peer| rt.peers.spared.contains(peer);
+    let is_dedicated = |peer| rt.peers.dedicated.contains(peer);
     let best = large.min_by_key(|(peer, node)| {
-        (node.quiet, node.is_draining, is_spared(*peer), balance::pressure(rt, **peer, client))
+        (node.quiet, node.is_draining, is_dedicated(*peer), balance::pressure(rt, **peer, client))
     });
     best.map_or_else(
         || Choice::Impossible(format!("the task needs num_cpus={cpus}, and no node has that many slots")),
@@ -231,15 +231,15 @@ fn cheapest(
 ) -> Option<PeerId> {
     let ranked = rt.peers.neighbours.iter().copied().enumerate();
     let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
-    let fare = |rank, peer| match peer {
-        _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_FARE,
-        _ if peer == rt.me => HOME_FARE * u64::from(spread),
+    let cost = |rank, peer| match peer {
+        _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_COST,
+        _ if peer == rt.me => HOME_COST * u64::from(spread),
         _ if rt.outbox.is_holding_for(peer) => 0,
-        _ if rank <= NEAR => PACKET_FARE,
-        _ => 2 * PACKET_FARE,
+        _ if rank <= NEAR => PACKET_COST,
+        _ => 2 * PACKET_COST,
     };
     let open = in_turn.filter(|(_, peer)| balance::has_room(rt, *peer, client, depth));
-    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + fare(rank, peer))
+    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer))
         .map(|(_, peer)| peer)
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopstep_protocol::limits::MAX_DEPTH;
-use hopstep_protocol::peer::{Abort, Estate, Manner, Message, Resolved, Verdict};
+use hopstep_protocol::peer::{Abort, CancelMode, Message, Resolved, Transfer, Verdict};
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 
@@ -76,7 +76,7 @@ impl OwnedState {
 
 /// Why an attempt is over without a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mishap {
+pub enum AttemptEnd {
     Raised,
     TimedOut,
     Crashed,
@@ -218,7 +218,7 @@ pub fn take_verdict(
     task: TaskId,
     attempt: u32,
     verdict: Verdict,
-    estate: Estate,
+    transfer: Transfer,
 ) {
     if !rt.owner.backups.is_empty() {
         backups::withdraw_backup_if_beaten(rt, from, task, attempt);
@@ -226,10 +226,10 @@ pub fn take_verdict(
     let current =
         |owned: &&mut Box<Owned<_>>| owned.state == OwnedState::Sent(from) && owned.attempt == attempt;
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(current) else {
-        return objects::decline(rt, from, estate);
+        return objects::decline_transfer(rt, from, transfer);
     };
     let launcher = owned.launcher;
-    objects::inherit(rt, from, Some(task), launcher, estate);
+    objects::accept_transfer(rt, from, Some(task), launcher, transfer);
     agent::verdict_received(rt, task, attempt);
     act_on_verdict(rt, from, task, verdict);
 }
@@ -239,12 +239,12 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
     match verdict {
         Verdict::Returned(outcomes) => complete(rt, task, outcomes),
         Verdict::Raised { error, retry: false } => fail(rt, task, error),
-        Verdict::Raised { error, retry: true } => retry_or_fail(rt, task, Mishap::Raised, error),
+        Verdict::Raised { error, retry: true } => retry_or_fail(rt, task, AttemptEnd::Raised, error),
         Verdict::Failed(Failure::TimedOut, why) => {
-            retry_or_fail(rt, task, Mishap::TimedOut, failed(Failure::TimedOut, &why))
+            retry_or_fail(rt, task, AttemptEnd::TimedOut, failed(Failure::TimedOut, &why))
         }
         Verdict::Failed(failure @ (Failure::Crashed | Failure::OutOfMemory), why) => {
-            retry_or_fail(rt, task, Mishap::Crashed, failed(failure, &why))
+            retry_or_fail(rt, task, AttemptEnd::Crashed, failed(failure, &why))
         }
         Verdict::Failed(failure, why) => fail(rt, task, Outcome::Failed(failure, why)),
         // Only a retry of its parent can give it refs that work, and reading this brings one about.
@@ -256,7 +256,7 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
                 "task {task} lost its worker, or a ref that it needed, on {}",
                 rt.peers.name_of(from)
             );
-            retry_or_fail(rt, task, Mishap::Bystander, failed(Failure::Crashed, &why));
+            retry_or_fail(rt, task, AttemptEnd::Bystander, failed(Failure::Crashed, &why));
         }
         Verdict::Bounced(_) if rt.owner.tasks.get(&task).is_some_and(|owned| owned.cancelled) => {
             fail(rt, task, failed(Failure::Cancelled, &cancelled(task)))
@@ -293,24 +293,24 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     complete(rt, task, std::iter::repeat(error));
 }
 
-pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, mishap: Mishap, error: Outcome) {
+pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: AttemptEnd, error: Outcome) {
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     if owned.cancelled {
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
     }
     let max_retries = owned.spec.call.options.max_retries;
     // Only once, or a child that always crashes would have its parent retried for ever.
-    let free = mishap == Mishap::Bystander && !owned.solo && max_retries > 0;
+    let free = end == AttemptEnd::Bystander && !owned.solo && max_retries > 0;
     let has_retries = owned.retries_used < max_retries;
-    let free = agent::defers_retry(rt, task, mishap, (!free).then_some(&error)) || free;
+    let free = agent::defers_retry(rt, task, end, (!free).then_some(&error)) || free;
     let retry = free || has_retries;
-    agent::attempt_failed(rt, task, mishap, &error, retry);
+    agent::attempt_failed(rt, task, end, &error, retry);
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|_| retry) else {
         return fail(rt, task, error);
     };
     owned.retries_used += u32::from(!free && max_retries != u32::MAX);
     owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
-    owned.solo |= matches!(mishap, Mishap::Crashed | Mishap::Bystander);
+    owned.solo |= matches!(end, AttemptEnd::Crashed | AttemptEnd::Bystander);
     if owned.is_inherited() {
         owned.line.clear();
         let early = std::mem::take(&mut owned.early);
@@ -327,7 +327,7 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
     lost.retain(|task| inherited::source_of(rt, *task).is_none());
     for task in lost {
         let why = format!("task {task} was lost with machine {}", rt.peers.name_of(peer));
-        retry_or_fail(rt, task, Mishap::MachineLost, Outcome::Failed(Failure::Crashed, why));
+        retry_or_fail(rt, task, AttemptEnd::MachineLost, Outcome::Failed(Failure::Crashed, why));
     }
 }
 
@@ -391,8 +391,8 @@ pub fn abandon_owned(rt: &mut Runtime<impl Host>) {
 }
 
 /// Towards the attempt that produces the object. An owner names the task's first result to its executor.
-pub fn pass_manner_on(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, manner: Manner) {
-    if rt.executor.set_manner(from, id.0, manner) {
+pub fn pass_cancel_mode_on(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, cancel_mode: CancelMode) {
+    if rt.executor.set_cancel_mode(from, id.0, cancel_mode) {
         return;
     }
     let object = rt.objects.get(&id);
@@ -404,6 +404,6 @@ pub fn pass_manner_on(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, m
         None => object.filter(|it| it.outcome.is_none() && it.owner != rt.me).map(|it| (it.owner, id)),
     };
     if let Some((peer, next)) = next {
-        rt.send(peer, Message::Manner(next, manner));
+        rt.send(peer, Message::CancelMode(next, cancel_mode));
     }
 }

@@ -8,8 +8,8 @@ use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Spec, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::seal;
-use super::seal::Purpose;
+use super::gathering;
+use super::gathering::Purpose;
 use crate::agent::Records;
 use crate::objects::{MAX_CARGO_BYTES, Waiter, too_large};
 use crate::timers::Alarm;
@@ -133,7 +133,7 @@ pub fn submit_job(rt: &mut Runtime<impl Host>, worker: WorkerId, request: Reques
     let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker });
     // The tasks that make the job's arguments may need the submitter's slot.
     executor::begin_wait(rt, launch.by);
-    seal::begin_seal(rt, roots, Purpose::Submit { job, by: launch.by, worker, request });
+    gathering::begin_gathering(rt, roots, Purpose::Submit { job, by: launch.by, worker, request });
 }
 
 pub(super) fn save_job(
@@ -264,7 +264,7 @@ pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, st
             Outcome::Failed(Failure::Missing, why)
         }
         JobStatus::Done(SavedResult { outcome, objects }) => {
-            objects::unseal(rt, objects);
+            objects::load_stored(rt, objects);
             outcome
         }
     };
@@ -369,7 +369,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     running.submitter = rt.saved.askers.get(&job).and_then(|askers| Some(askers.first()?.peer));
     running.user = saved.user;
     agent::job_loaded(rt, job, true);
-    objects::unseal(rt, saved.objects);
+    objects::load_stored(rt, saved.objects);
     objects::add_result(rt, task.result(0), task, None);
     objects::hold(rt, task.result(0));
     objects::wait_for(rt, task.result(0), Waiter::Job(job));
@@ -380,10 +380,10 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     owner::await_arguments(rt, task);
 }
 
-pub fn seal_result(rt: &mut Runtime<impl Host>, job: JobId) {
+pub fn gather_result(rt: &mut Runtime<impl Host>, job: JobId) {
     agent::job_ended(rt, job);
-    let outcome = seal::read_for_store(rt, Some(job), job.0.result(0));
-    seal::begin_seal(rt, outcome.refs().to_vec(), Purpose::Finish { job, outcome });
+    let outcome = gathering::read_for_store(rt, Some(job), job.0.result(0));
+    gathering::begin_gathering(rt, outcome.refs().to_vec(), Purpose::Finish { job, outcome });
     objects::release(rt, job.0.result(0));
 }
 

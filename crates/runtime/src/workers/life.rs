@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::limits::SEATS;
+use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
 use hopstep_protocol::{BlobId, Mint, Needs, Ticket, WorkerId};
 
@@ -65,7 +65,7 @@ pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
     if worker.alive == 0 {
         retire(rt, id);
     }
-    executor::take_offers_back(rt, id, SEATS);
+    executor::take_offers_back(rt, id, MAX_OFFERS);
 }
 
 /// For a client or a session that has gone.
@@ -95,7 +95,7 @@ pub fn check_stuck(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get(&id) else { return };
     let is_protected = |ticket: Ticket| rt.executor[&ticket].debug.is_protected();
     if worker.alive == worker.interrupted
-        || worker.is_deaf && !executor::attempts_on(rt, id).into_iter().any(is_protected)
+        || worker.is_unresponsive && !executor::attempts_on(rt, id).into_iter().any(is_protected)
     {
         kill(rt, id);
     } else if worker.interrupted > 0 {

@@ -59,7 +59,7 @@ impl Workers {
 
     /// It has answered an interrupt.
     pub fn note_responsive(&mut self, id: WorkerId) {
-        self.table.entry(id).and_modify(|worker| worker.is_deaf = false);
+        self.table.entry(id).and_modify(|worker| worker.is_unresponsive = false);
     }
 
     /// An idle worker is about to be needed, so it counts as just used.
@@ -68,7 +68,7 @@ impl Workers {
     }
 
     /// It was forked ahead of its first task.
-    pub fn note_spare(&mut self, id: WorkerId) {
-        self.table.entry(id).and_modify(|worker| worker.was_spare = true);
+    pub fn note_prefork(&mut self, id: WorkerId) {
+        self.table.entry(id).and_modify(|worker| worker.was_preforked = true);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::worker::Seat;
+use hopstep_protocol::worker::OfferCell;
 use hopstep_protocol::{Call, Ticket, WorkerId};
 
 use super::{Worker, Workers};
@@ -31,7 +31,7 @@ pub struct Waking {
 #[derive(Clone, Copy)]
 pub struct Leaving {
     /// Its offer, unless it is known to have started.
-    pub offer: Option<(Ticket, Seat)>,
+    pub offer: Option<(Ticket, OfferCell)>,
     pub was_runnable: bool,
     pub was_interrupted: bool,
 }
@@ -48,17 +48,17 @@ impl Workers {
         call: &Call,
         turn: Turn,
         lanes: &mut Lanes,
-    ) -> (Seat, &Worker) {
+    ) -> (OfferCell, &Worker) {
         let worker = self.with_attempt(id);
-        let seat = worker.seat(ticket, call, turn.now);
+        let cell = worker.cell(ticket, call, turn.now);
         (worker.may_block, worker.is_aside) = (turn.may_block && !worker.profile.is_shared, turn.is_aside);
         worker.relist(id, lanes);
-        (seat, worker)
+        (cell, worker)
     }
 
-    pub fn note_started(&mut self, id: WorkerId, ticket: Ticket, seat: Seat, lanes: &mut Lanes) {
+    pub fn note_started(&mut self, id: WorkerId, ticket: Ticket, cell: OfferCell, lanes: &mut Lanes) {
         let worker = self.with_attempt(id);
-        worker.vacate(ticket, seat);
+        worker.vacate(ticket, cell);
         worker.relist(id, lanes);
     }
 
@@ -95,7 +95,7 @@ impl Workers {
         let worker = self.with_attempt(id);
         worker.runnable -= u32::from(was_runnable);
         worker.interrupted += 1;
-        worker.is_deaf = true;
+        worker.is_unresponsive = true;
         worker.drain();
         worker.relist(id, lanes);
         worker
@@ -103,8 +103,8 @@ impl Workers {
 
     pub fn note_left(&mut self, id: WorkerId, leaving: Leaving, lanes: &mut Lanes) -> &Worker {
         let worker = self.with_attempt(id);
-        if let Some((ticket, seat)) = leaving.offer {
-            worker.vacate(ticket, seat);
+        if let Some((ticket, cell)) = leaving.offer {
+            worker.vacate(ticket, cell);
         }
         worker.alive -= 1;
         worker.runnable -= u32::from(leaving.was_runnable);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::limits::SEATS;
-use hopstep_protocol::worker::{BRIEF_TURN, Profile, Readiness, Seat};
+use hopstep_protocol::limits::MAX_OFFERS;
+use hopstep_protocol::worker::{BRIEF_TURN, OfferCell, Profile, Readiness};
 use hopstep_protocol::{BlobId, Call, Function, ObjectId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -12,7 +12,7 @@ use crate::lanes::{LaneId, Lanes, Listing};
 
 /// A turn that has lasted this long counts against the slots, however it began.
 const LONG_TURN: Duration = BRIEF_TURN.saturating_mul(2);
-const MAX_WINDOW: u32 = SEATS as u32;
+const MAX_WINDOW: u32 = MAX_OFFERS as u32;
 
 /// Where a worker is in its life. It only moves down this list.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,8 +39,8 @@ pub struct Worker {
     calls: FxHashMap<Function, u32>,
     /// Attempts that it has been offered and is not known to have started, oldest first.
     pub offers: Vec<Ticket>,
-    /// Seats that have been used and are free again. The rest follow those that are taken.
-    free_seats: Vec<usize>,
+    /// Offer cells that have been used and are free again. The rest follow those that are taken.
+    free_cells: Vec<usize>,
     offers_made: u64,
     /// Its attempts; those that want the slot; and those that were interrupted and have yet to end.
     pub alive: u32,
@@ -52,7 +52,7 @@ pub struct Worker {
     /// That task has started or resumed without a slot, and has yet to block.
     pub is_aside: bool,
     /// It was forked ahead of its first task, which is not to blame for what it imported meanwhile.
-    pub was_spare: bool,
+    pub was_preforked: bool,
     /// How many runnable attempts it may have.
     pub window: u32,
     /// How often its slot has changed hands since the last tick, and for how many ticks it has not.
@@ -60,18 +60,18 @@ pub struct Worker {
     pub still_ticks: u32,
     pub turn_began: Duration,
     /// Its last turn was short, so the next is likely to be.
-    pub is_brisk: bool,
+    pub is_quick: bool,
     last_running: Option<Ticket>,
     /// In a shared worker: a reply came for a task while another had the slot.
     pub(super) has_woken_tasks: bool,
     /// It has yet to answer an interrupt, so something may be stuck holding Python's lock.
-    pub(super) is_deaf: bool,
+    pub(super) is_unresponsive: bool,
     pub idle_since: Duration,
 }
 
 impl Worker {
     pub(super) fn new(lane: LaneId, profile: Profile, now: Duration) -> Self {
-        let (grants, blobs, defined, calls, offers, free_seats) = Default::default();
+        let (grants, blobs, defined, calls, offers, free_cells) = Default::default();
         Self {
             lane,
             profile,
@@ -83,7 +83,7 @@ impl Worker {
             defined,
             calls,
             offers,
-            free_seats,
+            free_cells,
             offers_made: 0,
             alive: 0,
             runnable: 0,
@@ -91,15 +91,15 @@ impl Worker {
             milli_cpus: 0,
             may_block: false,
             is_aside: false,
-            was_spare: false,
+            was_preforked: false,
             window: 4,
             turns: 0,
             still_ticks: 0,
             turn_began: now,
-            is_brisk: false,
+            is_quick: false,
             last_running: None,
             has_woken_tasks: false,
-            is_deaf: false,
+            is_unresponsive: false,
             idle_since: now,
         }
     }
@@ -113,7 +113,7 @@ impl Worker {
     /// The process of a task that is blocked is that task's alone.
     pub fn takes_offers(&self) -> bool {
         self.life == Life::Serving
-            && self.offers.len() < SEATS
+            && self.offers.len() < MAX_OFFERS
             && (self.profile.is_shared || self.runnable == self.alive)
     }
 
@@ -138,10 +138,10 @@ impl Worker {
         self.runnable > 1 && (self.has_woken_tasks || !self.offers.is_empty())
     }
 
-    pub(super) fn seat(&mut self, ticket: Ticket, call: &Call, now: Duration) -> Seat {
+    pub(super) fn cell(&mut self, ticket: Ticket, call: &Call, now: Duration) -> OfferCell {
         assert!(self.takes_offers() && self.profile.fits(call, self.profile.is_shared));
         self.offers_made += 1;
-        let seat = Seat::new(self.offers_made, self.free_seats.pop().unwrap_or(self.offers.len()));
+        let cell = OfferCell::new(self.offers_made, self.free_cells.pop().unwrap_or(self.offers.len()));
         self.offers.push(ticket);
         if self.runnable == 0 {
             (self.still_ticks, self.turn_began) = (0, now);
@@ -156,12 +156,12 @@ impl Worker {
                 self.drain();
             }
         }
-        seat
+        cell
     }
 
-    pub(super) fn vacate(&mut self, ticket: Ticket, seat: Seat) {
+    pub(super) fn vacate(&mut self, ticket: Ticket, cell: OfferCell) {
         if let Some(index) = self.offers.iter().position(|offer| *offer == ticket) {
-            self.free_seats.push(seat.index());
+            self.free_cells.push(cell.index());
             self.offers.remove(index);
         }
     }
@@ -172,7 +172,7 @@ impl Worker {
 
     pub(super) fn end_turn(&mut self, now: Duration) {
         self.turns += 1;
-        self.is_brisk = !self.is_in_long_turn(now);
+        self.is_quick = !self.is_in_long_turn(now);
         (self.still_ticks, self.turn_began, self.is_aside) = (0, now, false);
     }
 

@@ -7,7 +7,7 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
 
 use super::Engine;
-use super::errands::{Expect, Gathered, Heard};
+use super::peer_waits::{Expect, Gathered, Heard};
 use crate::limits::{ACK_WITHIN, DETACH_WITHIN};
 use crate::{CallId, Error, EventKind, Reply, Result, SessionInfo, TaskInfo, Update};
 
@@ -27,8 +27,9 @@ impl Engine {
         self.matches = Default::default();
         let mut peers = &self.peers.subscribers | &self.catches.holders;
         peers.extend(self.stops.peers());
-        // Unfinished errands, such as an attach, may be about to make a peer a subscriber.
-        let mut others: BTreeSet<_> = self.errands.drain(..).flat_map(|errand| errand.waiting).collect();
+        // Unfinished waits, such as an attach, may be about to make a peer a subscriber.
+        let mut others: BTreeSet<_> =
+            self.peer_waits.drain(..).flat_map(|peer_wait| peer_wait.waiting).collect();
         others.remove(&self.me);
         for &peer in peers.union(&others) {
             self.command(peer, Command::End);

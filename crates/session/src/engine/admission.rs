@@ -6,7 +6,7 @@ use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, Motion, Reason, StepId, StopId, Stopped};
 
 use super::Engine;
-use super::orphans::Standing;
+use super::orphans::Disposition;
 use super::rivals::is_unconfirmed;
 use super::steps::Landing;
 use super::stops::Held;
@@ -29,9 +29,9 @@ impl Engine {
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
-        let standing = self.judge(stop.chain());
-        if standing != Standing::Counts {
-            return self.drop_stale(&stop, standing);
+        let disposition = self.judge(stop.chain());
+        if disposition != Disposition::Counts {
+            return self.drop_stale(&stop, disposition);
         }
         if let Some(why) = self.rival_of(&stop) {
             return self.pass_repeated(&stop, why);
@@ -40,11 +40,11 @@ impl Engine {
         if self.is_wanted(&stop, is_caught) { self.hold(stop) } else { self.let_go(from, id) }
     }
 
-    fn drop_stale(&mut self, stop: &Stop, standing: Standing) {
+    fn drop_stale(&mut self, stop: &Stop, disposition: Disposition) {
         let AttemptAt { peer, ticket } = stop.at();
         self.miss_caught(peer, Some(stop.task), "a task that launched it was lost, and runs again");
         self.close_chain(&stop.chain().cloned().collect::<Vec<_>>());
-        if standing == Standing::Replaced {
+        if disposition == Disposition::Replaced {
             self.command(peer, Command::Discard(ticket));
         } else {
             let why = format!("a task that launched {stop} has raised and is run again, so it runs on");

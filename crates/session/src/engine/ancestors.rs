@@ -6,7 +6,7 @@ use hopstep_protocol::debug::{Answer, LaunchFrame, Notice, Query};
 use parking_lot::Mutex;
 
 use super::Engine;
-use super::errands::{Expect, Heard};
+use super::peer_waits::{Expect, Heard};
 use crate::Stop;
 use crate::limits::LIVE_FRAME_WITHIN;
 

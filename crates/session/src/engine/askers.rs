@@ -7,12 +7,12 @@ use hopstep_protocol::JobId;
 use hopstep_protocol::debug::{Command, Notice, StepId};
 
 use super::Engine;
-use super::errands::{Expect, Heard};
+use super::peer_waits::{Expect, Heard};
 use crate::Error;
 use crate::limits::ACK_WITHIN;
 
 impl Engine {
-    /// Whoever keeps the result says so at each `Urge`.
+    /// Whoever keeps the result says so at each `PollStep`.
     pub(super) fn on_unasked(&mut self, step: StepId, job: JobId) {
         let (id, peers) = (self.next_serial(), &self.peers.subscribers - &self.peers.resting);
         peers.iter().for_each(|peer| self.command(*peer, Command::AnyWork(id)));

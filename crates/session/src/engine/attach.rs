@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Due, Notice, Refusal, Sought, Who};
+use hopstep_protocol::debug::{Command, Due, Notice, Refusal, SweepTarget, Who};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{JobRequest, JobStatus};
 use hopstep_protocol::{JobId, PeerId, Role, TaskId};
 
 use super::Engine;
-use super::errands::{Expect, Gathered, Heard};
+use super::peer_waits::{Expect, Gathered, Heard};
 use crate::limits::ACK_WITHIN;
 use crate::{Error, EventKind, Result};
 
@@ -48,7 +48,7 @@ impl Coverage {
 
 /// An attach that the job's owner has not refused.
 pub(super) struct Begun {
-    sought: Sought,
+    target: SweepTarget,
     /// When it was asked for, if someone is waiting for its answer.
     began: Option<Duration>,
     /// An error if the owner has no task of the job left.
@@ -110,13 +110,13 @@ impl Engine {
         passive: bool,
         then: impl FnOnce(&mut Self, Result<Begun>) + Send + 'static,
     ) {
-        let sought = Sought { job, passive, top: None };
+        let target = SweepTarget { job, passive, top: None };
         let began = (!passive).then_some(self.now);
         // Only its owner knows whose job it is.
         let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
             Err(ended @ Error::TaskFinished(_)) if needs_no_leave => {
-                then(engine, Ok(Begun { sought, began, at_owner: Err(ended), has_gaps: false }))
+                then(engine, Ok(Begun { target, began, at_owner: Err(ended), has_gaps: false }))
             }
             Err(error) => then(engine, Err(error)),
             Ok(owner) if job.client().is_some() && !owner.is_guest() => {
@@ -130,7 +130,7 @@ impl Engine {
                 let expect = Expect::Attached(job, Coverage { is_early: !passive, ..Coverage::new([owner]) });
                 let within = engine.time_left(ACK_WITHIN, began);
                 engine.gather([owner], expect, within, move |engine, gathered| {
-                    let sought = Sought { top: top_in(&gathered), ..sought };
+                    let target = SweepTarget { top: top_in(&gathered), ..target };
                     let has_gaps = has_gaps(&gathered);
                     let has_begun = has_begun(&gathered);
                     let judged = engine.judge_attach(job, owner, passive, gathered);
@@ -145,10 +145,10 @@ impl Engine {
                     }
                     match judged {
                         Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
-                            then(engine, Ok(Begun { sought, began, at_owner: Err(ended), has_gaps }))
+                            then(engine, Ok(Begun { target, began, at_owner: Err(ended), has_gaps }))
                         }
                         judged => {
-                            then(engine, judged.map(|()| Begun { sought, began, at_owner: Ok(()), has_gaps }))
+                            then(engine, judged.map(|()| Begun { target, began, at_owner: Ok(()), has_gaps }))
                         }
                     }
                 });
@@ -159,10 +159,10 @@ impl Engine {
     /// A job lasts for as long as any of its tasks does, so the sweep can succeed where the owner had none.
     pub(super) fn finish_attach(
         &mut self,
-        Begun { sought, began, at_owner, .. }: Begun,
+        Begun { target, began, at_owner, .. }: Begun,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
     ) {
-        let Sought { job, passive, .. } = sought;
+        let SweepTarget { job, passive, .. } = target;
         let judge = move |engine: &mut Self, found: std::result::Result<(), Refusal>| {
             if let (Ok(()), Err(taken @ Refusal::Taken { .. })) = (&at_owner, &found) {
                 let detail = format!("part of job {job} is not debugged: {}", refused(job, taken.clone()));
@@ -178,7 +178,7 @@ impl Engine {
             }
             then(engine, attached);
         };
-        self.sweep(sought, began, Box::new(judge));
+        self.sweep(target, began, Box::new(judge));
     }
 
     pub(super) fn note_attached(&mut self, job: JobId) {

@@ -17,7 +17,7 @@ impl Engine {
         if let (Error::MachineLost(_), Some((key, at))) = (&error, origin)
             && let Some(runs_out) = self.permits.withdraw(key, id, self.now)
         {
-            (step.doom, step.urge_at) = (Some(error), runs_out);
+            (step.doom, step.poll_at) = (Some(error), runs_out);
             // A silent machine may yet wake and land the step. One that answers can give the permit back.
             if !self.peers.is_lost(at.peer) {
                 self.command(at.peer, Command::Disarm(id));

@@ -5,7 +5,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::{ObjectId, PeerId};
 
-use super::errands::{Expect, Gathered, Heard};
+use super::peer_waits::{Expect, Gathered, Heard};
 use super::{Engine, check_length};
 use crate::limits::{ACK_WITHIN, ANSWER_WITHIN, LIVE_FRAME_WITHIN};
 use crate::stop::Origin;

@@ -16,7 +16,7 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
-use super::orphans::{Orphan, Promise, Standing};
+use super::orphans::{Disposition, Orphan, Promise};
 use super::twins;
 use crate::limits::{REPORT_TWIN_AFTER, TWIN_PATIENCE};
 use crate::{EventKind, Stop, StopKey};
@@ -148,7 +148,7 @@ impl Engine {
             return;
         }
         self.retries.launches.in_hand = self.keys_in_hand().collect();
-        self.revoke_promises(|engine, promise| engine.judge(&promise.chain) == Standing::Replaced);
+        self.revoke_promises(|engine, promise| engine.judge(&promise.chain) == Disposition::Replaced);
         let in_hand = self.note_in_hand();
         self.note_closest();
         let mut cleared = Vec::new();
@@ -248,12 +248,12 @@ impl Engine {
 
     fn decide(&self, launch: &Launch, in_hand: &InHand, only_in_place: bool) -> Decision {
         match self.judge(&launch.question.chain) {
-            Standing::Counts => {}
+            Disposition::Counts => {}
             // A task that has resumed may soon stop again, so its copy must not start then either.
-            Standing::LeftRunning if self.guarded_stops().all(|stop| stop.job != launch.question.job) => {
+            Disposition::LeftRunning if self.guarded_stops().all(|stop| stop.job != launch.question.job) => {
                 return Decision::Run;
             }
-            Standing::LeftRunning | Standing::Replaced => return Decision::Abandon,
+            Disposition::LeftRunning | Disposition::Replaced => return Decision::Abandon,
         }
         let run = || {
             self.paused_relative(&launch.question)

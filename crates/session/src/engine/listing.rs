@@ -7,7 +7,7 @@ use hopstep_protocol::debug::{Notice, TaskRow, TaskState};
 use hopstep_protocol::{GuestKind, JobId, PeerId, TaskId};
 
 use super::Engine;
-use super::errands::{Gathered, Heard};
+use super::peer_waits::{Gathered, Heard};
 use crate::{CallId, Error, Reply, TaskInfo};
 
 /// What is known of each task so far.
@@ -20,7 +20,7 @@ impl Rows {
             row.at.get_or_insert(from);
         }
         if let Some(mut other) = self.0.remove(&row.task) {
-            // A task whose parent has ended is sent on twice: its heir names the node that launched it.
+            // A task whose parent has ended is sent on twice: its later owner names the node that launched it.
             let is_next_hop = other.state == TaskState::Sent && other.at == Some(from);
             if row.state == TaskState::Sent && !is_next_hop {
                 std::mem::swap(&mut row, &mut other);

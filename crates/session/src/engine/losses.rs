@@ -6,7 +6,7 @@ use hopstep_protocol::debug::AttemptAt;
 use hopstep_protocol::{PeerId, Ticket};
 
 use super::Engine;
-use super::errands::Heard;
+use super::peer_waits::Heard;
 use crate::limits::MAX_LOST_STOPS;
 use crate::{CallId, Error, EventKind, Reply, Stop, StopKey, Update};
 

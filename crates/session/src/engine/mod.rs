@@ -9,7 +9,6 @@ mod ancestors;
 mod askers;
 mod attach;
 mod catches;
-mod errands;
 mod failures;
 mod fates;
 mod inspect;
@@ -18,6 +17,7 @@ mod listing;
 mod losses;
 mod matches;
 mod orphans;
+mod peer_waits;
 mod peers;
 mod permits;
 mod points;
@@ -40,7 +40,7 @@ use hopstep_protocol::debug::{AttemptAt, Command, Debug, Notice, SessionRoute, S
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, Identity, JobId, PeerId, TaskId};
 
-use self::errands::{Errand, Heard};
+use self::peer_waits::{Heard, PeerWait};
 use crate::limits::{MAX_EVENTS, MAX_TEXT_BYTES};
 use crate::{CallId, Error, Event, EventKind, Output, Reply, Request, Result, Update};
 
@@ -55,7 +55,7 @@ pub struct Engine {
     vouching: vouching::Vouching,
     outputs: VecDeque<Output>,
     events: VecDeque<Event>,
-    errands: Vec<Errand>,
+    peer_waits: Vec<PeerWait>,
     peers: peers::Peers,
     points: points::Points,
     catches: catches::Catches,
@@ -83,7 +83,7 @@ impl Engine {
             vouching: vouching::Vouching::default(),
             outputs: VecDeque::new(),
             events: VecDeque::new(),
-            errands: Vec::new(),
+            peer_waits: Vec::new(),
             peers: peers::Peers::new(gateway),
             points: points::Points::default(),
             catches: catches::Catches::default(),
@@ -134,8 +134,8 @@ impl Engine {
         self.expire_catches();
         self.tend_matches();
         self.expire_waiters();
-        self.urge_steps();
-        self.finish_errands();
+        self.poll_steps();
+        self.finish_peer_waits();
         self.review_guards();
         self.review_launches();
         self.refresh_watches();
@@ -146,8 +146,8 @@ impl Engine {
     }
 
     pub fn next_wake(&self) -> Option<Duration> {
-        let errands = self.errands.iter().map(|errand| errand.deadline);
-        let urges = self.steps.values().map(|step| step.urge_at);
+        let peer_waits = self.peer_waits.iter().map(|peer_wait| peer_wait.deadline);
+        let polls = self.steps.values().map(|step| step.poll_at);
         let others = [
             self.waiters.next_deadline(),
             self.catches.next_deadline(),
@@ -155,7 +155,7 @@ impl Engine {
             self.retries.launches.next_review,
             self.guards.next_review,
         ];
-        errands.chain(urges).chain(others.into_iter().flatten()).min()
+        peer_waits.chain(polls).chain(others.into_iter().flatten()).min()
     }
 
     /// What marks work as this session's.

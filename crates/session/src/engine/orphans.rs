@@ -57,7 +57,7 @@ pub(super) struct Promise {
 
 /// What becomes of work, given the failures above it.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Standing {
+pub(super) enum Disposition {
     Counts,
     /// A task above it has raised and is retried. With no debugger it would run on, for nobody.
     LeftRunning,
@@ -96,22 +96,22 @@ impl Engine {
     }
 
     /// The lowest failure in the chain decides.
-    pub(super) fn judge<'a>(&'a self, chain: impl Chain<'a>) -> Standing {
+    pub(super) fn judge<'a>(&'a self, chain: impl Chain<'a>) -> Disposition {
         let (fates, orphans) = (&self.retries.fates, &self.retries.orphans.all);
         let chain = fates.chain(chain);
         let Some(failed) = chain.iter().rposition(|who| fates.of(who).is_some()) else {
-            return Standing::Counts;
+            return Disposition::Counts;
         };
         let is_open = |who: &&Who| {
             fates.of(who).is_none_or(Fate::may_run)
                 && orphans.get(&who.at).is_some_and(|it| !it.is_superseded)
         };
         if chain[failed..].iter().any(is_open) {
-            Standing::Counts
+            Disposition::Counts
         } else if chain.iter().filter_map(|who| fates.of(who)).all(|fate| fate == Fate::Raised) {
-            Standing::LeftRunning
+            Disposition::LeftRunning
         } else {
-            Standing::Replaced
+            Disposition::Replaced
         }
     }
 

@@ -141,8 +141,8 @@ impl Engine {
         if frozen >= GRACE {
             self.peers.thawed = Some(self.now);
         }
-        for errand in &mut self.errands {
-            errand.deadline = errand.deadline.max(self.now + ACK_WITHIN);
+        for peer_wait in &mut self.peer_waits {
+            peer_wait.deadline = peer_wait.deadline.max(self.now + ACK_WITHIN);
         }
     }
 
@@ -215,7 +215,7 @@ impl Engine {
     pub(super) fn refresh_watches(&mut self) {
         let needed: BTreeSet<_> = self.needed_peers().collect();
         let mut wanted = &self.peers.quiet | &needed;
-        wanted.extend(self.errands.iter().flat_map(|errand| &errand.waiting));
+        wanted.extend(self.peer_waits.iter().flat_map(|peer_wait| &peer_wait.waiting));
         wanted.retain(|peer| *peer != self.me && !self.peers.is_evicted(*peer));
         let changed = wanted.symmetric_difference(&self.peers.watched);
         self.outputs.extend(changed.map(|peer| Output::Watch(*peer, wanted.contains(peer))));

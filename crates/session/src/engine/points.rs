@@ -8,7 +8,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
-use super::errands::Expect;
+use super::peer_waits::Expect;
 use super::{Engine, check_length};
 use crate::limits::{ACK_WITHIN, MAX_BREAKPOINTS, MAX_PAUSED};
 use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Stop, Update};

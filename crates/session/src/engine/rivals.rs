@@ -52,7 +52,7 @@ impl Rivals {
                 .min()
             {
                 None => return false,
-                Some(true) if !who.fingerprint.is_stray => {}
+                Some(true) if !who.fingerprint.is_parentless => {}
                 Some(_) => break,
             }
         }
@@ -62,7 +62,7 @@ impl Rivals {
 
 /// Whether an attach has failed to come down to these attempts from the top of their job.
 pub(super) fn is_unconfirmed(chain: &[&Who]) -> bool {
-    chain.first().is_some_and(|top| top.depth > 0) || chain.iter().any(|who| who.fingerprint.is_stray)
+    chain.first().is_some_and(|top| top.depth > 0) || chain.iter().any(|who| who.fingerprint.is_parentless)
 }
 
 impl Engine {

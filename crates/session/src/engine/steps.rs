@@ -10,8 +10,8 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 
 use super::Engine;
-use super::errands::Expect;
-use crate::limits::{ACK_WITHIN, URGE_AFTER};
+use super::peer_waits::Expect;
+use crate::limits::{ACK_WITHIN, POLL_STEP_AFTER};
 use crate::{ArmedStep, CallId, Error, Reply, Result, Stop, StopKey};
 
 /// An error names at most this many candidates.
@@ -22,7 +22,7 @@ pub(super) struct Step {
     pub depends: BTreeSet<PeerId>,
     pub waiting_for: String,
     pub began: Duration,
-    pub urge_at: Duration,
+    pub poll_at: Duration,
     /// `None` for a `pause`.
     from: Option<(Arc<Stop>, Motion)>,
     pub task: TaskId,
@@ -32,7 +32,7 @@ pub(super) struct Step {
     pub severed: Vec<[PeerId; 2]>,
     followed: Vec<ObjectId>,
     dropped: usize,
-    /// The `MachineLost` that it ends in once its permit has run out, at `urge_at`, unless it lands first.
+    /// The `MachineLost` that it ends in once its permit has run out, at `poll_at`, unless it lands first.
     pub doom: Option<Error>,
 }
 
@@ -56,12 +56,12 @@ impl Step {
     fn new(task: TaskId, from: Option<(Arc<Stop>, Motion)>, waiting_for: String, began: Duration) -> Self {
         let depends: BTreeSet<_> = from.iter().map(|(stop, _)| stop.at().peer).collect();
         let involved = depends.clone();
-        let urge_at = began + URGE_AFTER.0;
+        let poll_at = began + POLL_STEP_AFTER.0;
         Self {
             depends,
             waiting_for,
             began,
-            urge_at,
+            poll_at,
             from,
             task,
             involved,
@@ -89,7 +89,7 @@ impl Step {
     }
 
     pub fn fails_at(&self) -> Option<Duration> {
-        self.doom.as_ref().map(|_| self.urge_at)
+        self.doom.as_ref().map(|_| self.poll_at)
     }
 
     fn view(&self, id: StepId) -> ArmedStep {
@@ -166,18 +166,18 @@ impl Engine {
     }
 
     /// A step can come to be stuck behind an ordered wait at any time, so this goes on until it ends.
-    pub(super) fn urge_steps(&mut self) {
+    pub(super) fn poll_steps(&mut self) {
         let (now, mut due) = (self.now, Vec::new());
         let doomed = self.steps.iter().filter(|(_, step)| step.fails_at().is_some_and(|at| at <= now));
         doomed.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.meet_doom(id));
-        for (id, step) in self.steps.iter_mut().filter(|(_, step)| step.urge_at <= now) {
-            step.urge_at = now + (now - step.began).min(URGE_AFTER.1);
+        for (id, step) in self.steps.iter_mut().filter(|(_, step)| step.poll_at <= now) {
+            step.poll_at = now + (now - step.began).min(POLL_STEP_AFTER.1);
             due.push((*id, step.followed.clone(), step.depends.clone()));
         }
         for (step, followed, peers) in due {
             let round = self.next_serial();
             for peer in peers {
-                self.command(peer, Command::Urge { step, followed: followed.clone(), round });
+                self.command(peer, Command::PollStep { step, followed: followed.clone(), round });
             }
         }
     }
@@ -240,7 +240,7 @@ impl Engine {
             Progress::Needs(peers) => {
                 // They may need others in turn, and a round for each would take too long.
                 if step.doom.is_none() && peers.iter().any(|peer| !step.depends.contains(peer)) {
-                    step.urge_at = self.now.max(step.began + URGE_AFTER.0);
+                    step.poll_at = self.now.max(step.began + POLL_STEP_AFTER.0);
                 }
                 return self.depend_on(id, peers);
             }

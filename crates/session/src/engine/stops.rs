@@ -8,7 +8,7 @@ use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, Hop, Motion, Reason, StepId, StopId, Who};
 
 use super::Engine;
-use super::errands::{Expect, Heard};
+use super::peer_waits::{Expect, Heard};
 use crate::limits::ACK_WITHIN;
 use crate::{CallId, Error, EventKind, Reply, Result, Stop, StopGroup, StopKey, Update};
 

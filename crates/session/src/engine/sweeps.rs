@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Notice, Refusal, Sought};
+use hopstep_protocol::debug::{Command, Notice, Refusal, SweepTarget};
 use hopstep_protocol::{JobId, PeerId};
 
 use super::Engine;
 use super::attach::Coverage;
-use super::errands::{Expect, Gathered, Heard};
+use super::peer_waits::{Expect, Gathered, Heard};
 use crate::limits::{ACK_WITHIN, SWEEP_WITHIN};
 
 /// Gets `Refusal::Finished` if no node has such a task.
@@ -25,7 +25,7 @@ pub(super) struct Sweeps {
     waiting: Vec<Box<dyn FnOnce(&mut Engine) + Send>>,
     /// The nodes that have yet to answer a sweep that has ended, each with that sweep and its jobs.
     overdue: BTreeMap<(PeerId, u64), Arc<[JobId]>>,
-    next: Vec<(Sought, Then)>,
+    next: Vec<(SweepTarget, Then)>,
     /// When the oldest of those began for which someone is waiting.
     began: Option<Duration>,
 }
@@ -43,9 +43,9 @@ impl Engine {
         overdue.map(|((node, _), _)| *node).find(|node| !self.peers.is_evicted(*node))
     }
 
-    pub(super) fn sweep(&mut self, sought: Sought, began: Option<Duration>, then: Then) {
+    pub(super) fn sweep(&mut self, target: SweepTarget, began: Option<Duration>, then: Then) {
         self.sweeps.began = self.sweeps.began.into_iter().chain(began).min();
-        self.sweeps.next.push((sought, then));
+        self.sweeps.next.push((target, then));
         self.begin_sweep();
     }
 
@@ -59,7 +59,7 @@ impl Engine {
             return;
         }
         let (batch, began) = (std::mem::take(&mut self.sweeps.next), self.sweeps.began.take());
-        let jobs: Vec<_> = batch.iter().map(|(sought, _)| sought.clone()).collect();
+        let jobs: Vec<_> = batch.iter().map(|(target, _)| target.clone()).collect();
         self.sweeps.jobs = jobs.iter().map(|it| it.job).collect();
         let id = self.next_serial();
         let nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
@@ -77,7 +77,7 @@ impl Engine {
             engine.begin_sweep();
             // A node has reported before its tracers have acted. They answer an edit only after that.
             engine.push_config_within(engine.time_left(ACK_WITHIN, began), move |engine| {
-                batch.into_iter().for_each(|(sought, then)| then(engine, found(sought.job, &gathered)));
+                batch.into_iter().for_each(|(target, then)| then(engine, found(target.job, &gathered)));
             });
         });
     }

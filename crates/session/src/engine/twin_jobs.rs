@@ -10,7 +10,7 @@ use hopstep_protocol::debug::{Command, Guard, GuardNotice, Leaves, Twins};
 use hopstep_protocol::{JobId, Origin, PeerId};
 
 use super::Engine;
-use super::errands::Expect;
+use super::peer_waits::Expect;
 use super::steps::Landing;
 use crate::limits::{GUARD_WITHIN, MAX_PAUSED, REPORT_TWIN_AFTER};
 use crate::{EventKind, Stop, StopKey};
@@ -115,9 +115,9 @@ impl Engine {
             GuardNotice::Leaves(job, leaves) => {
                 self.guards.leaves.retain(|it| it.0 != job);
                 // A guarded job keeps its own, however many others are marked meanwhile.
-                let is_spare = |it: &(JobId, Leaves)| self.guards.sent.iter().all(|guard| guard.job != it.0);
+                let is_unused = |it: &(JobId, Leaves)| self.guards.sent.iter().all(|guard| guard.job != it.0);
                 if self.guards.leaves.len() >= MAX_PAUSED
-                    && let Some(oldest) = self.guards.leaves.iter().rposition(is_spare)
+                    && let Some(oldest) = self.guards.leaves.iter().rposition(is_unused)
                 {
                     self.guards.leaves.remove(oldest);
                 }

@@ -153,14 +153,14 @@ fn nothing_stops_below_an_orphan_whose_twin_was_let_run_out_of_turn() {
 #[test]
 fn a_stray_stops_unless_another_retry_has_launched_its_function() {
     let retry = Some(AttemptAt { peer: N2, ticket: Ticket(5) });
-    for (function, own_retry, is_stray, stops) in [
+    for (function, own_retry, is_parentless, stops) in [
         ("task3", None, true, false),
         ("other", None, true, true),
         ("task3", retry, true, true),
         ("task3", None, false, true),
     ] {
         let (mut bench, [top, _, mut own]) = (Bench::new(), family());
-        (own.retry_above, own.fingerprint.is_stray) = (own_retry, is_stray);
+        (own.retry_above, own.fingerprint.is_parentless) = (own_retry, is_parentless);
         let rival = Rival {
             job: JOB,
             depth: 2,
@@ -169,7 +169,7 @@ fn a_stray_stops_unless_another_retry_has_launched_its_function() {
             has_known_parent: true,
         };
         tell(&mut bench, &top, LaunchNotice::Found(rival));
-        assert_eq!(is_shown(&mut bench, &[top, own]), stops, "{function}, {own_retry:?}, {is_stray}");
+        assert_eq!(is_shown(&mut bench, &[top, own]), stops, "{function}, {own_retry:?}, {is_parentless}");
     }
 }
 

@@ -115,7 +115,7 @@ fn a_peer_that_a_step_turns_out_to_need_is_asked_at_once_whom_it_needs() {
     bench.pass(SECOND / 2);
     bench.sent();
     bench.tell(N1, Notice::Progress(step, Progress::Needs(vec![N2])));
-    let is_asked = |sent: &_| matches!(sent, (N2, Command::Urge { followed, .. }) if followed.len() == 1);
+    let is_asked = |sent: &_| matches!(sent, (N2, Command::PollStep { followed, .. }) if followed.len() == 1);
     assert!(bench.sent().iter().any(is_asked));
     bench.tell(N1, Notice::Progress(step, Progress::Needs(vec![N2])));
     assert!(bench.sent().is_empty());

@@ -76,11 +76,11 @@ fn an_attach_returns_when_every_hop_has_reported_in_any_order() {
         _ => None,
     });
     let [id, _, _] = sweeps.collect::<Vec<_>>()[..] else { panic!("each node is asked once") };
-    let stray = who(4, N1).task;
+    let task = who(4, N1).task;
     bench.tell(N1, Notice::Swept(id, Vec::new()));
-    bench.tell(N2, Notice::Swept(id, vec![(JOB, Ok(vec![(N1, stray)]))]));
+    bench.tell(N2, Notice::Swept(id, vec![(JOB, Ok(vec![(N1, task)]))]));
     bench.tell(N3, Notice::Swept(id, Vec::new()));
-    bench.tell(N1, Notice::Attached { job: JOB, task: Some(stray), next: Vec::new() });
+    bench.tell(N1, Notice::Attached { job: JOB, task: Some(task), next: Vec::new() });
     assert!(bench.reply(call).is_none(), "the tracers have yet to answer");
     for peer in [client, N1, N2, N3] {
         bench.tell(peer, Notice::Configured(u64::MAX));

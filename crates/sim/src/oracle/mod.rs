@@ -345,12 +345,13 @@ impl Oracle {
             && self.may_be_retried(script)
     }
 
-    /// Whether two peers may each have seen a first read. An heir that loses a channel no longer claims reads at the
+    /// Whether two peers may each have seen a first read. A later owner that loses a channel no longer claims reads at the
     /// maker, and a ref that an adopted task returns may be its old one, or stand for the retry's.
     fn may_have_two_owners(&self, object: ObjectId) -> bool {
         let Some(launch) = self.producer_of(object).map(|task| &self.launches[&task]) else { return false };
-        let heirs = self.ancestry(launch.by).map(|above| above.by);
-        let mut line = heirs.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
+        let later_owners = self.ancestry(launch.by).map(|above| above.by);
+        let mut line =
+            later_owners.chain([launch.by]).filter_map(|run| self.severed.get(&self.runs[run].peer));
         line.any(|at| *at >= launch.at) && self.is_passed_on(launch.script)
             || self.may_stand_for_another(object)
     }

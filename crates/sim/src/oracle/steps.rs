@@ -224,14 +224,14 @@ impl Oracle {
     /// An attach cannot learn the ancestors of a task whose parent had ended, so any retry may have replaced one.
     fn may_be_taken_for_a_leftover(&self, script: ScriptId) -> bool {
         let (scripts, depth) = (&self.plan.scripts, |it| self.line_of(it).count());
-        let is_stray =
+        let is_parentless =
             |run| self.ancestry(run).any(|it| it.marked_by.is_none() && self.runs[it.by].ended.is_some());
         let name = |it: ScriptId| (scripts[it].job, scripts[it].function, depth(it));
         let is_rival = |it: &Launch| {
             name(it.script) == name(script)
                 && self.line_of_runs(it.by).iter().any(|run| self.runs[*run].attempt > 1)
         };
-        (0..self.runs.len()).any(|run| self.runs[run].script == script && is_stray(run))
+        (0..self.runs.len()).any(|run| self.runs[run].script == script && is_parentless(run))
             && self.launches.values().any(is_rival)
     }
 

@@ -1,7 +1,7 @@
 //! The owner of a job whose node falls silent, and the races between its two attempts and an attach.
 
 use hopstep_protocol::debug::{AgentMessage, Command, Debug};
-use hopstep_protocol::peer::{Estate, Message, Verdict};
+use hopstep_protocol::peer::{Message, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Failure, JobId, Member, Mint, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -67,8 +67,8 @@ impl Scene {
     }
 
     fn done(&mut self, from: PeerId, attempt: u32, verdict: Verdict) -> Vec<Sent> {
-        let estate = Estate::default();
-        self.client.on_message(from, Message::Done { task: self.task, attempt, verdict, estate });
+        let transfer = Transfer::default();
+        self.client.on_message(from, Message::Done { task: self.task, attempt, verdict, transfer });
         self.sent()
     }
 

@@ -22,7 +22,7 @@ impl Scene {
         }
         scene.pass(100 * MS);
         let (worker, ticket) = scene.offered();
-        scene.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
+        scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
         scene.node.host.sent.clear();
         scene.returns(worker, ticket);
         scene

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::peer::{Estate, Load, Message, Stamp, Verdict};
+use hopstep_protocol::peer::{Load, Message, Stamp, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -48,7 +48,7 @@ fn goes_to_the_stranger(tasks: usize) -> bool {
 
 fn bounce(client: &mut Runtime<SimHost>, (by, task): (PeerId, TaskId), idle: PeerId) -> Vec<PeerId> {
     let verdict = Verdict::Bounced(Some(idle));
-    client.on_message(by, Message::Done { task, attempt: 1, verdict, estate: Estate::default() });
+    client.on_message(by, Message::Done { task, attempt: 1, verdict, transfer: Transfer::default() });
     placements(client).into_iter().filter(|(_, placed)| *placed == task).map(|(node, _)| node).collect()
 }
 
@@ -89,20 +89,20 @@ fn a_bounced_task_does_not_go_to_a_full_queue() {
 }
 
 #[test]
-fn spared_nodes_get_only_the_tasks_that_no_other_can_take() {
-    let spared: Vec<_> = nodes_of(&placements(&mut client_with(1000))).into_iter().take(5).collect();
+fn dedicated_nodes_get_only_the_tasks_that_no_other_can_take() {
+    let dedicated: Vec<_> = nodes_of(&placements(&mut client_with(1000))).into_iter().take(5).collect();
     let mut client = client_with(1000);
-    client.on_spared(spared.clone());
+    client.on_dedicated(dedicated.clone());
     let placed = placements(&mut client);
     assert_eq!(nodes_of(&placed).len(), 64);
-    assert!(placed.iter().all(|(node, _)| !spared.contains(node)));
-    let again = bounce(&mut client, placed[0], spared[0]);
-    assert!(again.len() == 1 && !spared.contains(&again[0]));
+    assert!(placed.iter().all(|(node, _)| !dedicated.contains(node)));
+    let again = bounce(&mut client, placed[0], dedicated[0]);
+    assert!(again.len() == 1 && !dedicated.contains(&again[0]));
 
     let mut client = client_with(10);
-    client.on_spared(spared.clone());
-    (1..=NODES).map(PeerId::node).for_each(|node| client.on_peer_quiet(node, !spared.contains(&node)));
-    assert_eq!(nodes_of(&placements(&mut client)), spared.into_iter().collect());
+    client.on_dedicated(dedicated.clone());
+    (1..=NODES).map(PeerId::node).for_each(|node| client.on_peer_quiet(node, !dedicated.contains(&node)));
+    assert_eq!(nodes_of(&placements(&mut client)), dedicated.into_iter().collect());
 }
 
 #[test]

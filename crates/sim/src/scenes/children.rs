@@ -5,7 +5,7 @@ use hopstep_protocol::debug::{
     StepId, Token,
 };
 use hopstep_protocol::peer::{
-    Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
+    Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, Transfer, Verdict,
 };
 use hopstep_protocol::saved::{Assigned, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -60,7 +60,7 @@ impl Scene {
             ToWorker::Run(offer) => Some((worker, offer.ticket)),
             _ => None,
         });
-        self.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
+        self.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
         offered.expect("a task is offered")
     }
 
@@ -79,17 +79,19 @@ impl Scene {
         self.node.settle();
     }
 
-    fn child_returns(&mut self, task: TaskId, object: ObjectId, state: HeirloomState) {
+    fn child_returns(&mut self, task: TaskId, object: ObjectId, state: ReturnedRefState) {
         let verdict = Verdict::Returned([boxed(vec![object])].into());
-        let estate =
-            Estate { heirlooms: vec![Heirloom { history: None, object, state }], ..Estate::default() };
-        self.hear(Message::Done { task, attempt: 1, verdict, estate });
+        let transfer = Transfer {
+            returned_refs: vec![ReturnedRef { history: None, object, state }],
+            ..Transfer::default()
+        };
+        self.hear(Message::Done { task, attempt: 1, verdict, transfer });
     }
 
-    fn last_estate(&self) -> &Estate {
+    fn last_transfer(&self) -> &Transfer {
         let mut sent = self.node.host.sent.iter().rev();
-        let last =
-            sent.find_map(|it| if let Message::Done { estate, .. } = &it.1 { Some(estate) } else { None });
+        let last = sent
+            .find_map(|it| if let Message::Done { transfer, .. } = &it.1 { Some(transfer) } else { None });
         last.expect("a task has ended")
     }
 
@@ -119,22 +121,22 @@ fn a_ref_that_comes_back_takes_the_refs_in_its_value_along() {
     let maker = scene.start();
     let child = scene.launch(maker, Vec::new());
     scene.returns(maker, vec![child.result(0)]);
-    let pending = scene.last_estate().heirlooms[0].state.clone();
+    let pending = scene.last_transfer().returned_refs[0].state.clone();
     let (inner, value) = (scene.mint.object(), Resolved { outcome: boxed(Vec::new()), arbiter: None });
-    scene.child_returns(child, inner, HeirloomState::Ready(value));
+    scene.child_returns(child, inner, ReturnedRefState::Ready(value));
 
     scene.send(Vec::new(), None);
-    let heir = scene.start();
-    let carrier = scene.launch(heir, Vec::new());
+    let later_owner = scene.start();
+    let carrier = scene.launch(later_owner, Vec::new());
     scene.child_returns(carrier, child.result(0), pending);
-    scene.returns(heir, vec![inner]);
-    assert!(matches!(&scene.last_estate().heirlooms[..], [it] if it.object == inner));
+    scene.returns(later_owner, vec![inner]);
+    assert!(matches!(&scene.last_transfer().returned_refs[..], [it] if it.object == inner));
 }
 
 #[test]
-fn a_lost_heirs_ref_is_let_go_though_it_has_been_borrowed_again() {
+fn a_lost_later_owners_ref_is_let_go_though_it_has_been_borrowed_again() {
     let mut scene = Scene::new();
-    let loan = |object| vec![Loan { object, owner: OTHER, standing: Standing::Title }];
+    let loan = |object| vec![Loan { object, owner: OTHER, provenance: Provenance::Original }];
     let argument = scene.mint.object();
     scene.send(loan(argument), None);
     let maker = scene.start();
@@ -166,8 +168,8 @@ fn a_match_that_a_catch_holds_does_not_lose_its_unmarked_parents_race() {
     scene.hear(Message::Debug(Box::new(Debug::Agent(held))));
     scene.node.set_time(SECOND);
     for task in [slow, quick] {
-        let (verdict, estate) = (Verdict::Returned([boxed(Vec::new())].into()), Estate::default());
-        scene.hear(Message::Done { task, attempt: 1, verdict, estate });
+        let (verdict, transfer) = (Verdict::Returned([boxed(Vec::new())].into()), Transfer::default());
+        scene.hear(Message::Done { task, attempt: 1, verdict, transfer });
     }
     let ready = scene.node.host.told.iter().find_map(|(_, message)| match message {
         ToWorker::Reply { reply: Reply::Ready(ready), .. } => Some(&ready[..]),
@@ -190,14 +192,14 @@ fn a_pause_that_is_slow_to_land_decides_no_race_of_its_task() {
     let hold = Hold { below: Pace::Paused, result: Pace::Paused };
     scene.hear(agent(AgentMessage::Hold { task: quick, attempt: 1, hold, lag: Default::default() }));
     scene.node.set_time(2 * SECOND);
-    let (verdict, estate) = (Verdict::Returned([boxed(Vec::new())].into()), Estate::default());
-    scene.hear(Message::Done { task: slow, attempt: 1, verdict, estate });
+    let (verdict, transfer) = (Verdict::Returned([boxed(Vec::new())].into()), Transfer::default());
+    scene.hear(Message::Done { task: slow, attempt: 1, verdict, transfer });
 
     let (task, step) = (Mint::new(CLIENT, WorkerId::CLIENT).task(1), StepId(1));
     let halt = Halt { token: Token { route, step }, reason: Reason::Pause, origin: None };
     scene.hear(agent(AgentMessage::HaltAttempt { task, halt }));
-    let urge = Command::Urge { step, followed: Vec::new(), round: 1 };
-    scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(urge))));
+    let poll = Command::PollStep { step, followed: Vec::new(), round: 1 };
+    scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(poll))));
     assert!(!scene.notices().iter().any(|notice| matches!(notice, Notice::Stuck { .. })));
 }
 
@@ -211,14 +213,14 @@ fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_aba
     scene.node.on_job_assigned(Assigned { job, takeovers: 0 });
     scene.node.settle();
     let (object, spec) = (child.result(0), Spec { call: call(child), job: JobId(top), depth: 1 }.into());
-    let state = HeirloomState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
+    let state = ReturnedRefState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
     scene.child_returns(top, object, state);
 
-    scene.send(vec![Loan { object, owner: OTHER, standing: Standing::Title }], None);
+    scene.send(vec![Loan { object, owner: OTHER, provenance: Provenance::Original }], None);
     let holder = scene.start();
     scene.returns(holder, vec![object]);
-    let Estate { loans, heirlooms, .. } = scene.last_estate();
-    assert_eq!((loans.len(), heirlooms.len()), (1, 0));
+    let Transfer { loans, returned_refs, .. } = scene.last_transfer();
+    assert_eq!((loans.len(), returned_refs.len()), (1, 0));
 }
 
 #[test]
@@ -234,7 +236,7 @@ fn a_probe_ends_though_a_faulty_peer_has_made_a_task_its_own_parent() {
     let running = scene.start();
     let child = scene.launch(running, Vec::new());
     let spec = Spec { call, job: JobId(task), depth: 3 }.into();
-    let state = HeirloomState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
+    let state = ReturnedRefState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
     scene.child_returns(child, task.result(0), state);
 
     scene.node.host.sent.clear();

@@ -6,7 +6,7 @@ use hopstep_protocol::debug::{
     Adoption, AgentMessage, Command, Config, Debug, FromTracer, LaunchCommand, LaunchNotice, Marker, Motion,
     Notice, Pace, Paused, Progress, Reason, SessionRoute, StepId, StopId, ToTracer, Token,
 };
-use hopstep_protocol::peer::{Abort, Loan, Message, Run, Standing, Verdict};
+use hopstep_protocol::peer::{Abort, Loan, Message, Provenance, Run, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Blob, Call, Demand, JobId, Lapse, Member, Mint, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -73,7 +73,7 @@ impl Scene {
     fn pause_what_was_sent(&mut self) -> (WorkerId, StopId) {
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
         let (worker, ticket) = self.offered();
-        self.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
+        self.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
         let stop = StopId { ticket, serial: 1 };
         let paused =
             Paused { stop, reason: Reason::Hardcoded, step: None, frames: Vec::new(), args: String::new() };
@@ -413,7 +413,7 @@ fn a_child_that_loses_a_ref_twice_has_its_parent_retried() {
     let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
     scene.worker_says(worker, FromWorker::Get(waiting));
     for attempt in [1, 2] {
-        let done = Message::Done { task, attempt, verdict: Verdict::LostRef, estate: Default::default() };
+        let done = Message::Done { task, attempt, verdict: Verdict::LostRef, transfer: Default::default() };
         scene.node.on_message(other, done);
         scene.node.settle();
     }
@@ -434,7 +434,7 @@ fn a_step_into_the_read_of_a_lost_ref_waits_a_minute_for_an_adoption_and_no_long
         Marker::new(SessionRoute { session: SESSION, via: NODE }),
     );
     let (loans, marker) =
-        (vec![Loan { object, owner: lender, standing: Standing::Title }], Some(Box::new(marker)));
+        (vec![Loan { object, owner: lender, provenance: Provenance::Original }], Some(Box::new(marker)));
     scene.node.on_message(
         lender,
         Message::Run(Run { spec: spec.into(), attempt: 1, solo: false, deps: Vec::new(), loans, marker }),
@@ -491,17 +491,17 @@ fn only_an_orphans_latest_key_can_be_adopted_and_only_once() {
 }
 
 #[test]
-fn a_maker_that_now_only_borrows_a_ref_does_not_keep_its_heir_waiting() {
+fn a_maker_that_now_only_borrows_a_ref_does_not_keep_its_later_owner_waiting() {
     let mut scene = Scene::new();
-    let (object, heir) = (Mint::new(NODE, WorkerId(9)).object(), PeerId::node(2));
+    let (object, later_owner) = (Mint::new(NODE, WorkerId(9)).object(), PeerId::node(2));
     let task = scene.tasks.task(1);
     let (spec, loans) = (
         Spec { call: call(task), job: JobId(task), depth: 0 },
-        vec![Loan { object, owner: heir, standing: Standing::Title }],
+        vec![Loan { object, owner: later_owner, provenance: Provenance::Original }],
     );
     let run = Run { spec: spec.into(), attempt: 1, solo: false, deps: Vec::new(), loans, marker: None };
-    scene.node.on_message(heir, Message::Run(run));
-    scene.node.on_message(heir, Message::Inherit(object));
+    scene.node.on_message(later_owner, Message::Run(run));
+    scene.node.on_message(later_owner, Message::Inherit(object));
     let sent = &scene.node.host.sent;
     assert!(
         matches!(&sent[..], [(_, Message::Value { value, .. })] if !value.outcome.is_value()),

@@ -111,7 +111,7 @@ fn the_probe_for_an_into_makes_its_round_before_the_child_starts() {
     scene.answer_probe();
     scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
     let (worker, ticket) = scene.offered();
-    scene.node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
+    scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
     scene.worker_says(worker, FromWorker::Started(ticket));
     scene.land(worker, StopId { ticket, serial: 1 });
     assert_eq!((scene.shown(), scene.probes().len()), (1, 1));

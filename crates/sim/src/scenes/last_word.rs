@@ -11,7 +11,7 @@ use hopstep_runtime::{Runtime, Settings};
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
 use crate::host::SimHost;
 
-const SPARE: PeerId = PeerId::node(2);
+const OTHER_NODE: PeerId = PeerId::node(2);
 
 type Client = Runtime<SimHost>;
 
@@ -43,10 +43,10 @@ fn client_with_marked_task() -> Client {
     client
 }
 
-/// When a marked task is sent to the spare node, to a quarter of a second.
+/// When a marked task is sent to the other node, to a quarter of a second.
 fn time_of_retry(events: &[fn(&mut Client)], from: Duration) -> Option<Duration> {
     let mut client = client_with_marked_task();
-    client.on_member(&Member { name: "spare".into(), peer: SPARE, ..the_node() });
+    client.on_member(&Member { name: "spare".into(), peer: OTHER_NODE, ..the_node() });
     for event in events {
         event(&mut client);
         client.settle();
@@ -54,7 +54,7 @@ fn time_of_retry(events: &[fn(&mut Client)], from: Duration) -> Option<Duration>
     (0..20).map(|quarters| from + SECOND * quarters / 4).find(|now| {
         client.set_time(*now);
         client.settle();
-        client.host.sent.iter().any(|sent| matches!(sent, (SPARE, Message::Run(_))))
+        client.host.sent.iter().any(|sent| matches!(sent, (OTHER_NODE, Message::Run(_))))
     })
 }
 

@@ -3,7 +3,7 @@
 mod receipts;
 
 use hopstep_protocol::peer::{
-    Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
+    Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, Transfer, Verdict,
 };
 use hopstep_protocol::saved::{Assigned, JobStatus, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
@@ -33,20 +33,20 @@ fn node() -> Runtime<SimHost> {
 /// One task there holds the ref.
 fn node_with_a_copy(mint: &mut Mint) -> (Runtime<SimHost>, ObjectId) {
     let (mut node, object) = (node(), mint.object());
-    node.on_message(CLIENT, run(mint, Loan { object, owner: MAKER, standing: Standing::Title }));
+    node.on_message(CLIENT, run(mint, Loan { object, owner: MAKER, provenance: Provenance::Original }));
     node.on_message(CLIENT, Message::Fetch(object));
     let outcome = Outcome::Value(Value::plain(0).pickle(Vec::new(), false));
     let value = Resolved { outcome, arbiter: Some(OTHER) };
-    node.on_message(MAKER, Message::Value { object, value, estate: Estate::default() });
+    node.on_message(MAKER, Message::Value { object, value, transfer: Transfer::default() });
     node.on_member(&Member { peer: MAKER, up: false, ..the_node() });
     (node, object)
 }
 
 /// Whether the node repays such a loan at once, and so keeps its own copy.
-fn keeps_its_copy_against(standing: Standing) -> bool {
+fn keeps_its_copy_against(provenance: Provenance) -> bool {
     let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
     let (mut node, object) = node_with_a_copy(&mut mint);
-    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, standing }));
+    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, provenance }));
     node.host.sent.iter().any(|(to, message)| *to == OTHER && matches!(message, Message::Repay(_)))
 }
 
@@ -57,7 +57,7 @@ fn start_next(node: &mut Runtime<SimHost>) -> (WorkerId, Ticket) {
         _ => None,
     });
     let (worker, ticket) = offered.expect("a task is offered");
-    node.host.workers.values_mut().for_each(|worker| worker.seats.clear());
+    node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
     node.on_worker(worker, FromWorker::Started(ticket));
     (worker, ticket)
 }
@@ -67,7 +67,7 @@ fn a_task_that_submits_a_lost_ref_is_retried_and_saves_nothing() {
     let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
     let (object, functions) = (mint.object(), ["f".to_owned()].into());
     node.on_message(CLIENT, Message::Blob(Blob { id: CODE, functions, bytes: Default::default() }));
-    node.on_message(CLIENT, run(&mut mint, Loan { object, owner: MAKER, standing: Standing::Title }));
+    node.on_message(CLIENT, run(&mut mint, Loan { object, owner: MAKER, provenance: Provenance::Original }));
     let (worker, by) = start_next(&mut node);
     let call = Call { deps: vec![object], ..call(JobId::saved(b"key").0) };
     node.on_worker(worker, FromWorker::Submit { request: 1, launch: Launch { by, call, debug: None } });
@@ -101,21 +101,21 @@ fn a_copy_that_is_returned_within_a_node_is_freed_at_last() {
 
 #[test]
 fn two_copies_never_come_to_borrow_from_each_other() {
-    assert!(keeps_its_copy_against(Standing::Copy));
-    assert!(keeps_its_copy_against(Standing::Lost));
+    assert!(keeps_its_copy_against(Provenance::Copy));
+    assert!(keeps_its_copy_against(Provenance::Lost));
 }
 
 #[test]
 fn a_copy_gives_way_to_a_new_owner() {
-    assert!(!keeps_its_copy_against(Standing::Title));
+    assert!(!keeps_its_copy_against(Provenance::Original));
 }
 
 #[test]
-fn a_saved_job_has_the_title_to_a_ref_that_its_node_had_borrowed_as_lost() {
+fn a_saved_job_owns_a_ref_that_its_node_had_borrowed_as_lost() {
     let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
     node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
     let object = mint.object();
-    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, standing: Standing::Lost }));
+    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, provenance: Provenance::Lost }));
 
     let mut call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(mint.task(1)) };
     call.options.node = Some("other".into());
@@ -125,24 +125,27 @@ fn a_saved_job_has_the_title_to_a_ref_that_its_node_had_borrowed_as_lost() {
     node.settle();
     let mut sent = node.host.sent.iter();
     let loans = sent.find_map(|(_, it)| if let Message::Run(run) = it { Some(&run.loans[..]) } else { None });
-    assert!(matches!(loans, Some([Loan { standing: Standing::Title, .. }])), "{loans:?}");
+    assert!(matches!(loans, Some([Loan { provenance: Provenance::Original, .. }])), "{loans:?}");
 }
 
 #[test]
-fn an_heir_keeps_a_ref_at_the_old_owner_that_its_own_loans_have_named() {
+fn a_later_owner_keeps_a_ref_at_the_old_owner_that_its_own_loans_have_named() {
     let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
     let (outer, object) = (mint.object(), mint.object());
     for object in [outer, object] {
-        node.on_message(MAKER, run(&mut mint, Loan { object, owner: MAKER, standing: Standing::Title }));
+        node.on_message(
+            MAKER,
+            run(&mut mint, Loan { object, owner: MAKER, provenance: Provenance::Original }),
+        );
     }
     node.on_message(OTHER, Message::Borrow(object));
     node.on_message(OTHER, Message::Fetch(outer));
     let resolved =
         |refs| Resolved { outcome: Outcome::Value(Value::plain(0).pickle(refs, false)), arbiter: None };
-    let heirlooms =
-        vec![Heirloom { history: None, object, state: HeirloomState::Ready(resolved(Vec::new())) }];
-    let estate = Estate { heirlooms, ..Estate::default() };
-    node.on_message(MAKER, Message::Value { object: outer, value: resolved(vec![object]), estate });
+    let returned_refs =
+        vec![ReturnedRef { history: None, object, state: ReturnedRefState::Ready(resolved(Vec::new())) }];
+    let transfer = Transfer { returned_refs, ..Transfer::default() };
+    node.on_message(MAKER, Message::Value { object: outer, value: resolved(vec![object]), transfer });
     let repaid = node.host.sent.iter().filter(|(_, it)| matches!(it, Message::Repay(id) if *id == object));
     assert_eq!(repaid.count(), 1, "one of the two loans stays");
 }
@@ -152,26 +155,29 @@ fn a_copy_with_a_lost_ref_inside_is_fetched_again_for_a_retry() {
     let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
     let (object, inner) = (mint.object(), mint.object());
     for _ in 0..2 {
-        node.on_message(CLIENT, run(&mut mint, Loan { object, owner: MAKER, standing: Standing::Title }));
+        node.on_message(
+            CLIENT,
+            run(&mut mint, Loan { object, owner: MAKER, provenance: Provenance::Original }),
+        );
         node.on_message(CLIENT, Message::Fetch(object));
         assert!(node.host.sent.drain(..).any(|(to, it)| to == MAKER && matches!(it, Message::Fetch(_))));
         let value =
             Resolved { outcome: Outcome::Value(Value::plain(0).pickle(vec![inner], false)), arbiter: None };
-        let loans = vec![Loan { object: inner, owner: OTHER, standing: Standing::Title }];
+        let loans = vec![Loan { object: inner, owner: OTHER, provenance: Provenance::Original }];
         node.on_message(
             MAKER,
-            Message::Value { object, value, estate: Estate { loans, ..Estate::default() } },
+            Message::Value { object, value, transfer: Transfer { loans, ..Transfer::default() } },
         );
         node.on_peer_lost(OTHER);
     }
 }
 
 #[test]
-fn a_copy_never_comes_to_borrow_from_its_own_heir() {
+fn a_copy_never_comes_to_borrow_from_its_own_later_owner() {
     let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
     let (mut node, object) = node_with_a_copy(&mut mint);
     node.on_message(OTHER, Message::Borrow(object));
-    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, standing: Standing::Title }));
+    node.on_message(OTHER, run(&mut mint, Loan { object, owner: OTHER, provenance: Provenance::Original }));
     assert!(node.host.sent.iter().any(|(to, message)| *to == OTHER && matches!(message, Message::Repay(_))));
 }
 
@@ -190,7 +196,7 @@ fn a_ref_outlives_its_first_lender_if_another_task_had_it_from_a_second() {
     let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
     let object = mint.object();
     for owner in [MAKER, OTHER] {
-        node.on_message(owner, run(&mut mint, Loan { object, owner, standing: Standing::Title }));
+        node.on_message(owner, run(&mut mint, Loan { object, owner, provenance: Provenance::Original }));
     }
     node.on_message(CLIENT, Message::Fetch(object));
     node.host.sent.clear();
@@ -208,15 +214,18 @@ fn a_borrower_takes_no_loan_with_the_title_from_a_node_that_borrows_from_it() {
         arbiter: Some(MAKER),
     };
     for (object, owner) in [(outer, OTHER), (object, MAKER)] {
-        node.on_message(owner, run(&mut mint, Loan { object, owner, standing: Standing::Title }));
+        node.on_message(owner, run(&mut mint, Loan { object, owner, provenance: Provenance::Original }));
         node.on_message(CLIENT, Message::Fetch(object));
     }
-    node.on_message(MAKER, Message::Value { object, value: resolved(Vec::new()), estate: Estate::default() });
+    node.on_message(
+        MAKER,
+        Message::Value { object, value: resolved(Vec::new()), transfer: Transfer::default() },
+    );
     node.on_message(OTHER, Message::Borrow(object));
-    let heirlooms =
-        vec![Heirloom { history: None, object, state: HeirloomState::Ready(resolved(Vec::new())) }];
-    let estate = Estate { heirlooms, ..Estate::default() };
-    node.on_message(OTHER, Message::Value { object: outer, value: resolved(vec![object]), estate });
+    let returned_refs =
+        vec![ReturnedRef { history: None, object, state: ReturnedRefState::Ready(resolved(Vec::new())) }];
+    let transfer = Transfer { returned_refs, ..Transfer::default() };
+    node.on_message(OTHER, Message::Value { object: outer, value: resolved(vec![object]), transfer });
     let repaid = node.host.sent.iter().filter(|(_, it)| matches!(it, Message::Repay(id) if *id == object));
     assert_eq!(repaid.map(|(to, _)| *to).collect::<Vec<_>>(), [OTHER]);
 }
@@ -230,7 +239,7 @@ fn opening_a_job_again_sends_no_debug_message() {
         Message::Blob(Blob { id: CODE, functions: ["f".into()].into(), bytes: Default::default() }),
     );
     let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
-    let loan = Loan { object: mint.object(), owner: CLIENT, standing: Standing::Title };
+    let loan = Loan { object: mint.object(), owner: CLIENT, provenance: Provenance::Original };
     node.on_message(CLIENT, run(&mut mint, loan));
     let (worker, _) = start_next(&mut node);
     node.on_worker(worker, FromWorker::OpenJob(job));

@@ -3,7 +3,7 @@
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Command, Debug, Hold, LaunchDebug, Pace, SessionRoute,
 };
-use hopstep_protocol::peer::{Estate, Loan, Message, Standing, Verdict};
+use hopstep_protocol::peer::{Loan, Message, Provenance, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Mint, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -134,8 +134,8 @@ fn an_adopters_timers_stop_before_the_paused_task_has_answered() {
 #[test]
 fn they_run_again_if_the_orphan_is_over() {
     let (mut client, task) = adopter(true);
-    let (verdict, estate) = (Verdict::Bounced(None), Estate::default());
-    client.on_message(NODE, Message::Done { task, attempt: 2, verdict, estate });
+    let (verdict, transfer) = (Verdict::Bounced(None), Transfer::default());
+    client.on_message(NODE, Message::Done { task, attempt: 2, verdict, transfer });
     client.settle();
     hear(&mut client, SESSION, Debug::Command(super::clear(task, None, false)));
     assert!(times_out(client));
@@ -150,9 +150,11 @@ fn only_the_peer_that_is_to_send_a_value_can_end_its_hold() {
     client.settle();
     let object = Mint::new(owner, WorkerId(1)).task(1).result(0);
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
-    let estate =
-        Estate { loans: vec![Loan { object, owner, standing: Standing::Title }], ..Estate::default() };
-    client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
+    let transfer = Transfer {
+        loans: vec![Loan { object, owner, provenance: Provenance::Original }],
+        ..Transfer::default()
+    };
+    client.on_message(NODE, Message::Done { task, attempt: 1, verdict, transfer });
     get(&mut client, object);
     for (from, pace) in [(owner, Pace::Paused), (NODE, Pace::Normal)] {
         hear(&mut client, from, Debug::Agent(AgentMessage::Pace { object, pace, lag: None }));
@@ -172,9 +174,9 @@ fn a_task_does_not_speak_for_a_result_that_was_freed_and_borrowed_again() {
     client.on_worker(WorkerId::CLIENT, FromWorker::Release(object));
     client.settle();
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
-    let loans = vec![Loan { object, owner: NODE, standing: Standing::Title }];
-    let estate = Estate { loans, ..Estate::default() };
-    client.on_message(NODE, Message::Done { task: carrier, attempt: 1, verdict, estate });
+    let loans = vec![Loan { object, owner: NODE, provenance: Provenance::Original }];
+    let transfer = Transfer { loans, ..Transfer::default() };
+    client.on_message(NODE, Message::Done { task: carrier, attempt: 1, verdict, transfer });
     get(&mut client, object);
     hear(&mut client, NODE, Debug::Agent(AgentMessage::Pace { object, pace: Pace::Paused, lag: None }));
     for pace in [Pace::Paused, Pace::Normal] {

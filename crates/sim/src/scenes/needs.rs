@@ -4,7 +4,7 @@ use hopstep_protocol::debug::{
     AgentMessage, Command, Debug, Marker, Notice, Progress, SessionRoute, StepError, StepId, Token,
 };
 use hopstep_protocol::limits::SUSPECT_AFTER;
-use hopstep_protocol::peer::{Dep, Estate, Loan, Message, Resolved, Run, Standing, Verdict};
+use hopstep_protocol::peer::{Dep, Loan, Message, Provenance, Resolved, Run, Transfer, Verdict};
 use hopstep_protocol::saved::{Assigned, JobRequest, SavedJob};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{
@@ -46,9 +46,9 @@ impl Scene {
         claim.expect("it has claimed")
     }
 
-    fn urge(&mut self, followed: &[ObjectId]) -> Vec<&Progress> {
+    fn poll(&mut self, followed: &[ObjectId]) -> Vec<&Progress> {
         self.node.host.sent.clear();
-        self.command(Command::Urge { step: TOKEN.step, followed: followed.to_vec(), round: 1 });
+        self.command(Command::PollStep { step: TOKEN.step, followed: followed.to_vec(), round: 1 });
         self.progress()
     }
 
@@ -69,7 +69,7 @@ impl Scene {
     }
 
     fn produce(&mut self, result: ObjectId) {
-        let (verdict, estate) = (Verdict::Returned([value()].into()), Estate::default());
+        let (verdict, transfer) = (Verdict::Returned([value()].into()), Transfer::default());
         let task = self.node.host.sent.iter().find_map(|(_, message)| match message {
             Message::Run(run) => Some(run.spec.call.task).filter(|task| task.result(0) == result),
             _ => None,
@@ -77,7 +77,7 @@ impl Scene {
         self.node.host.sent.clear();
         self.hear_from(
             OTHER,
-            Message::Done { task: task.expect("it was sent"), attempt: 1, verdict, estate },
+            Message::Done { task: task.expect("it was sent"), attempt: 1, verdict, transfer },
         );
     }
 }
@@ -89,8 +89,8 @@ fn a_peer_names_those_to_whom_it_has_passed_a_followed_result_in_any_way() {
     for give in ways {
         let (mut scene, result) = Scene::with_a_reader(give);
         scene.produce(result);
-        assert_eq!(scene.urge(&[result]), [&Progress::Needs(vec![OTHER])]);
-        assert!(scene.urge(&[]).is_empty());
+        assert_eq!(scene.poll(&[result]), [&Progress::Needs(vec![OTHER])]);
+        assert!(scene.poll(&[]).is_empty());
     }
 }
 
@@ -119,9 +119,9 @@ fn a_step_needs_a_silent_arbiter_of_its_targets_other_argument() {
         scene.command(Command::Configure(Default::default()));
         let (claim, token) = (scene.claim(), Some(TOKEN).filter(|_| !is_a_child));
         scene.agent_says(CLIENT, AgentMessage::Claimed { claim, object: ours, token });
-        assert!(scene.urge(&[]).is_empty());
+        assert!(scene.poll(&[]).is_empty());
         scene.node.host.unanswered.insert(OTHER, SUSPECT_AFTER);
-        assert_eq!(scene.urge(&[]), [&Progress::Needs(vec![OTHER]), &Progress::CutOff(vec![OTHER])]);
+        assert_eq!(scene.poll(&[]), [&Progress::Needs(vec![OTHER]), &Progress::CutOff(vec![OTHER])]);
     }
 }
 
@@ -135,15 +135,15 @@ fn a_saved_jobs_argument_keeps_its_arbiter() {
     child.options.node = Some("other".into());
     scene.worker_says(worker, FromWorker::Launch(Launch { by: stop.ticket, call: child, debug: None }));
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
-    let loans = vec![Loan { object, owner: OTHER, standing: Standing::Title }];
-    let estate = Estate { loans, ..Estate::default() };
-    scene.hear_from(OTHER, Message::Done { task, attempt: 1, verdict, estate });
+    let loans = vec![Loan { object, owner: OTHER, provenance: Provenance::Original }];
+    let transfer = Transfer { loans, ..Transfer::default() };
+    scene.hear_from(OTHER, Message::Done { task, attempt: 1, verdict, transfer });
 
     let call = Call { deps: vec![object], ..call(TaskId { origin: 1 << 62 | 7, serial: 1 }) };
     let launch = Launch { by: stop.ticket, call, debug: None };
     scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
-    let (value, estate) = (Resolved { outcome: value(), arbiter: Some(OTHER) }, Estate::default());
-    scene.hear_from(OTHER, Message::Value { object, value, estate });
+    let (value, transfer) = (Resolved { outcome: value(), arbiter: Some(OTHER) }, Transfer::default());
+    scene.hear_from(OTHER, Message::Value { object, value, transfer });
     let Some(JobRequest::Save(mut job)) = scene.node.host.asked.pop() else { panic!("it is not saved") };
     job.call.options.node = Some("other".into());
     scene.node.on_job_assigned(Assigned { job: *job, takeovers: 0 });
@@ -162,8 +162,8 @@ fn a_follow_fails_when_its_result_comes_as_lost() {
     let (mut scene, result) = Scene::with_a_reader(|call, id| call.args.refs.push(id));
     let arm = AgentMessage::Arm { objects: vec![result], token: TOKEN, origin: OTHER, has_value: false };
     scene.agent_says(OTHER, arm);
-    let (verdict, estate) = (Verdict::Failed(Failure::Lost, String::new()), Estate::default());
-    scene.hear_from(OTHER, Message::Done { task: result.0, attempt: 1, verdict, estate });
+    let (verdict, transfer) = (Verdict::Failed(Failure::Lost, String::new()), Transfer::default());
+    scene.hear_from(OTHER, Message::Done { task: result.0, attempt: 1, verdict, transfer });
     assert!(matches!(scene.progress().last(), Some(Progress::Failed(StepError::MachineLost, _))));
 }
 
@@ -189,7 +189,7 @@ fn a_read_right_behind_the_stores_claim_gets_the_step() {
     scene.node.on_job_assigned(Assigned { job: saved, takeovers: 0 });
     scene.node.settle();
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
-    scene.hear_from(OTHER, Message::Done { task: job.0, attempt: 1, verdict, estate: Estate::default() });
+    scene.hear_from(OTHER, Message::Done { task: job.0, attempt: 1, verdict, transfer: Transfer::default() });
     let waiting =
         Waiting { by, request: 1, objects: vec![object], timeout: None, aside: false, marking: false };
     scene.worker_says(worker, FromWorker::Get(waiting));

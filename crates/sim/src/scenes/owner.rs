@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Debug, Pace, SessionRoute, StepId, Token};
-use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Standing, Verdict};
+use hopstep_protocol::peer::{
+    Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Transfer, Verdict,
+};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Failure, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -17,7 +19,7 @@ const MAKER: PeerId = PeerId::node(2);
 
 struct Scene {
     client: Runtime<SimHost>,
-    heirloom: ObjectId,
+    returned_ref: ObjectId,
 }
 
 impl Scene {
@@ -41,35 +43,41 @@ impl Scene {
 
         let mut call = call(child);
         call.options.returns = returns;
-        let (heirloom, refs): (_, Vec<_>) = (child.result(0), call.results().collect());
+        let (returned_ref, refs): (_, Vec<_>) = (child.result(0), call.results().collect());
         let spec = Spec { call, job: JobId(task), depth: 1 }.into();
-        let state =
-            HeirloomState::Pending { spec, line: vec![MAKER, NODE], attempt: 1, debug: Default::default() };
+        let state = ReturnedRefState::Pending {
+            spec,
+            line: vec![MAKER, NODE],
+            attempt: 1,
+            debug: Default::default(),
+        };
         let (inherited, lent) = refs.split_at(refs.len() - lent);
-        let heirlooms = inherited
+        let returned_refs = inherited
             .iter()
-            .map(|&object| Heirloom { history: None, object, state: state.clone() })
+            .map(|&object| ReturnedRef { history: None, object, state: state.clone() })
             .collect();
-        let loans =
-            lent.iter().map(|&object| Loan { object, owner: NODE, standing: Standing::Title }).collect();
-        let estate = Estate { heirlooms, loans, ..Estate::default() };
+        let loans = lent
+            .iter()
+            .map(|&object| Loan { object, owner: NODE, provenance: Provenance::Original })
+            .collect();
+        let transfer = Transfer { returned_refs, loans, ..Transfer::default() };
         let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(refs, false))].into());
-        client.on_message(NODE, Message::Done { task, attempt: 1, verdict, estate });
+        client.on_message(NODE, Message::Done { task, attempt: 1, verdict, transfer });
         client.settle();
         client.host.sent.clear();
-        Self { client, heirloom }
+        Self { client, returned_ref }
     }
 
     /// The client begins a `get` of the child's result, for a second.
     fn get(&mut self, marking: bool) {
-        let (by, objects, timeout) = (Ticket::CLIENT, vec![self.heirloom], Some(SECOND));
+        let (by, objects, timeout) = (Ticket::CLIENT, vec![self.returned_ref], Some(SECOND));
         let waiting = Waiting { by, request: 1, objects, timeout, aside: false, marking };
         self.client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
         self.client.settle();
     }
 
     fn hear_pace(&mut self, from: PeerId, pace: Pace) {
-        let message = AgentMessage::Pace { object: self.heirloom, pace, lag: None };
+        let message = AgentMessage::Pace { object: self.returned_ref, pace, lag: None };
         self.client.on_message(from, Message::Debug(Box::new(Debug::Agent(message))));
     }
 
@@ -110,21 +118,21 @@ fn a_pace_that_comes_round_from_another_node_starts_no_timer() {
 }
 
 #[test]
-fn an_heir_runs_a_call_whose_maker_has_lost_one_of_its_refs() {
+fn a_later_owner_runs_a_call_whose_maker_has_lost_one_of_its_refs() {
     let mut scene = Scene::new();
     scene.get(false);
     let value = Resolved { outcome: Outcome::Failed(Failure::Lost, "ref 1 is lost".into()), arbiter: None };
-    scene
-        .client
-        .on_message(NODE, Message::Value { object: scene.heirloom, value, estate: Estate::default() });
+    scene.client.on_message(
+        NODE,
+        Message::Value { object: scene.returned_ref, value, transfer: Transfer::default() },
+    );
     assert!(scene.reply_by(Duration::ZERO).is_none());
-    let is_rerun =
-        |message: &Message| matches!(message, Message::Run(run) if run.spec.call.task == scene.heirloom.0);
+    let is_rerun = |message: &Message| matches!(message, Message::Run(run) if run.spec.call.task == scene.returned_ref.0);
     assert!(scene.client.host.sent.iter().any(|(_, message)| is_rerun(message)));
 }
 
 #[test]
-fn an_heir_asks_the_maker_when_the_heir_between_them_is_lost() {
+fn a_later_owner_asks_the_maker_when_the_later_owner_between_them_is_lost() {
     let mut scene = Scene::new();
     scene.client.on_member(&Member { name: "maker".into(), peer: MAKER, ..the_node() });
     scene.get(false);
@@ -138,18 +146,19 @@ fn an_heir_asks_the_maker_when_the_heir_between_them_is_lost() {
 
     let value =
         Resolved { outcome: Outcome::Value(Value::plain(1).pickle(Vec::new(), false)), arbiter: None };
-    scene
-        .client
-        .on_message(MAKER, Message::Value { object: scene.heirloom, value, estate: Estate::default() });
+    scene.client.on_message(
+        MAKER,
+        Message::Value { object: scene.returned_ref, value, transfer: Transfer::default() },
+    );
     assert!(matches!(scene.reply_by(Duration::ZERO), Some(Reply::Got(_))));
 }
 
 #[test]
-fn an_heir_asks_again_for_as_long_as_an_earlier_owner_is_a_member() {
+fn a_later_owner_asks_again_for_as_long_as_an_earlier_owner_is_a_member() {
     let Scene { mut client, .. } = Scene::new();
-    let [maker, spare] =
+    let [maker, other] =
         [MAKER, PeerId::node(3)].map(|peer| Member { name: peer.to_string(), peer, ..the_node() });
-    [&maker, &spare].into_iter().for_each(|member| client.on_member(member));
+    [&maker, &other].into_iter().for_each(|member| client.on_member(member));
     let objects = vec![Mint::new(NODE, WorkerId::CLIENT).task(1).result(0)];
     let waiting =
         Waiting { by: Ticket::CLIENT, request: 1, objects, timeout: None, aside: false, marking: false };
@@ -166,7 +175,7 @@ fn an_heir_asks_again_for_as_long_as_an_earlier_owner_is_a_member() {
         client.settle();
     }
     client.host.sent.retain(|(_, message)| !matches!(message, Message::Load(..)));
-    assert!(matches!(client.host.sent.last(), Some((to, Message::Run(_))) if *to == spare.peer));
+    assert!(matches!(client.host.sent.last(), Some((to, Message::Run(_))) if *to == other.peer));
 }
 
 #[test]
@@ -175,20 +184,21 @@ fn the_results_of_an_inherited_task_count_only_together() {
     scene.get(false);
     for index in [0, 1] {
         assert!(scene.reply_by(Duration::ZERO).is_none());
-        let (object, estate) = (scene.heirloom.0.result(index), Estate::default());
+        let (object, transfer) = (scene.returned_ref.0.result(index), Transfer::default());
         let outcome = Outcome::Value(Value::plain(1).pickle(Vec::new(), false));
-        scene
-            .client
-            .on_message(NODE, Message::Value { object, value: Resolved { outcome, arbiter: None }, estate });
+        scene.client.on_message(
+            NODE,
+            Message::Value { object, value: Resolved { outcome, arbiter: None }, transfer },
+        );
     }
     assert!(matches!(scene.reply_by(Duration::ZERO), Some(Reply::Got(_))));
 }
 
 #[test]
 fn a_follow_ends_at_an_arbiter_that_no_longer_has_the_value() {
-    let Scene { mut client, heirloom } = Scene::new();
+    let Scene { mut client, returned_ref } = Scene::new();
     let token = Token { route: SessionRoute { session: SESSION, via: NODE }, step: StepId(1) };
-    let arm = AgentMessage::Arm { objects: vec![heirloom], token, origin: NODE, has_value: true };
+    let arm = AgentMessage::Arm { objects: vec![returned_ref], token, origin: NODE, has_value: true };
     client.on_message(NODE, Message::Debug(Box::new(Debug::Agent(arm))));
     let is_refusal = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Armed { refusal: Some(_), .. }));
     assert!(matches!(&client.host.sent[..], [(NODE, Message::Debug(debug))] if is_refusal(debug)));
@@ -199,9 +209,10 @@ fn an_arbiter_that_was_out_of_touch_hears_that_its_result_may_have_been_read() {
     let mut scene = Scene::new();
     let outcome = Outcome::Value(Value::plain(1).pickle(Vec::new(), false));
     let value = Resolved { outcome, arbiter: Some(MAKER) };
-    scene
-        .client
-        .on_message(NODE, Message::Value { object: scene.heirloom, value, estate: Estate::default() });
+    scene.client.on_message(
+        NODE,
+        Message::Value { object: scene.returned_ref, value, transfer: Transfer::default() },
+    );
     scene.client.on_peer_lost(MAKER);
     let is_claim = |debug: &Debug| matches!(debug, Debug::Agent(AgentMessage::Claim { .. }));
     assert!(matches!(&scene.client.host.sent[..], [(MAKER, Message::Debug(debug))] if is_claim(debug)));
@@ -234,15 +245,15 @@ fn a_task_for_two_cpus_goes_to_a_neighbour_while_one_is_idle() {
 }
 
 #[test]
-fn an_heir_that_runs_a_call_again_still_hears_of_a_result_that_it_only_borrows() {
+fn a_later_owner_that_runs_a_call_again_still_hears_of_a_result_that_it_only_borrows() {
     let mut scene = Scene::with_loans(2, 1);
-    let results = [scene.heirloom, scene.heirloom.0.result(1)];
-    scene.heirloom = results[1];
+    let results = [scene.returned_ref, scene.returned_ref.0.result(1)];
+    scene.returned_ref = results[1];
     scene.get(false);
     for object in results {
         let value =
             Resolved { outcome: Outcome::Failed(Failure::Lost, "ref 1 is lost".into()), arbiter: None };
-        scene.client.on_message(NODE, Message::Value { object, value, estate: Estate::default() });
+        scene.client.on_message(NODE, Message::Value { object, value, transfer: Transfer::default() });
     }
     assert!(matches!(scene.reply_by(Duration::ZERO), Some(Reply::Got(_))));
 }
@@ -254,8 +265,8 @@ fn a_client_takes_a_copy_of_a_ref_that_it_is_only_lent() {
     let object = Mint::new(MAKER, WorkerId(1)).object();
     let value =
         Resolved { outcome: Outcome::Value(Value::plain(0).pickle(vec![object], false)), arbiter: None };
-    let loans = vec![Loan { object, owner: MAKER, standing: Standing::Title }];
-    let estate = Estate { loans, ..Estate::default() };
-    scene.client.on_message(NODE, Message::Value { object: scene.heirloom, value, estate });
+    let loans = vec![Loan { object, owner: MAKER, provenance: Provenance::Original }];
+    let transfer = Transfer { loans, ..Transfer::default() };
+    scene.client.on_message(NODE, Message::Value { object: scene.returned_ref, value, transfer });
     assert!(scene.client.host.sent.iter().any(|sent| matches!(sent, (MAKER, Message::Fetch(_)))));
 }

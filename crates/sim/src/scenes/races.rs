@@ -76,7 +76,7 @@ impl Scene {
             task: self.tasks[racer],
             attempt: self.attempt,
             verdict,
-            estate: Default::default(),
+            transfer: Default::default(),
         });
     }
 
@@ -88,10 +88,10 @@ impl Scene {
         scene
     }
 
-    /// A round of urging comes to the wait. Gives the answer of a session whose step is under way.
-    fn urge(&mut self) -> Message {
+    /// A round of polling comes to the wait. Gives the answer of a session whose step is under way.
+    fn poll(&mut self) -> Message {
         let (object, round) = (self.tasks[SLOW].result(0), Round { token: STEP, number: 1 });
-        self.hear_agent(AgentMessage::UrgeHolders { object, round });
+        self.hear_agent(AgentMessage::PollHolders { object, round });
         let (request, asked_at) = self.stuck_wait().expect("the session is asked");
         Message::Debug(Box::new(Debug::Command(Command::GoFirst { request, asked_at })))
     }
@@ -196,7 +196,7 @@ fn a_follow_whose_session_says_no_more_decides_no_race() {
     let mut scene = Scene::stuck();
     let objects = vec![scene.tasks[SLOW].result(0)];
     scene.hear_agent(AgentMessage::Arm { objects, token: STEP, origin: NODE, has_value: false });
-    scene.urge();
+    scene.poll();
     assert_eq!(scene.at(14).winner(), None);
 }
 
@@ -211,7 +211,7 @@ fn a_follow_decides_no_race_of_a_task_that_has_dropped_the_ref() {
     }
     scene.client.on_worker(WorkerId::CLIENT, FromWorker::Release(object));
     scene.client.settle();
-    scene.hear_agent(AgentMessage::UrgeHolders { object, round: Round { token: STEP, number: 1 } });
+    scene.hear_agent(AgentMessage::PollHolders { object, round: Round { token: STEP, number: 1 } });
     assert_eq!(scene.stuck_wait(), None);
 }
 
@@ -231,7 +231,7 @@ fn a_get_whose_value_came_too_late_does_not_sit_out_its_timeout() {
 fn a_step_goes_first_only_on_its_sessions_fresh_word() {
     for (answered_at, winner) in [(2, Some(SLOW)), (4, None)] {
         let mut scene = Scene::stuck();
-        let answer = scene.urge();
+        let answer = scene.poll();
         scene.at(answered_at).client.on_message(SESSION, answer);
         assert_eq!(scene.winner(), winner);
     }

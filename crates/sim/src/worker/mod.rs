@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Breakpoints, FromTracer, Motion, OfferDebug, ToTracer};
-use hopstep_protocol::worker::{FromWorker, Offer, Reply, Seat, ToWorker};
+use hopstep_protocol::worker::{FromWorker, Offer, OfferCell, Reply, ToWorker};
 use hopstep_protocol::{Blob, BlobId, Mint, ObjectId, Outcome, PeerId, Ticket, WorkerId};
 
 use self::thread::{State, Thread, Turn};
@@ -19,7 +19,7 @@ use crate::value::Value;
 const GROUP: BlobId = BlobId([2; 16]);
 
 pub struct Worker {
-    pub seats: BTreeSet<Seat>,
+    pub cells: BTreeSet<OfferCell>,
     pub is_dead: bool,
     is_shared: bool,
     inbox: VecDeque<(Duration, ToWorker)>,
@@ -63,9 +63,9 @@ fn grants_in(offer: &Offer) -> Vec<ObjectId> {
 
 impl Worker {
     pub fn new(peer: PeerId, id: WorkerId) -> Self {
-        let (seats, inbox, offers, threads, output, sessions) = Default::default();
+        let (cells, inbox, offers, threads, output, sessions) = Default::default();
         let process = Process { peer, id, mint: Mint::new(peer, id), serial: 0, output, sessions };
-        Self { seats, is_dead: false, is_shared: false, inbox, offers, threads, process }
+        Self { cells, is_dead: false, is_shared: false, inbox, offers, threads, process }
     }
 
     pub fn client(peer: PeerId, index: usize, cx: &mut Context) -> Self {
@@ -230,7 +230,7 @@ impl Worker {
     }
 
     fn start(&mut self, offer: Offer, cx: &mut Context) {
-        if !self.seats.remove(&offer.seat) {
+        if !self.cells.remove(&offer.cell) {
             return self.process.release(grants_in(&offer));
         }
         let (ticket, call) = (offer.ticket, &offer.spec.call);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::{
-    Abort, Estate, Heirloom, HeirloomState, Loan, Message, Resolved, Run, Standing, Verdict,
+    Abort, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, Transfer, Verdict,
 };
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Waiting};
 use hopstep_protocol::{
@@ -16,7 +16,7 @@ use crate::host::SimHost;
 use crate::scenes::{CLIENT, CODE, NODE, SECOND, call, the_node};
 use crate::value::Value;
 
-const HEIR: PeerId = PeerId::node(2);
+const LATER_OWNER: PeerId = PeerId::node(2);
 const READER: PeerId = PeerId::node(3);
 const EXECUTOR: PeerId = PeerId::node(4);
 
@@ -38,7 +38,7 @@ impl Scene {
     fn new() -> Self {
         let mut scene = Self { node: node(), returned: Mint::new(NODE, WorkerId(9)).task(1).result(0) };
         scene.node.on_member(&member(EXECUTOR));
-        let running = scene.start_for(HEIR, scene.returned.0);
+        let running = scene.start_for(LATER_OWNER, scene.returned.0);
         scene.returns(running);
         scene.hear(READER, Message::Fetch(scene.returned));
         scene
@@ -74,13 +74,15 @@ impl Scene {
 
     fn executor_returns(&mut self, task: TaskId, object: ObjectId, line: Vec<PeerId>) {
         let spec = Spec { call: call(object.0), job: JobId(task), depth: 2 }.into();
-        let state = HeirloomState::Pending { spec, line, attempt: 1, debug: Default::default() };
-        let estate =
-            Estate { heirlooms: vec![Heirloom { history: None, object, state }], ..Estate::default() };
+        let state = ReturnedRefState::Pending { spec, line, attempt: 1, debug: Default::default() };
+        let transfer = Transfer {
+            returned_refs: vec![ReturnedRef { history: None, object, state }],
+            ..Transfer::default()
+        };
         let boxed = Outcome::Value(Value::plain(0).pickle(vec![object], false));
         self.hear(
             EXECUTOR,
-            Message::Done { task, attempt: 1, verdict: Verdict::Returned([boxed].into()), estate },
+            Message::Done { task, attempt: 1, verdict: Verdict::Returned([boxed].into()), transfer },
         );
     }
 
@@ -97,11 +99,11 @@ impl Scene {
 
     fn child_ends(&mut self) {
         let (task, verdict) = (self.returned.0, Verdict::Returned([value()].into()));
-        self.hear(EXECUTOR, Message::Done { task, attempt: 1, verdict, estate: Estate::default() });
+        self.hear(EXECUTOR, Message::Done { task, attempt: 1, verdict, transfer: Transfer::default() });
     }
 
-    fn receipt_from(&mut self, heir: PeerId) {
-        self.hear(heir, Message::Receipt { object: self.returned, is_lost: false });
+    fn receipt_from(&mut self, later_owner: PeerId) {
+        self.hear(later_owner, Message::Receipt { object: self.returned, is_lost: false });
     }
 
     fn wait_until(&mut self, time: Duration) {
@@ -119,25 +121,25 @@ impl Scene {
 }
 
 #[test]
-fn nobody_reads_a_returned_ref_before_its_heir_has_the_value() {
+fn nobody_reads_a_returned_ref_before_its_later_owner_has_the_value() {
     let mut scene = Scene::new();
     scene.child_ends();
-    assert_eq!((scene.has_value(HEIR), scene.has_value(READER)), (Some(true), None));
-    scene.receipt_from(HEIR);
+    assert_eq!((scene.has_value(LATER_OWNER), scene.has_value(READER)), (Some(true), None));
+    scene.receipt_from(LATER_OWNER);
     assert_eq!(scene.has_value(READER), Some(true));
 }
 
 #[test]
-fn a_value_that_is_freed_for_want_of_its_heir_has_been_read_by_nobody() {
+fn a_value_that_is_freed_for_want_of_its_later_owner_has_been_read_by_nobody() {
     let mut scene = Scene::new();
-    scene.node.on_peer_lost(HEIR);
+    scene.node.on_peer_lost(LATER_OWNER);
     scene.child_ends();
     scene.wait_until(59 * SECOND);
     assert_eq!(scene.has_value(READER), None);
     scene.wait_until(60 * SECOND);
     assert_eq!(scene.has_value(READER), Some(false));
-    scene.hear(HEIR, Message::Inherit(scene.returned));
-    assert_eq!(scene.has_value(HEIR), Some(false));
+    scene.hear(LATER_OWNER, Message::Inherit(scene.returned));
+    assert_eq!(scene.has_value(LATER_OWNER), Some(false));
 }
 
 #[test]
@@ -145,14 +147,14 @@ fn a_receipt_that_was_lost_with_its_channel_is_asked_for_again() {
     let mut scene = Scene::new();
     scene.child_ends();
     scene.node.host.sent.clear();
-    scene.node.on_peer_lost(HEIR);
-    assert!(scene.node.host.sent.iter().any(|sent| matches!(sent, (HEIR, Message::AskReceipt(_)))));
+    scene.node.on_peer_lost(LATER_OWNER);
+    assert!(scene.node.host.sent.iter().any(|sent| matches!(sent, (LATER_OWNER, Message::AskReceipt(_)))));
 }
 
 #[test]
-fn the_heir_of_an_evicted_heir_gets_the_value_and_answers_for_it() {
+fn the_later_owner_of_an_evicted_later_owner_gets_the_value_and_answers_for_it() {
     let mut scene = Scene::new();
-    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.node.on_member(&Member { up: false, ..member(LATER_OWNER) });
     scene.hear(CLIENT, Message::Inherit(scene.returned));
     scene.child_ends();
     assert_eq!((scene.has_value(CLIENT), scene.has_value(READER)), (Some(true), None));
@@ -161,37 +163,37 @@ fn the_heir_of_an_evicted_heir_gets_the_value_and_answers_for_it() {
 }
 
 #[test]
-fn nobody_waits_for_the_receipt_of_an_evicted_heir() {
+fn nobody_waits_for_the_receipt_of_an_evicted_later_owner() {
     let mut scene = Scene::new();
     scene.child_ends();
-    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.node.on_member(&Member { up: false, ..member(LATER_OWNER) });
     assert_eq!(scene.has_value(READER), Some(false));
 }
 
 #[test]
-fn an_heir_in_the_middle_gives_its_receipt_only_after_the_next() {
+fn a_later_owner_in_the_middle_gives_its_receipt_only_after_the_next() {
     let mut scene = Scene { node: node(), returned: Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0) };
     scene.node.on_member(&member(EXECUTOR));
-    let running = scene.inherit_for(HEIR, vec![EXECUTOR]);
+    let running = scene.inherit_for(LATER_OWNER, vec![EXECUTOR]);
     scene.returns(running);
     let (object, value) = (scene.returned, Resolved { outcome: value(), arbiter: None });
-    scene.hear(EXECUTOR, Message::Value { object, value, estate: Estate::default() });
+    scene.hear(EXECUTOR, Message::Value { object, value, transfer: Transfer::default() });
     scene.hear(EXECUTOR, Message::AskReceipt(object));
     let is_receipt = |sent: &(_, _)| matches!(sent, (EXECUTOR, Message::Receipt { is_lost: false, .. }));
     assert!(!scene.node.host.sent.iter().any(is_receipt));
-    scene.receipt_from(HEIR);
+    scene.receipt_from(LATER_OWNER);
     assert!(scene.node.host.sent.iter().any(is_receipt));
 }
 
 #[test]
-fn a_ref_that_comes_back_to_its_maker_waits_only_for_later_heirs() {
+fn a_ref_that_comes_back_to_its_maker_waits_only_for_later_later_owners() {
     let mut scene = Scene::new();
-    let running = scene.inherit_for(CLIENT, vec![NODE, HEIR, EXECUTOR]);
+    let running = scene.inherit_for(CLIENT, vec![NODE, LATER_OWNER, EXECUTOR]);
     scene.returns(running);
     scene.child_ends();
-    assert_eq!([CLIENT, HEIR, READER].map(|peer| scene.has_value(peer)), [Some(true), None, None]);
+    assert_eq!([CLIENT, LATER_OWNER, READER].map(|peer| scene.has_value(peer)), [Some(true), None, None]);
     scene.receipt_from(CLIENT);
-    assert_eq!([HEIR, READER].map(|peer| scene.has_value(peer)), [Some(true); 2]);
+    assert_eq!([LATER_OWNER, READER].map(|peer| scene.has_value(peer)), [Some(true); 2]);
 }
 
 #[test]
@@ -199,12 +201,12 @@ fn a_ref_inside_one_that_comes_back_comes_back_with_it() {
     let mut scene = Scene::new();
     let (outer, inner) = (scene.returned, Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0));
     scene.executor_returns(outer.0, inner, vec![EXECUTOR]);
-    scene.inherit_for(CLIENT, vec![NODE, HEIR, EXECUTOR]);
-    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.inherit_for(CLIENT, vec![NODE, LATER_OWNER, EXECUTOR]);
+    scene.node.on_member(&Member { up: false, ..member(LATER_OWNER) });
     scene.hear(READER, Message::Fetch(inner));
     scene.node.host.sent.clear();
     let value = Resolved { outcome: value(), arbiter: None };
-    scene.hear(EXECUTOR, Message::Value { object: inner, value, estate: Estate::default() });
+    scene.hear(EXECUTOR, Message::Value { object: inner, value, transfer: Transfer::default() });
     assert_eq!(scene.has_value(READER), Some(true));
 }
 
@@ -230,40 +232,45 @@ fn a_task_that_boxes_a_returned_ref_does_not_make_it_its_callers_child() {
 }
 
 #[test]
-fn a_later_heirs_receipt_counts_though_it_comes_before_the_news_of_the_eviction() {
+fn a_later_later_owners_receipt_counts_though_it_comes_before_the_news_of_the_eviction() {
     let mut scene = Scene::new();
     scene.child_ends();
     scene.hear(CLIENT, Message::Inherit(scene.returned));
     scene.receipt_from(CLIENT);
-    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.node.on_member(&Member { up: false, ..member(LATER_OWNER) });
     assert_eq!(scene.has_value(READER), Some(true));
 }
 
 #[test]
-fn a_maker_whose_copy_holds_a_lost_ref_reads_its_heirs() {
+fn a_maker_whose_copy_holds_a_lost_ref_reads_its_later_owners() {
     let mut scene = Scene::new();
     let (returned, inner) = (scene.returned, Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0));
-    let loan = |object, owner| Loan { object, owner, standing: Standing::Title };
+    let loan = |object, owner| Loan { object, owner, provenance: Provenance::Original };
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![inner], false))].into());
-    let estate = Estate { loans: vec![loan(inner, EXECUTOR)], ..Estate::default() };
-    scene.hear(EXECUTOR, Message::Done { task: returned.0, attempt: 1, verdict, estate });
-    scene.receipt_from(HEIR);
+    let transfer = Transfer { loans: vec![loan(inner, EXECUTOR)], ..Transfer::default() };
+    scene.hear(EXECUTOR, Message::Done { task: returned.0, attempt: 1, verdict, transfer });
+    scene.receipt_from(LATER_OWNER);
     scene.node.on_member(&Member { up: false, ..member(EXECUTOR) });
 
-    let task = Mint::new(HEIR, WorkerId(1)).task(2);
+    let task = Mint::new(LATER_OWNER, WorkerId(1)).task(2);
     let mut call = call(task);
     call.args = Value::plain(0).pickle(vec![returned], false);
     let spec = Spec { call, job: JobId(task), depth: 0 }.into();
-    let (deps, loans) = (Default::default(), [loan(returned, HEIR)].into_iter().collect());
-    scene.hear(HEIR, Message::Run(Run { spec, attempt: 1, solo: false, deps, loans, marker: None }));
+    let (deps, loans) = (Default::default(), [loan(returned, LATER_OWNER)].into_iter().collect());
+    scene.hear(LATER_OWNER, Message::Run(Run { spec, attempt: 1, solo: false, deps, loans, marker: None }));
     let ((worker, by), objects) = (start_next(&mut scene.node), vec![returned]);
     let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
     scene.node.on_worker(worker, FromWorker::Get(waiting));
     scene.node.settle();
     assert!(
-        scene.node.host.sent.iter().any(|it| matches!(it, (HEIR, Message::Fetch(id)) if *id == returned))
+        scene
+            .node
+            .host
+            .sent
+            .iter()
+            .any(|it| matches!(it, (LATER_OWNER, Message::Fetch(id)) if *id == returned))
     );
-    let is_repaid = |it: &_| matches!(it, (HEIR, Message::Repay(id)) if *id == returned);
+    let is_repaid = |it: &_| matches!(it, (LATER_OWNER, Message::Repay(id)) if *id == returned);
     assert!(scene.node.host.sent.iter().any(is_repaid), "the two must not borrow from each other");
 }
 
@@ -273,9 +280,9 @@ fn an_owner_that_has_dropped_a_value_takes_no_loan_of_it_from_its_own_borrower()
     let object = scene.returned;
     scene.hear(READER, Message::Borrow(object));
     scene.child_ends();
-    scene.node.on_member(&Member { up: false, ..member(HEIR) });
+    scene.node.on_member(&Member { up: false, ..member(LATER_OWNER) });
     scene.node.host.sent.clear();
-    let loan = Loan { object, owner: READER, standing: Standing::Title };
+    let loan = Loan { object, owner: READER, provenance: Provenance::Original };
     scene.hear(READER, super::run(&mut Mint::new(READER, WorkerId(1)), loan));
     let sent = &scene.node.host.sent;
     assert!(matches!(sent[..], [(READER, Message::Fetch(_)), (READER, Message::Repay(_)), ..]), "{sent:?}");

@@ -26,16 +26,16 @@ const ARRIVAL_PATIENCE: Duration = Duration::from_millis(250);
 /// The frame of a thread that runs Python, which must not go on in the copy.
 const NOT_COPIED: usize = 1;
 
-struct Seat {
+struct ThreadRecord {
     thread: AtomicI32,
     storage: AtomicUsize,
     /// Where the kernel has saved its registers, or 0 until it has arrived.
     frame: AtomicUsize,
 }
 
-static SEATS: [Seat; MAX_THREADS] =
-    [const { Seat { thread: AtomicI32::new(0), storage: AtomicUsize::new(0), frame: AtomicUsize::new(0) } };
-        MAX_THREADS];
+static RECORDS: [ThreadRecord; MAX_THREADS] = [const {
+    ThreadRecord { thread: AtomicI32::new(0), storage: AtomicUsize::new(0), frame: AtomicUsize::new(0) }
+}; MAX_THREADS];
 /// Odd while threads are held. Python's lock keeps two forks apart.
 static ROUND: AtomicU32 = AtomicU32::new(0);
 
@@ -86,13 +86,13 @@ extern "C" fn wait_for_fork(_signal: c_int, info: *mut libc::siginfo_t, context:
     // SAFETY: these calls read the thread's own state, and wait on a static.
     unsafe {
         let (errno, me, round) = (*libc::__errno_location(), libc::gettid(), ROUND.load(SeqCst));
-        if let Some(seat) =
-            SEATS.iter().find(|seat| seat.thread.load(SeqCst) == me).filter(|_| round % 2 == 1)
+        if let Some(record) =
+            RECORDS.iter().find(|record| record.thread.load(SeqCst) == me).filter(|_| round % 2 == 1)
         {
             let frame = if cfg!(target_arch = "x86_64") { context as usize } else { info as usize };
             let is_pythons = !ffi::PyGILState_GetThisThreadState().is_null();
-            seat.storage.store(thread_storage(), SeqCst);
-            seat.frame.store(if is_pythons { NOT_COPIED } else { frame }, SeqCst);
+            record.storage.store(thread_storage(), SeqCst);
+            record.frame.store(if is_pythons { NOT_COPIED } else { frame }, SeqCst);
             while ROUND.load(SeqCst) == round {
                 libc::syscall(libc::SYS_futex, ROUND.as_ptr(), libc::FUTEX_WAIT, round, 0usize);
             }
@@ -102,28 +102,28 @@ extern "C" fn wait_for_fork(_signal: c_int, info: *mut libc::siginfo_t, context:
 }
 
 /// While this lives, nothing may allocate: a held thread could have the allocator's lock.
-pub(super) struct Held(&'static [Seat]);
+pub(super) struct Held(&'static [ThreadRecord]);
 
 impl Held {
     pub fn new(threads: &[libc::pid_t]) -> Self {
         let signal = threads.first().and_then(|_| signal());
-        let seats = &SEATS[..signal.map_or(0, |_| threads.len())];
-        for (seat, thread) in seats.iter().zip(threads) {
-            seat.frame.store(0, SeqCst);
-            seat.thread.store(*thread, SeqCst);
+        let records = &RECORDS[..signal.map_or(0, |_| threads.len())];
+        for (record, thread) in records.iter().zip(threads) {
+            record.frame.store(0, SeqCst);
+            record.thread.store(*thread, SeqCst);
         }
         ROUND.fetch_add(1, SeqCst);
-        for ((seat, thread), signal) in seats.iter().zip(threads).zip(signal.into_iter().cycle()) {
+        for ((record, thread), signal) in records.iter().zip(threads).zip(signal.into_iter().cycle()) {
             // SAFETY: it takes numbers, and fails if the thread has ended.
             if unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), *thread, signal) } != 0 {
-                seat.frame.store(NOT_COPIED, SeqCst);
+                record.frame.store(NOT_COPIED, SeqCst);
             }
         }
         let deadline = Instant::now() + ARRIVAL_PATIENCE;
-        while seats.iter().any(|seat| seat.frame.load(SeqCst) == 0) && Instant::now() < deadline {
+        while records.iter().any(|record| record.frame.load(SeqCst) == 0) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_micros(50));
         }
-        Self(seats)
+        Self(records)
     }
 
     /// In the copy, once it is confined.
@@ -137,8 +137,8 @@ impl Held {
             | libc::CLONE_SYSVSEM
             | libc::CLONE_SETTLS;
         let stacks = vec![0u128; STACK_WORDS * self.0.len()].leak();
-        for (seat, stack) in self.0.iter().zip(stacks.chunks_mut(STACK_WORDS)) {
-            let (frame, storage) = (seat.frame.load(SeqCst), seat.storage.load(SeqCst));
+        for (record, stack) in self.0.iter().zip(stacks.chunks_mut(STACK_WORDS)) {
+            let (frame, storage) = (record.frame.load(SeqCst), record.storage.load(SeqCst));
             if frame > NOT_COPIED {
                 let (top, none) = (stack.as_mut_ptr_range().end.cast(), ptr::null_mut::<libc::pid_t>());
                 // SAFETY: the old thread does not exist here, so its stack and storage are the new one's alone.
@@ -153,7 +153,7 @@ impl Held {
 impl Drop for Held {
     fn drop(&mut self) {
         ROUND.fetch_add(1, SeqCst);
-        self.0.iter().for_each(|seat| seat.thread.store(0, SeqCst));
+        self.0.iter().for_each(|record| record.thread.store(0, SeqCst));
         // SAFETY: it wakes the waiters on a static.
         unsafe { libc::syscall(libc::SYS_futex, ROUND.as_ptr(), libc::FUTEX_WAKE, c_int::MAX) };
     }

@@ -19,7 +19,7 @@ const ISOLATED_AFTER: Duration = Duration::from_millis(2500);
 const FIRST_BEAT_GRACE: Duration = Duration::from_secs(5);
 const KNOCK_EVERY: Duration = Duration::from_secs(1);
 
-/// Times are on the witness's own clock.
+/// Times are on the failure detector's own clock.
 #[derive(Default)]
 struct File {
     /// Silence counts from here.
@@ -44,12 +44,12 @@ struct Notes {
 }
 
 #[derive(Default)]
-pub struct Witness(Mutex<Notes>);
+pub struct Detector(Mutex<Notes>);
 
 /// An open heartbeat connection.
-pub struct Listening<'w>(&'w Witness, PeerId);
+pub struct Listening<'w>(&'w Detector, PeerId);
 
-impl Witness {
+impl Detector {
     pub async fn keep_time(&self) {
         loop {
             let before = Instant::now();
@@ -176,53 +176,53 @@ mod tests {
     }
 
     /// Lets time pass with a leader asking all the while, and returns the last report.
-    fn after(witness: &Witness, time: Duration, accused: &[PeerId]) -> Report {
+    fn after(detector: &Detector, time: Duration, accused: &[PeerId]) -> Report {
         for _ in 0..time.div_duration_f32(TICK).round() as u32 {
-            witness.report(&roster(), 0, &[]);
-            witness.tick(TICK);
+            detector.report(&roster(), 0, &[]);
+            detector.tick(TICK);
         }
-        witness.report(&roster(), 0, accused).0
+        detector.report(&roster(), 0, accused).0
     }
 
     #[test]
     fn a_node_that_speaks_before_it_is_condemned_is_cleared() {
-        let witness = Witness::default();
-        let link = witness.listen(NODE);
-        assert_eq!(after(&witness, SUSPECT_AFTER - TICK, &[NODE]).suspects, []);
-        assert_eq!(after(&witness, TICK, &[]).suspects, [NODE]);
+        let detector = Detector::default();
+        let link = detector.listen(NODE);
+        assert_eq!(after(&detector, SUSPECT_AFTER - TICK, &[NODE]).suspects, []);
+        assert_eq!(after(&detector, TICK, &[]).suspects, [NODE]);
         assert!(link.hear(None, Vec::new()));
-        assert_eq!(after(&witness, TICK, &[NODE]).condemned, []);
+        assert_eq!(after(&detector, TICK, &[NODE]).condemned, []);
     }
 
     #[test]
     fn a_condemned_node_is_never_vouched_for_again() {
-        let witness = Witness::default();
-        let link = witness.listen(NODE);
-        assert_eq!(after(&witness, SUSPECT_AFTER, &[NODE]).condemned, [NODE]);
+        let detector = Detector::default();
+        let link = detector.listen(NODE);
+        assert_eq!(after(&detector, SUSPECT_AFTER, &[NODE]).condemned, [NODE]);
         assert!(!link.hear(None, Vec::new()));
-        assert_eq!(after(&witness, TICK, &[]).condemned, [NODE]);
+        assert_eq!(after(&detector, TICK, &[]).condemned, [NODE]);
     }
 
     #[test]
     fn a_voter_that_was_frozen_or_cut_off_blames_nobody() {
-        let witness = Witness::default();
-        let _link = witness.listen(NODE);
-        after(&witness, TICK, &[]);
-        witness.tick(Duration::from_secs(60));
-        assert_eq!(after(&witness, TICK, &[NODE]).suspects, []);
-        (0..600).for_each(|_| witness.tick(TICK));
-        assert_eq!(after(&witness, TICK, &[NODE]).suspects, []);
+        let detector = Detector::default();
+        let _link = detector.listen(NODE);
+        after(&detector, TICK, &[]);
+        detector.tick(Duration::from_secs(60));
+        assert_eq!(after(&detector, TICK, &[NODE]).suspects, []);
+        (0..600).for_each(|_| detector.tick(TICK));
+        assert_eq!(after(&detector, TICK, &[NODE]).suspects, []);
     }
 
     #[test]
     fn a_closed_port_counts_only_without_a_connection() {
-        let witness = Witness::default();
-        let link = witness.listen(NODE);
-        witness.note_gone(NODE);
-        assert_eq!(after(&witness, TICK, &[]).suspects, []);
+        let detector = Detector::default();
+        let link = detector.listen(NODE);
+        detector.note_gone(NODE);
+        assert_eq!(after(&detector, TICK, &[]).suspects, []);
         drop(link);
-        assert_eq!(witness.report(&roster(), 0, &[]).1.len(), 1);
-        witness.note_gone(NODE);
-        assert_eq!(after(&witness, TICK, &[]).suspects, [NODE]);
+        assert_eq!(detector.report(&roster(), 0, &[]).1.len(), 1);
+        detector.note_gone(NODE);
+        assert_eq!(after(&detector, TICK, &[]).suspects, [NODE]);
     }
 }

@@ -1,4 +1,4 @@
-//! Strays: tasks whose parent has ended. No running task leads to them, so an attach sweeps every node for them,
+//! Parentless tasks: tasks whose parent has ended. No running task leads to them, so an attach sweeps every node for them,
 //! and their holds go straight to their ancestors' nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Due, Fingerprint, Hop, LaunchNotice, Marker, Notice, Pace, Rival, SessionRoute,
-    Sought,
+    SweepTarget,
 };
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 use hopstep_runtime::{DebugAttempt, Runtime};
@@ -22,16 +22,16 @@ use crate::{Alarm, attach, launches, listing, reservations, subscriptions};
 
 /// A sweep gets to the nodes at different times, and a job can hop from one that it has yet to reach to one that
 /// it has passed. So a node goes on looking for this long.
-const SOUGHT_FOR: Duration = Duration::from_secs(5);
+const SWEEP_LASTS: Duration = Duration::from_secs(5);
 
-/// What a stray's ancestors have been told.
+/// What a parentless task's ancestors have been told.
 #[derive(Default)]
 pub struct Told {
     pace: Pace,
     ancestors: Vec<AttemptAt>,
 }
 
-/// A stray, or one that was a stray as the attach came by, and whose ref has been returned to this node since.
+/// A parentless task, or one that was a parentless task as the attach came by, and whose ref has been returned to this node since.
 fn was_passed_by(rt: &Runtime<impl Host>, owned: &Owned, session: PeerId) -> bool {
     match owned.launcher.and_then(|launcher| rt.executor.get(&launcher)).filter(|it| !it.given_up) {
         // The attach goes on from there when the other session ends, and gives the task its true place.
@@ -41,33 +41,33 @@ fn was_passed_by(rt: &Runtime<impl Host>, owned: &Owned, session: PeerId) -> boo
     }
 }
 
-pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs: Vec<Sought>) {
+pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs: Vec<SweepTarget>) {
     let route = route_to(rt, session);
     let mut swept = Vec::new();
-    for mut sought in jobs {
-        let job = sought.job;
+    for mut target in jobs {
+        let job = target.job;
         let is_whole =
-            |(earlier, it, _): &(SessionRoute, Sought, _)| earlier.session == session && !it.passive;
-        sought.passive &= !rt.agent.sought.get(&job).is_some_and(is_whole);
+            |(earlier, it, _): &(SessionRoute, SweepTarget, _)| earlier.session == session && !it.passive;
+        target.passive &= !rt.agent.sweeps.get(&job).is_some_and(is_whole);
         report_rivals(
             rt,
             session,
             &tasks_where(rt, |owned| owned.spec.job == job && owned.debug.session() != Some(session)),
         );
-        let strays = tasks_where(rt, |owned| owned.spec.job == job && was_passed_by(rt, owned, session));
-        if !strays.is_empty() {
-            let taken = reservations::taken_by_another(rt, session, &strays);
-            swept.push((job, taken.map_or_else(|| Ok(mark_strays(rt, strays, route, &sought)), Err)));
+        let parentless = tasks_where(rt, |owned| owned.spec.job == job && was_passed_by(rt, owned, session));
+        if !parentless.is_empty() {
+            let taken = reservations::taken_by_another(rt, session, &parentless);
+            swept.push((job, taken.map_or_else(|| Ok(mark_parentless(rt, parentless, route, &target)), Err)));
         }
         swept.extend(attach::rival_for(rt, session, job).map(|taken| (job, Err(taken))));
-        rt.agent.sought.insert(job, (route, sought, id));
-        cancel_alarm(rt, Alarm::Sought(job));
-        set_alarm(rt, Alarm::Sought(job), SOUGHT_FOR);
+        rt.agent.sweeps.insert(job, (route, target, id));
+        cancel_alarm(rt, Alarm::SweepTarget(job));
+        set_alarm(rt, Alarm::SweepTarget(job), SWEEP_LASTS);
     }
     subscriptions::answer_broadcast(rt, session, Notice::Swept(id, swept));
 }
 
-/// Tells the session which of these tasks are retries or below one, and so may repeat a stray.
+/// Tells the session which of these tasks are retries or below one, and so may repeat a parentless task.
 pub(crate) fn report_rivals(rt: &mut Runtime<impl Host>, session: PeerId, tasks: &[TaskId]) {
     let rival = |task| {
         let Owned { spec, launcher, attempt, .. } = &*rt.owner[task];
@@ -85,9 +85,9 @@ pub(crate) fn report_rivals(rt: &mut Runtime<impl Host>, session: PeerId, tasks:
     }
 }
 
-/// A stray's marker comes from its owner, and so can meet another session after the sweep has been here.
+/// A parentless task's marker comes from its owner, and so can meet another session after the sweep has been here.
 pub(crate) fn report_late_rival(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
-    let sweep = rt.agent.sought.get(&job).filter(|(route, ..)| route.session == session);
+    let sweep = rt.agent.sweeps.get(&job).filter(|(route, ..)| route.session == session);
     if let Some(&(_, _, id)) = sweep
         && let Some(taken) = attach::rival_for(rt, session, job)
     {
@@ -95,22 +95,22 @@ pub(crate) fn report_late_rival(rt: &mut Runtime<impl Host>, session: PeerId, jo
     }
 }
 
-fn mark_strays(
+fn mark_parentless(
     rt: &mut Runtime<impl Host>,
-    mut strays: Vec<TaskId>,
+    mut parentless: Vec<TaskId>,
     route: SessionRoute,
-    sought: &Sought,
+    target: &SweepTarget,
 ) -> Vec<Due> {
-    strays.retain(|task| listing::may_see(rt, route.session, &rt.owner[task].spec));
-    if strays.is_empty() || !subscriptions::subscribe(rt, route) {
+    parentless.retain(|task| listing::may_see(rt, route.session, &rt.owner[task].spec));
+    if parentless.is_empty() || !subscriptions::subscribe(rt, route) {
         return Vec::new();
     }
     // Unmarked work keeps no record of who launched it, so the top-level task is the only known ancestor.
     let lineage: Vec<_> =
-        sought.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
-    let fingerprint = Fingerprint { is_stray: true, ..Fingerprint::default() };
-    let marker = Marker { lineage, fingerprint, passive: sought.passive, ..Marker::new(route) };
-    let top_runs = sought.top.as_ref().is_some_and(|top| top.at.ticket != Ticket::NONE && top.attempt > 1);
+        target.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
+    let fingerprint = Fingerprint { is_parentless: true, ..Fingerprint::default() };
+    let marker = Marker { lineage, fingerprint, passive: target.passive, ..Marker::new(route) };
+    let top_runs = target.top.as_ref().is_some_and(|top| top.at.ticket != Ticket::NONE && top.attempt > 1);
     let mark = |task| {
         // Its parent was a top-level attempt and has ended, so the one that runs is a retry, and no ancestor.
         let owned = &rt.owner[&task];
@@ -122,26 +122,26 @@ fn mark_strays(
             Marker { lineage: marker.lineage[usize::from(is_left_over)..].into(), ..marker.clone() },
         )
     };
-    strays.into_iter().filter_map(mark).collect()
+    parentless.into_iter().filter_map(mark).collect()
 }
 
-/// The attempt is about to end, which makes strays of its children.
+/// The attempt is about to end, which makes parentless tasks of its children.
 pub(crate) fn leave_children(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(attempt) = rt.executor.get(&ticket) else { return };
     let is_left = |child: &TaskId| rt.owner.get(child).is_some_and(|it| it.launcher == Some(ticket));
     let children: Vec<_> = attempt.children.iter().copied().filter(is_left).collect();
     rt.agent.unsettled.extend(children.iter().copied().map(Timed::Task));
-    let sought = rt.agent.sought.get(&attempt.spec.job).filter(|_| attempt.debug.lane().is_none());
-    if let Some((route, sought, _)) = sought.cloned() {
-        mark_strays(rt, children, route, &sought);
+    let target = rt.agent.sweeps.get(&attempt.spec.job).filter(|_| attempt.debug.lane().is_none());
+    if let Some((route, target, _)) = target.cloned() {
+        mark_parentless(rt, children, route, &target);
     }
 }
 
-/// Does for a stray what its parent would have done: passes `Hold::below` up.
+/// Does for a parentless task what its parent would have done: passes `Hold::below` up.
 pub(crate) fn hold_ancestors(rt: &mut Runtime<impl Host>, task: TaskId) {
-    let is_stray = rt.owner[&task].launcher.is_some_and(|launcher| !rt.executor.is_working(launcher));
+    let is_parentless = rt.owner[&task].launcher.is_some_and(|launcher| !rt.executor.is_working(launcher));
     let Some(state) = rt.owner.debug_mut(task).and_then(|it| it.debug.record.as_mut()) else { return };
-    let pace = if is_stray { state.hold.below } else { Pace::Normal };
+    let pace = if is_parentless { state.hold.below } else { Pace::Normal };
     if pace == state.told.pace {
         return;
     }
@@ -164,11 +164,11 @@ pub(crate) fn release_ancestors(rt: &mut Runtime<impl Host>, task: TaskId, told:
 }
 
 /// All of them, as any may have ended too.
-fn tell_ancestors(rt: &mut Runtime<impl Host>, stray: TaskId, told: &Told, pace: Pace) {
+fn tell_ancestors(rt: &mut Runtime<impl Host>, task: TaskId, told: &Told, pace: Pace) {
     let mut by_peer: BTreeMap<_, Vec<_>> = BTreeMap::new();
     told.ancestors.iter().for_each(|at| by_peer.entry(at.peer).or_default().push(at.ticket));
     for (peer, ancestors) in by_peer {
-        tell_agent(rt, peer, AgentMessage::Below { ancestors, stray, pace });
+        tell_agent(rt, peer, AgentMessage::Below { ancestors, task, pace });
     }
 }
 
@@ -176,28 +176,28 @@ pub(crate) fn take_below(
     rt: &mut Runtime<impl Host>,
     owner: PeerId,
     ancestors: Vec<Ticket>,
-    stray: TaskId,
+    task: TaskId,
     pace: Pace,
 ) {
     for ticket in ancestors {
         change_attempt(rt, ticket, |state| {
-            let old = state.strays.remove(&(owner, stray)).unwrap_or_default();
-            state.strays.extend((pace != Pace::Normal).then_some(((owner, stray), pace)));
+            let old = state.parentless.remove(&(owner, task)).unwrap_or_default();
+            state.parentless.extend((pace != Pace::Normal).then_some(((owner, task), pace)));
             state.children.shift(old, pace);
         });
     }
 }
 
-pub(crate) fn strays_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    rt.agent.sought.retain(|_, (route, ..)| route.session != peer);
-    for ticket in attempts_where(rt, |state| !state.strays.is_empty()) {
+pub(crate) fn parentless_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    rt.agent.sweeps.retain(|_, (route, ..)| route.session != peer);
+    for ticket in attempts_where(rt, |state| !state.parentless.is_empty()) {
         change_attempt(rt, ticket, |state| {
-            for (_, pace) in state.strays.extract_if(|(owner, _), _| *owner == peer) {
+            for (_, pace) in state.parentless.extract_if(|(owner, _), _| *owner == peer) {
                 state.children.shift(pace, Pace::Normal);
             }
         });
     }
-    // A peer that has lost only its channel has just done the same with this one's strays.
+    // A peer that has lost only its channel has just done the same with this one's parentless tasks.
     let has_told_it =
         |told: &Told| told.pace != Pace::Normal && told.ancestors.iter().any(|at| at.peer == peer);
     if !rt.peers.is_gone(peer) {

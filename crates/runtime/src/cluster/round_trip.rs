@@ -16,7 +16,7 @@ const LONGEST_US: u32 = 200_000;
 
 /// One peer's round trip.
 #[derive(Default)]
-pub struct Lag {
+pub struct RoundTrip {
     /// Its clock less ours, when its last stamp came.
     offset_us: Option<u32>,
     round_trip_us: Option<u32>,
@@ -25,7 +25,7 @@ pub struct Lag {
 
 /// Moving averages over all peers.
 #[derive(Default)]
-pub struct Norm {
+pub struct UsualRoundTrip {
     round_trip_us: Option<u32>,
     /// Tasks a second for each slot, which turns a lag into a length of queue.
     pace: f32,
@@ -40,16 +40,16 @@ fn average(old: Option<u32>, sample: u32, samples: u32) -> Option<u32> {
     Some(old.map_or(sample, |old| (old * (samples - 1) + sample) / samples))
 }
 
-impl Lag {
+impl RoundTrip {
     pub fn stamp(&self, now: Duration, pace: u32) -> Stamp {
         let clock_us = clock_us(now);
         Stamp { clock_us, echo_us: self.offset_us.map(|offset| clock_us.wrapping_add(offset)), pace }
     }
 
-    pub fn note(&mut self, stamp: Stamp, now: Duration, norm: &mut Norm) {
+    pub fn note(&mut self, stamp: Stamp, now: Duration, usual_round_trip: &mut UsualRoundTrip) {
         self.offset_us = Some(stamp.clock_us.wrapping_sub(clock_us(now)));
         if stamp.pace > 0 {
-            norm.pace += (stamp.pace as f32 - norm.pace) / 16.0;
+            usual_round_trip.pace += (stamp.pace as f32 - usual_round_trip.pace) / 16.0;
         }
         let Some(echo_us) = stamp.echo_us else { return };
         // Clocks drift, so an echo of an old stamp can seem to come before it left.
@@ -57,18 +57,21 @@ impl Lag {
         let has_improved = self.round_trip_us.is_some_and(|old| sample < old);
         self.round_trip_us = average(self.round_trip_us, sample, if has_improved { 2 } else { 4 });
         self.measured_at = now;
-        let ordinary = norm.round_trip_us.map_or(sample, |usual| sample.min(2 * usual + NOISE_US));
-        norm.round_trip_us = average(norm.round_trip_us, ordinary, 32);
+        let ordinary =
+            usual_round_trip.round_trip_us.map_or(sample, |usual| sample.min(2 * usual + NOISE_US));
+        usual_round_trip.round_trip_us = average(usual_round_trip.round_trip_us, ordinary, 32);
     }
 
     /// How many tasks a slot runs in the time that this peer takes beyond the usual.
-    pub fn in_tasks(&self, now: Duration, norm: &Norm) -> f32 {
-        let (Some(own), Some(usual)) = (self.round_trip_us, norm.round_trip_us) else { return 0.0 };
+    pub fn in_tasks(&self, now: Duration, usual_round_trip: &UsualRoundTrip) -> f32 {
+        let (Some(own), Some(usual)) = (self.round_trip_us, usual_round_trip.round_trip_us) else {
+            return 0.0;
+        };
         if own <= 2 * usual + NOISE_US {
             return 0.0;
         }
         let halvings = ((now - self.measured_at).as_millis() / HALF_LIFE.as_millis()).min(31);
-        ((own - usual) >> halvings) as f32 * norm.pace / 1e6
+        ((own - usual) >> halvings) as f32 * usual_round_trip.pace / 1e6
     }
 }
 
@@ -79,19 +82,24 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
 
     /// The peer's clock is hours ahead, and it answers after a task of 30 ms.
-    fn exchange(ours: &mut Lag, norm: &mut Norm, one_way: Duration, pace: u32) -> Duration {
-        let (mut theirs, ahead) = (Lag::default(), Duration::from_secs(10_000));
-        theirs.note(ours.stamp(Duration::ZERO, 0), ahead + one_way, &mut Norm::default());
+    fn exchange(
+        ours: &mut RoundTrip,
+        usual_round_trip: &mut UsualRoundTrip,
+        one_way: Duration,
+        pace: u32,
+    ) -> Duration {
+        let (mut theirs, ahead) = (RoundTrip::default(), Duration::from_secs(10_000));
+        theirs.note(ours.stamp(Duration::ZERO, 0), ahead + one_way, &mut UsualRoundTrip::default());
         let back = 2 * one_way + 30 * MS;
-        ours.note(theirs.stamp(ahead + one_way + 30 * MS, pace), back, norm);
+        ours.note(theirs.stamp(ahead + one_way + 30 * MS, pace), back, usual_round_trip);
         back
     }
 
     fn lag_in_tasks(one_way: Duration, pace: u32, later: Duration) -> f32 {
-        let (mut lag, mut norm) = (Lag::default(), Norm::default());
-        (0..200).for_each(|_| _ = exchange(&mut Lag::default(), &mut norm, MS, pace));
-        let now = exchange(&mut lag, &mut norm, one_way, pace);
-        lag.in_tasks(now + later, &norm)
+        let (mut round_trip, mut usual_round_trip) = (RoundTrip::default(), UsualRoundTrip::default());
+        (0..200).for_each(|_| _ = exchange(&mut RoundTrip::default(), &mut usual_round_trip, MS, pace));
+        let now = exchange(&mut round_trip, &mut usual_round_trip, one_way, pace);
+        round_trip.in_tasks(now + later, &usual_round_trip)
     }
 
     #[test]

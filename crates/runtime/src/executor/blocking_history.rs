@@ -9,13 +9,13 @@ const MOST_FUNCTIONS: usize = 4096;
 const LONG_TURN: u8 = 4;
 
 #[derive(Clone, Copy, Default)]
-pub struct Habit {
+pub struct BlockingHistory {
     /// A bit for each of the last eight calls that blocked, the latest lowest.
     blocked: u8,
     slowness: u8,
 }
 
-impl Habit {
+impl BlockingHistory {
     pub fn may_block(self) -> bool {
         self.blocked != 0
     }
@@ -28,10 +28,10 @@ impl Habit {
 
 /// It lists only functions that have blocked.
 #[derive(Default)]
-pub struct Habits(FxHashMap<Function, Habit>);
+pub struct BlockingHistories(FxHashMap<Function, BlockingHistory>);
 
-impl Habits {
-    pub fn of(&self, function: Function) -> Habit {
+impl BlockingHistories {
+    pub fn of(&self, function: Function) -> BlockingHistory {
         self.0.get(&function).copied().unwrap_or_default()
     }
 
@@ -40,19 +40,25 @@ impl Habits {
             self.0.clear();
         }
         // A call must show that it is brief, which a process's first cannot.
-        let habit = self.0.entry(function).or_insert(Habit { blocked: 0, slowness: LONG_TURN });
-        *habit = Habit { blocked: habit.blocked << 1 | 1, slowness: habit.slowness.saturating_sub(1) };
+        let history = self.0.entry(function).or_insert(BlockingHistory { blocked: 0, slowness: LONG_TURN });
+        *history = BlockingHistory {
+            blocked: history.blocked << 1 | 1,
+            slowness: history.slowness.saturating_sub(1),
+        };
     }
 
     pub fn note_never_blocked(&mut self, function: Function) {
-        if let Some(habit) = self.0.get_mut(&function) {
-            *habit = Habit { blocked: habit.blocked << 1, slowness: habit.slowness.saturating_sub(1) };
+        if let Some(history) = self.0.get_mut(&function) {
+            *history = BlockingHistory {
+                blocked: history.blocked << 1,
+                slowness: history.slowness.saturating_sub(1),
+            };
         }
     }
 
     pub fn note_long_turn(&mut self, function: Function) {
-        if let Some(habit) = self.0.get_mut(&function) {
-            habit.slowness = (habit.slowness + LONG_TURN + 1).min(4 * LONG_TURN);
+        if let Some(history) = self.0.get_mut(&function) {
+            history.slowness = (history.slowness + LONG_TURN + 1).min(4 * LONG_TURN);
         }
     }
 }

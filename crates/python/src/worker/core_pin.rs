@@ -22,9 +22,9 @@ const UNTIED: usize = usize::MAX;
 /// A thread has woken late, so the kernel places the next one, and the others follow that.
 static IS_CROWDED: AtomicBool = AtomicBool::new(false);
 
-thread_local!(static MINE: Arc<Leash> = Arc::new(Leash::new()));
+thread_local!(static MINE: Arc<CorePin> = Arc::new(CorePin::new()));
 
-pub struct Leash {
+pub struct CorePin {
     pub thread: Pid,
     /// It changes only under the lock.
     core: AtomicUsize,
@@ -58,7 +58,7 @@ pub fn change_policy(thread: Pid, from: i32, to: i32) -> bool {
     }
 }
 
-impl Leash {
+impl CorePin {
     fn new() -> Self {
         Self { thread: gettid(), core: AtomicUsize::new(UNTIED), state: Mutex::default() }
     }
@@ -67,7 +67,7 @@ impl Leash {
         MINE.with(Arc::clone)
     }
 
-    /// Runs `sleep` on the leash's own thread. Call `before_task` before that runs any Python.
+    /// Runs `sleep` on the pin's own thread. Call `before_task` before that runs any Python.
     pub fn while_asleep(&self, sleep: impl FnOnce()) {
         self.state.lock().is_asleep = true;
         sleep();
@@ -94,7 +94,7 @@ impl Leash {
         state.pulled = Some(Instant::now());
     }
 
-    /// A task starts or resumes on the leash's own thread.
+    /// A task starts or resumes on the pin's own thread.
     pub fn before_task(self: &Arc<Self>, is_routine: bool) {
         if !is_routine || !pace::count_turn() {
             return self.untie();
@@ -113,7 +113,7 @@ impl Leash {
         }
     }
 
-    /// For a thread that the node will wake. Only a brisk worker keeps its core while it is idle.
+    /// For a thread that the node will wake. Only a quick worker keeps its core while it is idle.
     pub fn before_watch(&self) {
         if !self.state.lock().stays {
             self.untie();
@@ -127,7 +127,7 @@ impl Leash {
         }
     }
 
-    /// For `pace`, as it takes the leash off its list.
+    /// For `pace`, as it takes the pin off its list.
     pub fn end_stay(&self) {
         let mut state = self.state.lock();
         state.is_minded = false;
@@ -171,5 +171,5 @@ impl Leash {
 /// Gives the calling thread all its cores back, as it is about to look at them or to pass them on.
 #[pyfunction]
 pub fn untie() {
-    MINE.with(|leash| leash.untie());
+    MINE.with(|core_pin| core_pin.untie());
 }

@@ -9,9 +9,9 @@ use super::rows::{Key, Rows};
 use super::{Fallible, decode, encode};
 
 /// The rows whose key is one tag and a 128-bit number, in the order of that number.
-pub struct Shelf<V>(u8, PhantomData<V>);
+pub struct Subtable<V>(u8, PhantomData<V>);
 
-impl<V: Serialize + DeserializeOwned> Shelf<V> {
+impl<V: Serialize + DeserializeOwned> Subtable<V> {
     pub const fn tagged(tag: u8) -> Self {
         Self(tag, PhantomData)
     }

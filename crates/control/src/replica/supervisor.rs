@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::Replica;
+use super::detector::Detector;
 use super::rpc::Dialer;
-use super::witness::Witness;
-use crate::command::{LogId, Seat, Vote};
+use crate::command::{LogId, RaftNode, Vote};
 use crate::life::Life;
 use crate::store::{Store, blocking};
 use crate::wire::{Disk, Floor, Service};
@@ -58,13 +58,13 @@ enum State {
 
 /// A node's place in the Raft group, which most nodes never take up.
 #[derive(Default)]
-pub struct Post {
+pub struct Supervisor {
     state: watch::Sender<State>,
     floor: watch::Sender<Option<Floor>>,
-    pub(super) witness: Witness,
+    pub(super) detector: Detector,
 }
 
-impl Post {
+impl Supervisor {
     pub fn replica(&self) -> Option<Arc<Replica>> {
         match &*self.state.borrow() {
             State::Running(replica) => Some(replica.clone()),
@@ -103,7 +103,7 @@ impl Post {
             State::Running(replica) => Ok(Some(Disk {
                 vote: replica.store.log.vote(),
                 log: replica.raft.data_metrics().borrow_watched().last_log,
-                seating: (*replica.seating()).clone(),
+                raft_membership: (*replica.raft_membership()).clone(),
                 is_sealed: replica.store.is_sealed(),
             })),
         }
@@ -134,24 +134,24 @@ impl Post {
 }
 
 pub async fn hold_post(life: Arc<Life>, mut store: Option<Store>, mut founds: bool) {
-    let post = &life.post;
+    let supervisor = &life.supervisor;
     if founds {
         let cluster = *life.cluster.get_or_init(rand::random);
-        post.set_floor(&life, Floor { cluster, vote: Vote::new(0, life.seat), log: None });
+        supervisor.set_floor(&life, Floor { cluster, vote: Vote::new(0, life.raft_node), log: None });
     }
     loop {
-        if store.is_none() && !founds && post.failure().is_none() {
-            post.state.send_replace(State::Empty);
-            drop(post.state.subscribe().wait_for(|state| matches!(state, State::Called)).await);
+        if store.is_none() && !founds && supervisor.failure().is_none() {
+            supervisor.state.send_replace(State::Empty);
+            drop(supervisor.state.subscribe().wait_for(|state| matches!(state, State::Called)).await);
         }
         match serve_term(&life, store.take(), founds).await {
-            Ok(()) => drop(post.state.send_replace(State::Empty)),
+            Ok(()) => drop(supervisor.state.send_replace(State::Empty)),
             Err(why) if founds && !life.has_joined() => {
                 return life.tell(Event::Failed(Error::Store { path: life.path(STORE), why }));
             }
             Err(why) => {
                 tracing::error!("the store in {} has failed: {why}", life.path(STORE).display());
-                post.state.send_replace(State::Failed(why.to_string()));
+                supervisor.state.send_replace(State::Failed(why.to_string()));
                 tokio::time::sleep(REOPEN_AFTER).await;
             }
         }
@@ -161,11 +161,11 @@ pub async fn hold_post(life: Arc<Life>, mut store: Option<Store>, mut founds: bo
 
 /// Runs a replica until it is dismissed or its disk fails.
 async fn serve_term(life: &Arc<Life>, store: Option<Store>, founds: bool) -> io::Result<()> {
-    let post = &life.post;
+    let supervisor = &life.supervisor;
     if let Some(store) = &store {
-        post.state.send_replace(State::Waiting(read_disk(store.clone()).await?));
+        supervisor.state.send_replace(State::Waiting(read_disk(store.clone()).await?));
     }
-    let floor = post.floor.subscribe().wait_for(Option::is_some).await.map(|floor| *floor);
+    let floor = supervisor.floor.subscribe().wait_for(Option::is_some).await.map(|floor| *floor);
     let floor = floor.ok().flatten().ok_or(io::ErrorKind::BrokenPipe)?;
     let folder = life.path(STORE);
     let (store, is_new) =
@@ -176,11 +176,11 @@ async fn serve_term(life: &Arc<Life>, store: Option<Store>, founds: bool) -> io:
         .await?;
 
     let replica = start(life, store, floor, founds).await?;
-    post.state.send_replace(State::Running(replica.clone()));
+    supervisor.state.send_replace(State::Running(replica.clone()));
     let ending = tokio::select! {
             why = replica.follow_leader() => Err(why),
             Err(why) = replica.seal_when_caught_up() => Err(why),
-            () = async { tokio::join!(replica.lead(), replica.compact(), post.witness.keep_time()).0 } => Ok(()),
+            () = async { tokio::join!(replica.lead(), replica.compact(), supervisor.detector.keep_time()).0 } => Ok(()),
             Err(why) = replica.stand_when_eligible() => Err(why),
     () = dismissed(life, !is_new) => Ok(()),
         };
@@ -195,10 +195,10 @@ async fn serve_term(life: &Arc<Life>, store: Option<Store>, founds: bool) -> io:
 async fn read_disk(store: Store) -> io::Result<Disk> {
     let is_sealed = store.is_sealed();
     let Store { mut log, mut machine, .. } = store;
-    let seats =
+    let raft_nodes =
         StorageHelper::new(&mut log, &mut machine).get_membership().await.map_err(io::Error::other)?;
     let last = log.get_log_state().await?.last_log_id.max(machine.applied());
-    Ok(Disk { vote: log.vote(), log: last, seating: (**seats.effective()).clone(), is_sealed })
+    Ok(Disk { vote: log.vote(), log: last, raft_membership: (**raft_nodes.effective()).clone(), is_sealed })
 }
 
 async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -> io::Result<Arc<Replica>> {
@@ -209,11 +209,11 @@ async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -
     let may_stand = store.log.get_log_state().await?.last_log_id >= floor.log;
     let config = raft_config(may_stand).validate().map_err(io::Error::other)?;
     let dialer = Dialer { life: life.clone(), machine: store.machine.clone() };
-    let raft = Raft::new(life.seat, config.into(), dialer, store.log.clone(), store.machine.clone());
+    let raft = Raft::new(life.raft_node, config.into(), dialer, store.log.clone(), store.machine.clone());
     let raft = raft.await.map_err(io::Error::other)?;
     if founds {
-        let seats = BTreeMap::from([(life.seat, Seat::of(&life.config.me))]);
-        raft.initialize(seats).await.map_err(io::Error::other)?;
+        let raft_nodes = BTreeMap::from([(life.raft_node, RaftNode::of(&life.config.me))]);
+        raft.initialize(raft_nodes).await.map_err(io::Error::other)?;
     }
     Ok(Arc::new(Replica {
         life: life.clone(),
@@ -227,13 +227,13 @@ async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -
     }))
 }
 
-/// Ends when the roster takes this node's seat away. A new learner hears from Raft before the roster.
-async fn dismissed(life: &Life, mut was_seated: bool) {
+/// Ends when the roster drops this node's replica. A new learner hears from Raft before the roster.
+async fn dismissed(life: &Life, mut was_replica: bool) {
     let mut changes = life.roster.subscribe();
     let gone = changes.wait_for(|roster| {
-        let is_seated = roster.seating.get_node(&life.seat).is_some();
-        was_seated |= is_seated;
-        roster.version > 0 && was_seated && !is_seated
+        let is_replica = roster.raft_membership.get_node(&life.raft_node).is_some();
+        was_replica |= is_replica;
+        roster.version > 0 && was_replica && !is_replica
     });
     drop(gone.await);
 }
@@ -241,10 +241,10 @@ async fn dismissed(life: &Life, mut was_seated: bool) {
 impl Replica {
     /// An old disk may name this node as the only voter, and then no other's refusal would stop it.
     async fn stand_when_eligible(&self) -> io::Result<()> {
-        let (mut floors, mut logs) = (self.life.post.floor.subscribe(), self.raft.data_metrics());
+        let (mut floors, mut logs) = (self.life.supervisor.floor.subscribe(), self.raft.data_metrics());
         loop {
             let has_joined = self.life.has_joined();
-            let is_eligible = self.life.post.is_eligible(logs.borrow_watched().last_log);
+            let is_eligible = self.life.supervisor.is_eligible(logs.borrow_watched().last_log);
             self.raft.runtime_config().elect(is_eligible);
             if has_joined && self.has_caught_up() && is_eligible {
                 return Ok(());

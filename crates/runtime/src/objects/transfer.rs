@@ -1,10 +1,10 @@
 //! Refs inside a result. Those that the task made pass to its caller's owner, so that they outlive the machine.
 //!
 //! A pending one passes with its call. The old owner sees the task through and sends the value on.
-//! `succession` says what happens if that fails.
+//! `owner_chain` says what happens if that fails.
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Standing};
+use hopstep_protocol::peer::{Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
@@ -19,13 +19,13 @@ pub fn too_large(what: &str, bytes: usize) -> String {
     format!("{what} come to {} MiB, and the limit is {} MiB", bytes >> 20, MAX_CARGO_BYTES >> 20)
 }
 
-/// Lends every ref in `outcomes`. Those that `maker` made, and all that they need, go as heirlooms.
-pub fn bequeath(
+/// Lends every ref in `outcomes`. Those that `maker` made, and all that they need, go as returned refs.
+pub fn transfer_refs(
     rt: &mut Runtime<impl Host>,
-    heir: PeerId,
+    later_owner: PeerId,
     maker: Option<Ticket>,
     outcomes: &[Outcome],
-) -> Result<Estate, String> {
+) -> Result<Transfer, String> {
     let mut bytes = outcomes.iter().map(Outcome::size).sum();
     let mut unvisited: Vec<_> = outcomes.iter().flat_map(Outcome::refs).copied().collect();
     let (mut seen, mut made, mut foreign) = (FxHashSet::default(), Vec::new(), Vec::new());
@@ -54,15 +54,15 @@ pub fn bequeath(
     if bytes > MAX_CARGO_BYTES {
         return Err(too_large("a task's results and the values that they refer to", bytes));
     }
-    let loans = foreign.into_iter().map(|id| loans::lend(rt, heir, id)).collect();
-    let mut estate = Estate { loans, ..Estate::default() };
-    made.into_iter().for_each(|id| add_heirloom(rt, heir, id, &mut estate));
-    Ok(estate)
+    let loans = foreign.into_iter().map(|id| loans::lend(rt, later_owner, id)).collect();
+    let mut transfer = Transfer { loans, ..Transfer::default() };
+    made.into_iter().for_each(|id| add_returned_ref(rt, later_owner, id, &mut transfer));
+    Ok(transfer)
 }
 
 fn is_lost_here<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
     let is_coming = || object.task.is_some_and(|task| rt.owner.contains_key(&task));
-    object.outcome.as_ref().map_or_else(|| object.stranded && !is_coming(), is_lost)
+    object.outcome.as_ref().map_or_else(|| object.is_ownerless && !is_coming(), is_lost)
 }
 
 /// Whether these refs, or any that they need, have lost their owner and have no value here.
@@ -83,75 +83,75 @@ pub fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Item = Obj
     false
 }
 
-fn add_heirloom(rt: &mut Runtime<impl Host>, heir: PeerId, id: ObjectId, estate: &mut Estate) {
-    loans::lend(rt, heir, id);
+fn add_returned_ref(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId, transfer: &mut Transfer) {
+    loans::lend(rt, later_owner, id);
     let task =
         rt.objects.table.get(&id).filter(|object| object.outcome.is_none()).and_then(|object| object.task);
     let state = match task.and_then(|task| rt.owner.get(&task)) {
-        None => HeirloomState::Ready(values::hand_out(rt, id)),
+        None => ReturnedRefState::Ready(values::hand_out(rt, id)),
         Some(owned) => {
             for blob in [owned.spec.call.code, owned.spec.call.function.group] {
-                if !estate.blobs.iter().any(|included| included.id == blob) {
-                    estate.blobs.extend(rt.blobs.get(blob).cloned());
+                if !transfer.blobs.iter().any(|included| included.id == blob) {
+                    transfer.blobs.extend(rt.blobs.get(blob).cloned());
                 }
             }
-            let state = HeirloomState::Pending {
+            let state = ReturnedRefState::Pending {
                 spec: owned.spec.clone(),
                 line: if owned.line.is_empty() { vec![rt.me] } else { owned.line.clone() },
                 attempt: owned.attempt,
                 #[cfg(feature = "debugger")]
                 debug: Default::default(),
             };
-            if heir != rt.me {
-                receipts::add_heir(rt, heir, id);
+            if later_owner != rt.me {
+                receipts::add_later_owner(rt, later_owner, id);
             }
             state
         }
     };
-    let mut heirloom = Heirloom {
+    let mut returned_ref = ReturnedRef {
         object: id,
         state,
         #[cfg(feature = "debugger")]
         history: None,
     };
-    agent::returning_ref(rt, &mut heirloom);
-    estate.heirlooms.push(heirloom);
+    agent::returning_ref(rt, &mut returned_ref);
+    transfer.returned_refs.push(returned_ref);
 }
 
-/// Takes over an estate on behalf of `maker`, the attempt that launched `source`, the task that it comes from.
-pub fn inherit(
+/// Takes over a transfer on behalf of `maker`, the attempt that launched `source`, the task that it comes from.
+pub fn accept_transfer(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     source: Option<TaskId>,
     maker: Option<Ticket>,
-    estate: Estate,
+    transfer: Transfer,
 ) {
-    for loan in estate.loans {
+    for loan in transfer.loans {
         loans::borrow(rt, from, loan);
-        // A ref can overtake the value that would have brought its title. No retry mends a client's refs.
+        // A ref can overtake the value that would have brought its ownership. No retry repairs a client's refs.
         if rt.me.is_guest() {
             values::fetch(rt, loan.object, None);
         }
     }
-    // Heirlooms refer to each other, so all must exist before any is filled in.
-    let (mut new, mut back) = (estate.heirlooms, Vec::new());
-    new.retain(|Heirloom { object, state, .. }| {
+    // Returned refs refer to each other, so all must exist before any is filled in.
+    let (mut new, mut back) = (transfer.returned_refs, Vec::new());
+    new.retain(|ReturnedRef { object, state, .. }| {
         owner::extend_line(rt, state);
         let old_maker = rt.objects.table.get(object).and_then(|object| object.maker);
-        let is_news = take_title(rt, from, maker, *object);
-        let contents = if is_news { Vec::new() } else { retitle_contents(rt, *object, old_maker) };
-        if from != rt.me && matches!(state, HeirloomState::Pending { line, .. } if line.contains(&rt.me)) {
+        let is_news = take_ownership(rt, from, maker, *object);
+        let contents = if is_news { Vec::new() } else { reassign_contents(rt, *object, old_maker) };
+        if from != rt.me && matches!(state, ReturnedRefState::Pending { line, .. } if line.contains(&rt.me)) {
             back.extend(contents.into_iter().chain([*object]));
         }
         is_news
     });
     let objects: Vec<_> =
         new.iter().take_while(|_| !Records::is_dormant(&rt.agent)).map(|it| it.object).collect();
-    for mut heirloom in new {
-        agent::taking_ref(rt, from, &mut heirloom);
-        fill_heirloom(rt, from, maker, heirloom.object, heirloom.state);
+    for mut returned_ref in new {
+        agent::taking_ref(rt, from, &mut returned_ref);
+        fill_returned_ref(rt, from, maker, returned_ref.object, returned_ref.state);
     }
-    estate.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
+    transfer.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     back.into_iter().for_each(|id| receipts::take_ref_back(rt, id));
     if let Some(source) = source.filter(|_| !objects.is_empty()) {
         agent::took_refs(rt, source, &objects);
@@ -159,32 +159,32 @@ pub fn inherit(
 }
 
 /// Becomes the object's owner, and says whether that is news.
-fn take_title(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
+fn take_ownership(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
     let me = rt.me;
     let has_lent_it = rt.objects.loans.get(&from).is_some_and(|loans| loans.contains_key(&id));
     let object = values::object_or_new(rt, id, from);
-    let stranded = object.stranded;
-    let known = object.owner == me && !stranded;
+    let is_ownerless = object.is_ownerless;
+    let known = object.owner == me && !is_ownerless;
     // Never take it from an attempt that is still running here: it would then not pass it on.
     let (old_maker, task) = (object.maker, object.task);
     let kept = known && old_maker.is_some_and(|old| rt.executor.is_working(old));
-    let object = if stranded { values::revive(rt, id, me) } else { values::object_or_new(rt, id, from) };
+    let object = if is_ownerless { values::revive(rt, id, me) } else { values::object_or_new(rt, id, from) };
     if !kept {
         object.maker = maker;
     }
-    let spare = if known {
+    let redundant = if known {
         Some(from)
     } else {
         // Those loans named this sender only if it was the owner. One with a mere copy may come to borrow from here.
-        object.was_lent_on &= object.owner == from && object.standing == Standing::Title;
-        (object.owner, object.standing, object.asked) = (me, Standing::Title, Some(from));
+        object.was_lent_on &= object.owner == from && object.provenance == Provenance::Original;
+        (object.owner, object.provenance, object.asked) = (me, Provenance::Original, Some(from));
         // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
         // Nor would two in a ring, and a sender that had the value from the store may keep its loan from here.
         let needs_no_loan = from == me || has_lent_it && object.outcome.is_some();
         if needs_no_loan { Some(from) } else { object.lender.replace(from) }
     };
-    if let Some(spare) = spare {
-        rt.send(spare, Message::Repay(id));
+    if let Some(redundant) = redundant {
+        rt.send(redundant, Message::Repay(id));
     }
     if known && !kept {
         task.into_iter().for_each(|task| owner::change_launcher(rt, task, maker));
@@ -193,8 +193,8 @@ fn take_title(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, 
 }
 
 /// A ref that comes back as pending may have a value here by now, and the refs inside that go with it.
-fn retitle_contents(rt: &mut Runtime<impl Host>, id: ObjectId, old_maker: Option<Ticket>) -> Vec<ObjectId> {
-    let (maker, mut retitled) = (rt.objects.table[&id].maker, Vec::new());
+fn reassign_contents(rt: &mut Runtime<impl Host>, id: ObjectId, old_maker: Option<Ticket>) -> Vec<ObjectId> {
+    let (maker, mut reassigned) = (rt.objects.table[&id].maker, Vec::new());
     let inner =
         rt.objects.outcome(id).filter(|_| old_maker.is_some() && old_maker != maker).map(Outcome::refs);
     let mut unvisited = inner.unwrap_or_default().to_vec();
@@ -207,21 +207,21 @@ fn retitle_contents(rt: &mut Runtime<impl Host>, id: ObjectId, old_maker: Option
         unvisited.extend(task.and_then(|it| rt.owner.get(&it)).iter().flat_map(|it| it.spec.call.refs()));
         rt.objects.table.entry(id).and_modify(|object| object.maker = maker);
         task.into_iter().for_each(|task| owner::change_launcher(rt, task, maker));
-        retitled.push(id);
+        reassigned.push(id);
     }
-    retitled
+    reassigned
 }
 
-fn fill_heirloom(
+fn fill_returned_ref(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     maker: Option<Ticket>,
     id: ObjectId,
-    state: HeirloomState,
+    state: ReturnedRefState,
 ) {
     match state {
-        HeirloomState::Ready(value) => values::take_resolved(rt, id, value),
-        HeirloomState::Pending {
+        ReturnedRefState::Ready(value) => values::take_resolved(rt, id, value),
+        ReturnedRefState::Pending {
             spec,
             line,
             attempt,
@@ -238,10 +238,10 @@ fn fill_heirloom(
     }
 }
 
-/// Repays an estate that came too late to be of use.
-pub fn decline(rt: &mut Runtime<impl Host>, from: PeerId, estate: Estate) {
-    let lent = estate.loans.iter().map(|loan| loan.object);
-    for id in lent.chain(estate.heirlooms.iter().map(|heirloom| heirloom.object)) {
+/// Repays a transfer that came too late to be of use.
+pub fn decline_transfer(rt: &mut Runtime<impl Host>, from: PeerId, transfer: Transfer) {
+    let lent = transfer.loans.iter().map(|loan| loan.object);
+    for id in lent.chain(transfer.returned_refs.iter().map(|returned_ref| returned_ref.object)) {
         rt.send(from, Message::Repay(id));
     }
 }

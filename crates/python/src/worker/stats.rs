@@ -13,12 +13,12 @@ const SOON: Duration = Duration::from_micros(200);
 
 /// It changes only under the schedule's lock.
 #[derive(Default)]
-pub struct Habit {
+pub struct FunctionStats {
     calls: AtomicU8,
     blocks_soon: AtomicBool,
 }
 
-impl Habit {
+impl FunctionStats {
     /// Says whether the call is routine: it is not among the first, and needs one core at most.
     pub fn count_call(&self, options: &Options) -> bool {
         let earlier = self.calls.load(Relaxed);

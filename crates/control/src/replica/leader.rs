@@ -8,7 +8,7 @@ use hopstep_protocol::{JobId, Member, PeerId};
 use openraft::ReadPolicy;
 
 use super::Replica;
-use crate::command::{Command, Effect, Request, SeatId, Vote, Work, is_majority, size_of};
+use crate::command::{Command, Effect, RaftNodeId, Request, Vote, Work, is_majority, size_of};
 use crate::roster::Roster;
 use crate::store::{DISK_PER_BYTE, Fallible, JOB_RESERVE_BYTES, Lookup, Pending, blocking, full_disk};
 use crate::wire::{Answer, Connection, Floor, Order, Receipt, Service, Welcome};
@@ -46,7 +46,7 @@ impl Replica {
     pub async fn admit(&self, member: Member) -> io::Result<Welcome> {
         let taken = |roster: &Roster| {
             let rival = roster.rival(&member)?;
-            let is_heard = self.life.post.witness.has_just_heard(rival.peer);
+            let is_heard = self.life.supervisor.detector.has_just_heard(rival.peer);
             Some(Welcome::Taken { address: rival.address.clone(), is_heard })
         };
         if let Some(taken) = taken(&self.store.machine.roster()) {
@@ -76,7 +76,7 @@ impl Replica {
         }
     }
 
-    async fn relay(&self, leader: SeatId, mut connection: Connection) -> io::Result<()> {
+    async fn relay(&self, leader: RaftNodeId, mut connection: Connection) -> io::Result<()> {
         let mut leaders = self.leader.subscribe();
         let relaying = async {
             let mut onward = self.dial(leader, Service::Orders { relayed: true }).await?;
@@ -162,9 +162,11 @@ impl Replica {
 
     /// The most space that the leader and a majority all have. A replica that has not said may have any.
     fn free_disk_bytes(&self) -> u64 {
-        let (own, seating, free) = (self.store.free_bytes(), self.seating(), self.free_bytes.lock());
-        let most_have =
-            |bytes: &u64| is_majority(&seating, |seat| free.get(&seat).is_none_or(|it| it >= bytes));
+        let (own, raft_membership, free) =
+            (self.store.free_bytes(), self.raft_membership(), self.free_bytes.lock());
+        let most_have = |bytes: &u64| {
+            is_majority(&raft_membership, |raft_node| free.get(&raft_node).is_none_or(|it| it >= bytes))
+        };
         free.values().copied().chain([own]).filter(most_have).max().unwrap_or(0).min(own)
     }
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{SessionRoute, Spare};
+use hopstep_protocol::debug::{Prefork, SessionRoute};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::{Profile, ToWorker};
 use hopstep_protocol::{Call, PeerId, Ticket, WorkerId};
@@ -12,9 +12,9 @@ use hopstep_runtime::view::lanes::LaneId;
 use hopstep_runtime::view::workers;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::haunts::AFTER_STOP;
 use crate::runtime::Host;
 use crate::send::set_alarm;
+use crate::warm_nodes::AFTER_STOP;
 use crate::{Alarm, subscriptions};
 
 /// For this long after a `Prepare`, a worker is kept empty for the session's step.
@@ -25,25 +25,25 @@ const MOST_READ_BYTES: usize = 64 << 10;
 /// A step that is likely to land here.
 pub struct ExpectedStep {
     until: Duration,
-    spare: Spare,
+    prefork: Prefork,
     /// The attempt that the last one came with. The next can have its worker afterwards.
     came_with: Option<Ticket>,
 }
 
-pub(crate) fn spare_for(rt: &Runtime<impl Host>, call: &Call) -> Spare {
+pub(crate) fn prefork_for(rt: &Runtime<impl Host>, call: &Call) -> Prefork {
     let group = rt.blobs.get(call.function.group).filter(|group| group.bytes.len() <= MOST_READ_BYTES);
     let modules = group.map(|group| hopstep_pickled::modules(&group.bytes)).unwrap_or_default();
-    Spare { profile: Profile::of(call, false), modules }
+    Prefork { profile: Profile::of(call, false), modules }
 }
 
-pub(crate) fn expect_step(rt: &mut Runtime<impl Host>, from: PeerId, route: SessionRoute, spare: Spare) {
+pub(crate) fn expect_step(rt: &mut Runtime<impl Host>, from: PeerId, route: SessionRoute, prefork: Prefork) {
     if rt.slots == 0 || !subscriptions::subscribe(rt, route) {
         return;
     }
     let Some(subscription) = rt.agent.sessions.get_mut(&route.session) else { return };
-    let (profile, now) = (spare.profile.clone(), rt.now);
+    let (profile, now) = (prefork.profile.clone(), rt.now);
     subscription.used_at = Some(now);
-    subscription.expected = Some(ExpectedStep { until: now + EXPECTED_FOR, spare, came_with: None });
+    subscription.expected = Some(ExpectedStep { until: now + EXPECTED_FOR, prefork, came_with: None });
     if rt.blobs.get(profile.code).is_none() {
         // The next stop asks again.
         return rt.send(from, Message::NeedBlob(profile.code));
@@ -51,15 +51,15 @@ pub(crate) fn expect_step(rt: &mut Runtime<impl Host>, from: PeerId, route: Sess
     let warmest = vacant_workers(rt, route.session, &profile).next();
     match warmest {
         Some(worker) => rt.workers.keep_idle(worker, now),
-        None => top_up_spare(rt, route.session),
+        None => top_up_prefork(rt, route.session),
     }
 }
 
-/// The spare that the session's next step would need.
-fn expected_spare(rt: &Runtime<impl Host>, session: PeerId) -> Option<&Spare> {
-    let ExpectedStep { until, spare, came_with } = rt.agent.sessions.get(&session)?.expected.as_ref()?;
+/// The preforked worker that the session's next step would need.
+fn expected_prefork(rt: &Runtime<impl Host>, session: PeerId) -> Option<&Prefork> {
+    let ExpectedStep { until, prefork, came_with } = rt.agent.sessions.get(&session)?.expected.as_ref()?;
     let is_here = came_with.is_some_and(|ticket| rt.executor.contains_key(&ticket));
-    (rt.now < *until && !is_here).then_some(spare)
+    (rt.now < *until && !is_here).then_some(prefork)
 }
 
 /// If the worker was there for a step, and another task has taken it, it is replaced.
@@ -68,14 +68,14 @@ pub(crate) fn note_worker_taken(rt: &mut Runtime<impl Host>, session: PeerId, ti
     if let Some(expected) = expected.filter(|_| rt.executor[&ticket].debug.is_awaited()) {
         expected.came_with = Some(ticket);
     }
-    if expected_spare(rt, session).is_some() {
-        set_alarm(rt, Alarm::Spare(session), AFTER_STOP);
+    if expected_prefork(rt, session).is_some() {
+        set_alarm(rt, Alarm::Prefork(session), AFTER_STOP);
     }
 }
 
-pub(crate) fn top_up_spare(rt: &mut Runtime<impl Host>, session: PeerId) {
-    if let Some(spare) = expected_spare(rt, session).cloned() {
-        fork_spare(rt, session, spare);
+pub(crate) fn top_up_prefork(rt: &mut Runtime<impl Host>, session: PeerId) {
+    if let Some(prefork) = expected_prefork(rt, session).cloned() {
+        fork_prefork(rt, session, prefork);
     }
 }
 
@@ -83,7 +83,7 @@ pub(crate) fn top_up_spare(rt: &mut Runtime<impl Host>, session: PeerId) {
 pub(crate) fn fork_ahead_for(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
     let call = &rt.executor[&ticket].spec.call;
     if rt.lanes.count_workers(LaneId::Session(session)) == 0 && !call.options.process().shared {
-        fork_spare(rt, session, spare_for(rt, call));
+        fork_prefork(rt, session, prefork_for(rt, call));
     }
 }
 
@@ -95,13 +95,13 @@ fn vacant_workers(
     rt.lanes.idle(LaneId::Session(session)).filter(move |id| rt.workers[id].profile == *profile)
 }
 
-fn fork_spare(rt: &mut Runtime<impl Host>, session: PeerId, Spare { profile, modules }: Spare) {
+fn fork_prefork(rt: &mut Runtime<impl Host>, session: PeerId, Prefork { profile, modules }: Prefork) {
     let is_wanted = !profile.is_shared && vacant_workers(rt, session, &profile).next().is_none();
     if !is_wanted || rt.blobs.get(profile.code).is_none() {
         return;
     }
     let id = workers::fork_worker(rt, LaneId::Session(session), profile);
-    rt.workers.note_spare(id);
+    rt.workers.note_prefork(id);
     if !modules.is_empty() {
         rt.agent.importing.insert(id, modules.clone());
     }
@@ -109,10 +109,10 @@ fn fork_spare(rt: &mut Runtime<impl Host>, session: PeerId, Spare { profile, mod
 }
 
 /// No attempt waits for an import that it would not have made itself, as that may never end.
-pub(crate) fn end_spares_unfit_for(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+pub(crate) fn end_preforks_unfit_for(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let attempt = &rt.executor[&ticket];
     let Some(session) = attempt.debug.lane().filter(|_| !rt.agent.importing.is_empty()) else { return };
-    let Spare { profile, modules: needed } = spare_for(rt, &attempt.spec.call);
+    let Prefork { profile, modules: needed } = prefork_for(rt, &attempt.spec.call);
     let is_unfit = |id: &WorkerId| rt.agent.importing.get(id).is_some_and(|its| !needed.starts_with(its));
     let unfit: Vec<_> = vacant_workers(rt, session, &profile).filter(is_unfit).collect();
     unfit.into_iter().for_each(|id| workers::kill(rt, id));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{AgentMessage, AttemptAt, Command, Debug, Marker, Notice, Pace, SessionRoute};
-use hopstep_protocol::peer::{Estate, Heirloom, HeirloomState, Message, Verdict};
+use hopstep_protocol::peer::{Message, ReturnedRef, ReturnedRefState, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, ToWorker, Waiting};
 use hopstep_protocol::{JobId, Member, Mint, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -47,11 +47,13 @@ impl Scene {
         call.options.max_retries = 0;
         let spec = Arc::new(Spec { call, job: JobId(self.top), depth: 1 });
         let debug = (marker.map(Box::new), Pace::Normal);
-        let state = HeirloomState::Pending { spec, line: vec![NODE], attempt: 1, debug };
-        let estate =
-            Estate { heirlooms: vec![Heirloom { object, state, history: None }], ..Estate::default() };
+        let state = ReturnedRefState::Pending { spec, line: vec![NODE], attempt: 1, debug };
+        let transfer = Transfer {
+            returned_refs: vec![ReturnedRef { object, state, history: None }],
+            ..Transfer::default()
+        };
         let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
-        self.client.on_message(NODE, Message::Done { task: self.top, attempt: 1, verdict, estate });
+        self.client.on_message(NODE, Message::Done { task: self.top, attempt: 1, verdict, transfer });
         self.client.settle();
     }
 
@@ -109,7 +111,7 @@ fn it_fails_if_there_is_nothing_to_adopt() {
 }
 
 #[test]
-fn an_attach_makes_its_heir_ask_the_session() {
+fn an_attach_makes_its_later_owner_ask_the_session() {
     let mut scene = Scene::new();
     scene.inherit(None);
     scene.attach();

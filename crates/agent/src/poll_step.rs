@@ -22,7 +22,7 @@ use crate::send::{notify, route_to, tell_agent};
 use crate::state::{AttemptRecord, RequestRecord, attempt_state, attempts_where, route_of, tasks_where};
 use crate::{follow, subscriptions};
 
-pub(crate) fn urge_step(
+pub(crate) fn poll_step(
     rt: &mut Runtime<impl Host>,
     session: PeerId,
     step: StepId,
@@ -33,7 +33,7 @@ pub(crate) fn urge_step(
     if follows {
         for object in rt.agent.followed.get(&(session, step)).cloned().unwrap_or_default() {
             if rt.objects.is_pending(object) {
-                urge_object(rt, object, round);
+                poll_object(rt, object, round);
             } else {
                 search_for_reader(rt, ReaderSearch { object, round, peers: vec![rt.me], next: 0 });
             }
@@ -43,18 +43,18 @@ pub(crate) fn urge_step(
     // A step from elsewhere stops an attempt where it is, so no wait of that attempt is in its way.
     let takes_it = |state: &AttemptRecord| state.step == Some(step) && !state.awaits_landing;
     for ticket in attempts_where(rt, |state| state.is_marked_by(session) && takes_it(state)) {
-        urge_attempt(rt, ticket, round);
+        poll_attempt(rt, ticket, round);
     }
     for task in tasks_where(rt, |owned| owned.debug.token().is_some_and(|token| token.step == step)) {
-        urge_arguments(rt, task, round);
+        poll_arguments(rt, task, round);
     }
 }
 
-pub(crate) fn urge_object(rt: &mut Runtime<impl Host>, id: ObjectId, round: Round) {
+pub(crate) fn poll_object(rt: &mut Runtime<impl Host>, id: ObjectId, round: Round) {
     if let Some(job) = JobId::with_result(id).filter(|job| rt.saved.running(*job).is_some()) {
         let tops = tasks_where(rt, |owned| owned.spec.job == job && owned.launcher.is_none());
         let results: Vec<_> = tops.iter().flat_map(|task| rt.owner[task].spec.call.results()).collect();
-        return results.into_iter().filter(|top| *top != id).for_each(|top| urge_object(rt, top, round));
+        return results.into_iter().filter(|top| *top != id).for_each(|top| poll_object(rt, top, round));
     }
     let Some(object) = rt.objects.debug_mut(id).filter(|object| object.outcome.is_none()) else {
         return;
@@ -62,31 +62,31 @@ pub(crate) fn urge_object(rt: &mut Runtime<impl Host>, id: ObjectId, round: Roun
     let Some(watch) = object.debug.watch.as_mut().filter(|it| it.time.clock.pace >= Pace::Stopped) else {
         return;
     };
-    if watch.urged.replace(round.number) == Some(round.number) {
+    if watch.polled.replace(round.number) == Some(round.number) {
         return;
     }
     let (producer, source) = (object.task, watch.paced_by);
-    let onward = AgentMessage::Urge { object: id, round };
+    let onward = AgentMessage::PollObject { object: id, round };
     match producer.and_then(|task| Some((task, rt.owner.get(&task)?.state))) {
         Some((task, OwnedState::Sent(executor))) => {
-            tell_agent(rt, executor, AgentMessage::UrgeAttempt { task, round })
+            tell_agent(rt, executor, AgentMessage::PollAttempt { task, round })
         }
         Some((_, OwnedState::Inherited(maker))) => tell_agent(rt, maker, onward),
-        Some((task, _)) => urge_arguments(rt, task, round),
+        Some((task, _)) => poll_arguments(rt, task, round),
         None => source.into_iter().for_each(|peer| tell_agent(rt, peer, onward.clone())),
     }
 }
 
 /// Through the inbox, as a chain of arguments can be very long.
-fn urge_arguments(rt: &mut Runtime<impl Host>, task: TaskId, round: Round) {
+fn poll_arguments(rt: &mut Runtime<impl Host>, task: TaskId, round: Round) {
     for object in rt.owner[&task].spec.call.deps.clone() {
-        tell_agent(rt, rt.me, AgentMessage::Urge { object, round });
+        tell_agent(rt, rt.me, AgentMessage::PollObject { object, round });
     }
 }
 
-pub(crate) fn urge_producer(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, round: Round) {
+pub(crate) fn poll_producer(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, round: Round) {
     if let Some(ticket) = rt.executor.ticket_of(owner, task) {
-        urge_attempt(rt, ticket, round);
+        poll_attempt(rt, ticket, round);
     }
 }
 
@@ -101,7 +101,7 @@ fn held_requests(rt: &Runtime<impl Host>, by: Ticket) -> impl Iterator<Item = u6
         .map(|(key, _)| *key)
 }
 
-fn urge_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, round: Round) {
+fn poll_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, round: Round) {
     for key in held_requests(rt, ticket).collect::<Vec<_>>() {
         let Some(request) = rt.requests.get(&key) else { continue };
         if matches!(request.goal, Goal::Ready { count, ready } if ready >= count) {
@@ -109,22 +109,22 @@ fn urge_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, round: Round) {
             subscriptions::learn_route(rt, route);
             notify(rt, route.session, Notice::Stuck { step, request: key, asked_at: rt.now });
         } else {
-            request.objects.clone().into_iter().for_each(|object| urge_object(rt, object, round));
+            request.objects.clone().into_iter().for_each(|object| poll_object(rt, object, round));
         }
     }
 }
 
 pub(crate) fn let_step_go_first(rt: &mut Runtime<impl Host>, key: u64, asked_at: Duration) {
     if rt.now < asked_at.saturating_add(ASSURANCE) {
-        set_urged(rt, key, true);
+        set_polled(rt, key, true);
         requests::try_finish(rt, key);
-        set_urged(rt, key, false);
+        set_polled(rt, key, false);
     }
 }
 
-fn set_urged(rt: &mut Runtime<impl Host>, key: u64, urged: bool) {
+fn set_polled(rt: &mut Runtime<impl Host>, key: u64, polled: bool) {
     if let Some(state) = rt.requests.debug_mut(key).and_then(|request| request.debug.record.as_mut()) {
-        state.urged = urged;
+        state.polled = polled;
     }
 }
 
@@ -189,14 +189,14 @@ pub(crate) fn search_for_reader(rt: &mut Runtime<impl Host>, mut search: ReaderS
         Some(&peer) => tell_agent(rt, peer, AgentMessage::FindReader(search)),
         None => {
             for peer in search.peers {
-                tell_agent(rt, peer, AgentMessage::UrgeHolders { object, round });
+                tell_agent(rt, peer, AgentMessage::PollHolders { object, round });
             }
         }
     }
 }
 
-pub(crate) fn urge_holders(rt: &mut Runtime<impl Host>, object: ObjectId, round: Round) {
+pub(crate) fn poll_holders(rt: &mut Runtime<impl Host>, object: ObjectId, round: Round) {
     let (attempts, tasks) = holders(rt, object);
-    tasks.into_iter().for_each(|task| urge_arguments(rt, task, round));
-    attempts.into_iter().for_each(|ticket| urge_attempt(rt, ticket, round));
+    tasks.into_iter().for_each(|task| poll_arguments(rt, task, round));
+    attempts.into_iter().for_each(|ticket| poll_attempt(rt, ticket, round));
 }

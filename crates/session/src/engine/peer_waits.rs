@@ -41,7 +41,7 @@ pub(super) enum Expect {
     Nothing,
 }
 
-/// What a message means to an errand.
+/// What a message means to a wait.
 enum Bearing {
     Unrelated,
     Partial,
@@ -106,7 +106,7 @@ impl Expect {
     }
 }
 
-/// How an errand ended.
+/// How a wait ended.
 #[derive(Default)]
 pub(super) struct Gathered {
     pub answers: Vec<(PeerId, Heard)>,
@@ -116,7 +116,7 @@ pub(super) struct Gathered {
 
 type Then = Box<dyn FnOnce(&mut Engine, Gathered) + Send>;
 
-pub(super) struct Errand {
+pub(super) struct PeerWait {
     pub waiting: BTreeSet<PeerId>,
     pub deadline: Duration,
     expect: Expect,
@@ -134,7 +134,7 @@ impl Engine {
         then: impl FnOnce(&mut Self, Gathered) + Send + 'static,
     ) {
         let (lost, waiting): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| self.peers.is_lost(*peer));
-        self.errands.push(Errand {
+        self.peer_waits.push(PeerWait {
             waiting: waiting.into_iter().collect(),
             deadline: self.now + within,
             expect,
@@ -193,39 +193,39 @@ impl Engine {
     }
 
     pub(super) fn hear(&mut self, from: PeerId, heard: Heard) {
-        for errand in self.errands.iter_mut().filter(|errand| !errand.waiting.is_empty()) {
-            match errand.expect.accept(from, &heard) {
+        for peer_wait in self.peer_waits.iter_mut().filter(|peer_wait| !peer_wait.waiting.is_empty()) {
+            match peer_wait.expect.accept(from, &heard) {
                 Bearing::Unrelated => continue,
-                Bearing::SenderDone if !errand.waiting.remove(&from) => continue,
+                Bearing::SenderDone if !peer_wait.waiting.remove(&from) => continue,
                 Bearing::Partial | Bearing::SenderDone => {}
-                Bearing::AllDone => errand.waiting.clear(),
+                Bearing::AllDone => peer_wait.waiting.clear(),
             }
-            errand.gathered.answers.push((from, heard.clone()));
+            peer_wait.gathered.answers.push((from, heard.clone()));
         }
     }
 
     pub(super) fn stop_waiting_for(&mut self, peer: PeerId) {
-        for errand in &mut self.errands {
-            if errand.waiting.remove(&peer) {
-                errand.gathered.lost.push(peer);
+        for peer_wait in &mut self.peer_waits {
+            if peer_wait.waiting.remove(&peer) {
+                peer_wait.gathered.lost.push(peer);
             }
         }
     }
 
-    fn is_over(&self, errand: &Errand) -> bool {
-        let is_covered = match &errand.expect {
+    fn is_over(&self, peer_wait: &PeerWait) -> bool {
+        let is_covered = match &peer_wait.expect {
             Expect::Attached(_, coverage) | Expect::Swept(_, coverage) => {
                 coverage.awaited().all(|peer| self.peers.is_lost(peer))
             }
             _ => false,
         };
-        is_covered || errand.waiting.is_empty() || errand.deadline <= self.now
+        is_covered || peer_wait.waiting.is_empty() || peer_wait.deadline <= self.now
     }
 
-    pub(super) fn finish_errands(&mut self) {
-        while let Some(index) = self.errands.iter().position(|errand| self.is_over(errand)) {
-            let errand = self.errands.remove(index);
-            (errand.then)(self, errand.gathered);
+    pub(super) fn finish_peer_waits(&mut self) {
+        while let Some(index) = self.peer_waits.iter().position(|peer_wait| self.is_over(peer_wait)) {
+            let peer_wait = self.peer_waits.remove(index);
+            (peer_wait.then)(self, peer_wait.gathered);
         }
     }
 }

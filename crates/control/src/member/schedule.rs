@@ -19,12 +19,12 @@ pub fn beat_every(nodes: usize) -> Duration {
 }
 
 /// Places in a round go from 0 to 1, so the turns stay evenly spaced when its length changes.
-pub struct Rota {
+pub struct BeatSchedule {
     place: f64,
     as_of: Instant,
 }
 
-impl Rota {
+impl BeatSchedule {
     pub fn new(now: Instant) -> Self {
         Self { place: rand::random(), as_of: now }
     }
@@ -46,7 +46,7 @@ mod tests {
     /// and the longest time for which fewer than three had been sent one.
     fn play(voters: &[u32], nodes: impl Fn(Duration) -> usize) -> (f64, Duration) {
         let start = Instant::now();
-        let (mut rota, mut beats, mut longest) = (Rota::new(start), 0.0, Duration::ZERO);
+        let (mut schedule, mut beats, mut longest) = (BeatSchedule::new(start), 0.0, Duration::ZERO);
         let (mut sent, mut due) = (vec![start; voters.len()], vec![start; voters.len()]);
         loop {
             let (index, &now) = due.iter().enumerate().min_by_key(|(_, at)| **at).unwrap();
@@ -60,7 +60,7 @@ mod tests {
             }
             sent[index] = now;
             let (place, round) = (f64::from(voters[index]) / 5.0, beat_every(nodes(now - start)));
-            due[index] = rota.next_turn(place, round, now + Duration::from_millis(20));
+            due[index] = schedule.next_turn(place, round, now + Duration::from_millis(20));
         }
     }
 

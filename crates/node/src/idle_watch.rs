@@ -5,18 +5,18 @@ use std::time::Duration;
 use hopstep_runtime::Stats;
 use tokio::time::Instant;
 
-const LULL: Duration = Duration::from_secs(1);
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 
-pub struct Lull {
+pub struct IdleWatch {
     next_look: Instant,
     /// The tasks that had finished, and the values that were held, at the last look.
     seen: (u64, u64),
     has_worked: bool,
 }
 
-impl Lull {
+impl IdleWatch {
     pub fn new(now: Instant) -> Self {
-        Self { next_look: now + LULL, seen: (0, 0), has_worked: true }
+        Self { next_look: now + IDLE_AFTER, seen: (0, 0), has_worked: true }
     }
 
     /// True once for each lull.
@@ -24,7 +24,7 @@ impl Lull {
         if now < self.next_look {
             return false;
         }
-        self.next_look = now + LULL;
+        self.next_look = now + IDLE_AFTER;
         let Stats { tasks_finished, objects, .. } = stats();
         let works = std::mem::replace(&mut self.seen, (tasks_finished, objects)) != self.seen;
         std::mem::replace(&mut self.has_worked, works) && !works

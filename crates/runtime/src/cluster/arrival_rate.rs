@@ -6,13 +6,13 @@ use hopstep_protocol::JobId;
 
 const WINDOW: Duration = Duration::from_millis(100);
 /// A run grows by one task for this many tasks a second in each slot.
-const TEMPO_PER_TASK: f64 = 100.0;
+const RATE_PER_TASK: f64 = 100.0;
 const LONGEST_RUN: u32 = 8;
 /// Jobs that come one at a time are a light load, however fast they come. More overlap than this is not.
 const ARRIVALS_PER_OVERLAP: u64 = 16;
 
 #[derive(Default)]
-pub struct Tempo {
+pub struct ArrivalRate {
     began: Duration,
     arrivals: u64,
     /// Arrivals that found another job's work here.
@@ -24,7 +24,7 @@ pub struct Tempo {
     pub is_on_one_host: bool,
 }
 
-impl Tempo {
+impl ArrivalRate {
     pub fn note_arrival(&mut self, job: JobId, finds_work: bool) {
         let is_another = self.last_job.replace(job) != Some(job);
         self.arrivals += 1;
@@ -36,7 +36,7 @@ impl Tempo {
         if now >= self.began + WINDOW {
             let pace = self.arrivals as f64 / (now - self.began).as_secs_f64() / f64::from(slots.max(1));
             let is_light = self.overlaps <= self.arrivals / ARRIVALS_PER_OVERLAP;
-            let run = if is_light { 1 } else { (pace / TEMPO_PER_TASK) as u32 };
+            let run = if is_light { 1 } else { (pace / RATE_PER_TASK) as u32 };
             (self.began, self.arrivals, self.overlaps) = (now, 0, 0);
             (self.run, self.pace) = (run, pace as u32);
         }
@@ -65,12 +65,13 @@ mod tests {
     use super::*;
 
     fn run_after(arrivals: u64, overlapping: bool, elapsed: Duration) -> u32 {
-        let mut tempo = Tempo::default();
+        let mut arrival_rate = ArrivalRate::default();
         for task in 0..arrivals {
-            tempo.note_arrival(JobId(TaskId { origin: 1, serial: task / 4 }), overlapping || task % 4 > 0);
+            arrival_rate
+                .note_arrival(JobId(TaskId { origin: 1, serial: task / 4 }), overlapping || task % 4 > 0);
         }
-        tempo.advance(elapsed, 1);
-        tempo.longest_run()
+        arrival_rate.advance(elapsed, 1);
+        arrival_rate.longest_run()
     }
 
     #[test]

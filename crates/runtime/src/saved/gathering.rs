@@ -11,13 +11,13 @@ use crate::objects::{Waiter, is_lost};
 use crate::{Host, Runtime, agent, executor, objects};
 
 #[derive(Default)]
-pub struct Seals {
-    open: FxHashMap<u64, Seal>,
+pub struct Gatherings {
+    open: FxHashMap<u64, Gathering>,
 }
 
-read_only!(Seals.open: FxHashMap<u64, Seal>);
+read_only!(Gatherings.open: FxHashMap<u64, Gathering>);
 
-pub struct Seal {
+pub struct Gathering {
     pub purpose: Purpose,
     roots: Vec<ObjectId>,
     unvisited: Vec<ObjectId>,
@@ -30,65 +30,74 @@ pub enum Purpose {
     Finish { job: JobId, outcome: Outcome },
 }
 
-impl Seal {
+impl Gathering {
     pub fn finishes(&self) -> Option<JobId> {
         if let Purpose::Finish { job, .. } = self.purpose { Some(job) } else { None }
     }
 }
 
-pub(super) fn begin_seal(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>, purpose: Purpose) {
+pub(super) fn begin_gathering(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>, purpose: Purpose) {
     roots.iter().for_each(|id| objects::hold(rt, *id));
     let key = rt.next_serial();
-    let seal =
-        Seal { purpose, unvisited: roots.clone(), roots, seen: FxHashSet::default(), gathered: Vec::new() };
-    rt.seals.open.insert(key, seal);
-    advance_seal(rt, key);
+    let gathering = Gathering {
+        purpose,
+        unvisited: roots.clone(),
+        roots,
+        seen: FxHashSet::default(),
+        gathered: Vec::new(),
+    };
+    rt.gatherings.open.insert(key, gathering);
+    advance_gathering(rt, key);
 }
 
-pub fn advance_seal(rt: &mut Runtime<impl Host>, key: u64) {
-    let Some(mut seal) = rt.seals.open.remove(&key) else { return };
-    while let Some(&id) = seal.unvisited.last() {
+pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64) {
+    let Some(mut gathering) = rt.gatherings.open.remove(&key) else { return };
+    while let Some(&id) = gathering.unvisited.last() {
         if rt.objects.is_pending(id) {
-            rt.seals.open.insert(key, seal);
-            objects::wait_for(rt, id, Waiter::Seal(key));
+            rt.gatherings.open.insert(key, gathering);
+            objects::wait_for(rt, id, Waiter::Gathering(key));
             return;
         }
-        seal.unvisited.pop();
-        if seal.seen.insert(id) {
-            let outcome = read_for_store(rt, seal.finishes(), id);
-            seal.unvisited.extend(outcome.refs());
-            seal.gathered.push((id, outcome));
+        gathering.unvisited.pop();
+        if gathering.seen.insert(id) {
+            let outcome = read_for_store(rt, gathering.finishes(), id);
+            gathering.unvisited.extend(outcome.refs());
+            gathering.gathered.push((id, outcome));
         }
     }
-    if agent::withholds_values(rt, &seal.seen) {
-        rt.seals.open.insert(key, seal);
+    if agent::withholds_values(rt, &gathering.seen) {
+        rt.gatherings.open.insert(key, gathering);
         return;
     }
-    objects::release_all(rt, seal.roots);
-    match seal.purpose {
+    objects::release_all(rt, gathering.roots);
+    match gathering.purpose {
         Purpose::Submit { mut job, by, worker, request } => {
             executor::end_wait(rt, by);
             // As in a `get`, the task's retry has refs that work. A key would tie that to a job with an error in it.
-            let is_doomed = by != Ticket::CLIENT && seal.gathered.iter().any(|(_, it)| is_lost(it));
+            let is_doomed = by != Ticket::CLIENT && gathering.gathered.iter().any(|(_, it)| is_lost(it));
             if is_doomed {
                 if !agent::defers_lost_submit(rt, by) {
                     executor::give_up(rt, by, Some(Verdict::LostRef));
                 }
                 return;
             }
-            agent::submitting(rt, by, JobId(job.call.task), &seal.gathered);
-            job.objects = seal.gathered;
+            agent::submitting(rt, by, JobId(job.call.task), &gathering.gathered);
+            job.objects = gathering.gathered;
             jobs::save_job(rt, job, worker, request);
         }
-        Purpose::Finish { job, outcome } => jobs::save_result(rt, job, outcome, seal.gathered),
+        Purpose::Finish { job, outcome } => jobs::save_result(rt, job, outcome, gathering.gathered),
     }
 }
 
 /// Those that have gathered all their values, this one among them.
-pub fn advance_seals_with(rt: &mut Runtime<impl Host>, id: ObjectId) {
-    let ready = rt.seals.open.iter().filter(|(_, seal)| seal.unvisited.is_empty() && seal.seen.contains(&id));
+pub fn advance_gatherings_with(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let ready = rt
+        .gatherings
+        .open
+        .iter()
+        .filter(|(_, gathering)| gathering.unvisited.is_empty() && gathering.seen.contains(&id));
     for key in ready.map(|(key, _)| *key).collect::<Vec<_>>() {
-        advance_seal(rt, key);
+        advance_gathering(rt, key);
     }
 }
 

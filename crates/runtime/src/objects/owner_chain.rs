@@ -1,0 +1,84 @@
+//! A returned ref that is still pending has a line of owners, from its maker to its last owner, and one value.
+//!
+//! A later owner never runs the call while an earlier owner is a member of the cluster and has the ref: it asks again,
+//! however often the channel is lost. An owner that loses a later owner keeps what it had promised, for whoever asks.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{ObjectId, PeerId, TaskId};
+
+use super::{is_lost, loans, receipts, values};
+use crate::timers::Alarm;
+use crate::{Host, Runtime, agent};
+
+/// How long a lost later owner, or a later owner of that, has to ask again.
+const LATER_OWNER_PATIENCE: Duration = Duration::from_secs(60);
+
+/// If nothing here has kept the object, it reads as lost, and the later owner goes on without this peer.
+pub fn serve_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
+    // It may have been freed and then borrowed or inherited again, perhaps from this very later owner.
+    let is_coming =
+        |task| rt.owner.get(&task).is_some_and(|it| !it.earlier_owners(rt.me).contains(&later_owner));
+    let is_kept =
+        rt.objects.table.get(&id).is_some_and(|it| it.outcome.is_some() || it.task.is_some_and(is_coming));
+    loans::lend(rt, later_owner, id);
+    if is_kept {
+        receipts::add_later_owner(rt, later_owner, id)
+    } else {
+        values::send_value(rt, later_owner, id, false)
+    }
+}
+
+/// Holds the returned refs that a lost peer had not yet repaid.
+pub fn keep_returned_refs_of(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
+    let lent = rt.objects.loans.get(&later_owner).into_iter().flat_map(|loans| loans.keys().copied());
+    let is_promised = |id: &ObjectId| {
+        rt.objects
+            .table
+            .get(id)
+            .is_some_and(|it| it.has_later_owners && !it.outcome.as_ref().is_some_and(is_lost))
+    };
+    let mut promised: Vec<_> =
+        lent.filter(is_promised).chain(receipts::awaiting_receipts_from(rt, later_owner)).collect();
+    promised.sort_unstable();
+    promised.dedup();
+    if !promised.is_empty() {
+        promised.iter().for_each(|id| values::hold(rt, *id));
+        agent::later_owner_lost(rt, later_owner, &promised);
+        rt.objects.unclaimed.entry(later_owner).or_default().extend(promised);
+        // Our own asking ends channel after channel to a client that has gone, which is no sign of life.
+        if rt.objects.loans.get(&later_owner).is_some_and(|loans| !loans.is_empty()) {
+            rt.timers.cancel(Alarm::Unclaimed(later_owner));
+        }
+        rt.timers.set(Alarm::Unclaimed(later_owner), rt.now + LATER_OWNER_PATIENCE);
+    }
+}
+
+/// They go together, or a later owner could get one of a task's results and make another.
+pub fn release_returned_refs_of(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
+    for id in rt.objects.unclaimed.get(&later_owner).cloned().unwrap_or_default() {
+        let has_asked = rt.objects.loans.get(&later_owner).is_some_and(|loans| loans.contains_key(&id));
+        if !has_asked {
+            receipts::take_receipt(rt, later_owner, id, true);
+        }
+    }
+    // One that was lost and is now borrowed again may stay pending for ever.
+    let is_coming = |id| rt.objects.table.get(id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
+    if rt.objects.unclaimed.get(&later_owner).is_some_and(|kept| kept.iter().any(is_coming)) {
+        rt.timers.set(Alarm::Unclaimed(later_owner), rt.now + LATER_OWNER_PATIENCE);
+    } else if let Some(kept) = rt.objects.unclaimed.remove(&later_owner) {
+        values::release_all(rt, kept);
+    }
+}
+
+/// Has `source` send this result of an inherited task, if it is still awaited here.
+pub fn ask_earlier_owner_for(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, source: PeerId) {
+    if rt.objects.table.get(&id).is_none_or(|it| it.task != Some(task) || it.outcome.is_some()) {
+        return;
+    }
+    loans::repay_lender(rt, id);
+    rt.objects.table.entry(id).and_modify(|it| (it.asked, it.lender) = (Some(source), Some(source)));
+    rt.send(source, Message::Inherit(id));
+    agent::asked_earlier_owner(rt, source, id);
+}
