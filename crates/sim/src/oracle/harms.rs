@@ -73,6 +73,8 @@ pub struct Harms {
     /// Whom each peer has asked for code.
     suppliers: BTreeMap<PeerId, Peers>,
     names: BTreeMap<PeerId, String>,
+    /// The scripts of which an attempt has ended for a lost ref.
+    pub(super) met_lost_ref: BTreeSet<ScriptId>,
 }
 
 impl Oracle {
@@ -180,5 +182,12 @@ impl Oracle {
         // A client that has died stays lost, though it holds up nothing more.
         let is_away = named.iter().any(|peer| peer.is_guest() && self.silent_since.contains_key(peer));
         (!named.is_empty()).then(|| is_away || recent.any(|(harm, _)| blames(harm)))
+    }
+
+    /// Whether the text names an evicted machine that one of these scripts had been sent to.
+    pub(super) fn names_evicted_host(&self, text: &str, scripts: Vec<ScriptId>) -> bool {
+        let is_named =
+            |peer: PeerId| text.ends_with(&format!("lost with machine {}", self.harms.names[&peer]));
+        self.hosts(scripts).peers().any(|peer| self.evicted.contains(&peer) && is_named(peer))
     }
 }

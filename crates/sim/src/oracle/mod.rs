@@ -23,7 +23,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Debug, Notice, StepId};
-use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::Offer;
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, WorkerId};
 use hopstep_session::StopKey;
@@ -222,6 +222,9 @@ impl Oracle {
         self.count("messages");
         match message {
             _ if self.checks_only_answers => {}
+            Message::Done { task, verdict: Verdict::LostRef, .. } => {
+                self.harms.met_lost_ref.extend(self.script_of(*task))
+            }
             Message::NeedBlob(_) => self.note_supplier(from, to),
             Message::Run(run) => {
                 if let Some(script) = self.script_of(run.spec.call.task) {
@@ -405,6 +408,10 @@ impl Oracle {
             // A task never runs if an ancestor fails on something that it reads.
             let on = if done < planned as usize {
                 self.reliance_of(self.line_of(id).collect())
+            } else if self.line_of(id).any(|it| self.harms.met_lost_ref.contains(&it)) {
+                // A ref that it was given can be lost with a machine that made it.
+                let makers = self.line_of(id).flat_map(|it| self.plan.makers_for(it));
+                self.reliance_of_line(id).and(self.hosts(self.kin_of(makers.collect())).peers())
             } else {
                 self.reliance_of_line(id)
             };

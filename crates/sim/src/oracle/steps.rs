@@ -261,7 +261,12 @@ impl Oracle {
             Error::MachineLost(why) => {
                 let was_retried = way.iter().any(|it| self.may_be_taken_for_a_leftover(*it))
                     || !self.kin_of(way).is_disjoint(&self.flaked);
+                // A task that waited to adopt its lost attempt fails for that loss only when it cannot.
+                let child = step.and_then(|it| {
+                    if let Goal::Child { task, .. } = it.goal { self.script_of(task) } else { None }
+                });
                 (was_harmed || was_retried) && self.blames_rightly(session, why, since) != Some(false)
+                    || self.names_evicted_host(why, child.into_iter().collect())
             }
             Error::TaskFinished(_) => was_harmed || !had_to_land,
             _ => true,
