@@ -2,6 +2,7 @@
 
 import threading
 import time
+from functools import partial
 
 import pytest
 from debuggees import await_file, double, gated, nap, note, noted, notes, relay, triple
@@ -9,6 +10,7 @@ from debugging import at, event, result, running_task
 
 import hopstep
 from hopstep.debug import Session
+from hopstep.debug import StillWaiting
 from hopstep.exceptions import GetTimeoutError, TaskCancelledError, TaskTimeoutError
 from support import PATIENCE, eventually, launch, stop_in
 
@@ -183,13 +185,14 @@ def test_a_sleep_that_runs_out_during_a_pause_does_not_win_a_race(s):
     assert result(ref) == "quick"
 
 
-def test_a_step_goes_ahead_of_a_race_that_it_would_be_stuck_behind(s):
+def test_a_step_waits_behind_a_race_that_a_pause_leaves_open(s):
     s.break_at(at("nap"))
     ref = launch(s, race)
     stops = {stop.eval("x"): stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
-    assert stops["'slow'"].follow(timeout=PATIENCE).function == "race"
+    with pytest.raises(StillWaiting, match=stops["'quick'"].task_id):
+        stops["'slow'"].follow(timeout=PAUSE + 1)
     s.detach()
-    result(ref)
+    assert result(ref) == "quick"
 
 
 @hopstep.remote
@@ -204,34 +207,26 @@ def calls_a_race(use):
 
 
 @pytest.mark.parametrize(
-    ("use", "start", "step", "landing"),
+    ("use", "start", "step", "landing", "copies"),
     [
-        ("get", "gets_the_winner", lambda stop: stop.next(timeout=PATIENCE), "calls_a_race"),
-        (
-            "get",
-            "gets_the_winner",
-            lambda stop: stop.follow("ref", timeout=PATIENCE),
-            "calls_a_race",
-        ),
-        (
-            "get",
-            "gets_the_winner",
-            lambda stop: stop.follow("other", timeout=PATIENCE),
-            "calls_a_race",
-        ),
-        ("argument", "takes_the_winner", lambda stop: stop.into(timeout=PATIENCE), "triple"),
+        ("get", "gets_the_winner", lambda stop: stop.next, "calls_a_race", 2),
+        ("get", "gets_the_winner", lambda stop: partial(stop.follow, "ref"), "calls_a_race", 2),
+        ("get", "gets_the_winner", lambda stop: partial(stop.follow, "other"), "calls_a_race", 2),
+        ("argument", "takes_the_winner", lambda stop: stop.into, "triple", 3),
     ],
     ids=["next", "follow a pending result", "follow a ready result", "into"],
 )
-def test_a_step_goes_ahead_of_a_race_further_down(s, use, start, step, landing):
+def test_a_step_waits_behind_a_race_further_down(s, use, start, step, landing, copies):
     s.break_at(at("nap"), "x == 'quick'")
     s.break_at(at(start, __file__))
     ref = launch(s, calls_a_race, use)
     stops = {stop.function: stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
-    assert step(stops["calls_a_race"]).function == landing
-    assert stops["nap"].eval("x") == "'quick'"
+    with pytest.raises(StillWaiting, match=rf"behind the pause of nap \(task {stops['nap'].task_id}\)"):
+        step(stops["calls_a_race"])(timeout=PAUSE + 1)
+    stops["nap"].resume()
+    assert s.wait(PATIENCE).function == landing
     s.detach()
-    result(ref)
+    assert result(ref) == "quick" * copies
 
 
 @hopstep.remote

@@ -272,13 +272,16 @@ async def awaits_the_slower_first():
     return answer, await paused
 
 
-def test_a_step_goes_before_an_await_that_a_pause_holds_back(s):
+def test_a_step_waits_behind_an_await_that_a_pause_holds_back(s):
     s.break_at("quick")
     s.break_at("sleep")
     ref = launch(s, awaits_the_slower_first)
     stops = {stop.function: stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
     time.sleep(0.5)
-    assert stops["sleep"].follow(timeout=PATIENCE).function == "awaits_the_slower_first"
+    with pytest.raises(StillWaiting, match=stops["quick"].task_id):
+        stops["sleep"].follow(timeout=TIMEOUT + 1)
+    stops["quick"].resume()
+    assert s.wait(PATIENCE).function == "awaits_the_slower_first"
     s.close()
     assert hopstep.get(ref) == ("other", "quick")
 
@@ -425,3 +428,59 @@ def test_a_follow_decides_no_race_of_a_task_that_only_shares_its_readers_process
             stops["take"].follow(timeout=PAUSE)
     raced, process = hopstep.get(ref)
     assert raced == ("quick", process)
+
+
+def get_in_turn():
+    return [hopstep.get(ref) for ref in [slow(), quick.remote()]]
+
+
+async def await_in_turn():
+    return [await ref for ref in [slow(), quick.remote()]]
+
+
+def submit_with_both():
+    return hopstep.submit(take, quick.remote(), slow()).id
+
+
+@pytest.mark.parametrize("way", [get_in_turn, await_in_turn, submit_with_both])
+def test_a_paused_child_does_not_hide_the_wait_for_its_slow_sibling(s, way):
+    s.break_at("quick")
+    ref = launch(s, call.options(timeout=TIMEOUT, max_retries=0), way)
+    stop = s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    assert hopstep.wait([ref], timeout=0) == ([], [ref])
+    stop.resume()
+    assert or_late(hopstep.get, ref) == "late"
+
+
+def polls_its_child():
+    ref = quick.remote()
+    while not hopstep.wait([ref], timeout=0)[0]:
+        time.sleep(0.05)
+    return hopstep.get(ref)
+
+
+def test_a_task_that_polls_its_paused_child_does_not_time_out(s):
+    s.break_at("quick")
+    ref = launch(s, call.options(timeout=TIMEOUT, max_retries=0), polls_its_child)
+    stop = s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    stop.resume()
+    assert hopstep.get(ref) == "quick"
+
+
+def pauses_after_a_future():
+    quick.remote().future().result()
+    ref = slow()
+    breakpoint()
+    return or_late(hopstep.get, ref, timeout=TIMEOUT)
+
+
+def test_a_future_that_a_pause_held_earlier_lets_no_get_meet_its_deadline(s):
+    s.break_at("quick")
+    ref = launch(s, call, pauses_after_a_future)
+    for _ in range(2):
+        stop = s.wait(PATIENCE)
+        time.sleep(PAUSE)
+        stop.resume()
+    assert hopstep.get(ref) == "late"

@@ -33,6 +33,8 @@ pub struct ResultTime {
     is_known: bool,
     /// Its launcher's lag at the launch.
     pub inherited: Time,
+    /// The part of that for which the launcher is known to have stood still.
+    pub sure_lag: Time,
     /// The part of its lag that its source does not know of. `None` until a new source has spoken.
     untold: Option<Time>,
     /// It comes from work whose lag nobody counted.

@@ -71,7 +71,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         state.paused_at = Some(rt.now);
     }
     state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut rt.timers, rt.now);
-    state.time.set_pace(own, hold.result, state.marker.is_some(), rt.now);
+    state.time.set_pace(own, hold, state.marker.is_some(), rt.now);
     let is_owed = std::mem::take(&mut state.unreported);
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited) == Pace::Normal);
     reports::report_if_news(rt, ticket, is_owed);

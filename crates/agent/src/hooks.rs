@@ -445,4 +445,9 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool) {
         stored::settle_stored_loans(rt, job, is_wanted)
     }
+
+    #[inline]
+    fn begins_submit(rt: &mut Runtime<H>, by: Ticket) {
+        race::on_begins_submit(rt, by)
+    }
 }

@@ -11,8 +11,8 @@ use crate::send::{notify, relay, route_to};
 use crate::state::change_attempt;
 use crate::{
     Agent, Alarm, adoption, attach, catch, claims, credit, fence, follow, halt, holds, job_steps, launches,
-    leases, leave, listing, marking, needs, orphans, parentless, permits, poll_step, preforks, race, recall,
-    renaming, reports, reservations, retries, showing, stops, stored, subscriptions, twin_jobs, warm_nodes,
+    leases, leave, listing, marking, needs, orphans, parentless, permits, preforks, race, recall, renaming,
+    reports, reservations, retries, showing, stops, stored, subscriptions, twin_jobs, warm_nodes,
 };
 
 #[cold]
@@ -48,12 +48,10 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::Confirm { job, is_wanted } => reservations::confirm_attach(rt, session, job, is_wanted),
         Command::Leave(job) => leave::leave_job(rt, session, job),
         Command::Sweep { id, jobs } => parentless::sweep(rt, session, id, jobs),
-        Command::PollStep { step, followed, round } => {
+        Command::PollStep { step, followed } => {
             needs::report_needs(rt, session, step, &followed);
             stored::report_if_unasked(rt, session, step, &followed);
-            poll_step::poll_step(rt, session, step, !followed.is_empty(), round);
         }
-        Command::GoFirst { request, asked_at } => poll_step::let_step_go_first(rt, request, asked_at),
         Command::Retry(task, last) => retries::allow_retry(rt, session, task, last),
         Command::Sure(nonce) => fence::take_assurance(rt, session, nonce),
         Command::Catch { catches, lasts } => catch::set_catches(rt, session, catches, lasts),
@@ -74,10 +72,6 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Below { ancestors, task, pace } => {
             parentless::take_below(rt, from, ancestors, task, pace)
         }
-        AgentMessage::PollObject { object, round } => poll_step::poll_object(rt, object, round),
-        AgentMessage::PollAttempt { task, round } => poll_step::poll_producer(rt, from, task, round),
-        AgentMessage::FindReader(search) => poll_step::search_for_reader(rt, search),
-        AgentMessage::PollHolders { object, round } => poll_step::poll_holders(rt, object, round),
         AgentMessage::Probe { task, origin, id } => showing::take_probe(rt, task, origin, id),
         AgentMessage::Probed(id) => showing::take_probed(rt, id),
         AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),

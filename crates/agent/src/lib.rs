@@ -28,7 +28,6 @@ mod orphans;
 mod pace;
 mod parentless;
 mod permits;
-mod poll_step;
 mod preforks;
 mod race;
 mod recall;

@@ -9,6 +9,7 @@ mod futures;
 mod jobs;
 mod stalls;
 mod timelines;
+mod uncharged;
 
 use std::time::Duration;
 
@@ -29,9 +30,10 @@ use self::clock::{end_request_at, set_clock, spend_timeout};
 pub(crate) use self::deadlines::{extends_timeout, is_too_late, misses_deadline, on_timed_out};
 use self::futures::{forget_future, is_future, queue_future, release_futures};
 use self::jobs::end_of_own_job;
-pub(crate) use self::jobs::{hear_job_took, on_submitting, tell_submitter};
+pub(crate) use self::jobs::{hear_job_took, on_begins_submit, on_submitting, tell_submitter};
 pub(crate) use self::stalls::{beat_if_due, note_work_on, stall_just_ended};
 pub(crate) use self::timelines::{arrival_for, reader, renew, take_renewed};
+use self::uncharged::charge_wait;
 use crate::credit::Arrival;
 use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::runtime::{Host, Request};
@@ -47,9 +49,12 @@ pub struct Order {
     /// Its asker's lag then.
     lag: Time,
     /// The part of that for which the asker is known to have stood still.
-    sure_lag: Time,
+    /// `None` if it is not the asker's only thread.
+    sure_lag: Option<Time>,
     /// How much of its asker's time faults had taken.
     lost: Time,
+    /// The reading of its asker's `Uncharged`.
+    uncharged: Time,
     timeout: Option<Time>,
     /// Another of the attempt's threads was held as it began, so it says nothing of the attempt's clock.
     is_beside_a_hold: bool,
@@ -60,10 +65,6 @@ pub struct Order {
 impl Order {
     fn began(&self) -> Time {
         self.asked_at - self.lag
-    }
-
-    pub fn is_queued(&self) -> bool {
-        self.queued.is_some()
     }
 }
 
@@ -123,8 +124,9 @@ fn order_request(rt: &mut Runtime<impl Host>, key: u64, lag: Time, timeout: Opti
     let mut order = Order {
         asked_at: time(rt.now),
         lag,
-        sure_lag: ZERO,
+        sure_lag: None,
         lost: ZERO,
+        uncharged: ZERO,
         timeout: timeout.map(time),
         is_beside_a_hold: false,
         queued: None,
@@ -133,8 +135,8 @@ fn order_request(rt: &mut Runtime<impl Host>, key: u64, lag: Time, timeout: Opti
     if let Some(state) = state.filter(|state| state.ordered) {
         order.is_beside_a_hold = stands_still(state.waits.slowest()) || !state.pauses.is_empty();
         let is_alone = !request.aside && (request.by != Ticket::CLIENT || state.time.requests.is_empty());
-        order.sure_lag = if is_alone { state.time.sure_lag(rt.now) } else { ZERO };
-        order.lost = state.time.timeline.lost;
+        order.sure_lag = is_alone.then(|| state.time.sure_lag(rt.now));
+        (order.lost, order.uncharged) = (state.time.timeline.lost, state.time.uncharged.read(rt.now));
         state.time.requests.insert(key);
     }
     request.debug.record.get_or_insert_default().order = Some(order);
@@ -196,6 +198,11 @@ pub(crate) fn catch_up(rt: &mut Runtime<impl Host>, key: u64, request: &Request)
         let lost = |it: &Arrival| if it.is_known { it.lost } else { order.lost };
         let clean = arrivals.iter().map(|it| it.earliest(order.lag) - lost(it)).collect();
         let lost = ended - end(order.began() - order.lost, clean);
+        if is_future(request) {
+            charge_wait(rt, request.by, order.uncharged, Some(ended - order.began()));
+        } else if !order.is_beside_a_hold {
+            charge_wait(rt, request.by, order.uncharged, None);
+        }
         forget_future(rt, request.by, key, order);
         end_request_at(rt, request.by, key, (ended, lost), is_future(request), order.is_beside_a_hold);
     } else if holds_out(rt, request) {
@@ -218,7 +225,7 @@ pub(crate) fn finish_in_order(rt: &mut Runtime<impl Host>, key: u64) -> bool {
     if is_future(request) {
         return queue_future(rt, key);
     }
-    let holds_out = holds_out(rt, request) && request.debug.record.as_ref().is_some_and(|it| !it.polled);
+    let holds_out = holds_out(rt, request);
     let reader = reader(rt, request.by);
     let mut runners = Vec::with_capacity(request.objects.len());
     for (index, &id) in (0u32..).zip(&request.objects) {

@@ -53,10 +53,6 @@ impl GivenRefs {
         self.renamed.get(&id).copied().unwrap_or(id)
     }
 
-    pub fn is_new_name(&self, id: ObjectId) -> bool {
-        self.renamed.values().any(|new| *new == id)
-    }
-
     pub fn use_of(&self, id: ObjectId) -> Option<Use> {
         self.used.get(&id).copied()
     }

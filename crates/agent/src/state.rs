@@ -44,8 +44,6 @@ pub struct Watch {
     pub made_on: Option<PeerId>,
     /// The peer that last said how it goes.
     pub paced_by: Option<PeerId>,
-    /// The last round of polling that came through.
-    pub polled: Option<u64>,
 }
 
 impl DebugObject for ObjectDebug {
@@ -303,8 +301,6 @@ pub struct RequestRecord {
     pub timer: PacedTimer,
     pub order: Option<Order>,
     pub has_timed_out: bool,
-    /// A step is stuck behind it, so it takes what is ready.
-    pub polled: bool,
     pub claiming: bool,
     /// It has come to a lost ref, and waits for its task's resume or an adoption.
     pub put_off: bool,

@@ -15,7 +15,7 @@ use crate::race;
 use crate::race::Reader;
 use crate::runtime::Host;
 use crate::send::tell_agent;
-use crate::state::{change_task, existing_watch};
+use crate::state::{attempt_state, change_task, existing_watch};
 
 /// What only the owner of a result's task knows of its time.
 #[derive(Default)]
@@ -48,6 +48,7 @@ impl ResultTime {
 pub(crate) fn inherit_lag(rt: &mut Runtime<impl Host>, launcher: Ticket, task: TaskId) {
     let (now, reader) = (rt.now, race::reader(rt, launcher));
     let lag = race::clock_of(rt, launcher).map(|clock| clock.lag(now));
+    let sure_lag = lag.and(attempt_state(rt, launcher)).map(|state| state.time.sure_lag(now));
     let spec = rt.owner[&task].spec.clone();
     let argument = earliest_pending(rt, reader, &spec.call.deps);
     if lag.is_none() && argument.is_none() {
@@ -62,6 +63,7 @@ pub(crate) fn inherit_lag(rt: &mut Runtime<impl Host>, launcher: Ticket, task: T
         let (launcher, saved_job) = (reader.ticket, reader.saved_job);
         let mut result =
             ResultTime { is_known: true, inherited, timeline, launcher, saved_job, ..Default::default() };
+        result.sure_lag = sure_lag.unwrap_or_default();
         result.clock.set(argument.into_iter().fold(time(now) - inherited, Ord::min), now);
         rt.objects.change_debug(id, |object| object.debug.watch_mut().time = result);
     }

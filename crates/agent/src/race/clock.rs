@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Elapsed, Pace, Start, Timeline, ToTracer};
+use hopstep_protocol::debug::{Elapsed, Hold, Pace, Start, Timeline, ToTracer};
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor;
@@ -11,6 +11,7 @@ use hopstep_runtime::view::executor::AttemptState;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::jobs::Submitted;
+use super::uncharged::Uncharged;
 use super::{begin_keeping_order, reader, release_futures, renew};
 use crate::credit;
 use crate::holds::Timed;
@@ -35,6 +36,9 @@ pub struct AttemptTime {
     timed_until: Option<Duration>,
     /// The paces of the waits that block its own thread.
     pub blocked: Tally,
+    pub(super) uncharged: Uncharged,
+    /// `uncharged`, as its last `submit` began.
+    pub(super) submit_began: Time,
     /// Its waits would have used up its timeout.
     pub is_overdue: bool,
     pub(super) timeline: Timeline,
@@ -55,7 +59,7 @@ impl AttemptTime {
         self.timed_until.unwrap_or(now.saturating_add(AFTERMATH))
     }
 
-    pub(super) fn sure_lag(&self, now: Duration) -> Time {
+    pub fn sure_lag(&self, now: Duration) -> Time {
         self.clock.lag(now) - self.guessed.lag(now)
     }
 
@@ -71,8 +75,10 @@ impl AttemptTime {
         Elapsed { lag: time(now) - at, age: at - (time(arrived) - self.inherited) - lost }
     }
 
-    /// `own` is what the debugger does to the attempt itself, and `pace` includes what it waits for.
-    pub fn set_pace(&mut self, own: Pace, pace: Pace, is_marked: bool, now: Duration) {
+    /// `own` is what the debugger does to the attempt itself, and `hold` includes its children and what it waits for.
+    pub fn set_pace(&mut self, own: Pace, hold: Hold, is_marked: bool, now: Duration) {
+        let pace = hold.result;
+        self.uncharged.set_pace(hold, now);
         let is_sure = own.max(self.blocked.slowest()) >= Pace::Stopped;
         self.guessed.set_pace(if is_sure { Pace::Normal } else { pace }, now);
         self.has_changed |= pace != self.clock.pace;

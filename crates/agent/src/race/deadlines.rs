@@ -9,7 +9,7 @@ use hopstep_runtime::view::requests::Goal;
 
 use super::{arrival_for, holds_out, order_of, reader};
 use crate::credit;
-use crate::pace::{NEGLIGIBLE, TOLERANCE};
+use crate::pace::{NEGLIGIBLE, TOLERANCE, ZERO};
 use crate::runtime::{Alarm, Host, Request};
 
 /// Whether a result is here, but with no pause would have missed the request's timeout.
@@ -17,9 +17,11 @@ pub(crate) fn is_too_late(rt: &Runtime<impl Host>, request: &Request, id: Object
     let Some((order, timeout)) = order_of(request).and_then(|it| Some((it, it.timeout?))) else {
         return false;
     };
-    let inherited = credit::result_time(rt, id).map(|result| result.inherited).unwrap_or_default();
-    // In any thread, no more time can have passed since the launch than really did.
-    let began = order.asked_at - inherited.max(order.sure_lag).min(order.lag);
+    let at_launch = credit::result_time(rt, id).map(|result| (result.inherited, result.sure_lag));
+    let (inherited, sure_then) = at_launch.unwrap_or_default();
+    // Lag from before the launch is the result's too, guessed or not. Of the rest, only what is sure counts.
+    let since = order.sure_lag.map_or(ZERO, |sure| (sure - sure_then).max(ZERO));
+    let began = order.asked_at - (inherited + since).min(order.lag);
     let came = arrival_for(rt, reader(rt, request.by), id).earliest(order.lag);
     !rt.objects.is_pending(id) && came > began + timeout + TOLERANCE
 }

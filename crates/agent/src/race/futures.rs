@@ -27,9 +27,7 @@ pub fn is_future(request: &Request) -> bool {
 pub(super) fn queue_future(rt: &mut Runtime<impl Host>, key: u64) -> bool {
     let request = &rt.requests[&key];
     let (by, Some(order)) = (request.by, order_of(request)) else { return false };
-    if request.debug.record.as_ref().is_some_and(|state| state.polled) {
-        requests::reply(rt, key, Reply::Ready(vec![0]));
-    } else if order.queued.is_none() {
+    if order.queued.is_none() {
         let due = arrival_for(rt, reader(rt, by), request.objects[0]).earliest(order.lag);
         if let Some(state) = rt.requests.debug_mut(key).and_then(|it| it.debug.record.as_mut()) {
             state.order = Some(Order { queued: Some(due), ..order });

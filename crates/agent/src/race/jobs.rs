@@ -7,8 +7,8 @@ use hopstep_protocol::debug::{AgentMessage, AttemptAt};
 use hopstep_protocol::{JobId, ObjectId, Outcome, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
-use super::{Reader, arrival_for, clock_of, reader, set_clock};
-use crate::pace::{LONG_AGO, Time, time};
+use super::{Reader, arrival_for, charge_wait, clock_of, reader, set_clock};
+use crate::pace::{LONG_AGO, Time, ZERO, time};
 use crate::runtime::Host;
 use crate::send::tell_agent;
 use crate::state::{attempt_state, change_attempt};
@@ -22,6 +22,13 @@ pub struct Submitted {
     ended: Time,
 }
 
+#[cold]
+pub(crate) fn on_begins_submit(rt: &mut Runtime<impl Host>, by: Ticket) {
+    if let Some(state) = rt.executor.debug_mut(by).and_then(|it| it.debug.record.as_mut()) {
+        state.time.submit_began = state.time.uncharged.read(rt.now);
+    }
+}
+
 /// With no debugger, the `submit` would have waited until these arguments came.
 #[cold]
 pub(crate) fn on_submitting(
@@ -33,6 +40,7 @@ pub(crate) fn on_submitting(
     let (now, reader, Some(clock)) = (rt.now, reader(rt, by), clock_of(rt, by)) else { return };
     let arrivals = arguments.iter().map(|(id, _)| arrival_for(rt, reader, *id).earliest(clock.lag(now)));
     let at = arrivals.fold(clock.read(now), Ord::max);
+    charge_wait(rt, by, attempt_state(rt, by).map_or(ZERO, |state| state.time.submit_began), None);
     set_clock(rt, by, at);
     let submitted = Submitted { at, lag: time(now) - at, ended: LONG_AGO };
     change_attempt(rt, by, |state| _ = state.time.jobs.entry(job).or_insert(submitted));

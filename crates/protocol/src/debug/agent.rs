@@ -59,24 +59,6 @@ pub struct Halt {
     pub origin: Option<PeerId>,
 }
 
-/// One search for the ordered waits that a step is stuck behind.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Round {
-    pub token: Token,
-    pub number: u64,
-}
-
-/// A tour of the peers that have a followed result. It ends at the first where something could still read that.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReaderSearch {
-    pub object: ObjectId,
-    pub round: Round,
-    /// Each peer on the way adds its borrowers.
-    pub peers: Vec<PeerId>,
-    /// The receiver's index.
-    pub next: u32,
-}
-
 /// What a debug worker can load before its task is known.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prefork {
@@ -106,22 +88,6 @@ pub enum AgentMessage {
         ancestors: Vec<Ticket>,
         task: TaskId,
         pace: Pace,
-    },
-    /// Towards the task behind a ref: a step waits for it, so its ordered waits must not wait out a pause.
-    PollObject {
-        object: ObjectId,
-        round: Round,
-    },
-    /// The same, from owner to executor.
-    PollAttempt {
-        task: TaskId,
-        round: Round,
-    },
-    FindReader(ReaderSearch),
-    /// Ends a `FindReader` that found everyone held up.
-    PollHolders {
-        object: ObjectId,
-        round: Round,
     },
     /// Executor to owner, behind a `Hold`, and so on up while that is news. The last node answers `origin` with `Probed`.
     Probe {

@@ -87,17 +87,11 @@ pub enum Command {
         id: u64,
         jobs: Vec<SweepTarget>,
     },
-    /// The step has yet to land: say whom it needs, and let it through any ordered wait that it is stuck behind.
+    /// The step has yet to land: say whom it needs.
     PollStep {
         step: StepId,
         /// The results that it has armed, if it waits for a reader.
         followed: Vec<ObjectId>,
-        round: u64,
-    },
-    /// Answers `Stuck`, if the step is still under way.
-    GoFirst {
-        request: u64,
-        asked_at: Duration,
     },
     /// Answers `Retrying`. It names the last attempt so far.
     Retry(TaskId, u32),
@@ -181,12 +175,6 @@ pub enum Notice {
     Unsure(u64),
     /// The nodes that were evicted lately. It goes before a `Retrying`, which may outrun the session's own news.
     Evicted(Vec<PeerId>),
-    /// A `PollStep` has come to an ordered wait, which gives way on `GoFirst`. The time is by the sender's clock.
-    Stuck {
-        step: StepId,
-        request: u64,
-        asked_at: Duration,
-    },
     /// What the sender's clock reads. It comes before `Paused` and `Overdue`, and now and then while a pause lasts.
     Clock(Duration),
     /// This `Move` has run out before its thread could leave, so the session may have given it up.

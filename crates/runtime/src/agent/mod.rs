@@ -138,6 +138,7 @@ hooks! {
     fn withholds_result(rt: &Runtime<H>, job: JobId) -> bool;
     /// A job or its result has come from the store. `is_wanted` says whether its values become objects here.
     fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool);
+    fn begins_submit(rt: &mut Runtime<H>, by: Ticket);
 }
 
 /// The agent's state, and what it keeps in the `debug` field of each of the runtime's records.

@@ -38,6 +38,9 @@ impl Gathering {
 
 pub(super) fn begin_gathering(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>, purpose: Purpose) {
     roots.iter().for_each(|id| objects::hold(rt, *id));
+    if let Purpose::Submit { by, .. } = purpose {
+        agent::begins_submit(rt, by);
+    }
     let key = rt.next_serial();
     let gathering = Gathering {
         purpose,

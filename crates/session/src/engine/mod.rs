@@ -233,10 +233,6 @@ impl Engine {
             }
             Notice::Unsure(serial) => self.on_unsure(from, serial),
             Notice::Evicted(nodes) => nodes.into_iter().for_each(|node| self.on_evicted(node)),
-            Notice::Stuck { step, request, asked_at } if self.steps.contains_key(&step) => {
-                self.command(from, Command::GoFirst { request, asked_at });
-            }
-            Notice::Stuck { .. } => {}
             Notice::Clock(reading) => self.permits.note_clock(from, reading, self.now),
             Notice::Overdue(step) => self.on_overdue(from, step),
             Notice::Matched { ticket, catch, job, task } => {

@@ -16,6 +16,8 @@ use crate::{ArmedStep, CallId, Error, Reply, Result, Stop, StopKey};
 
 /// An error names at most this many candidates.
 const CANDIDATES_NAMED: usize = 10;
+/// And this many of the paused tasks that a step may be waiting behind.
+const PAUSES_NAMED: usize = 3;
 
 pub(super) struct Step {
     /// The peers whose loss ends the step.
@@ -91,15 +93,35 @@ impl Step {
     pub fn fails_at(&self) -> Option<Duration> {
         self.doom.as_ref().map(|_| self.poll_at)
     }
-
-    fn view(&self, id: StepId) -> ArmedStep {
-        ArmedStep { id, from: self.origin().map(|stop| stop.key), waiting_for: self.waiting_for.clone() }
-    }
 }
 
 impl Engine {
     pub fn armed_steps(&self) -> Vec<ArmedStep> {
-        self.steps.iter().map(|(id, step)| step.view(*id)).collect()
+        let view = |(id, step): (&StepId, &Step)| ArmedStep {
+            id: *id,
+            from: step.origin().map(|stop| stop.key),
+            waiting_for: self.awaited_by(step),
+        };
+        self.steps.iter().map(view).collect()
+    }
+
+    /// What a step waits for, and the pauses that may be why. No `wait` gives up its order for a step.
+    pub(super) fn awaited_by(&self, step: &Step) -> String {
+        let Some(origin) = step.origin() else { return step.waiting_for.clone() };
+        let still = self.stops.held.values().filter(|held| held.moving.is_none()).map(|held| &held.stop);
+        let mut paused: Vec<_> = still.filter(|stop| stop.key != origin.key).collect();
+        // A task can wait for another job's result, but that is rarer.
+        paused.sort_by_key(|stop| stop.job != origin.job);
+        let name = |stop: &&Arc<Stop>| format!("{} (task {})", stop.task_function, stop.task);
+        let names = paused.iter().take(PAUSES_NAMED).map(name).collect::<Vec<_>>().join(", ");
+        let more = match paused.len().saturating_sub(PAUSES_NAMED) {
+            0 => String::new(),
+            more => format!(" and {more} more"),
+        };
+        match paused.is_empty() {
+            true => step.waiting_for.clone(),
+            false => format!("{}, which may be behind the pause of {names}{more}", step.waiting_for),
+        }
     }
 
     pub(super) fn step(
@@ -165,7 +187,7 @@ impl Engine {
         }
     }
 
-    /// A step can come to be stuck behind an ordered wait at any time, so this goes on until it ends.
+    /// A step can come to need another peer at any time, so this goes on until it ends.
     pub(super) fn poll_steps(&mut self) {
         let (now, mut due) = (self.now, Vec::new());
         let doomed = self.steps.iter().filter(|(_, step)| step.fails_at().is_some_and(|at| at <= now));
@@ -175,9 +197,8 @@ impl Engine {
             due.push((*id, step.followed.clone(), step.depends.clone()));
         }
         for (step, followed, peers) in due {
-            let round = self.next_serial();
             for peer in peers {
-                self.command(peer, Command::PollStep { step, followed: followed.clone(), round });
+                self.command(peer, Command::PollStep { step, followed: followed.clone() });
             }
         }
     }

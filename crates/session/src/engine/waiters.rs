@@ -167,7 +167,7 @@ impl Engine {
             return self.waiters.calls.push(Waiter { deadline: fails_at, ..waiter });
         }
         self.waiters.overdue.extend(waiter.step);
-        let awaited: Vec<_> = steps.map(|(_, step)| step.waiting_for.as_str()).collect();
+        let awaited: Vec<_> = steps.map(|(_, step)| self.awaited_by(step)).collect();
         let message = match awaited.join("; and for ") {
             nothing if nothing.is_empty() => "still waiting for a stop: no task has stopped".into(),
             what => format!("still waiting for {what}"),

@@ -60,17 +60,6 @@ impl Oracle {
         self.step(step).through.push(run);
     }
 
-    /// Whether a step could be stuck behind a run's race, as its way leads through a task that needs that run.
-    pub(super) fn step_goes_first(&self, run: RunId, slow: ObjectId) -> bool {
-        let since = self.runs[run].wait.since;
-        let mut armed =
-            self.steps.values().filter(|step| step.armed_in.is_some() || step.last_armed + LATENESS > since);
-        armed.any(|step| {
-            matches!(&step.goal, Goal::Reader { objects, .. } if objects.contains(&slow))
-                || self.plan.needed_by(self.way_of(step)).contains(&self.runs[run].script)
-        })
-    }
-
     /// For how long the steps that lately went through a waiter or what it awaits may keep its timer from firing.
     pub(super) fn held_by_steps(&self, waiter: ScriptId, awaited: ScriptId) -> Duration {
         let scripts = [waiter, awaited];

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::LaunchNotice;
 use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
-use hopstep_protocol::{ObjectId, PeerId, TaskId};
+use hopstep_protocol::{PeerId, TaskId};
 
 use super::{Oracle, Run, RunId};
 use crate::plan::{Audience, BRIEF, DEADLINE, GENEROUS, OVERDUE, Op, ScriptId, ThingId};
@@ -166,7 +166,8 @@ impl Oracle {
         let marked = self.sent_marked.iter().copied().chain(launched).chain(attached);
         for (_, session) in marked.filter(|it| it.0 == script) {
             let harm = self.last_harm(&self.hosts_and_suppliers([script]).and([session]));
-            let is_lost = hosts.peers().any(|host| self.lost_touch(session, host).is_some());
+            let is_unvouched = |host| !self.sessions[&session] && self.evicted.contains(&host);
+            let is_lost = hosts.peers().any(|it| self.lost_touch(session, it).is_some() || is_unvouched(it));
             times.push(harm.map(|at| if is_lost { at + LAST_WORD } else { at }));
         }
         let by_steps = self.held_by_steps(self.runs[run].script, script);
@@ -209,16 +210,19 @@ impl Oracle {
             !is_lost && self.pauses_of(fast).any(|it| it.start + TICK < spell.start && spell.end < it.end)
         };
         let since = self.adopted_start(fast).unwrap_or(launch.at);
+        // A stall of the launcher between the two launches gives the slow task a start.
+        let rivals = self.launches.values().filter(|it| (it.by, it.script) == (run, slow));
+        let since = rivals.map(|it| it.at).fold(since, Ord::min);
         let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]).behind_submits(self, fast), since);
         let cost: Duration = spells.iter().filter(|it| !is_in_pause(it)).map(|it| it.end - it.start).sum();
         cost > lead / 2 || self.evicted.contains(&self.runs[run].peer)
     }
 
     /// The result takes longer than the timeout. Only a stall of the waiter can give it the time to come.
-    pub fn check_deadline(&mut self, run: RunId, result: ObjectId, maker: ScriptId, has_timed_out: bool) {
+    pub fn check_deadline(&mut self, run: RunId, maker: ScriptId, has_timed_out: bool) {
         let Run { peer, started, .. } = self.runs[run];
         let stalled = self.time_harmed(&self.hosts([]).and([peer]), started);
-        let is_excused = stalled > (OVERDUE - DEADLINE) / 2 || self.step_goes_first(run, result);
+        let is_excused = stalled > (OVERDUE - DEADLINE) / 2;
         if self.plan.needed_by(vec![maker]).iter().any(|it| self.pauses.touched.contains_key(it)) {
             excuse!(self, "deadlines over a paused task", is_excused);
         }
@@ -237,15 +241,13 @@ impl Oracle {
         }
     }
 
-    pub fn check_race(&mut self, run: RunId, slow: ObjectId, [rival, fast]: [ScriptId; 2], fast_won: bool) {
+    pub fn check_race(&mut self, run: RunId, [rival, fast]: [ScriptId; 2], fast_won: bool) {
         let is_late_by_faults = self.faults_explain_race(run, rival, fast);
         if self.pauses.touched.contains_key(&fast) {
             self.count("races over a paused task");
             excuse!(self, "races over a paused task", is_late_by_faults);
         }
         if fast_won {
-        } else if self.step_goes_first(run, slow) {
-            self.count("races that a step decided");
         } else if is_late_by_faults {
             self.count("races that a fault decided");
         } else {

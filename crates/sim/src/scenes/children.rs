@@ -1,9 +1,6 @@
 //! A node whose tasks have children that run elsewhere.
 
-use hopstep_protocol::debug::{
-    AgentMessage, Command, Config, Debug, Halt, Hold, Marker, Notice, Pace, ProbeId, Reason, SessionRoute,
-    StepId, Token,
-};
+use hopstep_protocol::debug::{AgentMessage, Debug, Hold, Marker, Pace, ProbeId};
 use hopstep_protocol::peer::{
     Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, Transfer, Verdict,
 };
@@ -14,7 +11,7 @@ use hopstep_protocol::{
 };
 use hopstep_runtime::{Runtime, Settings};
 
-use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
+use super::{CLIENT, CODE, NODE, SECOND, call, the_node};
 use crate::host::SimHost;
 use crate::value::Value;
 
@@ -41,11 +38,6 @@ impl Scene {
 
     fn hear(&mut self, message: Message) {
         self.node.on_message(OTHER, message);
-        self.node.settle();
-    }
-
-    fn configure(&mut self, config: Config) {
-        self.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Configure(config)))));
         self.node.settle();
     }
 
@@ -93,20 +85,6 @@ impl Scene {
         let last = sent
             .find_map(|it| if let Message::Done { transfer, .. } = &it.1 { Some(transfer) } else { None });
         last.expect("a task has ended")
-    }
-
-    fn notices(&mut self) -> Vec<Notice> {
-        let notice = |(_, message)| match message {
-            Message::Debug(debug) => {
-                if let Debug::Notice(notice) = *debug {
-                    Some(notice)
-                } else {
-                    None
-                }
-            }
-            _ => None,
-        };
-        self.node.host.sent.drain(..).filter_map(notice).collect()
     }
 }
 
@@ -176,31 +154,6 @@ fn a_match_that_a_catch_holds_does_not_lose_its_unmarked_parents_race() {
         _ => None,
     });
     assert_eq!(ready, Some(&[1][..]));
-}
-
-#[test]
-fn a_pause_that_is_slow_to_land_decides_no_race_of_its_task() {
-    let (mut scene, route) = (Scene::new(), SessionRoute { session: SESSION, via: NODE });
-    scene.send(Vec::new(), Some(Marker::new(route)));
-    scene.configure(Config { version: 1, ..Config::default() });
-    let judge @ (worker, by) = scene.start();
-    let [slow, quick] = [(); 2].map(|()| scene.launch(judge, Vec::new()));
-    let objects = vec![slow.result(0), quick.result(0)];
-    let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false };
-    scene.node.on_worker(worker, FromWorker::Wait { waiting, count: 1 });
-    let agent = |message| Message::Debug(Box::new(Debug::Agent(message)));
-    let hold = Hold { below: Pace::Paused, result: Pace::Paused };
-    scene.hear(agent(AgentMessage::Hold { task: quick, attempt: 1, hold, lag: Default::default() }));
-    scene.node.set_time(2 * SECOND);
-    let (verdict, transfer) = (Verdict::Returned([boxed(Vec::new())].into()), Transfer::default());
-    scene.hear(Message::Done { task: slow, attempt: 1, verdict, transfer });
-
-    let (task, step) = (Mint::new(CLIENT, WorkerId::CLIENT).task(1), StepId(1));
-    let halt = Halt { token: Token { route, step }, reason: Reason::Pause, origin: None };
-    scene.hear(agent(AgentMessage::HaltAttempt { task, halt }));
-    let poll = Command::PollStep { step, followed: Vec::new(), round: 1 };
-    scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(poll))));
-    assert!(!scene.notices().iter().any(|notice| matches!(notice, Notice::Stuck { .. })));
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl Scene {
 
     fn poll(&mut self, followed: &[ObjectId]) -> Vec<&Progress> {
         self.node.host.sent.clear();
-        self.command(Command::PollStep { step: TOKEN.step, followed: followed.to_vec(), round: 1 });
+        self.command(Command::PollStep { step: TOKEN.step, followed: followed.to_vec() });
         self.progress()
     }
 

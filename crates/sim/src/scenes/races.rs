@@ -4,12 +4,11 @@ use std::num::Saturating;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, Elapsed, FromTracer, Hold, LaunchDebug, Notice, Pace, Round, SessionRoute,
-    StepId, Token,
+    AgentMessage, Command, Debug, Elapsed, FromTracer, Hold, LaunchDebug, Pace, SessionRoute, StepId, Token,
 };
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Call, Member, Mint, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Member, Mint, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
@@ -86,24 +85,6 @@ impl Scene {
         scene.goes(QUICK, Pace::Paused, Duration::ZERO);
         scene.at(2).returns(SLOW);
         scene
-    }
-
-    /// A round of polling comes to the wait. Gives the answer of a session whose step is under way.
-    fn poll(&mut self) -> Message {
-        let (object, round) = (self.tasks[SLOW].result(0), Round { token: STEP, number: 1 });
-        self.hear_agent(AgentMessage::PollHolders { object, round });
-        let (request, asked_at) = self.stuck_wait().expect("the session is asked");
-        Message::Debug(Box::new(Debug::Command(Command::GoFirst { request, asked_at })))
-    }
-
-    fn stuck_wait(&self) -> Option<(u64, Duration)> {
-        self.client.host.sent.iter().find_map(|(_, message)| match message {
-            Message::Debug(debug) => match **debug {
-                Debug::Notice(Notice::Stuck { request, asked_at, .. }) => Some((request, asked_at)),
-                _ => None,
-            },
-            _ => None,
-        })
     }
 
     fn lose_the_node(&mut self) {
@@ -192,27 +173,18 @@ fn the_wait_for_an_ended_sessions_last_word_is_not_charged_to_a_retry() {
 }
 
 #[test]
-fn a_follow_whose_session_says_no_more_decides_no_race() {
+fn a_follow_decides_no_race() {
     let mut scene = Scene::stuck();
     let objects = vec![scene.tasks[SLOW].result(0)];
-    scene.hear_agent(AgentMessage::Arm { objects, token: STEP, origin: NODE, has_value: false });
-    scene.poll();
+    scene.hear_agent(AgentMessage::Arm {
+        objects: objects.clone(),
+        token: STEP,
+        origin: NODE,
+        has_value: false,
+    });
+    let poll = Command::PollStep { step: STEP.step, followed: objects };
+    scene.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(poll))));
     assert_eq!(scene.at(14).winner(), None);
-}
-
-#[test]
-fn a_follow_decides_no_race_of_a_task_that_has_dropped_the_ref() {
-    let mut scene = Scene::stuck();
-    let mut mint = Mint::new(CLIENT, WorkerId(1));
-    let (maker, reader) = (mint.task(1), mint.task(1));
-    let (by, object) = (Ticket::CLIENT, maker.result(0));
-    for call in [call(maker), Call { args: Value::plain(0).pickle(vec![object], false), ..call(reader) }] {
-        scene.client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call, debug: None }));
-    }
-    scene.client.on_worker(WorkerId::CLIENT, FromWorker::Release(object));
-    scene.client.settle();
-    scene.hear_agent(AgentMessage::PollHolders { object, round: Round { token: STEP, number: 1 } });
-    assert_eq!(scene.stuck_wait(), None);
 }
 
 #[test]
@@ -225,14 +197,4 @@ fn a_get_whose_value_came_too_late_does_not_sit_out_its_timeout() {
     scene.client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
     let last = scene.client.host.told.last();
     assert!(matches!(last, Some((_, ToWorker::Reply { reply: Reply::TimedOut, .. }))), "{last:?}");
-}
-
-#[test]
-fn a_step_goes_first_only_on_its_sessions_fresh_word() {
-    for (answered_at, winner) in [(2, Some(SLOW)), (4, None)] {
-        let mut scene = Scene::stuck();
-        let answer = scene.poll();
-        scene.at(answered_at).client.on_message(SESSION, answer);
-        assert_eq!(scene.winner(), winner);
-    }
 }

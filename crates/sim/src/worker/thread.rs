@@ -241,9 +241,8 @@ impl Turn<'_> {
         match (self.script().lines[self.thread.line][begun - 1].clone(), reply) {
             (Op::Launch { .. }, Reply::Saved(Ok(()))) => self.open_job(),
             (Op::Miss(var), reply) => {
-                let (maker, object) =
-                    (self.cx.plan.things[self.script().vars[var]].maker, self.thread.vars[var]);
-                self.cx.oracle.check_deadline(run, object, maker, matches!(reply, Reply::TimedOut));
+                let maker = self.cx.plan.things[self.script().vars[var]].maker;
+                self.cx.oracle.check_deadline(run, maker, matches!(reply, Reply::TimedOut));
                 if let Reply::Landed(_, step) = reply {
                     landed = Some(step);
                 }
@@ -276,7 +275,7 @@ impl Turn<'_> {
             (Op::Race { slow, fast, .. }, Reply::Ready(ready)) => {
                 let racers = [slow, fast].map(|var| self.cx.plan.things[self.script().vars[var]].maker);
                 self.cx.oracle.note_ready(run, &ready);
-                self.cx.oracle.check_race(run, self.thread.vars[slow], racers, ready == [1]);
+                self.cx.oracle.check_race(run, racers, ready == [1]);
             }
             (op, reply) => self.cx.oracle.broken("answers are right", format!("{op:?} got {reply:?}")),
         }

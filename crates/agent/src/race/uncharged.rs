@@ -1,0 +1,46 @@
+//! A paused child stops its parent's timeout even while the parent waits for another, which the pause does not delay.
+//!
+//! That time is charged when the wait ends, and the timeout fires after the resume. Time in the parent's own code is
+//! never charged, as that may be polling the paused child.
+
+use std::time::Duration;
+
+use hopstep_protocol::Ticket;
+use hopstep_protocol::debug::{Hold, Pace};
+use hopstep_runtime::Runtime;
+
+use super::spend_timeout;
+use crate::pace::{Clock, Time, ZERO, stands_still};
+use crate::runtime::Host;
+
+/// How much further an attempt's clock has run than its timeout.
+#[derive(Default)]
+pub struct Uncharged {
+    clock: Clock,
+    timeout: Clock,
+    /// No wait is charged for what came before this reading.
+    settled: Time,
+}
+
+impl Uncharged {
+    pub fn set_pace(&mut self, hold: Hold, now: Duration) {
+        let pace = hold.below.max(hold.result);
+        self.timeout.set_pace(if stands_still(pace) { Pace::Stopped } else { pace }, now);
+        self.clock.set_pace(hold.result, now);
+    }
+
+    pub fn read(&self, now: Duration) -> Time {
+        self.clock.read(now) - self.timeout.read(now)
+    }
+}
+
+/// For a wait that began at this reading, and would have taken no longer than `most`.
+pub(super) fn charge_wait(rt: &mut Runtime<impl Host>, ticket: Ticket, began: Time, most: Option<Time>) {
+    let Some(state) = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()) else {
+        return;
+    };
+    let uncharged = &mut state.time.uncharged;
+    let reading = uncharged.read(rt.now);
+    let owed = reading - began.max(std::mem::replace(&mut uncharged.settled, reading));
+    spend_timeout(rt, ticket, most.into_iter().fold(owed, Ord::min).max(ZERO));
+}
