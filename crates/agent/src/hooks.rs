@@ -391,6 +391,11 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
+    fn begins_submit(rt: &mut Runtime<H>, by: Ticket) {
+        race::on_begins_submit(rt, by)
+    }
+
+    #[inline]
     fn submitting(rt: &mut Runtime<H>, by: Ticket, job: JobId, values: &[(ObjectId, Outcome)]) {
         race::on_submitting(rt, by, job, values)
     }
@@ -444,10 +449,5 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     #[inline]
     fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool) {
         stored::settle_stored_loans(rt, job, is_wanted)
-    }
-
-    #[inline]
-    fn begins_submit(rt: &mut Runtime<H>, by: Ticket) {
-        race::on_begins_submit(rt, by)
     }
 }

@@ -124,10 +124,13 @@ pub(crate) fn hear_executors_lag(rt: &mut Runtime<impl Host>, task: TaskId, atte
 }
 
 /// The result's clock has stood still since the executor's last word, and this one must not move it on.
+///
+/// That is only for as long as the task's lost attempts took. No result comes sooner than it would with no fault.
 pub(crate) fn leave_out_redone_work(rt: &mut Runtime<impl Host>, task: TaskId, elapsed: Elapsed) {
     let now = rt.now;
     set_results(rt, task, |result| {
-        result.untold = result.untold.max(Some(result.clock.lag(now) - elapsed.lag));
+        let clean = result.attempts.clean_start.map_or(LONG_AGO, |start| start + elapsed.age);
+        result.untold = result.untold.max(Some(time(now) - result.clock.read(now).max(clean) - elapsed.lag));
         result.clock.read(now)
     });
 }

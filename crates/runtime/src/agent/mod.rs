@@ -124,6 +124,7 @@ hooks! {
     fn set_origin(rt: &mut Runtime<H>, launch: &mut Launch);
     fn marker_to_save(rt: &mut Runtime<H>, launch: &Launch) -> Option<Bytes>;
     fn defers_lost_submit(rt: &mut Runtime<H>, by: Ticket) -> bool;
+    fn begins_submit(rt: &mut Runtime<H>, by: Ticket);
     fn submitting(rt: &mut Runtime<H>, by: Ticket, job: JobId, values: &[(ObjectId, Outcome)]);
     fn saving_job(rt: &mut Runtime<H>, gateway: PeerId, job: JobId, values: &[(ObjectId, Outcome)]);
     fn job_assigned(rt: &mut Runtime<H>, job: JobId, marker: Option<Bytes>);
@@ -138,7 +139,6 @@ hooks! {
     fn withholds_result(rt: &Runtime<H>, job: JobId) -> bool;
     /// A job or its result has come from the store. `is_wanted` says whether its values become objects here.
     fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool);
-    fn begins_submit(rt: &mut Runtime<H>, by: Ticket);
 }
 
 /// The agent's state, and what it keeps in the `debug` field of each of the runtime's records.

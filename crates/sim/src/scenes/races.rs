@@ -161,6 +161,21 @@ fn a_hold_that_the_executor_never_spoke_of_is_no_head_start() {
 }
 
 #[test]
+fn a_retry_is_credited_with_no_more_work_than_was_lost() {
+    let mut scene = Scene::new();
+    scene.goes(SLOW, Pace::Paused, Duration::ZERO);
+    scene.retry_elsewhere(true);
+    scene.goes(QUICK, Pace::Paused, Duration::ZERO);
+    let (task, hold) = (scene.tasks[SLOW], Hold { below: Pace::Paused, result: Pace::Normal });
+    let lag = Elapsed { age: Saturating(2_000_000_000), ..Elapsed::default() };
+    scene.at(2).hear_agent(AgentMessage::Hold { task, attempt: 2, hold, lag });
+    scene.returns(SLOW);
+    scene.at(9).goes(QUICK, Pace::Normal, SECOND * 8);
+    scene.returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
 fn the_wait_for_an_ended_sessions_last_word_is_not_charged_to_a_retry() {
     let mut scene = Scene::new();
     scene.goes(QUICK, Pace::Paused, Duration::ZERO);
