@@ -8,7 +8,7 @@ import uuid
 
 import pytest
 from debuggees import await_file, note, notes
-from debugging import assert_no_stop, at, event, kinds, result, running_task
+from debugging import assert_no_stop, at, event, kinds, result
 
 import hopstep
 from support import PATIENCE, eventually, launch, stop_in
@@ -130,7 +130,9 @@ def pause_one(s, gate, log, city, *args, is_attached=False, **kwargs):
     if is_attached:
         ref = fares.remote(gate, log, *args, **kwargs)
         eventually(lambda: len(notes(log)) == len(CITIES))
-        s.attach(running_task(s, "fare").job_id)
+        for job in s.jobs():
+            if any(task.function == "fare" for task in s.tasks(job.job_id)):
+                s.attach(job.job_id)
     point = s.break_at(at("fare", __file__), f"city == {city!r}")
     if not is_attached:
         ref = launch(s, fares, gate, log, *args, **kwargs)
@@ -157,8 +159,6 @@ def test_a_twin_waits_and_its_siblings_run(s, cluster, gate, log, noise):
 @pytest.mark.parametrize("how", ["remote", "broker", "submit"])
 @pytest.mark.parametrize("noise", ["none", "time", "attempt"])
 def test_calls_in_another_order_give_no_second_copy(s, cluster, gate, log, noise, how, is_attached):
-    if how == "submit" and is_attached:
-        pytest.skip("a saved job does not know that an unmarked task submitted it")
     ref, stop = pause_one(s, gate, log, "bern", noise, how, True, is_attached=is_attached)
     is_equal = noise == "none" and how != "submit"
     cluster.kill("n1")
