@@ -8,7 +8,7 @@ With a rule that looks at every later attempt's copy, and at an older attempt's 
 
 | order | what broke |
 |---|---|
-| The retry launches, and then the old task stops | An attach finds a task whose parent has ended by a sweep. It took that *stray* to be current. |
+| The retry launches, and then the old task stops | An attach finds a task whose parent has ended by a sweep. It took that *parentless* task to be current. |
 | The same, with ancestors known | Stops in an orphan were barred only by a launch at the orphan's own turn, and not by one that was merely its possible twin. |
 | The retry's task stops, and then the old attempt's work launches | That work has no retry above it, so it never asked. |
 
@@ -19,18 +19,18 @@ The session sees both, so it decides alone.
 
 - **Ancestors known.** Letting a possible twin run *supersedes* the orphan, by the same test that would have held the launch in a pause. No stop in a superseded orphan is shown.
 - **Ancestors not known.** Every call names the nearest retry above it, unmarked calls too, and one with none carries nothing. Two tasks with the same one cannot be copies.
-  The sweep reports the job's work below retries, by depth and function, and the session adds each launch that it lets run. A stray stops only if none of that can repeat it.
+  The sweep reports the job's work below retries, by depth and function, and the session adds each launch that it lets run. A parentless task stops only if none of that can repeat it.
   Its stop waits for the sweep to end.
 - **The older attempt.** The session's configuration lists the jobs that have a stop below a retry. Every launch in them asks.
 
-## Options for a stray
+## Options for a parentless task
 
 | option | verdict |
 |---|---|
-| Show a stop only once every ancestor's owner has confirmed the attempt above it | The walk of an attach is that confirmation, and it cannot reach a stray. No task that outlives its parent could then be caught, even in a job with no failure. Not built. |
-| The owner flags the children of an attempt that raises | Misses a stray whose grandparent fails after its parent has ended. Not built. |
+| Show a stop only once every ancestor's owner has confirmed the attempt above it | The walk of an attach is that confirmation, and it cannot reach a parentless task. No task that outlives its parent could then be caught, even in a job with no failure. Not built. |
+| The owner flags the children of an attempt that raises | Misses a parentless task whose grandparent fails after its parent has ended. Not built. |
 | Report a retry's work only as it is marked | Built first. A silent node or another session keeps the marker from some of it. The sweep now reports it, marked or not. |
-| Pass every stray's stop while any node has not answered the sweep | Built. A machine that the job had never touched then failed a step, in 3 of 20,000 seeds. It now applies only in a job that is known to have had a retry. |
+| Pass every parentless task's stop while any node has not answered the sweep | Built. A machine that the job had never touched then failed a step, in 3 of 20,000 seeds. It now applies only in a job that is known to have had a retry. |
 | **Compare by function, depth and nearest retry** | Chosen. |
 
 It errs towards passing the stop: the retry may be in another branch. That failed a step needlessly in 4 of 120,000 storms, with a true notice.
@@ -50,6 +50,7 @@ Ending only launches of the stopped function was no better. Their parent read a 
 | A resumed task was adopted by a third attempt while the second's twin of it was paused. Then both were. | A superseded orphan is not adopted while a later twin is in hand. |
 | An attach's report of a saved job's top-level attempt came after word of its failure, and erased that word. | A report of an attempt that is or was an orphan is stale. |
 | Two sessions each had a part of a job, and one's sweep left out what the other had marked. | It reports all that the asker has not marked. |
+| A node refused a sweep, as another session had the job's tasks there, and later marked their children for the asker. | A node that refuses does not go on looking. |
 
 ## What stays
 

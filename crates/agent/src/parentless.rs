@@ -56,8 +56,12 @@ pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs:
         );
         let parentless = tasks_where(rt, |owned| owned.spec.job == job && was_passed_by(rt, owned, session));
         if !parentless.is_empty() {
-            let taken = reservations::taken_by_another(rt, session, &parentless);
-            swept.push((job, taken.map_or_else(|| Ok(mark_parentless(rt, parentless, route, &target)), Err)));
+            // The children of those tasks are the other session's too, so the node does not go on looking.
+            if let Some(taken) = reservations::taken_by_another(rt, session, &parentless) {
+                swept.push((job, Err(taken)));
+                continue;
+            }
+            swept.push((job, Ok(mark_parentless(rt, parentless, route, &target))));
         }
         swept.extend(attach::rival_for(rt, session, job).map(|taken| (job, Err(taken))));
         rt.agent.sweeps.insert(job, (route, target, id));

@@ -1,6 +1,7 @@
 //! The work that has begun below a retry, for judging stops whose ancestors nobody has confirmed.
 //!
-//! An attach finds a task whose parent has ended by a sweep, and cannot learn whether an attempt above it has been replaced.
+//! An attach finds a parentless task by a sweep, and cannot learn whether an attempt above it has been replaced.
+//!
 //! Invariant: of such a stop and a launch that may repeat it, the second to come gives way. A launch waits
 //! (`relatives`), and a stop is not shown (here).
 

@@ -18,11 +18,13 @@ use crate::limits::{ACK_WITHIN, SWEEP_WITHIN};
 /// Gets `Refusal::Finished` if no node has such a task.
 type Then = Box<dyn FnOnce(&mut Engine, Result<(), Refusal>) + Send>;
 
+type AfterSweep = Box<dyn FnOnce(&mut Engine) + Send>;
+
 #[derive(Default)]
 pub(super) struct Sweeps {
     /// The jobs of the sweep that is under way, and what waits for the nodes' answers to it.
     jobs: Arc<[JobId]>,
-    waiting: Vec<Box<dyn FnOnce(&mut Engine) + Send>>,
+    waiting: Vec<AfterSweep>,
     /// The nodes that have yet to answer a sweep that has ended, each with that sweep and its jobs.
     overdue: BTreeMap<(PeerId, u64), Arc<[JobId]>>,
     next: Vec<(SweepTarget, Then)>,
