@@ -122,7 +122,7 @@ impl Inputs {
             digest: hasher.finalize().into(),
             refs: self.refs.clone(),
             values: values.collect(),
-            leaves: leaves.map(|leaf| (leaf.hash, leaf.is_volatile)).chain([(closure, true)]).collect(),
+            leaves: leaves.chain([closure]).collect(),
         }
     }
 }

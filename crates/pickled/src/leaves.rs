@@ -7,13 +7,6 @@ use crate::value::{Graph, Id, Kind, Value};
 /// The most values that are visited. Those nearest the root come first.
 const MAX_VISITS: usize = 512;
 
-/// One number or string, and where in its value it stands.
-pub struct Leaf {
-    pub hash: u32,
-    /// It looks like a time, an id or a random number.
-    pub is_volatile: bool,
-}
-
 fn mix(context: u32, bytes: &[u8]) -> u32 {
     let hash = blake3::Hasher::new()
         .update(&context.to_le_bytes())
@@ -22,35 +15,30 @@ fn mix(context: u32, bytes: &[u8]) -> u32 {
     u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
-/// Equal numbers give the same leaf, whatever their types.
-fn leaf(value: &Value, context: u32) -> Option<Leaf> {
-    let number = |number: f64| {
-        let is_volatile = number.abs() >= 1e5 || number.to_string().len() > 10;
-        (mix(context, &(number + 0.0).to_le_bytes()), is_volatile)
-    };
-    let (hash, is_volatile) = match *value {
-        Value::None => (context, false),
+/// A hash of one number or string, and of where it stands. Equal numbers give the same, whatever their types.
+fn leaf(value: &Value, context: u32) -> Option<u32> {
+    let number = |number: f64| mix(context, &(number + 0.0).to_le_bytes());
+    Some(match *value {
+        Value::None => context,
         Value::Bool(value) => number(f64::from(value)),
         Value::Int(value) if value.unsigned_abs() < 1 << 53 => number(value as f64),
-        Value::Int(value) => (mix(context, &value.to_le_bytes()), true),
+        Value::Int(value) => mix(context, &value.to_le_bytes()),
         Value::Float(value) => number(value),
-        Value::Str(text) => {
-            (mix(context, text), text.iter().take(256).filter(|it| it.is_ascii_digit()).count() >= 6)
+        Value::Str(bytes) | Value::BigInt(bytes) | Value::Bytes(bytes) | Value::ByteArray(bytes) => {
+            mix(context, bytes)
         }
-        Value::BigInt(bytes) | Value::Bytes(bytes) | Value::ByteArray(bytes) => (mix(context, bytes), true),
         Value::Items(..) | Value::Global { .. } | Value::Persistent(_) | Value::Object(_) => return None,
-    };
-    Some(Leaf { hash, is_volatile })
+    })
 }
 
 /// A tuple's index and a dict's key count as part of a leaf. The order of lists, sets and dicts does not.
-pub fn leaves(graph: &Graph, context: u32) -> Vec<Leaf> {
+pub fn leaves(graph: &Graph, context: u32) -> Vec<u32> {
     let (mut found, mut unvisited) = (Vec::new(), VecDeque::from([(graph.root, context)]));
     for visits in 0..MAX_VISITS {
         let Some((id, context)) = unvisited.pop_front() else { break };
         let room = MAX_VISITS.saturating_sub(visits + unvisited.len());
         let by_index = |(id, index): (Id, u32)| (id, mix(context, &index.to_le_bytes()));
-        let by_key = |[key, id]: &[Id; 2]| (*id, leaf(&graph[*key], context).map_or(context, |it| it.hash));
+        let by_key = |[key, id]: &[Id; 2]| (*id, leaf(&graph[*key], context).unwrap_or(context));
         match &graph[id] {
             Value::Items(Kind::Tuple, items) => {
                 unvisited.extend(items.iter().copied().zip(0..).take(room).map(by_index))

@@ -13,7 +13,6 @@ mod value;
 
 use std::collections::HashSet;
 
-pub use leaves::Leaf;
 pub use raised::{Raised, raised};
 use value::{Kind, Value};
 
@@ -45,8 +44,8 @@ pub fn digest_of_arguments(pickle: &[u8], indices: &[usize]) -> [u8; 32] {
     of_arguments.unwrap_or_else(|| digest(pickle, &|_| None))
 }
 
-/// Some hundreds of the value's numbers and strings. Equal ones in two values match if `context` is equal too.
-pub fn leaves(pickle: &[u8], context: u32) -> Vec<Leaf> {
+/// Hashes of some hundreds of the value's numbers and strings. Equal ones in two values match if `context` is equal too.
+pub fn leaves(pickle: &[u8], context: u32) -> Vec<u32> {
     read::read(pickle).map(|graph| leaves::leaves(&graph, context)).unwrap_or_default()
 }
 

@@ -35,8 +35,8 @@ pub struct CallKey {
     pub refs: Vec<ObjectId>,
     /// Each ref that those lead to, unless it has no value yet and nothing depends on what that will be.
     pub values: BTreeMap<ObjectId, RefValue>,
-    /// Hashes of the numbers and strings in all of these, and whether each looks like a time or a random number.
-    pub leaves: BTreeMap<u32, bool>,
+    /// Hashes of the numbers and strings in all of these.
+    pub leaves: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -65,7 +65,7 @@ fn is_in_turn(old: &Who, new: &Who) -> bool {
 
 /// The orphan's leaves that the launch lacks.
 pub(super) fn missing(orphan: &CallKey, launch: &CallKey) -> BTreeSet<u32> {
-    orphan.leaves.keys().copied().filter(|leaf| !launch.leaves.contains_key(leaf)).collect()
+    &orphan.leaves - &launch.leaves
 }
 
 /// A twin lacks only what changes between attempts, and any other launch lacks that too. So a launch is no twin if

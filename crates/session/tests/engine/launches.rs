@@ -11,9 +11,8 @@ fn tell(bench: &mut Bench, who: &Who, notice: LaunchNotice) {
     bench.tell(who.at.peer, Notice::Launch(Box::new(notice)));
 }
 
-/// Each leaf is a hash, and whether it is volatile.
-fn key(leaves: &[(u32, bool)]) -> CallKey {
-    let digest = [leaves.iter().map(|it| it.0).sum::<u32>() as u8; 32];
+fn key(leaves: &[u32]) -> CallKey {
+    let digest = [leaves.iter().sum::<u32>() as u8; 32];
     CallKey { digest, leaves: leaves.iter().copied().collect(), ..CallKey::default() }
 }
 
@@ -26,7 +25,7 @@ fn send_key(bench: &mut Bench, orphan: &Who, key: CallKey) {
 }
 
 /// The parent's key is empty.
-fn orphaned(leaves: &[(u32, bool)], fingerprint: Fingerprint) -> (Bench, [Who; 3]) {
+fn orphaned(leaves: &[u32], fingerprint: Fingerprint) -> (Bench, [Who; 3]) {
     let (mut bench, mut chain) = (Bench::new(), family());
     chain[2].fingerprint = fingerprint;
     bench.stop_at(&chain);
@@ -70,8 +69,8 @@ fn cleared(bench: &mut Bench) -> Vec<(TaskId, Option<AttemptAt>)> {
 
 #[test]
 fn of_two_equal_calls_one_adopts_and_the_other_runs_once_that_is_certain() {
-    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
-    let [first, second] = [1, 2].map(|turn| ask(&mut bench, &chain, at_turn(turn), key(&[(1, false)])));
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    let [first, second] = [1, 2].map(|turn| ask(&mut bench, &chain, at_turn(turn), key(&[1])));
     assert_eq!(cleared(&mut bench), [(first, Some(chain[2].at))]);
     tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
     assert_eq!(cleared(&mut bench), [(second, None)]);
@@ -101,8 +100,8 @@ fn an_orphan_goes_to_another_launch_if_the_first_is_withdrawn() {
 
 #[test]
 fn a_twin_waits_for_the_pause_and_then_for_five_seconds_at_most() {
-    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
-    let twin = ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    let twin = ask(&mut bench, &chain, at_turn(1), key(&[2]));
     bench.pass(3600 * SECOND);
     assert_eq!(bench.events().last(), Some(&EventKind::Relaunched));
     bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
@@ -114,10 +113,10 @@ fn a_twin_waits_for_the_pause_and_then_for_five_seconds_at_most() {
 
 #[test]
 fn a_sibling_is_let_go_when_a_closer_launch_comes() {
-    let (mut bench, chain) = orphaned(&[(1, false), (10, true)], at_turn(1));
-    let sibling = ask(&mut bench, &chain, at_turn(1), key(&[(2, false), (20, true)]));
+    let (mut bench, chain) = orphaned(&[1, 10], at_turn(1));
+    let sibling = ask(&mut bench, &chain, at_turn(1), key(&[2, 20]));
     assert_eq!(cleared(&mut bench), []);
-    ask(&mut bench, &chain, at_turn(2), key(&[(1, false), (30, true)]));
+    ask(&mut bench, &chain, at_turn(2), key(&[1, 30]));
     assert_eq!(cleared(&mut bench), [(sibling, None)]);
 }
 
@@ -125,9 +124,9 @@ fn a_sibling_is_let_go_when_a_closer_launch_comes() {
 fn an_earlier_launch_runs_only_if_it_repeats_a_known_sibling() {
     for (carried, sent, runs) in [(1, 3, true), (3, 1, true), (3, 4, false)] {
         let fingerprint = Fingerprint { earlier: [carried].into(), ..at_turn(5) };
-        let (mut bench, chain) = orphaned(&[(1, false), (10, true)], fingerprint);
+        let (mut bench, chain) = orphaned(&[1, 10], fingerprint);
         tell(&mut bench, &chain[1], LaunchNotice::Launched(chain[1].at.ticket, vec![sent]));
-        ask(&mut bench, &chain, at_turn(1), key(&[(2, false), (10, true)]));
+        ask(&mut bench, &chain, at_turn(1), key(&[2, 10]));
         assert_eq!(cleared(&mut bench).len(), usize::from(runs), "{carried}, {sent}");
     }
 }
@@ -142,7 +141,7 @@ fn nothing_stops_below_an_orphan_whose_twin_was_let_run_out_of_turn() {
     for has_twin in [false, true] {
         let (mut bench, chain) = orphaned(&[], at_turn(1));
         if has_twin {
-            ask(&mut bench, &chain[..2], at_turn(2), key(&[(2, false)]));
+            ask(&mut bench, &chain[..2], at_turn(2), key(&[2]));
             assert_eq!(cleared(&mut bench).len(), 1);
         }
         let sibling = Who { depth: 2, ..who(4, N1) };
@@ -151,7 +150,7 @@ fn nothing_stops_below_an_orphan_whose_twin_was_let_run_out_of_turn() {
 }
 
 #[test]
-fn a_stray_stops_unless_another_retry_has_launched_its_function() {
+fn a_parentless_task_stops_unless_another_retry_has_launched_its_function() {
     let retry = Some(AttemptAt { peer: N2, ticket: Ticket(5) });
     for (function, own_retry, is_parentless, stops) in [
         ("task3", None, true, false),
@@ -188,21 +187,21 @@ fn a_task_that_another_session_saw_adopted_fails_by_its_adopters_name() {
 
 #[test]
 fn a_resumed_task_is_not_adopted_while_its_twin_is_paused() {
-    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
     bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
     bench.pass(6 * SECOND);
     let mut second = family();
     (second[0].attempt, second[0].at.ticket) = (2, Ticket(201));
     [1, 2].into_iter().for_each(|depth| second[depth].at.ticket.0 += 100);
     [1, 2].into_iter().for_each(|depth| second[depth].task.origin += 1);
-    ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    ask(&mut bench, &chain, at_turn(1), key(&[2]));
     assert_eq!(cleared(&mut bench).len(), 1);
     assert!(is_shown(&mut bench, &second));
 
     bench.tell(N2, failed(&second[0], Fate::Ended));
-    send_key(&mut bench, &chain[2], key(&[(1, false)]));
-    send_key(&mut bench, &second[2], key(&[(2, false)]));
-    ask(&mut bench, &second, at_turn(1), key(&[(1, false)]));
+    send_key(&mut bench, &chain[2], key(&[1]));
+    send_key(&mut bench, &second[2], key(&[2]));
+    ask(&mut bench, &second, at_turn(1), key(&[1]));
     assert_eq!(cleared(&mut bench), []);
 }
 
@@ -243,8 +242,8 @@ fn a_stop_that_a_raising_parent_has_left_running_is_passed_aloud() {
 
 #[test]
 fn a_twin_runs_after_the_orphans_step_has_failed() {
-    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
-    let twin = ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    let twin = ask(&mut bench, &chain, at_turn(1), key(&[2]));
     let stop = bench.engine.stops()[0].clone();
     let (_, step) = bench.step(&stop, Motion::Next);
     bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
@@ -256,8 +255,8 @@ fn a_twin_runs_after_the_orphans_step_has_failed() {
 
 #[test]
 fn a_twin_waits_through_a_step_and_not_after_it_has_failed() {
-    let (mut bench, chain) = orphaned(&[(1, false)], at_turn(1));
-    let twin = ask(&mut bench, &chain, at_turn(1), key(&[(2, false)]));
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    let twin = ask(&mut bench, &chain, at_turn(1), key(&[2]));
     let stop = bench.engine.stops()[0].clone();
     let (_, step) = bench.step(&stop, Motion::Next);
     bench.tell(N3, Notice::Resumed(stop.id()));
