@@ -1,4 +1,4 @@
-"""What a replaced attempt has left running neither stops beside the retry's copy, nor launches beside the retry's stop."""
+"""What a replaced attempt has left neither stops beside its twin, nor launches beside its stop."""
 
 import pytest
 from debuggees import await_file, note, notes
@@ -114,7 +114,7 @@ def test_a_leftovers_launch_does_not_start_while_the_retrys_task_is_paused(s, tm
     s.break_at(at("leg", __file__), "False")
     open_gates(tmp_path, "leg1")
     if mode == "marked":
-        # The session knows that it was replaced, and ends it. Its parent then has nothing to wait for.
+        # The session knows that it was replaced, and ends it with its parent.
         eventually(lambda: [it.function for it in s.tasks(stop.job_id)].count("leg") == 1)
     else:
         assert event(s, "relaunched").task_id == stop.task_id

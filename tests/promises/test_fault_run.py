@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from faultrun import outside, record, verdict
 from faultrun.history import History
-from faultrun.known import known_break
 
 from support import eventually, run_script
 
@@ -18,17 +17,14 @@ SHORT = "--seeds 16 --episodes 3 --nodes 5 --engineers 4"
 
 
 def check(done, rows):
-    """The run came to its end, and broke nothing but what docs/promises.md lists as known."""
-    history, broken = History(rows), verdict.judge(rows)
-    assert (done.returncode, done.stderr) == (bool(broken), ""), done.stdout
-    for rule, cases in broken.items():
-        assert all(known_break(history, rule, case) for case in cases), done.stdout
-    return history
+    """The run came to its end, and broke nothing."""
+    assert (done.returncode, done.stderr, verdict.judge(rows)) == (0, "", {}), done.stdout
+    return History(rows)
 
 
 @pytest.mark.debugger
 @pytest.mark.timeout(280)
-def test_a_short_fault_run_finds_no_new_break(tmp_path):
+def test_a_short_fault_run_finds_no_break(tmp_path):
     done = run_script(SCRIPT, *SHORT.split(), "--dir", tmp_path, timeout=270, check=False)
     (folder,) = tmp_path.iterdir()
     history = check(done, record.read(folder))

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from faultrun import record, verdict
 from faultrun.history import History
-from faultrun.known import known_break
 from faultrun.record import Row
 
 
@@ -618,14 +617,12 @@ def test_a_doctored_record_is_caught(rule):
 
 @pytest.mark.parametrize("mode", ["marked", "caught"])
 @pytest.mark.parametrize("launch", ["remote", "submit"])
-def test_a_copy_from_a_retry_in_the_pause_is_no_known_break(mode, launch):
+def test_a_copy_from_a_retry_in_the_pause_is_a_break(mode, launch):
     d = Doctor()
     vars(d.find(op="open", label=d.pause.label)).update(mode=mode, habits={"launch": launch})
     restart_after_a_mishap(d, "route")
     d.task_row(d.during + 0.1, task="a copy", mark="start")
-    rule = "a_paused_task_stands_still_and_is_not_copied"
-    (case,) = d.verdict()[rule]
-    assert not known_break(History(sorted(d.rows, key=lambda row: row.at)), rule, case)
+    assert len(d.verdict()["a_paused_task_stands_still_and_is_not_copied"]) == 1
 
 
 @pytest.mark.parametrize("launch", ["remote", "submit"])

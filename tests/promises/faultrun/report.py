@@ -7,7 +7,6 @@ from pathlib import Path
 
 from . import outside, record, verdict
 from .history import History
-from .known import known_break
 from .record import Row
 
 SHOWN_OF_A_RULE = 5
@@ -84,11 +83,9 @@ def report(folder: Path, faults: Path | None = None) -> bool:
         print("  harmed nodes whose part of the record is missing:", *sorted(missing))
     for name, cases in broken.items():
         print(f"  BROKEN {len(cases)} times: {name}")
-        jobs = Counter((_label(history, it), known_break(history, name, it)) for it in cases)
-        for (label, known), count in jobs.items():
+        for label, count in Counter(_label(history, it) for it in cases).items():
             if label:
-                what = f"KNOWN: {known}" if known else _describe(history, label)
-                print(f"     {count} in {label}: {what}")
+                print(f"     {count} in {label}: {_describe(history, label)}")
         for case in cases[:SHOWN_OF_A_RULE]:
             print("    ", case)
     return not broken
