@@ -21,7 +21,7 @@ pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 pub(crate) const ACK_WITHIN: Duration = Duration::from_secs(4);
 /// The longest that an attach then waits for all nodes. A silent one does its part when it wakes.
 pub(crate) const SWEEP_WITHIN: Duration = Duration::from_secs(1);
-/// The longest that a stop waits for each of the two rounds that set its job's guard.
+/// The longest wait for the nodes to take an order of guards. A stop waits for one that is under way, and two more.
 pub(crate) const GUARD_WITHIN: Duration = Duration::from_millis(500);
 /// An attach is several waits in a row, which share this time.
 pub(crate) const ATTACH_WITHIN: Duration = Duration::from_millis(4500);

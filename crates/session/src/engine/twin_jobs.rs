@@ -3,7 +3,7 @@
 //! Invariant: a stop in such a job is shown only once every node that answers has its guard. A twin that had started
 //! by then runs on, but starts no task that repeats a paused one.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Guard, GuardNotice, Leaves, Twins};
@@ -15,14 +15,17 @@ use super::steps::Landing;
 use crate::limits::{GUARD_WITHIN, MAX_PAUSED, REPORT_TWIN_AFTER};
 use crate::{EventKind, Stop, StopKey};
 
+/// Past this many jobs' leaves, the older ones are dropped unless the job has a stop.
+const MAX_REMEMBERED: usize = 4 * MAX_PAUSED;
+
 #[derive(Default)]
 pub(super) struct Guards {
     /// As the nodes were last told.
     sent: Vec<Guard>,
-    /// The id of that order, until they have answered it.
-    unanswered: Option<u64>,
-    /// Of the latest jobs that were marked, newest first.
-    leaves: VecDeque<(JobId, Leaves)>,
+    /// They have yet to answer that. The next order waits, so a catch of a thousand jobs does not send a thousand.
+    is_unanswered: bool,
+    /// Of the jobs that were marked, with the session's serial at that time.
+    leaves: BTreeMap<JobId, (u64, Leaves)>,
     twins: BTreeMap<(JobId, PeerId), Twins>,
     /// The guarded jobs of whose twins the user has heard.
     reported: BTreeSet<JobId>,
@@ -46,7 +49,7 @@ impl Engine {
 
     pub(super) fn show_when_guarded(&mut self, key: StopKey, landing: Option<Landing>) {
         if self.stops.held.get(&key).is_some_and(|held| self.origin_to_guard(&held.stop).is_some()) {
-            self.guards.unshown.push((key, landing, self.now + 2 * GUARD_WITHIN));
+            self.guards.unshown.push((key, landing, self.now + 3 * GUARD_WITHIN));
         } else {
             self.show_now(key, landing);
         }
@@ -58,10 +61,10 @@ impl Engine {
             return;
         }
         let (guards, runs_out) = self.needed_guards();
-        if guards != self.guards.sent {
+        if !self.guards.is_unanswered && guards != self.guards.sent {
             self.push_guards(guards);
         }
-        let (is_answered, now) = (self.guards.unanswered.is_none(), self.now);
+        let (is_answered, now) = (!self.guards.is_unanswered, self.now);
         let due = self.guards.unshown.extract_if(.., |(.., until)| is_answered || *until <= now);
         for (key, landing, _) in due.collect::<Vec<_>>() {
             self.show_now(key, landing);
@@ -83,7 +86,7 @@ impl Engine {
     }
 
     fn guard_of(&self, job: JobId, origin: Origin) -> Guard {
-        let leaves = self.guards.leaves.iter().find(|it| it.0 == job).map(|it| it.1.clone());
+        let leaves = self.guards.leaves.get(&job).map(|(_, leaves)| leaves.clone());
         let started = self.twins_of(job).flat_map(|twins| &twins.started).copied().collect();
         Guard { job, origin, leaves: leaves.unwrap_or_default(), started, tasks: BTreeSet::new() }
     }
@@ -98,9 +101,9 @@ impl Engine {
         self.guards.reported.retain(|job| jobs.contains(job));
         let (id, nodes) = (self.next_serial(), self.peers.live_nodes().collect::<Vec<_>>());
         nodes.iter().for_each(|node| self.command(*node, Command::Guard { id, guards: guards.clone() }));
-        (self.guards.sent, self.guards.unanswered) = (guards, Some(id));
-        self.gather(nodes, Expect::Guarded(id), GUARD_WITHIN, move |engine, _| {
-            engine.guards.unanswered.take_if(|latest| *latest == id);
+        (self.guards.sent, self.guards.is_unanswered) = (guards, true);
+        self.gather(nodes, Expect::Guarded(id), GUARD_WITHIN, |engine, _| {
+            engine.guards.is_unanswered = false
         });
     }
 
@@ -113,15 +116,13 @@ impl Engine {
     pub(super) fn on_guard_notice(&mut self, from: PeerId, notice: GuardNotice) {
         match notice {
             GuardNotice::Leaves(job, leaves) => {
-                self.guards.leaves.retain(|it| it.0 != job);
-                // A guarded job keeps its own, however many others are marked meanwhile.
-                let is_unused = |it: &(JobId, Leaves)| self.guards.sent.iter().all(|guard| guard.job != it.0);
-                if self.guards.leaves.len() >= MAX_PAUSED
-                    && let Some(oldest) = self.guards.leaves.iter().rposition(is_unused)
-                {
-                    self.guards.leaves.remove(oldest);
+                if self.guards.leaves.len() >= MAX_REMEMBERED {
+                    let needed: BTreeSet<_> = self.stops_in_play().map(|(stop, _)| stop.job).collect();
+                    let oldest_kept = self.serial.saturating_sub(MAX_REMEMBERED as u64 / 2);
+                    self.guards.leaves.retain(|job, (heard, _)| *heard > oldest_kept || needed.contains(job));
                 }
-                self.guards.leaves.push_front((job, leaves));
+                let heard = self.next_serial();
+                self.guards.leaves.insert(job, (heard, leaves));
             }
             GuardNotice::Twins(job, twins) if self.guards.sent.iter().any(|guard| guard.job == job) => {
                 // A sibling is often let go a moment later, when the twin itself comes.
