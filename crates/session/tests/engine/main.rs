@@ -2,6 +2,7 @@
 
 mod bench;
 mod catches;
+mod guards;
 mod launches;
 mod leases;
 mod parsing;

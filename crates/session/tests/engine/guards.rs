@@ -1,0 +1,58 @@
+//! A stop in a job that an undebugged task has submitted.
+
+use hopstep_protocol::debug::*;
+use hopstep_protocol::{Ancestor, JobId, Origin, Submission, Ticket};
+use hopstep_session::Reply;
+
+use crate::bench::*;
+
+fn pause_in_submitted_job(bench: &mut Bench) {
+    let Notice::Paused(mut stopped) = paused(&[who(1, N1)], 1, Reason::Hardcoded, None) else {
+        unreachable!()
+    };
+    let task = who(9, N2).task;
+    let submitted = Some(Submission { function: "task1".into(), turn: 1 });
+    let submitter =
+        Ancestor { job: JobId(task), task, depth: 0, attempt: (N2, Ticket(9)), number: 1, submitted };
+    stopped.origin = Some(Origin::below(None, submitter));
+    bench.tell(N1, Notice::Paused(stopped));
+}
+
+/// The one order that has gone to every node.
+fn order(bench: &mut Bench) -> (u64, Vec<Guard>) {
+    let orders = bench.sent().into_iter().filter_map(|(peer, command)| match command {
+        Command::Guard { id, guards } => Some((peer, (id, guards))),
+        _ => None,
+    });
+    let (peers, mut orders): (Vec<_>, Vec<_>) = orders.unzip();
+    assert_eq!(peers, [N1, N2, N3]);
+    orders.remove(0)
+}
+
+#[test]
+fn it_is_shown_once_every_node_knows_of_the_twins_that_had_started() {
+    let mut bench = Bench::new();
+    pause_in_submitted_job(&mut bench);
+    let (first, _) = order(&mut bench);
+    let twins = Twins { started: [JobId::saved(b"twin")].into(), waiting: None };
+    bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins.clone())));
+    [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(first)));
+    let (second, guards) = order(&mut bench);
+    assert_eq!((&guards[0].started, &guards[0].tasks), (&twins.started, &[(0, "task1".into())].into()));
+    [N1, N2].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(second)));
+    assert!(bench.collect().is_none());
+    bench.tell(N3, Notice::Guarded(second));
+    assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(_)))));
+}
+
+#[test]
+fn a_silent_node_only_delays_it_and_the_guard_ends_after_the_resume() {
+    let mut bench = Bench::new();
+    pause_in_submitted_job(&mut bench);
+    order(&mut bench);
+    bench.pass(SECOND);
+    assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(_)))));
+    bench.tell(N1, Notice::Resumed(StopId { ticket: who(1, N1).at.ticket, serial: 1 }));
+    bench.pass(5 * SECOND);
+    assert_eq!(order(&mut bench).1, []);
+}
