@@ -22,3 +22,9 @@ then died, the ref was lost for every task there, though the second still had it
 Keeping both loans would have doubled the cases in which a ring can form. The node instead remembers the other owner's name, and
 borrows from there if the first is lost. That owner still holds the ref, as its task has not ended. When the client itself is lost nobody turns to
 another, or two that stood in for it would wait for each other.
+
+## A result that only lent its client a ref
+
+A storm with more races than usual (1000113306 at 0686dd3) gave a client "ref is lost" for a ref that it held, in unmarked work. The top task had returned a ref that
+another task on its node had made. The result only lent it, the client was frozen for 34 s before it could fetch, and the node wrote the loan off.
+A client now gets every finished value that the node owns with the result itself, whoever made it. It fetched them all at once anyway, so no more bytes move.

@@ -35,7 +35,8 @@ pub fn transfer_refs(
         }
         let ours = rt.objects.table.get(&id).filter(|object| {
             // A pending ref with no maker is a saved job's, and a task's caller could abandon it.
-            let is_anyones = object.maker.is_none() && object.outcome.is_some();
+            // A client gets every value that is here, since no retry would repair its ref if a loan were lost.
+            let is_anyones = (object.maker.is_none() || later_owner.is_guest()) && object.outcome.is_some();
             maker.is_some() && object.owner == rt.me && (is_anyones || object.maker == maker)
         });
         let pending = ours.and_then(|object| rt.owner.get(&object.task?));

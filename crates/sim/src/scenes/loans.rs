@@ -100,6 +100,31 @@ fn a_copy_that_is_returned_within_a_node_is_freed_at_last() {
 }
 
 #[test]
+fn a_result_brings_a_client_the_value_of_a_ref_that_another_task_made() {
+    let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
+    let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
+    node.on_message(CLIENT, Message::Blob(code));
+    let unused = Loan { object: mint.object(), owner: CLIENT, provenance: Provenance::Original };
+    node.on_message(CLIENT, run(&mut mint, unused));
+    let (worker, by) = start_next(&mut node);
+    let (object, value) = (Mint::new(NODE, worker).object(), Value::plain(0).pickle(Vec::new(), false));
+    node.on_worker(worker, FromWorker::Put { by, object, value: value.clone() });
+    let ending = Ending::Returned([value].into_iter().collect());
+    node.on_worker(worker, FromWorker::Finished { ticket: by, ending, micros: 0 });
+
+    node.on_message(CLIENT, run(&mut mint, Loan { object, owner: NODE, provenance: Provenance::Original }));
+    let (worker, ticket) = start_next(&mut node);
+    let ending = Ending::Returned([Value::plain(0).pickle(vec![object], false)].into_iter().collect());
+    node.on_worker(worker, FromWorker::Finished { ticket, ending, micros: 0 });
+    node.settle();
+    let last = node.host.sent.iter().rev().find_map(|(_, message)| match message {
+        Message::Done { transfer, .. } => Some((transfer.loans.len(), transfer.returned_refs.len())),
+        _ => None,
+    });
+    assert_eq!(last, Some((0, 1)));
+}
+
+#[test]
 fn two_copies_never_come_to_borrow_from_each_other() {
     assert!(keeps_its_copy_against(Provenance::Copy));
     assert!(keeps_its_copy_against(Provenance::Lost));
