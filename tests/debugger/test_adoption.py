@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
 
 import debuggees
 import pytest
@@ -15,7 +14,6 @@ from debugging import assert_no_stop, at, event, kinds, line, result, running_ta
 
 import hopstep
 from hopstep.debug import MachineLost, Session, StillWaiting
-from hopstep.exceptions import GetTimeoutError
 from support import PATIENCE, environment, eventually, launch, stop_in
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
@@ -110,48 +108,6 @@ def test_a_paused_task_outlives_its_parent_grandparent_and_gateway(s, cluster, l
     reader.resume()
     assert (result(ref), notes(log)) == (8, ["began", "ended"])
     assert "machine_lost" not in kinds(s)
-
-
-@hopstep.remote
-def slow_to_wait_again(gate, log):
-    ref = noted.options(node="n2").remote(log, 4)
-    if hopstep.current().attempt > 1:
-        await_file(gate)
-    return hopstep.get(ref)
-
-
-@pytest.mark.parametrize("saved", [False, True], ids=["plain", "saved"])
-def test_callers_wait_while_a_retry_that_has_adopted_has_yet_to_wait(s, cluster, gate, log, saved):
-    s.break_at(at("noted"))
-    parent = slow_to_wait_again.options(node="n1")
-    with s.marking():
-        work = hopstep.submit(parent, gate, log) if saved else parent.remote(gate, log)
-    stop = s.wait(PATIENCE)
-    running_task(s, "slow_to_wait_again", "blocked")
-    with ThreadPoolExecutor() as pool:
-        answer = pool.submit(work.result if saved else work.future().result, timeout=3)
-        try:
-            cluster.kill("n1")
-            event(s, "adopted")
-            assert not wait([answer], timeout=4).done
-        finally:
-            gate.touch()
-            stop.resume()
-        assert (answer.result(PATIENCE), notes(log)) == (8, ["began", "ended"])
-
-
-@hopstep.remote
-def never_waits(gate, log):
-    noted.options(node="n2").remote(log, 4)
-    await_file(gate)
-
-
-def test_a_retry_that_waited_for_no_pause_holds_no_caller(s, cluster, gate, log):
-    ref, _ = stop_in(s, at("noted"), never_waits.options(node="n1"), gate, log)
-    cluster.kill("n1")
-    event(s, "adopted")
-    with pytest.raises(GetTimeoutError):
-        hopstep.get(ref, timeout=0.5)
 
 
 def test_a_task_that_resumes_before_its_parents_retry_still_runs_once(s, cluster, log):

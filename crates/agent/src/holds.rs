@@ -7,17 +7,17 @@
 use hopstep_protocol::debug::{AgentMessage, Elapsed, History, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::objects::Waiter;
-use hopstep_runtime::view::owner::OwnedState;
+use hopstep_runtime::view::owner::{self, OwnedState};
 use hopstep_runtime::view::requests;
 use hopstep_runtime::view::room::Children;
 use hopstep_runtime::view::saved::Purpose;
 use hopstep_runtime::{DebugRequest, Runtime};
 
-use crate::pace::stands_still;
+use crate::pace::{ZERO, stands_still};
 use crate::runtime::{Alarm, Host, Object, Request};
 use crate::send::{report_waiting, tell_agent};
 use crate::state::{attempt_state, change_attempt, change_task, existing_watch};
-use crate::{credit, follow, launches, parentless, preforks, race, reports, showing};
+use crate::{credit, follow, parentless, preforks, race, reports, showing};
 
 #[derive(Clone, Copy)]
 pub enum Timed {
@@ -100,16 +100,18 @@ pub(crate) fn take_hold(
     hold: Hold,
     lag: Elapsed,
 ) {
+    owner::keep_only_attempt(rt, from, task, attempt);
     if rt
         .owner
         .get(&task)
         .is_some_and(|owned| owned.state == OwnedState::Sent(from) && owned.attempt == attempt)
     {
-        if launches::is_redoing(rt, task) {
-            credit::leave_out_redone_work(rt, task, lag);
+        let (now, mut redone) = (rt.now, ZERO);
+        change_task(rt, task, |state| (state.reported, redone) = state.inquiry.take_hold(hold, now));
+        if redone > ZERO {
+            credit::leave_out_redone_work(rt, task, lag, redone);
         }
         credit::hear_executors_lag(rt, task, attempt, lag);
-        change_task(rt, task, |state| state.reported = state.inquiry.take_hold(hold));
     }
 }
 

@@ -15,7 +15,7 @@ use hopstep_runtime::view::{objects, owner};
 
 use crate::keys::Inputs;
 use crate::marking::retry_above;
-use crate::pace::stands_still;
+use crate::pace::{Clock, Time, ZERO, stands_still};
 use crate::runtime::{Host, Owned};
 use crate::send::{notify, set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt, change_task, tasks_where};
@@ -35,7 +35,8 @@ pub enum Inquiry {
     /// It has gone to an orphan's node, and asks again if it comes back.
     Adopting,
     /// It is cleared, and redoes the work of an attempt that was lost while it waited for a pause.
-    Redoing,
+    /// The clock has counted since its executor's last word.
+    Redoing(Clock),
     Cleared,
 }
 
@@ -45,22 +46,22 @@ impl Inquiry {
     }
 
     fn is_cleared(&self) -> bool {
-        matches!(self, Self::Redoing | Self::Cleared)
+        matches!(self, Self::Redoing(_) | Self::Cleared)
     }
 
-    /// The hold that the owner goes by, given the executor's word.
+    /// Given the executor's word: the hold that the owner goes by, and the work since the last word that is not charged.
     ///
     /// The callers of a lost attempt were waiting for the pause, and have been charged for the work that led to it.
     /// So they wait for as long as a pause is below the retry, which may take any time to come back to its own wait.
-    pub fn take_hold(&mut self, hold: Hold) -> Hold {
-        match self {
-            Self::Redoing if stands_still(hold.below) => {
-                return Hold { result: hold.result.max(Pace::Stopped), ..hold };
-            }
-            Self::Redoing => *self = Self::Cleared,
-            _ => {}
+    pub fn take_hold(&mut self, hold: Hold, now: Duration) -> (Hold, Time) {
+        let Self::Redoing(work) = self else { return (hold, ZERO) };
+        let redone = work.read(now);
+        if !stands_still(hold.below) {
+            *self = Self::Cleared;
+            return (hold, redone);
         }
-        hold
+        *work = Clock::from_zero(hold.result, now);
+        (Hold { result: hold.result.max(Pace::Stopped), ..hold }, redone)
     }
 }
 
@@ -81,12 +82,6 @@ pub(crate) fn on_launch_command(rt: &mut Runtime<impl Host>, session: PeerId, co
         LaunchCommand::Watch { ticket, was_lost } => adoption::watch_orphan(rt, session, ticket, was_lost),
         LaunchCommand::Abandon(ticket) => orphans::abandon_orphan(rt, session, ticket),
     }
-}
-
-/// Its callers wait only because of what its last attempt was waiting for.
-pub(crate) fn is_redoing(rt: &Runtime<impl Host>, task: TaskId) -> bool {
-    let state = rt.owner.get(&task).and_then(|owned| owned.debug.record.as_ref());
-    state.is_some_and(|it| matches!(it.inquiry, Inquiry::Redoing) && it.reported.result != Pace::Paused)
 }
 
 fn has_asked(rt: &Runtime<impl Host>, session: PeerId, task: TaskId) -> bool {
@@ -159,10 +154,11 @@ fn clear(rt: &mut Runtime<impl Host>, task: TaskId, clearance: Clearance) {
     let hold_if = |is_held, pace| if is_held { Hold { below: pace, result: pace } } else { Hold::default() };
     match clearance {
         Clearance::Run { is_caught, version } => {
+            let no_work = Clock::from_zero(Pace::Stopped, rt.now);
             halt::open_gates(rt, task, |state| {
                 let was_held = version > 0 && stands_still(state.reported.result);
                 state.asking = false;
-                state.inquiry = if was_held { Inquiry::Redoing } else { Inquiry::Cleared };
+                state.inquiry = if was_held { Inquiry::Redoing(no_work) } else { Inquiry::Cleared };
                 state.reported = hold_if(version > 0, Pace::Stopped);
                 if let Some(marker) = &mut state.marker {
                     marker.version = version.max(marker.version);

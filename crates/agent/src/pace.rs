@@ -53,6 +53,10 @@ pub struct Clock {
 }
 
 impl Clock {
+    pub fn from_zero(pace: Pace, now: Duration) -> Self {
+        Self { pace, set_at: now, set_to: ZERO }
+    }
+
     pub fn read(&self, now: Duration) -> Time {
         let real = now.saturating_sub(self.set_at);
         self.set_to

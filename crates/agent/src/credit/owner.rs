@@ -123,14 +123,20 @@ pub(crate) fn hear_executors_lag(rt: &mut Runtime<impl Host>, task: TaskId, atte
     });
 }
 
-/// The result's clock has stood still since the executor's last word, and this one must not move it on.
+/// The executor has counted what was `redone`, and the results' readers are not to.
 ///
 /// That is only for as long as the task's lost attempts took. No result comes sooner than it would with no fault.
-pub(crate) fn leave_out_redone_work(rt: &mut Runtime<impl Host>, task: TaskId, elapsed: Elapsed) {
+pub(crate) fn leave_out_redone_work(
+    rt: &mut Runtime<impl Host>,
+    task: TaskId,
+    elapsed: Elapsed,
+    redone: Time,
+) {
     let now = rt.now;
     set_results(rt, task, |result| {
         let clean = result.attempts.clean_start.map_or(LONG_AGO, |start| start + elapsed.age);
-        result.untold = result.untold.max(Some(time(now) - result.clock.read(now).max(clean) - elapsed.lag));
+        let most = time(now) - elapsed.lag - clean;
+        result.untold = result.untold.map(|untold| most.clamp(untold, untold + redone));
         result.clock.read(now)
     });
 }

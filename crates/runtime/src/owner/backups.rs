@@ -140,6 +140,16 @@ pub(super) fn withdraw_backup_if_beaten(
     }
 }
 
+/// The attempt has met a pause, and its task's readers are to wait with it. So it becomes the only one.
+pub fn keep_only_attempt(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, attempt: u32) {
+    let is_it = |it: &Owned<_>| it.state == OwnedState::Sent(from) && it.attempt == attempt;
+    if !rt.owner.tasks.get(&task).is_some_and(|it| is_it(it)) {
+        withdraw_backup_if_beaten(rt, from, task, attempt);
+    } else if let Some(Original { node, .. }) = rt.owner.backups.originals.remove(&task) {
+        rt.send(node, Message::Abort { task, why: Abort::Abandoned });
+    }
+}
+
 /// For a task that has ended.
 #[cold]
 pub(super) fn abandon_original(rt: &mut Runtime<impl Host>, task: TaskId) {

@@ -12,7 +12,7 @@ use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
 pub use self::backups::{
-    backups_lost_peer, look_at_executors, start_backups, withdraw_backup, withdraw_backups,
+    backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, withdraw_backup, withdraw_backups,
 };
 pub use self::inherited::{
     extend_line, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,

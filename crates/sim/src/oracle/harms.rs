@@ -132,6 +132,14 @@ impl Oracle {
         Reliance { is_saved, ..self.hosts_and_suppliers(self.kin_of(scripts)) }
     }
 
+    /// A task keeps its slot while it submits a job. So the control group can hold up whatever shares its node.
+    pub(super) fn time_behind_submits(&self, on: &Reliance, since: Duration) -> Duration {
+        let submitters = self.plan.scripts.iter().filter(|it| it.is_saved).filter_map(|it| it.parent);
+        let shares_a_node = self.hosts(submitters).peers().any(|it| !it.is_guest() && on.peers.contains(&it));
+        let times = self.harms.times.get(&Harm::Control).filter(|_| shares_a_node);
+        TICK * times.into_iter().flatten().filter(|at| **at >= since).count() as u32
+    }
+
     /// All whose harm can end an attempt of the script or of one above it, by its loss or by its timeout.
     pub(super) fn reliance_of_line(&self, script: ScriptId) -> Reliance {
         let timed = self.line_of(script).filter(|it| self.plan.scripts[*it].options.timeout.is_some());

@@ -68,7 +68,8 @@ impl Oracle {
         let since = needed.iter().filter_map(|it| self.adopted_start(*it)).fold(since, Ord::min);
         // A job's refs come to belong to its client, so nothing in it need finish while that is away.
         let client = task.and_then(|(job, _)| job.client());
-        self.time_harmed(&self.reliance_of(scripts).and([peer]), since) > GENEROUS / 2
+        let on = self.reliance_of(scripts).and([peer]);
+        self.time_harmed(&on, since).max(self.time_behind_submits(&on, since)) > GENEROUS / 2
             || self.evicted.contains(&peer)
             || client
                 .and_then(|it| self.silent_since.get(&it))

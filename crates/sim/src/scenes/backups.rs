@@ -1,6 +1,6 @@
 //! The owner of a job whose node falls silent, and the races between its two attempts and an attach.
 
-use hopstep_protocol::debug::{AgentMessage, Command, Debug};
+use hopstep_protocol::debug::{AgentMessage, Command, Debug, Hold, Pace};
 use hopstep_protocol::peer::{Message, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Failure, JobId, Member, Mint, PeerId, TaskId, Ticket, WorkerId};
@@ -72,6 +72,13 @@ impl Scene {
         self.sent()
     }
 
+    fn waits_for_a_pause(&mut self, from: PeerId, attempt: u32) -> Vec<Sent> {
+        let hold = Hold { below: Pace::Normal, result: Pace::Paused };
+        let word = AgentMessage::Hold { task: self.task, attempt, hold, lag: Default::default() };
+        self.client.on_message(from, Message::Debug(Box::new(Debug::Agent(word))));
+        self.sent()
+    }
+
     fn attach(&mut self) -> Vec<Sent> {
         let job = JobId(self.task);
         for command in [Command::Attach { job, passive: false }, Command::Confirm { job, is_wanted: true }] {
@@ -114,6 +121,17 @@ fn the_first_verdict_ends_the_other_attempt() {
     let mut scene = Scene::backed_up();
     assert_eq!(scene.done(scene.first, 1, final_verdict()), [Sent::Abort(scene.other)]);
     assert_eq!(scene.client.stats().tasks_owned, 0);
+}
+
+#[test]
+fn the_first_attempt_to_meet_a_pause_ends_the_other_and_holds_the_result() {
+    for (is_backup, attempt) in [(false, 1), (true, 2)] {
+        let mut scene = Scene::backed_up();
+        let (held, ended) = if is_backup { (scene.other, scene.first) } else { (scene.first, scene.other) };
+        assert_eq!(scene.waits_for_a_pause(held, attempt), [Sent::Abort(ended)]);
+        assert_eq!(scene.quiet(false), []);
+        assert_eq!(hopstep_agent::is_result_held(&scene.client, scene.task.result(0)), Some(true));
+    }
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! A client that waits for a held result, whose source is lost or replaced.
 
+use std::sync::Arc;
+
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Command, Debug, Hold, LaunchDebug, Pace, SessionRoute,
 };
-use hopstep_protocol::peer::{Loan, Message, Provenance, Transfer, Verdict};
+use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRefState, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Mint, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
@@ -184,4 +186,33 @@ fn a_task_does_not_speak_for_a_result_that_was_freed_and_borrowed_again() {
         hear(&mut client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt: 1, hold, lag }));
     }
     assert!(!times_out(client));
+}
+
+/// A client in a `get` of a paused task that it has inherited, and has had to ask the earlier owner for again.
+fn later_owner() -> (Runtime<SimHost>, ObjectId) {
+    let (mut client, top) = (a_client(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+    let launch = Launch { by: Ticket::CLIENT, call: call(top), debug: None };
+    client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
+    client.settle();
+    let leaf = Mint::new(NODE, WorkerId(1)).task(1);
+    let (object, spec) = (leaf.result(0), Arc::new(Spec { call: call(leaf), job: JobId(top), depth: 1 }));
+    let state = ReturnedRefState::Pending { spec, line: vec![NODE], attempt: 1, debug: (None, Pace::Paused) };
+    let transfer =
+        Transfer { returned_refs: vec![ReturnedRef { object, state, history: None }], ..Transfer::default() };
+    let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
+    client.on_message(NODE, Message::Done { task: top, attempt: 1, verdict, transfer });
+    get(&mut client, object);
+    client.on_peer_lost(NODE);
+    client.settle();
+    (client, object)
+}
+
+#[test]
+fn an_later_owners_hold_lasts_until_the_earlier_owner_has_answered() {
+    assert!(!times_out(later_owner().0));
+    let (mut client, object) = later_owner();
+    let asks = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::AskPace(id)) if *id == object);
+    assert!(client.host.sent.iter().any(|(_, message)| matches!(message, Message::Debug(it) if asks(it))));
+    hear(&mut client, NODE, Debug::Agent(AgentMessage::Pace { object, pace: Pace::Normal, lag: None }));
+    assert!(times_out(client));
 }

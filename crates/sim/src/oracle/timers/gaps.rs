@@ -13,6 +13,7 @@ use hopstep_runtime::Runtime;
 use super::LATENESS;
 use crate::host::SimHost;
 use crate::oracle::{Oracle, RunId};
+use crate::plan::Fate;
 
 type RequestKey = (PeerId, WorkerId, RequestId);
 
@@ -136,16 +137,22 @@ impl Oracle {
         self.pauses.gaps.stopped = stopped;
     }
 
-    /// It has been replaced, or a task between the two has ended and left no record of what was above it:
-    /// it was not debugged, or its machine has been lost.
+    /// It has been replaced, or a task between the two has ended and left no way up: it was cancelled, it was not
+    /// debugged, or its machine has been lost.
     fn is_no_longer_above(&self, ancestor: RunId, paused: RunId) -> bool {
         let is_lost = |id: RunId| self.evicted.contains(&self.runs[id].peer);
         let is_retried = |id: RunId| self.runs[id + 1..].iter().any(|it| it.script == self.runs[id].script);
-        let has_returned = |id: RunId| self.completions.values().flatten().any(|it| *it == id);
+        let has_ended = |id: RunId| self.runs[id].ended.is_some() && !self.runs[id].crashed;
+        let is_cancelled = |id: RunId| {
+            self.plan
+                .things
+                .iter()
+                .any(|it| it.maker == self.runs[id].script && matches!(it.fate, Fate::Unsure))
+        };
         let mut between = self.line_of_runs(paused).into_iter().skip_while(|id| *id != ancestor);
         let is_attached = self.ancestry(paused).any(|it| it.marked_by != self.runs[paused].seen_by);
         self.line_of_runs(ancestor).into_iter().any(|id| is_lost(id) || is_retried(id))
-            || between.any(|id| has_returned(id) && (is_lost(id) || is_attached))
+            || between.any(|id| has_ended(id) && (is_lost(id) || is_attached || is_cancelled(id)))
     }
 
     /// At the end of each of a runtime's turns.
