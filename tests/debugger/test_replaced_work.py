@@ -123,3 +123,21 @@ def test_a_leftovers_launch_does_not_start_while_the_retrys_task_is_paused(s, tm
     if mode != "marked":
         await_notes(tmp_path, "fare1")
     finish(s, tmp_path, ref)
+
+
+@hopstep.remote(node="n1", num_cpus=0.25, retry_exceptions=True)
+def hands_on(gates):
+    if hopstep.current().attempt == 1:
+        raise OSError("the database hiccuped")
+    return fare.remote(gates, 2)
+
+
+def test_what_a_saved_jobs_retry_has_returned_is_not_taken_for_replaced_work(s, tmp_path):
+    job = hopstep.submit(hands_on, tmp_path)
+    await_notes(tmp_path, "fare2")
+    eventually(lambda: [it.function for it in s.tasks(job.id)] == ["fare"])
+    s.attach(job.id)
+    s.break_at(at("fare", __file__))
+    open_gates(tmp_path, "fare2")
+    s.wait(PATIENCE).resume()
+    assert result(job.result(timeout=PATIENCE)) == 2

@@ -30,11 +30,11 @@ pub(crate) fn tops_of(rt: &Runtime<impl Host>, job: JobId) -> Vec<TaskId> {
 pub(crate) fn mark_job(rt: &mut Runtime<impl Host>, job: JobId, route: SessionRoute, passive: bool) {
     let mut marker = Marker { passive, ..Marker::new(route) };
     // Its next owner would run the top-level task again, so the tasks that this returned need it as an ancestor.
-    if rt.saved.running(job).is_some() && !rt.owner.contains_key(&job.0) {
+    if let Some(running) = rt.saved.running(job).filter(|_| !rt.owner.contains_key(&job.0)) {
         let who = Who {
             at: AttemptAt { peer: rt.me, ticket: Ticket::NONE },
             task: job.0,
-            attempt: 1,
+            attempt: running.last_attempt,
             depth: 0,
             retry_above: None,
             fingerprint: Default::default(),

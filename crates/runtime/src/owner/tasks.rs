@@ -179,6 +179,9 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
     if !rt.owner.backups.is_empty() {
         backups::abandon_original(rt, task);
     }
+    if owned.spec.depth == 0 {
+        rt.saved.note_top_ended(owned.spec.job, owned.attempt);
+    }
     agent::task_removed(rt, &owned);
     Some(owned)
 }

@@ -57,6 +57,8 @@ pub struct Running<A: Records> {
     pub user: String,
     pub debug: A::Job,
     pub watchers: Vec<PeerId>,
+    /// The number of its top-level task's last attempt, once that task has ended.
+    pub last_attempt: u32,
     submitter: Option<PeerId>,
     /// Kept until it is on disk, and whether it has yet to be offered.
     result: Option<(SavedResult, bool)>,
@@ -95,6 +97,10 @@ impl<A: Records> Saved<A> {
 
     pub fn running(&self, job: JobId) -> Option<&Running<A>> {
         self.running.get(&job)
+    }
+
+    pub fn note_top_ended(&mut self, job: JobId, attempt: u32) {
+        self.running.entry(job).and_modify(|running| running.last_attempt = attempt);
     }
 
     pub fn debug_mut(&mut self, job: JobId) -> Option<&mut A::Job> {

@@ -66,15 +66,11 @@ impl Fates {
         self.failures.range_mut((top, 0)..=(top, u32::MAX)).for_each(|(_, it)| it.is_before_attach = true);
     }
 
-    /// An attach has found this to be its job's top-level attempt.
+    /// An attach has found this to be its job's top-level attempt, or the last if that task has ended.
     ///
     /// A saved job's next owner counts only its takeovers. So it does not know of earlier retries, and if it runs the
     /// job unmarked, it can use a number again. No owner leads an attach to an attempt that it has replaced.
     pub fn note_top(&mut self, top: &Who) {
-        // It only stands in for a task that has ended, and says nothing of that task's attempts.
-        if top.at.ticket == Ticket::NONE {
-            return;
-        }
         let report = self.failures.range((top.task, top.attempt)..=(top.task, u32::MAX)).next();
         let is_of_another = |((_, attempt), it): (&Name, &Failure)| {
             it.is_before_attach || *attempt == top.attempt && it.on.is_some_and(|on| on != top.at.peer)
@@ -82,7 +78,7 @@ impl Fates {
         if JobId(top.task).client().is_none() && report.is_some_and(is_of_another) {
             self.failures.retain(|(task, attempt), _| *task != top.task || *attempt < top.attempt);
         }
-        if top.attempt > 1 && self.last_failed(top.task).is_none() {
+        if self.last_failed(top.task).unwrap_or(0) < top.attempt.saturating_sub(1) {
             self.note_failure((top.task, top.attempt - 1), Fate::Ended, None);
         }
     }

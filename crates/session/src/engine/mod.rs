@@ -260,7 +260,9 @@ impl Engine {
                 self.hear(from, Heard::Notice(notice));
             }
             Notice::Top(ref top) => {
-                self.retries.note_top(top);
+                if !self.peers.is_evicted(from) {
+                    self.retries.note_top(top);
+                }
                 self.hear(from, Heard::Notice(notice));
             }
             Notice::Configured(_)

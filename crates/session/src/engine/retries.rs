@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Fate, Who};
-use hopstep_protocol::{JobId, PeerId, TaskId};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use super::Engine;
 use super::fates::Fates;
@@ -49,7 +49,7 @@ impl Retries {
 
     pub fn note_top(&mut self, top: &Who) {
         // An attach's report can come after word of the attempt's failure.
-        if !self.orphans.has_had(top.at) {
+        if top.at.ticket == Ticket::NONE || !self.orphans.has_had(top.at) {
             self.fates.note_top(top);
         }
     }

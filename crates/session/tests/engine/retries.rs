@@ -82,6 +82,18 @@ fn an_attach_shows_stops_in_a_job_whose_new_owner_used_a_number_again() {
 }
 
 #[test]
+fn what_a_jobs_last_attempt_has_returned_counts_whatever_failed_before() {
+    let (mut bench, top) = (Bench::new(), Who { task: JobId::saved(b"key").0, ..who(1, N1) });
+    for attempt in 1..=3 {
+        bench.tell(N3, ended(&Who { attempt, ..top.clone() }));
+    }
+    // A later owner has used the number again.
+    let last = Who { attempt: 2, at: AttemptAt { peer: N2, ticket: hopstep_protocol::Ticket::NONE }, ..top };
+    bench.tell(N2, Notice::Top(last.clone()));
+    bench.stop_at(&[last, who(2, N3)]);
+}
+
+#[test]
 fn a_step_does_not_land_in_a_job_whose_retries_ask_another_session() {
     let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
     bench.tell(client, Notice::Subscribe);
