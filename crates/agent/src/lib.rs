@@ -15,6 +15,7 @@ mod halt;
 mod holds;
 mod hooks;
 mod input;
+mod invariants;
 mod job_steps;
 mod keys;
 mod launches;
@@ -54,6 +55,7 @@ use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::holds::{is_attempt_held, is_result_held};
+pub use self::invariants::assert_invariants;
 
 #[derive(Default)]
 pub struct Agent {

@@ -1,9 +1,16 @@
 //! What a driver can ask of a runtime.
 
 use crate::cluster::balance;
-use crate::{Host, Runtime, Stats, Totals, agent, executor, room, survey};
+use crate::{Host, Runtime, Stats, Totals, agent, executor, objects, owner, room, survey};
 
 impl<H: Host> Runtime<H> {
+    /// For tests, after `settle`. It visits every record.
+    pub fn assert_invariants(&self) {
+        owner::assert_invariants(self);
+        executor::assert_invariants(self);
+        objects::assert_invariants(self);
+    }
+
     /// The tables that are not empty. Some minutes after the last work and the last ref have gone, none is.
     pub fn leftovers(&self) -> Vec<&'static str> {
         let stats = self.stats();

@@ -100,6 +100,7 @@ pub fn run(nodes: usize) -> Option<(&'static str, String)> {
     let plan = plan_for(nodes, &mut rng);
     let (clients, planned) = (plan.clients.len(), plan.scripts.len() - plan.clients.concat().len());
     let mut world = World::empty(rng, plan, false);
+    world.checks_invariants = false;
     (world.cx.lateness, world.cx.oracle.checks_only_answers) = (0.0, true);
     let before = resident_kib();
     world.populate(&members, clients);

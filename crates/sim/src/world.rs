@@ -94,6 +94,8 @@ pub struct World {
     pub control: Control,
     pub faults: Faults,
     pub events: u64,
+    /// Off where the runtimes' own costs are measured.
+    pub checks_invariants: bool,
     /// When the last session or fault ended, and when the last task or client thread did.
     calm_since: Duration,
     idle_since: Duration,
@@ -102,7 +104,16 @@ pub struct World {
 impl World {
     pub fn empty(rng: SmallRng, plan: Plan, tracing: bool) -> Self {
         let (peers, control, faults, events, calm_since, idle_since) = Default::default();
-        Self { cx: Context::new(rng, plan, tracing), peers, control, faults, events, calm_since, idle_since }
+        Self {
+            cx: Context::new(rng, plan, tracing),
+            peers,
+            control,
+            faults,
+            events,
+            checks_invariants: true,
+            calm_since,
+            idle_since,
+        }
     }
 
     pub fn new(seed: u64, tracing: bool) -> Self {
@@ -300,6 +311,10 @@ impl World {
             }
         }
         runtime.settle();
+        if self.checks_invariants {
+            runtime.assert_invariants();
+            hopstep_agent::assert_invariants(runtime);
+        }
         post_orders(me, &mut runtime.host, cx);
         cx.oracle.check_holds(me, runtime);
         runtime.host.workers.values().for_each(|worker| worker.schedule(cx));

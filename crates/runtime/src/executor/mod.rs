@@ -5,6 +5,7 @@ mod attempts;
 mod blocking_history;
 mod drain;
 mod intake;
+mod invariants;
 mod memory;
 mod running;
 mod shares;
@@ -22,6 +23,7 @@ pub use self::attempts::{
     remove_attempt, send_verdict, start_clock, unlist,
 };
 pub use self::drain::{hand_on_queue, has_work};
+pub use self::invariants::assert_invariants;
 pub use self::memory::{MemoryUse, on_memory};
 pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
 pub use self::slots::{

@@ -1,6 +1,7 @@
 //! The objects: what each ref resolves to, who holds it and waits for it, and how it passes between peers.
 
 mod copies;
+mod invariants;
 mod loans;
 mod owner_chain;
 mod receipts;
@@ -12,6 +13,7 @@ use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
 pub use self::copies::{check_copies, copies_lost_peer, on_copy_message, on_value_moved};
+pub use self::invariants::assert_invariants;
 pub use self::loans::{
     become_owner, borrow, lend, lend_directly, repay_lender, settle_loans_with, switch_lender, take_loan,
     take_repayment,

@@ -55,6 +55,10 @@ impl Backups {
         tasks.sort_unstable();
         tasks
     }
+
+    pub fn has(&self, task: TaskId) -> bool {
+        self.originals.contains_key(&task)
+    }
 }
 
 impl<A: Records> Owned<A> {

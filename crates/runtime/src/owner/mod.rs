@@ -3,6 +3,7 @@
 mod backlog;
 mod backups;
 mod inherited;
+mod invariants;
 mod placement;
 mod tasks;
 
@@ -17,6 +18,7 @@ pub use self::backups::{
 pub use self::inherited::{
     extend_line, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
 };
+pub use self::invariants::assert_invariants;
 pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, argument_ready,
@@ -87,5 +89,9 @@ impl<A: Records> Owner<A> {
     /// The task's next attempt gets a higher number than `last`.
     pub fn skip_attempts(&mut self, task: TaskId, last: u32) {
         self.tasks.entry(task).and_modify(|owned| owned.attempt = owned.attempt.max(last.saturating_add(1)));
+    }
+
+    pub fn has_backup(&self, task: TaskId) -> bool {
+        self.backups.has(task)
     }
 }
