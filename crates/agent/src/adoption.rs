@@ -148,7 +148,7 @@ pub(crate) fn keep_for_adoption(
             size <= KEPT_BYTES && refs_in(result).next().is_none()
         };
         if let Some(inputs) = inputs.flatten().filter(|inputs| is_orphan || can_be_copied(inputs)) {
-            refs_in(result).for_each(|id| objects::hold(rt, id));
+            refs_in(result).for_each(|id| objects::retain(rt, id));
             let took = race::head_start(rt, ticket);
             let kept = Kept { session, was_sent: !is_orphan, verdict: result.clone(), inputs, took };
             rt.agent.adoptions.kept.insert(ticket, kept);

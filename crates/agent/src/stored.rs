@@ -104,7 +104,7 @@ pub(crate) fn on_job_ended(rt: &mut Runtime<impl Host>, job: JobId) {
 pub(crate) fn follow_stored(rt: &mut Runtime<impl Host>, job: JobId, id: ObjectId, token: Token) {
     if subscriptions::subscribe(rt, token.route) {
         objects::keep(rt, id).debug.watch_mut().read = false;
-        objects::hold(rt, id);
+        objects::retain(rt, id);
         rt.agent.stored.followed.push((job, token, id));
         rt.agent.stored.announced.push((job, token, id));
         announce(rt, job, id, true);

@@ -246,7 +246,7 @@ pub struct Stamp {
     /// The receiver's last `clock_us`, plus the time since that came.
     pub echo_us: Option<u32>,
     /// How many tasks a second the sender has lately been given, for each slot.
-    pub pace: u32,
+    pub rate: u32,
 }
 
 /// One client's long queue at a node, or all its tasks there if it has low priority.

@@ -58,7 +58,7 @@ impl Lane {
 }
 
 /// What a lane's share is worked out from.
-pub struct Usage<'a> {
+pub struct LaneUse<'a> {
     pub user: &'a str,
     pub is_low: bool,
     pub running: u32,
@@ -133,11 +133,11 @@ impl Lanes {
         self.production_queues().next().is_some()
     }
 
-    pub fn active(&self) -> impl Iterator<Item = (LaneId, Usage<'_>)> {
+    pub fn active(&self) -> impl Iterator<Item = (LaneId, LaneUse<'_>)> {
         self.active.iter().map(|id| {
             let lane @ Lane { tenant, running, .. } = &self.all[id];
             let (recent, has_queue) = (lane.recent_at(self.now), !lane.queue.is_empty());
-            (*id, Usage { user: &tenant.user, is_low: tenant.is_low, running: *running, recent, has_queue })
+            (*id, LaneUse { user: &tenant.user, is_low: tenant.is_low, running: *running, recent, has_queue })
         })
     }
 

@@ -19,7 +19,7 @@ pub struct ArrivalRate {
     overlaps: u64,
     last_job: Option<JobId>,
     run: u32,
-    pace: u32,
+    rate: u32,
     /// The cluster is all on this host, where a packet costs less than the wait for it (journal 170).
     pub is_on_one_host: bool,
 }
@@ -34,17 +34,17 @@ impl ArrivalRate {
     #[inline]
     pub fn advance(&mut self, now: Duration, slots: u32) {
         if now >= self.began + WINDOW {
-            let pace = self.arrivals as f64 / (now - self.began).as_secs_f64() / f64::from(slots.max(1));
+            let rate = self.arrivals as f64 / (now - self.began).as_secs_f64() / f64::from(slots.max(1));
             let is_light = self.overlaps <= self.arrivals / ARRIVALS_PER_OVERLAP;
-            let run = if is_light { 1 } else { (pace / RATE_PER_TASK) as u32 };
+            let run = if is_light { 1 } else { (rate / RATE_PER_TASK) as u32 };
             (self.began, self.arrivals, self.overlaps) = (now, 0, 0);
-            (self.run, self.pace) = (run, pace as u32);
+            (self.run, self.rate) = (run, rate as u32);
         }
     }
 
     /// Tasks a second for each slot.
-    pub fn pace(&self) -> u32 {
-        self.pace
+    pub fn rate(&self) -> u32 {
+        self.rate
     }
 
     /// How many tasks that are placed together may go to one node, and so share a packet each way.

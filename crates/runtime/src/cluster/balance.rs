@@ -279,7 +279,7 @@ pub fn report_load(rt: &mut Runtime<impl Host>) {
         link.has_work &= !answers_offer;
         if load != link.told || answers_offer || rt.now >= link.next_stamp {
             (link.told, link.next_stamp) = (load.clone(), rt.now + STAMP_EVERY);
-            rt.host.send(peer, Message::Load(load, link.round_trip.stamp(rt.now, rt.arrival_rate.pace())));
+            rt.host.send(peer, Message::Load(load, link.round_trip.stamp(rt.now, rt.arrival_rate.rate())));
         }
     }
 }

@@ -28,7 +28,7 @@ pub struct RoundTrip {
 pub struct UsualRoundTrip {
     round_trip_us: Option<u32>,
     /// Tasks a second for each slot, which turns a lag into a length of queue.
-    pace: f32,
+    rate: f32,
 }
 
 /// It wraps, as only differences are used.
@@ -41,15 +41,15 @@ fn average(old: Option<u32>, sample: u32, samples: u32) -> Option<u32> {
 }
 
 impl RoundTrip {
-    pub fn stamp(&self, now: Duration, pace: u32) -> Stamp {
+    pub fn stamp(&self, now: Duration, rate: u32) -> Stamp {
         let clock_us = clock_us(now);
-        Stamp { clock_us, echo_us: self.offset_us.map(|offset| clock_us.wrapping_add(offset)), pace }
+        Stamp { clock_us, echo_us: self.offset_us.map(|offset| clock_us.wrapping_add(offset)), rate }
     }
 
     pub fn note(&mut self, stamp: Stamp, now: Duration, usual_round_trip: &mut UsualRoundTrip) {
         self.offset_us = Some(stamp.clock_us.wrapping_sub(clock_us(now)));
-        if stamp.pace > 0 {
-            usual_round_trip.pace += (stamp.pace as f32 - usual_round_trip.pace) / 16.0;
+        if stamp.rate > 0 {
+            usual_round_trip.rate += (stamp.rate as f32 - usual_round_trip.rate) / 16.0;
         }
         let Some(echo_us) = stamp.echo_us else { return };
         // Clocks drift, so an echo of an old stamp can seem to come before it left.
@@ -71,7 +71,7 @@ impl RoundTrip {
             return 0.0;
         }
         let halvings = ((now - self.measured_at).as_millis() / HALF_LIFE.as_millis()).min(31);
-        ((own - usual) >> halvings) as f32 * usual_round_trip.pace / 1e6
+        ((own - usual) >> halvings) as f32 * usual_round_trip.rate / 1e6
     }
 }
 
@@ -86,19 +86,19 @@ mod tests {
         ours: &mut RoundTrip,
         usual_round_trip: &mut UsualRoundTrip,
         one_way: Duration,
-        pace: u32,
+        rate: u32,
     ) -> Duration {
         let (mut theirs, ahead) = (RoundTrip::default(), Duration::from_secs(10_000));
         theirs.note(ours.stamp(Duration::ZERO, 0), ahead + one_way, &mut UsualRoundTrip::default());
         let back = 2 * one_way + 30 * MS;
-        ours.note(theirs.stamp(ahead + one_way + 30 * MS, pace), back, usual_round_trip);
+        ours.note(theirs.stamp(ahead + one_way + 30 * MS, rate), back, usual_round_trip);
         back
     }
 
-    fn lag_in_tasks(one_way: Duration, pace: u32, later: Duration) -> f32 {
+    fn lag_in_tasks(one_way: Duration, rate: u32, later: Duration) -> f32 {
         let (mut round_trip, mut usual_round_trip) = (RoundTrip::default(), UsualRoundTrip::default());
-        (0..200).for_each(|_| _ = exchange(&mut RoundTrip::default(), &mut usual_round_trip, MS, pace));
-        let now = exchange(&mut round_trip, &mut usual_round_trip, one_way, pace);
+        (0..200).for_each(|_| _ = exchange(&mut RoundTrip::default(), &mut usual_round_trip, MS, rate));
+        let now = exchange(&mut round_trip, &mut usual_round_trip, one_way, rate);
         round_trip.in_tasks(now + later, &usual_round_trip)
     }
 

@@ -155,7 +155,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
     let mut borrowed = Vec::with_capacity(run.loans.len());
     for &loan in &run.loans {
         objects::borrow(rt, owner, loan);
-        objects::hold(rt, loan.object);
+        objects::retain(rt, loan.object);
         borrowed.push(loan.object);
     }
     let ticket = Ticket(rt.next_serial());
@@ -379,7 +379,7 @@ pub fn change_owner(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId, 
 /// The attempt holds these refs too, until it ends.
 pub fn add_refs(rt: &mut Runtime<impl Host>, ticket: Ticket, refs: impl Iterator<Item = ObjectId>) {
     for id in refs {
-        objects::hold(rt, id);
+        objects::retain(rt, id);
         rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.borrowed.push(id));
     }
 }

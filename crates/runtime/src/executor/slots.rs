@@ -34,7 +34,7 @@ const DEADLOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What the workers that share a set of slots are doing.
 #[derive(Default)]
-struct Usage {
+struct SlotUse {
     /// Those that count against the slots.
     busy: u32,
     /// Those of them that have not blocked. Any number of the others may have woken at once.
@@ -166,8 +166,8 @@ pub fn busy_in_production(rt: &Runtime<impl Host>) -> impl Iterator<Item = (Work
 }
 
 /// Work of low priority holds no slot against other work.
-fn usage_of(rt: &Runtime<impl Host>, lane: LaneId, is_low: bool) -> Usage {
-    let mut usage = Usage::default();
+fn usage_of(rt: &Runtime<impl Host>, lane: LaneId, is_low: bool) -> SlotUse {
+    let mut usage = SlotUse::default();
     for (_, worker) in busy_workers(rt, lane).filter(|(_, worker)| is_low || !worker.profile.is_low) {
         // An import holds a slot only against its own client, whose other new workers would import too.
         if worker.readiness == Readiness::Importing && worker.lane != lane {
@@ -190,7 +190,7 @@ fn usage_of(rt: &Runtime<impl Host>, lane: LaneId, is_low: bool) -> Usage {
     usage
 }
 
-fn has_slot(rt: &Runtime<impl Host>, usage: &Usage, milli_cpus: u32) -> bool {
+fn has_slot(rt: &Runtime<impl Host>, usage: &SlotUse, milli_cpus: u32) -> bool {
     let fits = usage.milli_cpus + u64::from(milli_cpus) <= u64::from(rt.slots) * 1000;
     // Tasks that ask for little or no CPU get only so many processes.
     usage.busy == 0 || (fits || milli_cpus == 0) && usage.busy < 4 * rt.slots + 12
@@ -198,7 +198,7 @@ fn has_slot(rt: &Runtime<impl Host>, usage: &Usage, milli_cpus: u32) -> bool {
 
 /// Whether a lane may start a task though no slot is free. Among short tasks that is always fair, and saves
 /// handing a slot over through the node.
-fn may_borrow(rt: &Runtime<impl Host>, share: &Share, usage: &Usage, milli_cpus: u32) -> bool {
+fn may_borrow(rt: &Runtime<impl Host>, share: &Share, usage: &SlotUse, milli_cpus: u32) -> bool {
     // No engineer waits for another's task, which may never end.
     if !share.lane.is_production() && share.running == 0 {
         return true;
@@ -236,7 +236,7 @@ fn find_spot<H: Host>(
     attempt: &Attempt<H::Agent>,
     history: BlockingHistory,
     share: &Share,
-    usage: &Usage,
+    usage: &SlotUse,
     awaited: bool,
 ) -> Option<Spot> {
     let (lane, call, is_shared) = (attempt.lane(), &attempt.spec.call, running::is_shared(rt, attempt));

@@ -13,7 +13,7 @@ use crate::{Host, Runtime};
 
 pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
     if !rt.peers.is_gone(to) {
-        values::hold(rt, id);
+        values::retain(rt, id);
         *rt.objects.loans.entry(to).or_default().entry(id).or_default() += 1;
     }
     // A node stands in for a client, which would otherwise have to serve the whole cluster.

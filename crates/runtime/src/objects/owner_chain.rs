@@ -44,7 +44,7 @@ pub fn keep_returned_refs_of(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
     promised.sort_unstable();
     promised.dedup();
     if !promised.is_empty() {
-        promised.iter().for_each(|id| values::hold(rt, *id));
+        promised.iter().for_each(|id| values::retain(rt, *id));
         agent::later_owner_lost(rt, later_owner, &promised);
         rt.objects.unclaimed.entry(later_owner).or_default().extend(promised);
         // Our own asking ends channel after channel to a client that has gone, which is no sign of life.

@@ -98,7 +98,7 @@ fn add_returned_ref(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: Object
             }
             let state = ReturnedRefState::Pending {
                 spec: owned.spec.clone(),
-                line: if owned.line.is_empty() { vec![rt.me] } else { owned.line.clone() },
+                line: if owned.owners.is_empty() { vec![rt.me] } else { owned.owners.clone() },
                 attempt: owned.attempt,
                 #[cfg(feature = "debugger")]
                 debug: Default::default(),
@@ -137,7 +137,7 @@ pub fn accept_transfer(
     // Returned refs refer to each other, so all must exist before any is filled in.
     let (mut new, mut back) = (transfer.returned_refs, Vec::new());
     new.retain(|ReturnedRef { object, state, .. }| {
-        owner::extend_line(rt, state);
+        owner::extend_owners(rt, state);
         let old_maker = rt.objects.table.get(object).and_then(|object| object.maker);
         let is_news = take_ownership(rt, from, maker, *object);
         let contents = if is_news { Vec::new() } else { reassign_contents(rt, *object, old_maker) };

@@ -56,7 +56,7 @@ pub fn expect_reader_of_task(rt: &mut Runtime<impl Host>, task: TaskId, outcome:
     let error = Error { job: owned.spec.job, outcome: outcome.clone(), results };
     match results {
         // With a later owner, it is the later owner's to read.
-        0 if owned.line.is_empty() => report_unread(rt, task, error),
+        0 if owned.owners.is_empty() => report_unread(rt, task, error),
         0 => {}
         _ => _ = rt.objects.unread.errors.insert(task, error),
     }

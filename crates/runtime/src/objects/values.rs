@@ -158,7 +158,7 @@ pub(super) fn revive<H: Host>(rt: &mut Runtime<H>, id: ObjectId, owner: PeerId) 
     object
 }
 
-pub fn hold(rt: &mut Runtime<impl Host>, id: ObjectId) {
+pub fn retain(rt: &mut Runtime<impl Host>, id: ObjectId) {
     // A ref that nobody lent us must fail, not hang.
     let unknown = || Object { outcome: Some(lost(id)), is_ownerless: true, ..Object::new(rt.me) };
     rt.objects.table.entry(id).or_insert_with(unknown).ref_count += 1;
@@ -201,7 +201,7 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
 
 pub fn grant(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
     if rt.workers.add_grant(worker, id) {
-        hold(rt, id);
+        retain(rt, id);
     }
 }
 
@@ -271,7 +271,7 @@ pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) 
     if object.debug.is_watched() {
         agent::resolved(rt, id, &waiters);
     }
-    inner.into_iter().for_each(|inner| hold(rt, inner));
+    inner.into_iter().for_each(|inner| retain(rt, inner));
     if is_error {
         unread::expect_reader_of_ref(rt, id);
     }
@@ -352,7 +352,7 @@ pub fn take_value(
         && !rt.objects.copies.has(id)
         && rt.timers.set(Alarm::Release(id), rt.now + LINGER)
     {
-        hold(rt, id);
+        retain(rt, id);
     }
     take_resolved(rt, id, value);
 }

@@ -13,7 +13,7 @@ use crate::{Host, Runtime, objects};
 
 impl<A: Records> Owned<A> {
     pub fn earlier_owners(&self, me: PeerId) -> &[PeerId] {
-        &self.line[..self.line.iter().position(|owner| *owner == me).unwrap_or(0)]
+        &self.owners[..self.owners.iter().position(|owner| *owner == me).unwrap_or(0)]
     }
 }
 
@@ -31,17 +31,20 @@ pub fn inherit_task(
     }
     line.retain(|owner| *owner != rt.me);
     line.push(rt.me);
-    tasks::own(rt, Owned { attempt, state: OwnedState::Inherited(from), line, ..Owned::new(spec, launcher) });
+    tasks::own(
+        rt,
+        Owned { attempt, state: OwnedState::Inherited(from), owners: line, ..Owned::new(spec, launcher) },
+    );
     true
 }
 
 /// A ref that comes back has had more owners meanwhile. They may still need it, and then later owners ask them.
-pub fn extend_line(rt: &mut Runtime<impl Host>, state: &ReturnedRefState) {
+pub fn extend_owners(rt: &mut Runtime<impl Host>, state: &ReturnedRefState) {
     let ReturnedRefState::Pending { spec, line, .. } = state else { return };
     let Some(owned) = rt.owner.tasks.get_mut(&spec.call.task) else { return };
     for owner in [&rt.me].into_iter().chain(line) {
-        if !owned.line.contains(owner) {
-            owned.line.push(*owner);
+        if !owned.owners.contains(owner) {
+            owned.owners.push(*owner);
         }
     }
 }
@@ -105,7 +108,7 @@ pub fn unless_early(
     };
     let inner = value.outcome.refs().to_vec();
     owned.early.push((id, value));
-    inner.into_iter().for_each(|inner| objects::hold(rt, inner));
+    inner.into_iter().for_each(|inner| objects::retain(rt, inner));
     rt.objects.stop_asking(id);
     prune_inherited(rt, task);
     None
@@ -137,7 +140,7 @@ pub fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker:
         return false;
     };
     let (task, results) = (owned.spec.call.task, owned.spec.call.results());
-    owned.line.retain(|owner| *owner != maker);
+    owned.owners.retain(|owner| *owner != maker);
     if asks_earlier_owner(rt, task) {
         return true;
     }

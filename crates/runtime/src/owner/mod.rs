@@ -16,7 +16,7 @@ pub use self::backups::{
     backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, withdraw_backup, withdraw_backups,
 };
 pub use self::inherited::{
-    extend_line, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
+    extend_owners, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
 };
 pub use self::invariants::assert_invariants;
 pub use self::placement::{place_for_the_last_time, place_tasks};

@@ -18,7 +18,7 @@ pub struct Owned<A: Records> {
 
     pub state: OwnedState,
     /// Its known owners, from the one that sees it through. Empty while this peer is the only one.
-    pub line: Vec<PeerId>,
+    pub owners: Vec<PeerId>,
     /// The results of an inherited task that have come before the rest. They hold the refs inside them.
     pub(super) early: Vec<(ObjectId, Resolved)>,
     /// The current attempt's number.
@@ -91,7 +91,7 @@ impl<A: Records> Owned<A> {
             launcher,
 
             state: OwnedState::Ready,
-            line: Vec::new(),
+            owners: Vec::new(),
             early: Vec::new(),
             attempt: 1,
             retries_used: 0,
@@ -164,7 +164,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
 
 pub(super) fn own<H: Host>(rt: &mut Runtime<H>, owned: Owned<H::Agent>) {
     let (task, launcher) = (owned.spec.call.task, owned.launcher);
-    owned.spec.call.refs().for_each(|id| objects::hold(rt, id));
+    owned.spec.call.refs().for_each(|id| objects::retain(rt, id));
     rt.owner.argument_bytes += owned.spec.call.args.bytes.len();
     rt.owner.tasks.entry(task).insert_entry(Box::new(owned)).into_mut().debug.note_launch(rt.now);
     executor::add_child(rt, launcher, task);
@@ -315,7 +315,7 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
     owned.solo |= matches!(end, AttemptEnd::Crashed | AttemptEnd::Bystander);
     if owned.is_inherited() {
-        owned.line.clear();
+        owned.owners.clear();
         let early = std::mem::take(&mut owned.early);
         inherited::release_results(rt, &early);
     }

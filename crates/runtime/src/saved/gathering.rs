@@ -37,7 +37,7 @@ impl Gathering {
 }
 
 pub(super) fn begin_gathering(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>, purpose: Purpose) {
-    roots.iter().for_each(|id| objects::hold(rt, *id));
+    roots.iter().for_each(|id| objects::retain(rt, *id));
     if let Purpose::Submit { by, .. } = purpose {
         agent::begins_submit(rt, by);
     }

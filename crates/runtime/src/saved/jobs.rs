@@ -282,7 +282,7 @@ fn keep_for_polls(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let object = objects::keep(rt, id);
     let is_unawaited = object.outcome.is_none() && object.waiters.is_empty();
     if is_unawaited && rt.timers.set(Alarm::Release(id), rt.now + KEPT_FOR_POLLS) {
-        objects::hold(rt, id);
+        objects::retain(rt, id);
     }
 }
 
@@ -377,7 +377,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     agent::job_loaded(rt, job, true);
     objects::load_stored(rt, saved.objects);
     objects::add_result(rt, task.result(0), task, None);
-    objects::hold(rt, task.result(0));
+    objects::retain(rt, task.result(0));
     objects::wait_for(rt, task.result(0), Waiter::Job(job));
     let spec = Spec { call: saved.call, job, depth: 0 }.into();
     owner::own_job(rt, spec, takeovers + 1);
