@@ -33,7 +33,10 @@ pub enum Inquiry {
     /// The session wants its key. These are the inputs of the last that was sent.
     Keyed(Option<Box<Inputs>>),
     /// It has gone to an orphan's node, and asks again if it comes back.
-    Adopting,
+    /// If its last attempt was held, it may get that one back in the middle of `Redoing`.
+    Adopting {
+        was_held: bool,
+    },
     /// It is cleared, and redoes the work of an attempt that was lost while it waited for a pause.
     /// The clock has counted since its executor's last word.
     Redoing(Clock),
@@ -54,6 +57,9 @@ impl Inquiry {
     /// The callers of a lost attempt were waiting for the pause, and have been charged for the work that led to it.
     /// So they wait for as long as a pause is below the retry, which may take any time to come back to its own wait.
     pub fn take_hold(&mut self, hold: Hold, now: Duration) -> (Hold, Time) {
+        if let Self::Adopting { was_held: true } = self {
+            *self = Self::Redoing(Clock::from_zero(Pace::Stopped, now));
+        }
         let Self::Redoing(work) = self else { return (hold, ZERO) };
         let redone = work.read(now);
         if !stands_still(hold.below) {
@@ -171,7 +177,8 @@ fn clear(rt: &mut Runtime<impl Host>, task: TaskId, clearance: Clearance) {
         }
         Clearance::Adopt { at, version, renames, is_caught, is_paused } => {
             change_task(rt, task, |state| {
-                (state.asking, state.inquiry) = (false, Inquiry::Adopting);
+                let was_held = stands_still(state.reported.result);
+                (state.asking, state.inquiry) = (false, Inquiry::Adopting { was_held });
                 state.reported = hold_if(is_paused, Pace::Paused);
                 state.marker.iter_mut().for_each(|marker| marker.passive &= !is_caught);
             });

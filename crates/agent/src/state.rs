@@ -161,7 +161,7 @@ impl OwnedDebug {
     }
 
     pub(crate) fn is_adopting(&self) -> bool {
-        self.record.as_ref().is_some_and(|state| matches!(state.inquiry, Inquiry::Adopting))
+        self.record.as_ref().is_some_and(|state| matches!(state.inquiry, Inquiry::Adopting { .. }))
     }
 
     pub(crate) fn marker_mut(&mut self) -> Option<&mut Marker> {

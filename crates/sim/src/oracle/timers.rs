@@ -112,6 +112,7 @@ impl Oracle {
         if let LaunchNotice::Asks(question) = notice {
             let script = question.chain.last().and_then(|who| self.script_of(who.task));
             self.sent_marked.extend(script.map(|script| (script, session)));
+            self.pauses.asked.extend(script.map(|script| (script, self.now)));
         }
     }
 
@@ -119,7 +120,7 @@ impl Oracle {
     fn held_for_orphans_key(&self, script: ScriptId) -> Option<Duration> {
         let above = self.pauses.touched.keys().flat_map(|paused| self.line_of(*paused));
         let alike = above.filter(|it| self.plan.scripts[*it].function == self.plan.scripts[script].function);
-        self.last_harm(&self.hosts(alike)).filter(|_| self.may_be_retried(script))
+        self.last_harm(&self.hosts(alike)).filter(|_| self.pauses.asked.contains_key(&script))
     }
 
     /// Below a retry, a launch may wait for any task of its function that is paused or in a step, and its callers
@@ -132,9 +133,9 @@ impl Oracle {
         let in_hand =
             alike.map(|(it, at)| self.pauses.stepped.get(it).map_or(*at, |stepped| *stepped.max(at)));
         let until = in_hand.max().map(|at| at.saturating_add(TWIN_PATIENCE));
-        let launched = self.launches.values().filter(|it| it.script == script).map(|it| it.at).max()?;
-        let started = runs_of(script).map(|it| it.started).find(|at| *at >= launched).unwrap_or(self.now);
-        until.filter(|_| self.may_be_retried(script)).map(|until| until.min(started))
+        let asked = *self.pauses.asked.get(&script)?;
+        let started = runs_of(script).map(|it| it.started).find(|at| *at >= asked).unwrap_or(self.now);
+        until.map(|until| until.min(started))
     }
 
     /// When a timer on a script was last stopped by a pause of it, or kept from firing by a fault.

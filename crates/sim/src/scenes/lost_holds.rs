@@ -108,6 +108,24 @@ fn a_retry_holds_its_callers_before_it_waits_for_the_pause_again() {
 }
 
 #[test]
+fn it_does_so_when_it_is_cut_off_and_adopted_meanwhile() {
+    let (mut client, task) = (a_client(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+    let say = |client: &mut Runtime<SimHost>, attempt, result| {
+        let (hold, lag) = (Hold { below: Pace::Paused, result }, Default::default());
+        hear(client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt, hold, lag }));
+    };
+    launch_marked(&mut client, task);
+    get(&mut client, task.result(0));
+    say(&mut client, 1, Pace::Paused);
+    client.on_peer_lost(NODE);
+    hear(&mut client, SESSION, Debug::Command(Command::Retry(task, 1)));
+    let orphan = AttemptAt { peer: NODE, ticket: Ticket(2) };
+    hear(&mut client, SESSION, Debug::Command(super::clear(task, Some(orphan), true)));
+    say(&mut client, 2, Pace::Normal);
+    assert!(!times_out(client));
+}
+
+#[test]
 fn it_holds_them_neither_past_the_resume_nor_if_they_were_not_held_before() {
     let (adopted, resumed) = ((Pace::Paused, Pace::Normal), (Pace::Normal, Pace::Normal));
     assert!(get_of_retry_times_out(Pace::Paused, &[adopted, resumed]));

@@ -149,7 +149,10 @@ impl Oracle {
                 .iter()
                 .any(|it| it.maker == self.runs[id].script && matches!(it.fate, Fate::Unsure))
         };
-        let mut between = self.line_of_runs(paused).into_iter().skip_while(|id| *id != ancestor);
+        let line = self.line_of_runs(paused).into_iter().skip_while(|id| *id != ancestor);
+        let scripts: Vec<_> = line.map(|id| self.runs[id].script).collect();
+        // A retry may have taken an attempt's place between the two.
+        let mut between = (0..self.runs.len()).filter(|id| scripts.contains(&self.runs[*id].script));
         let is_attached = self.ancestry(paused).any(|it| it.marked_by != self.runs[paused].seen_by);
         self.line_of_runs(ancestor).into_iter().any(|id| is_lost(id) || is_retried(id))
             || between.any(|id| has_ended(id) && (is_lost(id) || is_attached || is_cancelled(id)))
