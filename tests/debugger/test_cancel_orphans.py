@@ -3,14 +3,16 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from debuggees import await_file, note, noted, notes, relay
 from debugging import at, event, result
 
 import hopstep
+from hopstep.debug import Session
 from hopstep.exceptions import TaskCancelledError, WorkerCrashedError
-from support import eventually, stop_in
+from support import PATIENCE, eventually, stop_in
 
 
 @pytest.fixture
@@ -71,3 +73,16 @@ def test_cancelling_a_job_reaches_a_task_whose_parent_has_failed_for_good(s, clu
     eventually(lambda: "retried" in notes(log))
     hopstep.cancel(ref)
     assert_ends_at_the_resume(s, ref, stop, log)
+
+
+def test_cancelling_a_paused_saved_job_outlasts_its_silent_owner(cluster, log):
+    with Session(node="n3") as s:
+        s.break_at(at("noted"))
+        with s.marking():
+            job = hopstep.submit(noted.options(node="n2"), log, 4)
+        stop = s.wait(PATIENCE)
+        cluster.freeze("n0")
+        assert ThreadPoolExecutor().submit(job.cancel).result(PATIENCE)
+        with pytest.raises(TaskCancelledError):
+            job.result(PATIENCE)
+        assert event(s, "cancel_waits").task_id == stop.task_id

@@ -1,7 +1,7 @@
 //! What takes more than one survey. The command and the Python package both do it through here.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::survey::{Answer, Question, Response, Survey, Whose};
 use hopstep_protocol::timing::SUSPECT_AFTER;
@@ -13,6 +13,7 @@ const ANSWER_WITHIN: Duration = SUSPECT_AFTER.saturating_add(Duration::from_secs
 const TRANSFER_WITHIN: Duration = Duration::from_secs(60);
 /// A saved job that is between owners is asked for again after this long.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+const POLL_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Cancellation {
@@ -67,8 +68,25 @@ pub trait Surveyor {
 
     fn survey(&mut self, survey: Survey) -> Result<Vec<Response>, Self::Error>;
 
-    /// Whether the saved job has a stored result by then, or is unknown.
-    fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<bool, Self::Error>;
+    /// Calls `ask` while it holds a ref to the saved job's result.
+    fn with_job_open<T>(&mut self, job: JobId, ask: impl FnOnce(&mut Self) -> T) -> T;
+
+    /// Whether an open job's result is known, after a sleep of this long.
+    fn poll_result(&mut self, job: JobId, after: Duration) -> Result<bool, Self::Error>;
+
+    /// Whether the saved job has a stored result by then, or is unknown. It polls, as a pause in the job would stop
+    /// the timer of a wait.
+    fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<bool, Self::Error> {
+        let deadline = Instant::now() + timeout;
+        self.with_job_open(job, |asker| {
+            while Instant::now() < deadline {
+                if asker.poll_result(job, POLL_EVERY)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
 
     fn ask_nodes(&mut self, question: Question) -> Result<Vec<Response>, Self::Error> {
         self.survey(Survey { question, asks_nodes: true, clients: Vec::new(), within: ANSWER_WITHIN })

@@ -71,14 +71,20 @@ impl Surveyor for Tool {
         }
     }
 
-    fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<bool, Error> {
+    fn with_job_open<T>(&mut self, job: JobId, ask: impl FnOnce(&mut Self) -> T) -> T {
         self.client.note(FromWorker::OpenJob(job));
+        let answer = ask(self);
+        self.client.note(FromWorker::Release(job.result()));
+        answer
+    }
+
+    fn poll_result(&mut self, job: JobId, after: Duration) -> Result<bool, Error> {
+        std::thread::sleep(after);
         let wait = |request| FromWorker::Wait {
-            waiting: Waiting::aside(Ticket::CLIENT, request, job.result(), Some(timeout)),
+            waiting: Waiting::aside(Ticket::CLIENT, request, job.result(), Some(Duration::ZERO)),
             count: 1,
         };
         let reply = self.ask(wait)?;
-        self.client.note(FromWorker::Release(job.result()));
         Ok(matches!(reply, Reply::Ready(ready) if !ready.is_empty()))
     }
 }

@@ -28,12 +28,18 @@ impl Surveyor for Asker<'_> {
         }
     }
 
-    fn await_result(&mut self, job: JobId, timeout: Duration) -> PyResult<bool> {
+    fn with_job_open<T>(&mut self, job: JobId, ask: impl FnOnce(&mut Self) -> T) -> T {
+        self.1.link.note(FromWorker::OpenJob(job));
+        let _result = ObjectRef::granted(&self.1.link, job.result());
+        ask(self)
+    }
+
+    fn poll_result(&mut self, job: JobId, after: Duration) -> PyResult<bool> {
         let Self(py, caller) = self;
-        caller.link.note(FromWorker::OpenJob(job));
-        let _result = ObjectRef::granted(&caller.link, job.result());
+        py.detach(|| std::thread::sleep(after));
+        py.check_signals()?;
         let request = caller.new_request();
-        let waiting = Waiting::aside(caller.live_ticket(*py)?, request, job.result(), Some(timeout));
+        let waiting = Waiting::aside(caller.live_ticket(*py)?, request, job.result(), Some(Duration::ZERO));
         let reply = caller.ask(*py, request, FromWorker::Wait { waiting, count: 1 }, Slot::Kept)?;
         Ok(matches!(reply, Reply::Ready(ready) if !ready.is_empty()))
     }
