@@ -51,6 +51,13 @@ Ending only launches of the stopped function was no better. Their parent read a 
 | An attach's report of a saved job's top-level attempt came after word of its failure, and erased that word. | A report of an attempt that is or was an orphan is stale. |
 | Two sessions each had a part of a job, and one's sweep left out what the other had marked. | It reports all that the asker has not marked. |
 | A node refused a sweep, as another session had the job's tasks there, and later marked their children for the asker. | A node that refuses does not go on looking. |
+| Two sessions each had a part of a job, and the retry's launch asked only its own. | The other session's part counts as a silent node's does. |
+| A catch gave a job up while its client was frozen. A task that still had its marker was then paused, and the client woke, dropped its own marker and retried. | A stop in such a job attaches again. |
+
+## A wrong answer
+
+Ending replaced work is right only if the session's judgement is. An attach stands in for a saved job's top-level task that has ended, as the job's next owner would run that again. It always named attempt 1.
+A session that knew attempt 1 to have failed then ended all that a later attempt had returned, and the client's refs were lost. The job's owner now keeps the last attempt's number.
 
 ## What stays
 

@@ -118,6 +118,7 @@ impl Engine {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
         }
         if !unattached {
+            self.attach_again_if_left(job);
             return self.show_unless_repeated(key, landing);
         }
         let late = landing.clone();

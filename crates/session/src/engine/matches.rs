@@ -11,6 +11,7 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
 use super::attach::Begun;
+use super::recent::Recent;
 use crate::limits::{MATCH_ROUND, MATCH_WAITS, MAX_PAUSED};
 use crate::{Error, EventKind, Result, Stop};
 
@@ -19,6 +20,8 @@ pub(super) struct Matches {
     /// Oldest first.
     waiting: BTreeMap<u64, Match>,
     next_round: Duration,
+    /// The jobs that were attached for a match that came to nothing. Their markers may be only partly undone.
+    left: Recent<JobId, MAX_PAUSED>,
 }
 
 struct Match {
@@ -222,6 +225,19 @@ impl Engine {
         if !self.wants(job) && self.stops_in_hand().all(|stop| stop.job != job) {
             let peers: BTreeSet<_> = self.peers.live_nodes().chain(job.client()).collect();
             peers.into_iter().for_each(|peer| self.command(peer, Command::Leave(job)));
+            self.matches.left.insert(job);
+        }
+    }
+
+    /// For a job in which a task has stopped. Its marker may have outlasted its ancestors', whose retries must ask too.
+    pub(super) fn attach_again_if_left(&mut self, job: JobId) {
+        if !self.matches.left.all().contains(&job) || self.wants(job) {
+            return;
+        }
+        match job.client() {
+            // A client that is silent finds this right behind the order to leave.
+            Some(client) => self.command(client, Command::Attach { job, passive: true }),
+            None => self.attach_at_owner(job, true, |_, _| {}),
         }
     }
 }

@@ -255,8 +255,8 @@ impl Engine {
                 self.command(from, Command::Confirm { job, is_wanted });
                 self.hear(from, Heard::Notice(notice));
             }
-            Notice::Swept(id, _) => {
-                self.sweeps.note_answer(from, id);
+            Notice::Swept(id, ref findings) => {
+                self.sweeps.note_answer(from, id, findings);
                 self.hear(from, Heard::Notice(notice));
             }
             Notice::Top(ref top) => {

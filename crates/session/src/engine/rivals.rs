@@ -76,8 +76,7 @@ impl Engine {
             "a retry may have made the same call".into()
         } else {
             let is_retried = self.retries.rivals.has_any_above(stop.job, stop.raw.who.depth);
-            let node = self.unswept_node(stop.job).filter(|_| is_retried)?;
-            format!("{} does not answer, and may have a retry of it", self.peers.title(node))
+            format!("{}, and may have a retry of it", self.unswept_part(stop.job).filter(|_| is_retried)?)
         };
         Some(format!("{stop} has outlived a task that launched it, and {what}"))
     }

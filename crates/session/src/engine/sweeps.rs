@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Notice, Refusal, SweepTarget};
+use hopstep_protocol::debug::{Command, Due, Notice, Refusal, SweepTarget};
 use hopstep_protocol::{JobId, PeerId};
 
 use super::Engine;
@@ -27,22 +27,30 @@ pub(super) struct Sweeps {
     waiting: Vec<AfterSweep>,
     /// The nodes that have yet to answer a sweep that has ended, each with that sweep and its jobs.
     overdue: BTreeMap<(PeerId, u64), Arc<[JobId]>>,
+    /// The jobs of which their latest sweep found another session to have a part.
+    shared: BTreeSet<JobId>,
     next: Vec<(SweepTarget, Then)>,
     /// When the oldest of those began for which someone is waiting.
     began: Option<Duration>,
 }
 
 impl Sweeps {
-    pub fn note_answer(&mut self, node: PeerId, id: u64) {
+    pub fn note_answer(&mut self, node: PeerId, id: u64, findings: &[(JobId, Result<Vec<Due>, Refusal>)]) {
         self.overdue.remove(&(node, id));
+        let taken = findings.iter().filter(|(_, it)| matches!(it, Err(Refusal::Taken { .. })));
+        self.shared.extend(taken.map(|(job, _)| *job));
     }
 }
 
 impl Engine {
-    /// A member that has yet to say what it has of the job.
-    pub(super) fn unswept_node(&self, job: JobId) -> Option<PeerId> {
+    /// Who has, or may have, a part of the job that launches without asking this session.
+    pub(super) fn unswept_part(&self, job: JobId) -> Option<String> {
         let overdue = self.sweeps.overdue.iter().filter(|(_, jobs)| jobs.contains(&job));
-        overdue.map(|((node, _), _)| *node).find(|node| !self.peers.is_evicted(*node))
+        let silent = overdue.map(|((node, _), _)| *node).find(|node| !self.peers.is_evicted(*node));
+        let silent = silent.map(|node| format!("{} does not answer", self.peers.title(node)));
+        silent.or_else(|| {
+            self.sweeps.shared.contains(&job).then(|| "another session has part of its job".into())
+        })
     }
 
     pub(super) fn sweep(&mut self, target: SweepTarget, began: Option<Duration>, then: Then) {
@@ -63,6 +71,7 @@ impl Engine {
         let (batch, began) = (std::mem::take(&mut self.sweeps.next), self.sweeps.began.take());
         let jobs: Vec<_> = batch.iter().map(|(target, _)| target.clone()).collect();
         self.sweeps.jobs = jobs.iter().map(|it| it.job).collect();
+        self.sweeps.shared.retain(|job| !self.sweeps.jobs.contains(job));
         let id = self.next_serial();
         let nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
         nodes.iter().for_each(|node| self.command(*node, Command::Sweep { id, jobs: jobs.clone() }));

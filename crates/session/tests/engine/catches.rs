@@ -166,3 +166,14 @@ fn a_match_stops_past_the_limit_and_no_later_pause_is_taken_for_it() {
     }
     assert_eq!((is_caught, raises(&mut bench, 2)), (true, false));
 }
+
+#[test]
+fn a_stop_in_a_job_that_is_being_left_marks_its_ancestors_again() {
+    let mut bench = matched_on(&[N1]);
+    owner_passes_it_to(&mut bench, &[who(2, N2)]);
+    (0..10).for_each(|_| bench.pass(SECOND));
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (_, Command::Leave(JOB)))));
+    bench.tell(N2, paused(&[who(1, N3), who(2, N2)], 1, Reason::Hardcoded, None));
+    let is_attach = |it: &Command| matches!(it, Command::Attach { job: JOB, passive: true });
+    assert!(bench.sent().iter().any(|(peer, command)| *peer == client() && is_attach(command)));
+}

@@ -173,6 +173,24 @@ fn a_parentless_task_stops_unless_another_retry_has_launched_its_function() {
 }
 
 #[test]
+fn a_parentless_task_does_not_stop_if_another_session_may_have_its_retry() {
+    for (is_retried, is_shared) in [(true, true), (true, false), (false, true)] {
+        let (mut bench, [top, _, mut own]) = (Bench::new(), family());
+        own.fingerprint.is_parentless = true;
+        if is_retried {
+            let function = top.function.clone();
+            let retry = Rival { job: JOB, depth: 0, function, retry_above: None, has_known_parent: false };
+            tell(&mut bench, &top, LaunchNotice::Found(retry));
+        }
+        if is_shared {
+            let taken = Refusal::Taken { session: hopstep_protocol::PeerId::guest(6), user: "bo".into() };
+            bench.tell(N2, Notice::Swept(1, vec![(JOB, Err(taken))]));
+        }
+        assert_eq!(is_shown(&mut bench, &[top, own]), !(is_retried && is_shared));
+    }
+}
+
+#[test]
 fn a_task_that_another_session_saw_adopted_fails_by_its_adopters_name() {
     let (mut bench, chain) = (Bench::new(), family());
     let adopter = Who { task: who(8, N1).task, ..chain[1].clone() };
