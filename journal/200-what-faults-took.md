@@ -22,7 +22,7 @@ Only the last was built.
 
 | option | verdict |
 |---|---|
-| Treat a lost attempt as a pause, with one clock | A timeout that a crash should fire would be met, even with nobody paused. |
+| Treat a lost attempt as a pause, with one clock | A timeout that a crash should fire would be met, even with nobody paused. It is kept only for a crash above a pause. |
 | Do not adopt an attempt that met a fault | Exact, but it runs a paused task again. |
 | Send ages in place of lags | Takes all network delay out, as [before](135-a-clock-for-each-result.md#options). |
 | Move an adopted tree's clocks to the adopter's time | Words that are on their way are then misread. |
@@ -48,6 +48,10 @@ One race in 100,000 seeds is too slow to work with. A build that gave three stat
 | The debugger's own delays are lag. | A retry waits 2 s for an ended session's last word, and lost its race by that. A timer can now fire up to 2 s late, which [I had mended before](135-a-clock-for-each-result.md#the-two-known-breaks) at the answer's cost. |
 | A stall is a fault's time. | A client that woke after 30 s dated everything in its sockets as new. A runtime that knows a session beats once a second, and counts a missed beat as lost. |
 | A wait reads all that it returned. | An adoption rewound a `get` that was being claimed, which then forgot its slow value. |
+
+**A retry on its way back to a paused child had a stopped clock.** That kept its callers from timing out, but its own timeout was never charged for the work that it did again,
+and `asyncio.sleep` in it hung until the resume. I found this by reading a seed whose timeout fired late. Now only its timers stop. Its clock runs, and starts where the lost attempt's did.
+Charging all of it failed a test in which the retry waits at a gate, so it is charged no more than its earlier attempts took.
 
 My own first version calibrated an adopted clock by when its first word arrived. If that word had been 3 s longer on its way than the next, the result came 3 s early.
 

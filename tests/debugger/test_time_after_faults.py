@@ -1,5 +1,6 @@
 """A pause and a fault together give the answer that the fault gives alone."""
 
+import asyncio
 import os
 import signal
 import time
@@ -162,3 +163,27 @@ def test_an_adopted_task_takes_its_whole_time_however_soon_it_ends(s, tmp_path):
     eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
     stop.resume()
     assert hopstep.get(ref) == "late"
+
+
+@hopstep.remote(num_cpus=0, max_retries=1)
+async def works_around_a_child(folder):
+    sign_in(folder, "middle")
+    time.sleep(2)
+    await asyncio.sleep(0.1)
+    await quick.remote()
+    time.sleep(2)
+    return "met"
+
+
+@pytest.mark.parametrize(("timeout", "answer"), [(3.5, "missed"), (10, "met")])
+def test_a_retry_is_charged_for_the_work_that_brings_it_back_to_its_paused_child(s, tmp_path, timeout, answer):
+    s.break_at("quick")
+    ref = launch(s, works_around_a_child.options(timeout=timeout), tmp_path)
+    stop = s.wait(PATIENCE)
+    kill(tmp_path, "middle")
+    eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
+    stop.resume()
+    try:
+        assert hopstep.get(ref) == answer
+    except TaskTimeoutError:
+        assert answer == "missed"

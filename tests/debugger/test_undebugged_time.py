@@ -11,7 +11,7 @@ import pytest
 
 import hopstep
 from hopstep.debug import Session, StillWaiting
-from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
+from hopstep.exceptions import GetTimeoutError, TaskCancelledError, TaskTimeoutError
 from support import PATIENCE, launch
 
 TIMEOUT, SLOW, PAUSE = 2.0, 3.5, 5.0
@@ -484,3 +484,38 @@ def test_a_future_that_a_pause_held_earlier_lets_no_get_meet_its_deadline(s):
         time.sleep(PAUSE)
         stop.resume()
     assert hopstep.get(ref) == "late"
+
+
+def leaves_its_child():
+    return hopstep.get([quick.remote(), slow()][1])
+
+
+def test_a_task_that_ends_before_its_child_is_resumed_still_misses_its_timeout(s):
+    s.break_at("quick")
+    ref = launch(s, call.options(timeout=TIMEOUT, max_retries=0), leaves_its_child)
+    stop = s.wait(PATIENCE)
+    assert or_late(hopstep.get, ref) == "late"
+    assert stop.eval("1 + 1") == "2"
+
+
+@hopstep.remote(num_cpus=0, timeout=3 * TIMEOUT / 2, max_retries=0)
+def pauses_beside_a_failing_child(cancels):
+    ref = sleep.options(timeout=SLOW + 0.5, max_retries=0).remote("never", 60)
+    breakpoint()
+    if cancels:
+        hopstep.cancel(ref)
+    try:
+        hopstep.get(ref, timeout=TIMEOUT)
+    except GetTimeoutError:
+        return "late"
+    except (TaskTimeoutError, TaskCancelledError):
+        return "failed"
+
+
+@pytest.mark.parametrize(("cancels", "answer"), [(False, "late"), (True, "failed")])
+def test_a_failure_during_a_pause_comes_no_sooner_unless_it_is_cancelled(s, cancels, answer):
+    ref = launch(s, pauses_beside_a_failing_child, cancels)
+    stop = s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    stop.resume()
+    assert hopstep.get(ref) == answer

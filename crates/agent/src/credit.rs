@@ -8,7 +8,7 @@ mod owner;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, History, Pace, Timeline};
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::objects::Waiter;
 use hopstep_runtime::view::owner::OwnedState;
@@ -37,7 +37,7 @@ pub struct ResultTime {
     pub sure_lag: Time,
     /// The part of its lag that its source does not know of. `None` until a new source has spoken.
     untold: Option<Time>,
-    /// It comes from work whose lag nobody counted.
+    /// It comes from work whose lag nobody counted, or it was cancelled.
     is_misdated: bool,
     pub timeline: Timeline,
     pub saved_job: Option<JobId>,
@@ -92,8 +92,9 @@ pub(crate) fn arrival(rt: &Runtime<impl Host>, id: ObjectId) -> Arrival {
         None if rt.objects.is_pending(id) => result.map(|it| it.clock).unwrap_or_default().read(rt.now),
         _ => result.and_then(|it| it.ended).unwrap_or(LONG_AGO),
     };
-    // A cancellation would have cut a failure short, if a pause had not delayed it.
-    let is_cut_short = matches!(rt.objects.outcome(id), Some(Outcome::Failed(..)));
+    // Only these failures come at a point in the task's own work.
+    let is_timed = |it: &Failure| matches!(it, Failure::TimedOut | Failure::Crashed | Failure::OutOfMemory);
+    let is_cut_short = matches!(rt.objects.outcome(id), Some(Outcome::Failed(it, _)) if !is_timed(it));
     // A saved job counts only its own pauses, and not those before its `submit`.
     let is_job = JobId::with_result(id).is_some() && rt.objects.get(&id).is_some_and(|it| it.task.is_none());
     let known = result.filter(|it| it.is_known && !it.is_misdated && !is_cut_short && !is_job);
@@ -117,6 +118,13 @@ pub(crate) fn earliest_pending(
     let is_past = |it: &Arrival| it.is_known && it.at < time(rt.now) - NEGLIGIBLE;
     let late = arrivals.filter(|(it, is_late)| it.at != LONG_AGO && (*is_late || is_past(it)));
     late.map(|(it, _)| it.at).min()
+}
+
+/// With no pause to delay it, the cancellation might have come before the result did.
+pub(crate) fn note_cancellation(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    if let Some(watch) = existing_watch(rt, id) {
+        watch.time.is_misdated = true;
+    }
 }
 
 /// Has the end of a pending result noted.

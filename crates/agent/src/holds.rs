@@ -57,21 +57,23 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(state) = &mut attempt.debug.record else { return };
     state.pause_share = (!state.pauses.is_empty()).then(|| rt.room.pauses.clone());
     let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
-    let is_kept_back = state.replaying || state.is_twin || state.caught_by.is_some() || state.cancelled;
+    let is_kept_back = state.is_twin || state.caught_by.is_some() || state.cancelled;
     let held = paused.max(pace_if(is_kept_back, Pace::Stopped));
     let work = pace_if(state.setting_up, Pace::Stopped).max(state.tracing);
     let own = held.max(work);
     // A sleep goes on through a pause, so the result falls behind only once that is over.
-    let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1 && !state.replaying;
+    let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1;
     let awaited = state.waits.slowest().max(state.launching);
     let result = if is_sleeping { Pace::Sleeping } else { own }.max(awaited);
-    let hold = Hold { below: own.max(state.children.slowest()), result };
+    // A retry on its way back to a pause stops every timer, but its own clock runs.
+    let replay = pace_if(state.replaying, Pace::Stopped);
+    let hold = Hold { below: own.max(replay).max(state.children.slowest()), result: result.max(replay) };
     let old = std::mem::replace(&mut state.hold, hold);
     if old.below.max(hold.below) == Pace::Paused {
         state.paused_at = Some(rt.now);
     }
     state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut rt.timers, rt.now);
-    state.time.set_pace(own, hold, state.marker.is_some(), rt.now);
+    state.time.set_pace(own, result, state.timer.pace, state.marker.is_some(), rt.now);
     let is_owed = std::mem::take(&mut state.unreported);
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited) == Pace::Normal);
     reports::report_if_news(rt, ticket, is_owed);
@@ -82,10 +84,11 @@ pub(crate) fn on_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if attempt_state(rt, ticket).is_some() {
         preforks::note_warm(rt, ticket);
         reports::linger_if_landing(rt, ticket);
+        let now = rt.now;
         change_attempt(rt, ticket, |state| {
             // Its timeout has just been set, at the normal pace.
             state.timer = Default::default();
-            state.time.start();
+            state.time.start(now);
             state.setting_up = false;
             state.entry = None;
         });

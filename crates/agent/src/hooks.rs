@@ -75,7 +75,8 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     #[inline]
     fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker) {
         if !rt.agent.is_dormant() {
-            renaming::with_refs_renamed(rt, worker, message)
+            renaming::with_refs_renamed(rt, worker, message);
+            race::on_worker_message(rt, message)
         }
     }
 

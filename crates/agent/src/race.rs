@@ -7,13 +7,14 @@ mod clock;
 mod deadlines;
 mod futures;
 mod jobs;
+mod replay;
 mod stalls;
 mod timelines;
 mod uncharged;
 
 use std::time::Duration;
 
-pub use clock::AttemptTime;
+pub use clock::{AFTERMATH, AttemptTime};
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::Reply;
 use hopstep_protocol::{ObjectId, Outcome, Ticket};
@@ -27,10 +28,13 @@ pub(crate) use self::clock::{
     clock_of, clock_settled, head_start, keep_time, on_prepared, passes_time_on_until,
 };
 use self::clock::{end_request_at, set_clock, spend_timeout};
-pub(crate) use self::deadlines::{extends_timeout, is_too_late, misses_deadline, on_timed_out};
+pub(crate) use self::deadlines::{
+    extends_timeout, is_too_late, misses_deadline, on_timed_out, on_worker_message,
+};
 use self::futures::{forget_future, is_future, queue_future, release_futures};
 use self::jobs::end_of_own_job;
 pub(crate) use self::jobs::{hear_job_took, on_begins_submit, on_submitting, tell_submitter};
+pub(crate) use self::replay::bound_replay;
 pub(crate) use self::stalls::{beat_if_due, note_work_on, stall_just_ended};
 pub(crate) use self::timelines::{arrival_for, reader, renew, take_renewed};
 use self::uncharged::charge_wait;

@@ -10,7 +10,7 @@ use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
 use super::{ResultTime, earliest_pending, result_time, saved_job_of, set_result, time_result};
-use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, time};
+use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, stands_still, time};
 use crate::race;
 use crate::race::Reader;
 use crate::runtime::Host;
@@ -46,6 +46,7 @@ impl ResultTime {
 
 /// A launch after a pause is late by as much, even if the session has detached since.
 pub(crate) fn inherit_lag(rt: &mut Runtime<impl Host>, launcher: Ticket, task: TaskId) {
+    race::bound_replay(rt, launcher);
     let (now, reader) = (rt.now, race::reader(rt, launcher));
     let lag = race::clock_of(rt, launcher).map(|clock| clock.lag(now));
     let sure_lag = lag.and(attempt_state(rt, launcher)).map(|state| state.time.sure_lag(now));
@@ -88,16 +89,26 @@ pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor:
         is_renewed |= result_time(rt, *id).is_some_and(|it| it.timeline.is_renewed);
     }
     let clean = result.attempts.clean_start.unwrap_or(clean);
+    // A crash above a pause must not make the callers time out, so this retry begins where the lost attempt did.
+    let is_held = owned.debug.record.as_ref().is_some_and(|it| stands_still(it.reported.result));
+    let mut redone = result.timeline.redone;
+    if owned.attempt > 1 && is_held {
+        redone = redone.max(start - result.attempts.dispatched.map_or(launched, |(earlier, _)| earlier));
+        start = start.min(clean + result.timeline.lost);
+    }
 
     let (lag, attempt) = (time(now) - start, owned.attempt);
     let own = owned.debug.record.as_ref().map(|state| state.timed_until);
     let until = own.max(owned.launcher.and_then(|launcher| race::passes_time_on_until(rt, launcher)));
-    let lasts = until.map_or(Duration::ZERO, |until| until.saturating_sub(now));
+    // A task that the debugger has held is timed however long that took, and whoever launched it.
+    let renewed = own.map_or(Duration::ZERO, |_| race::AFTERMATH);
+    let lasts = until.filter(|until| now < *until).map_or(renewed, |until| until - now);
     let (is_timed, is_late) = (owned.debug.marker().is_some() || !lasts.is_zero(), lag.abs() > NEGLIGIBLE);
     let is_adopting = owned.debug.is_adopting();
     set_results(rt, task, |result| {
         result.count_faults(start, clean);
         result.timeline.is_renewed |= is_renewed;
+        result.timeline.redone = redone;
         result.untold = Some(if is_timed && is_late { ZERO } else { lag });
         let (clean_start, dispatched) = (Some(clean), Some((start, lag)));
         result.attempts =
@@ -113,9 +124,11 @@ pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor:
 
 pub(crate) fn hear_executors_lag(rt: &mut Runtime<impl Host>, task: TaskId, attempt: u32, elapsed: Elapsed) {
     let (now, first_launch) = (rt.now, launch_before_retries(rt, task));
+    let stall = race::stall_just_ended(rt);
     set_results(rt, task, |result| {
         let at = time(now) - result.untold.unwrap_or_default() - elapsed.lag;
-        let began = at - result.timeline.lost - elapsed.age;
+        // For a task that nobody timed as it left.
+        let began = at - result.timeline.lost - elapsed.age - stall;
         let clean = *result.attempts.clean_start.get_or_insert(first_launch.unwrap_or(began).min(began));
         result.count_faults(at, clean + elapsed.age);
         result.attempts.heard_from = Some(attempt);

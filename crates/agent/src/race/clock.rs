@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Elapsed, Hold, Pace, Start, Timeline, ToTracer};
+use hopstep_protocol::debug::{Elapsed, Pace, Start, Timeline, ToTracer};
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor;
@@ -11,6 +11,7 @@ use hopstep_runtime::view::executor::AttemptState;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::jobs::Submitted;
+use super::replay::follow_replay;
 use super::uncharged::Uncharged;
 use super::{begin_keeping_order, reader, release_futures, renew};
 use crate::credit;
@@ -21,7 +22,7 @@ use crate::send::tell_tracer;
 use crate::state::{attempt_state, change_attempt};
 
 /// What a job launches is timed for this long after its session has left it. It must not pay for ever.
-const AFTERMATH: Duration = Duration::from_secs(60);
+pub const AFTERMATH: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct AttemptTime {
@@ -29,9 +30,11 @@ pub struct AttemptTime {
     /// Its lag is the part of `clock`'s that is a guess: the attempt's own thread may have been running meanwhile.
     guessed: Clock,
     /// The lag that it began with.
-    inherited: Time,
+    pub(super) inherited: Time,
     /// The latest end of any of its waits. Its result comes no sooner.
-    latest: Option<Time>,
+    pub(super) latest: Option<Time>,
+    /// Its age as it began to make its way back to a paused descendant, until it gets there.
+    pub(super) replays_from: Option<Time>,
     /// `None` while it is marked.
     timed_until: Option<Duration>,
     /// The paces of the waits that block its own thread.
@@ -64,7 +67,8 @@ impl AttemptTime {
     }
 
     /// Its timeout has just been set.
-    pub fn start(&mut self) {
+    pub fn start(&mut self, now: Duration) {
+        self.uncharged.settle(now);
         (self.is_overdue, self.lost_at_start) = (false, self.timeline.lost);
     }
 
@@ -75,10 +79,9 @@ impl AttemptTime {
         Elapsed { lag: time(now) - at, age: at - (time(arrived) - self.inherited) - lost }
     }
 
-    /// `own` is what the debugger does to the attempt itself, and `hold` includes its children and what it waits for.
-    pub fn set_pace(&mut self, own: Pace, hold: Hold, is_marked: bool, now: Duration) {
-        let pace = hold.result;
-        self.uncharged.set_pace(hold, now);
+    /// `own` is what the debugger does to the attempt itself, and `pace` includes what it waits for.
+    pub fn set_pace(&mut self, own: Pace, pace: Pace, timeout: Pace, is_marked: bool, now: Duration) {
+        self.uncharged.set_pace(pace, timeout, now);
         let is_sure = own.max(self.blocked.slowest()) >= Pace::Stopped;
         self.guessed.set_pace(if is_sure { Pace::Normal } else { pace }, now);
         self.has_changed |= pace != self.clock.pace;
@@ -194,6 +197,7 @@ pub(super) fn end_request_at(
 
 /// The attempt's pace has been worked out.
 pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    follow_replay(rt, ticket);
     let Some(attempt) = rt.executor.debug_mut(ticket) else { return };
     let Some(state) = attempt.debug.record.as_mut() else { return };
     if !state.ordered {

@@ -4,13 +4,16 @@
 //! The results' own times have the last word, as the others go on meanwhile.
 
 use hopstep_protocol::ObjectId;
+use hopstep_protocol::worker::FromWorker;
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor;
 use hopstep_runtime::view::requests::Goal;
 
-use super::{arrival_for, holds_out, order_of, reader};
+use super::{arrival_for, bound_replay, holds_out, order_of, reader};
 use crate::credit;
 use crate::pace::{NEGLIGIBLE, TOLERANCE, ZERO};
 use crate::runtime::{Alarm, Host, Request};
+use crate::state::attempt_state;
 
 /// Whether a result is here, but with no pause would have missed the request's timeout.
 pub(crate) fn is_too_late(rt: &Runtime<impl Host>, request: &Request, id: ObjectId) -> bool {
@@ -59,5 +62,19 @@ pub(crate) fn extends_timeout(rt: &mut Runtime<impl Host>, key: u64) -> bool {
 pub(crate) fn on_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
     if let Some(state) = rt.requests.debug_mut(key).and_then(|request| request.debug.record.as_mut()) {
         state.has_timed_out = true;
+    }
+}
+
+pub(crate) fn on_worker_message(rt: &mut Runtime<impl Host>, message: &FromWorker) {
+    match *message {
+        FromWorker::Cancel(id) | FromWorker::CancelAs(id, _) => credit::note_cancellation(rt, id),
+        FromWorker::Finished { ticket, .. } => {
+            bound_replay(rt, ticket);
+            // A paused descendant has kept its timeout from firing.
+            if attempt_state(rt, ticket).is_some_and(|state| state.time.is_overdue) {
+                executor::attempt_timed_out(rt, ticket);
+            }
+        }
+        _ => {}
     }
 }

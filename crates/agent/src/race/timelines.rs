@@ -34,7 +34,7 @@ pub(crate) fn reader(rt: &Runtime<impl Host>, ticket: Ticket) -> Reader {
 
 /// A result's time, by a reader's clock.
 pub(crate) fn arrival_for(rt: &Runtime<impl Host>, reader: Reader, id: ObjectId) -> Arrival {
-    let (arrival, Timeline { lost, shift, is_renewed }) = (credit::arrival(rt, id), reader.timeline);
+    let (arrival, Timeline { lost, shift, is_renewed, .. }) = (credit::arrival(rt, id), reader.timeline);
     let Some(result) = credit::result_time(rt, id).filter(|_| arrival.is_known) else {
         return Arrival { not_before: end_of_own_job(rt, reader, id).unwrap_or(LONG_AGO), ..arrival };
     };

@@ -1,12 +1,12 @@
 //! A paused child stops its parent's timeout even while the parent waits for another, which the pause does not delay.
 //!
-//! That time is charged when the wait ends, and the timeout fires after the resume. Time in the parent's own code is
+//! That time is charged when the wait ends, and the timeout fires after the resume or as the parent ends. Time in the parent's own code is
 //! never charged, as that may be polling the paused child.
 
 use std::time::Duration;
 
 use hopstep_protocol::Ticket;
-use hopstep_protocol::debug::{Hold, Pace};
+use hopstep_protocol::debug::Pace;
 use hopstep_runtime::Runtime;
 
 use super::spend_timeout;
@@ -23,10 +23,15 @@ pub struct Uncharged {
 }
 
 impl Uncharged {
-    pub fn set_pace(&mut self, hold: Hold, now: Duration) {
-        let pace = hold.below.max(hold.result);
-        self.timeout.set_pace(if stands_still(pace) { Pace::Stopped } else { pace }, now);
-        self.clock.set_pace(hold.result, now);
+    pub fn set_pace(&mut self, clock: Pace, timeout: Pace, now: Duration) {
+        self.timeout.set_pace(if stands_still(timeout) { Pace::Stopped } else { timeout }, now);
+        self.clock.set_pace(clock, now);
+    }
+
+    /// Gives the reading at the last call.
+    pub fn settle(&mut self, now: Duration) -> Time {
+        let reading = self.read(now);
+        std::mem::replace(&mut self.settled, reading)
     }
 
     pub fn read(&self, now: Duration) -> Time {
@@ -40,7 +45,6 @@ pub(super) fn charge_wait(rt: &mut Runtime<impl Host>, ticket: Ticket, began: Ti
         return;
     };
     let uncharged = &mut state.time.uncharged;
-    let reading = uncharged.read(rt.now);
-    let owed = reading - began.max(std::mem::replace(&mut uncharged.settled, reading));
+    let owed = uncharged.read(rt.now) - began.max(uncharged.settle(rt.now));
     spend_timeout(rt, ticket, most.into_iter().fold(owed, Ord::min).max(ZERO));
 }

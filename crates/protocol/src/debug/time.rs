@@ -19,6 +19,8 @@ pub struct Timeline {
     pub shift: Time,
     /// It or an ancestor is a retry after a fault, or was adopted.
     pub is_renewed: bool,
+    /// The longest that an earlier attempt of it or of an ancestor had run, which bounds the work that it does again.
+    pub redone: Time,
 }
 
 /// Where an attempt's clock begins.
