@@ -14,6 +14,7 @@ use hopstep_protocol::limits::{ASSURANCE, GRACE, VOUCHES_AFTER_END};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
+use crate::pace::stands_still;
 use crate::permits::Permits;
 use crate::runtime::Host;
 use crate::send::{notify, set_alarm};
@@ -119,6 +120,9 @@ pub(crate) fn waits_out_last_word(rt: &mut Runtime<impl Host>, task: TaskId) -> 
     let left = state.vouched_until.saturating_sub(rt.now);
     if left.is_zero() {
         state.was_evicted = false;
+    } else if state.marker.is_some() && stands_still(state.reported.result) {
+        // Another session has it now, and will say whether a pause is still below it.
+        set_alarm(rt, Alarm::LastWord(task), left);
     } else {
         // No pause is left, so the callers' timers run meanwhile.
         change_task(rt, task, |state| state.reported = Default::default());

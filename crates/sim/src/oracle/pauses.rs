@@ -22,8 +22,8 @@ pub struct Pauses {
     pub touched: BTreeMap<ScriptId, Duration>,
     /// When each of those was last in a step.
     pub stepped: BTreeMap<ScriptId, Duration>,
-    /// When a launch of each script last asked a session whether to run.
-    pub asked: BTreeMap<ScriptId, Duration>,
+    /// When each script's launches last asked a session whether to run.
+    pub asked: BTreeMap<ScriptId, BTreeMap<TaskId, Duration>>,
     /// The sessions that have traced each script.
     pub traced: BTreeSet<(ScriptId, PeerId)>,
     /// The runs that are paused, and when each run last paused.

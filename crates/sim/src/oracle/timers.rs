@@ -110,9 +110,11 @@ impl Oracle {
     /// A launch that asks its session is that session's, even if nothing has traced it or its parent.
     pub(super) fn note_launch_notice(&mut self, session: PeerId, notice: &LaunchNotice) {
         if let LaunchNotice::Asks(question) = notice {
-            let script = question.chain.last().and_then(|who| self.script_of(who.task));
-            self.sent_marked.extend(script.map(|script| (script, session)));
-            self.pauses.asked.extend(script.map(|script| (script, self.now)));
+            let Some(task) = question.chain.last().map(|who| who.task) else { return };
+            if let Some(script) = self.script_of(task) {
+                self.sent_marked.insert((script, session));
+                self.pauses.asked.entry(script).or_default().insert(task, self.now);
+            }
         }
     }
 
@@ -127,15 +129,16 @@ impl Oracle {
     /// wait with it.
     fn held_for_twin(&self, script: ScriptId) -> Option<Duration> {
         let scripts = &self.plan.scripts;
-        let runs_of = |script| self.runs.iter().filter(move |it| it.script == script);
         let alike =
             self.pauses.touched.iter().filter(|(it, _)| scripts[**it].function == scripts[script].function);
         let in_hand =
             alike.map(|(it, at)| self.pauses.stepped.get(it).map_or(*at, |stepped| *stepped.max(at)));
         let until = in_hand.max().map(|at| at.saturating_add(TWIN_PATIENCE));
-        let asked = *self.pauses.asked.get(&script)?;
-        let started = runs_of(script).map(|it| it.started).find(|at| *at >= asked).unwrap_or(self.now);
-        until.map(|until| until.min(started))
+        let started = |(task, asked): (&TaskId, &Duration)| {
+            let runs = self.runs.iter().filter(|it| it.task.is_some_and(|it| it.1 == *task));
+            runs.map(|it| it.started).find(|at| at >= asked).unwrap_or(self.now)
+        };
+        Some(until?.min(self.pauses.asked.get(&script)?.iter().map(started).max()?))
     }
 
     /// When a timer on a script was last stopped by a pause of it, or kept from firing by a fault.

@@ -7,7 +7,7 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRefState, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{JobId, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
@@ -123,6 +123,23 @@ fn it_does_so_when_it_is_cut_off_and_adopted_meanwhile() {
     hear(&mut client, SESSION, Debug::Command(super::clear(task, Some(orphan), true)));
     say(&mut client, 2, Pace::Normal);
     assert!(!times_out(client));
+}
+
+#[test]
+fn a_retry_that_waits_out_an_earlier_sessions_word_keeps_its_hold() {
+    let (mut client, task) = (a_client(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+    let (job, next) = (JobId(task), PeerId::guest(0xe2));
+    launch_marked(&mut client, task);
+    hear(&mut client, SESSION, Debug::Command(Command::End));
+    for command in [Command::Attach { job, passive: false }, Command::Confirm { job, is_wanted: true }] {
+        hear(&mut client, next, Debug::Command(command));
+    }
+    get(&mut client, task.result(0));
+    let (hold, lag) = (Hold { below: Pace::Paused, result: Pace::Paused }, Default::default());
+    hear(&mut client, NODE, Debug::Agent(AgentMessage::Hold { task, attempt: 1, hold, lag }));
+    client.on_member(&Member { up: false, ..the_node() });
+    hear(&mut client, next, Debug::Command(Command::Retry(task, 1)));
+    assert_eq!(hopstep_agent::is_result_held(&client, task.result(0)), Some(true));
 }
 
 #[test]

@@ -149,13 +149,17 @@ impl Oracle {
                 .iter()
                 .any(|it| it.maker == self.runs[id].script && matches!(it.fate, Fate::Unsure))
         };
+        // A hold that passes over an ended task is sent again when its channel is lost.
+        let is_cut_off =
+            self.severed.get(&self.runs[ancestor].peer).is_some_and(|at| self.now < *at + LATENESS);
         let line = self.line_of_runs(paused).into_iter().skip_while(|id| *id != ancestor);
         let scripts: Vec<_> = line.map(|id| self.runs[id].script).collect();
         // A retry may have taken an attempt's place between the two.
         let mut between = (0..self.runs.len()).filter(|id| scripts.contains(&self.runs[*id].script));
         let is_attached = self.ancestry(paused).any(|it| it.marked_by != self.runs[paused].seen_by);
         self.line_of_runs(ancestor).into_iter().any(|id| is_lost(id) || is_retried(id))
-            || between.any(|id| has_ended(id) && (is_lost(id) || is_attached || is_cancelled(id)))
+            || between
+                .any(|id| is_cancelled(id) || has_ended(id) && (is_lost(id) || is_attached || is_cut_off))
     }
 
     /// At the end of each of a runtime's turns.
