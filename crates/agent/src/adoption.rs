@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Adoption, AgentMessage, Elapsed, Halt, LaunchNotice, Reason, Token};
 use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::timing::ADOPTION_PATIENCE;
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor::{outcomes_of, refs_in};
@@ -23,8 +24,6 @@ use crate::send::{cancel_alarm, set_alarm, tell_agent};
 use crate::state::{attempt_state, attempts_where, change_attempt, route_of};
 use crate::{Alarm, halt, keys, launches, orphans, race, renaming};
 
-/// How long an orphan that is no longer paused, or its result, waits to be adopted.
-pub const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
 /// A result that was probably delivered is kept only if it and its inputs are this small.
 const KEPT_BYTES: usize = 4 << 20;
 /// Values that come within this time make one new key.

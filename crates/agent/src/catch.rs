@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Catch, Notice, OfferDebug, Reason, ToTracer};
+use hopstep_protocol::timing::KEEP_MATCH_FOR;
 use hopstep_protocol::{JobId, PeerId, Role, Ticket, WorkerId};
 use hopstep_runtime::view::executor;
 use hopstep_runtime::{DebugAttempt, Runtime};
@@ -11,9 +12,6 @@ use crate::runtime::Host;
 use crate::send::{cancel_alarm, notify, route_to, set_alarm, tell_tracer};
 use crate::state::{attempt_state, attempts_where, change_attempt};
 use crate::{Alarm, marking, subscriptions};
-
-/// A matching task runs on if the session says nothing of it for this long.
-const TAKE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Catching {
     pub session: PeerId,
@@ -140,13 +138,13 @@ fn offer_match(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId, cat
         return let_caught_go(rt, ticket);
     }
     notify(rt, session, Notice::Matched { ticket, catch, job, task });
-    set_alarm(rt, Alarm::Untaken(ticket), TAKE_PATIENCE);
+    set_alarm(rt, Alarm::Untaken(ticket), KEEP_MATCH_FOR);
 }
 
 pub(crate) fn keep_match(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
     if attempt_state(rt, ticket).is_some_and(|state| state.caught_by == Some(session)) {
         cancel_alarm(rt, Alarm::Untaken(ticket));
-        set_alarm(rt, Alarm::Untaken(ticket), TAKE_PATIENCE);
+        set_alarm(rt, Alarm::Untaken(ticket), KEEP_MATCH_FOR);
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
-use hopstep_protocol::limits::{ASSURANCE, GRACE, VOUCHES_AFTER_END};
+use hopstep_protocol::timing::{ASSURANCE, GRACE, VOUCHES_AFTER_END};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Motion, Notice, Paused, Progress, StepError, StepId, StopId};
+use hopstep_protocol::timing::{REPORT_SILENCE_EVERY, SILENCE_RELAYED_FOR};
 use hopstep_protocol::{Demand, Lapse, PeerId, Silence};
 use hopstep_runtime::Runtime;
 
@@ -17,12 +18,9 @@ use crate::send::{notify, set_alarm, tell_agent};
 use crate::state::{attempt_state, attempts_where, tasks_where};
 use crate::{Alarm, catch, fence, showing, subscriptions};
 
-const ROUND: Duration = Duration::from_secs(1);
 /// By then the gateway of a frozen session has dropped it, so the voters can tell that from a cut link.
 const RELEASE_AFTER_ROUNDS: u32 = 5;
 const END_AFTER_ROUNDS: u32 = 45;
-/// A client repeats its report in every round.
-const RELAYED_FOR: Duration = Duration::from_secs(3);
 const MAX_RELAYED: usize = 256;
 const ENDED_REMEMBERED: usize = 1024;
 
@@ -112,7 +110,7 @@ pub(crate) fn relay_silence(
     }
     if session.is_guest() && !rt.me.is_guest() && leases.relayed.len() < MAX_RELAYED {
         let demand = if wants_release { Demand::Release } else { Demand::Wait };
-        leases.relayed.insert((session, client), (demand, rt.now + RELAYED_FOR));
+        leases.relayed.insert((session, client), (demand, rt.now + SILENCE_RELAYED_FOR));
         set_alarm(rt, Alarm::Leases, Duration::ZERO);
     }
 }
@@ -132,7 +130,7 @@ pub(crate) fn report_silences(rt: &mut Runtime<impl Host>) {
     let relayed = rt.agent.leases.relayed.iter();
     silences.extend(relayed.map(|(&(session, peer), &(demand, _))| Silence { session, peer, demand }));
     if !silences.is_empty() {
-        set_alarm(rt, Alarm::Leases, ROUND);
+        set_alarm(rt, Alarm::Leases, REPORT_SILENCE_EVERY);
     }
     if !rt.me.is_guest() {
         return rt.host.report_silences(silences);
@@ -145,7 +143,7 @@ pub(crate) fn report_silences(rt: &mut Runtime<impl Host>) {
 
 fn demand_on(rt: &mut Runtime<impl Host>, session: PeerId) -> Demand {
     let is_in_touch = match rt.me.is_guest() {
-        true => !rt.host.unanswering(ROUND / 2).contains(&rt.host.gateway()),
+        true => !rt.host.unanswering(REPORT_SILENCE_EVERY / 2).contains(&rt.host.gateway()),
         false => rt.host.has_lease(),
     };
     let is_blocked = waits_for_answer_of(rt, session);

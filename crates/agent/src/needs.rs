@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use hopstep_protocol::debug::{Notice, Progress, StepId};
-use hopstep_protocol::limits::SUSPECT_AFTER;
+use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{ObjectId, PeerId};
 use hopstep_runtime::Runtime;
 

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::Notice;
-use hopstep_protocol::limits::GRACE;
 use hopstep_protocol::peer::{Abort, Verdict};
+use hopstep_protocol::timing::{ADOPTION_PATIENCE, GRACE};
 use hopstep_protocol::{Failure, PeerId, Ticket};
 use hopstep_runtime::view::executor;
 use hopstep_runtime::view::owner::cancelled;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::{ADOPTION_PATIENCE, replaced};
+use crate::adoption::replaced;
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, relay, set_alarm};
 use crate::state::{attempt_state, change_attempt};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
-use hopstep_protocol::limits::MOVE_WITHIN;
+use hopstep_protocol::timing::MOVE_WITHIN;
 use hopstep_runtime::Runtime;
 use rustc_hash::FxHashMap;
 

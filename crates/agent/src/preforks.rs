@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Prefork, SessionRoute};
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::timing::PREPARED_FOR;
 use hopstep_protocol::worker::{Profile, ToWorker};
 use hopstep_protocol::{Call, PeerId, Ticket, WorkerId};
 use hopstep_runtime::view::lanes::LaneId;
@@ -17,8 +18,6 @@ use crate::send::set_alarm;
 use crate::warm_nodes::AFTER_STOP;
 use crate::{Alarm, subscriptions};
 
-/// For this long after a `Prepare`, a worker is kept empty for the session's step.
-const EXPECTED_FOR: Duration = Duration::from_secs(30);
 /// The node's own thread reads a function's pickle for its modules.
 const MOST_READ_BYTES: usize = 64 << 10;
 
@@ -43,7 +42,7 @@ pub(crate) fn expect_step(rt: &mut Runtime<impl Host>, from: PeerId, route: Sess
     let Some(subscription) = rt.agent.sessions.get_mut(&route.session) else { return };
     let (profile, now) = (prefork.profile.clone(), rt.now);
     subscription.used_at = Some(now);
-    subscription.expected = Some(ExpectedStep { until: now + EXPECTED_FOR, prefork, came_with: None });
+    subscription.expected = Some(ExpectedStep { until: now + PREPARED_FOR, prefork, came_with: None });
     if rt.blobs.get(profile.code).is_none() {
         // The next stop asks again.
         return rt.send(from, Message::NeedBlob(profile.code));

@@ -9,6 +9,7 @@ use std::time::Duration;
 use aho_corasick::AhoCorasick;
 use hopstep_protocol::debug::{AgentMessage, FromTracer, Pace, Renames, StepError, ToTracer};
 use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::timing::ADOPTION_PATIENCE;
 use hopstep_protocol::worker::{Ending, FromWorker, Launch};
 use hopstep_protocol::{ObjectId, Payload, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::objects::{Waiter, is_lost};
@@ -16,7 +17,6 @@ use hopstep_runtime::view::{executor, objects, requests};
 use hopstep_runtime::{DebugRequest, Runtime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::adoption::ADOPTION_PATIENCE;
 use crate::holds::Timed;
 use crate::runtime::Host;
 use crate::send::{fail_step, set_alarm, tell_agent, tell_tracer};

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::AgentMessage;
+use hopstep_protocol::timing::RENEW_PREPARE_AFTER;
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::view::balance;
 use hopstep_runtime::view::balance::LIGHT_CLIENT;
@@ -20,8 +21,6 @@ use crate::{Alarm, follow, preforks};
 
 /// A wider fan-out goes by load alone.
 const MOST_WARM_NODES: usize = 8;
-/// Tasks that may stop renew the wish for a preforked worker this often. Each stop does too.
-const RENEW_AFTER: Duration = Duration::from_secs(10);
 /// A stop is shown, and its locals are read, before a fork competes for the core.
 pub const AFTER_STOP: Duration = Duration::from_millis(30);
 
@@ -114,7 +113,7 @@ pub(crate) fn prepare_if_it_may_stop(rt: &mut Runtime<impl Host>, session: PeerI
     let Some(subscription) = rt.agent.sessions.get(&session) else { return };
     let mut breakpoints = subscription.config.iter().map(|config| &config.breakpoints);
     let may_stop = attempt.debug.is_awaited() || breakpoints.any(|it| it.on_raise || !it.points.is_empty());
-    let is_due = subscription.warm_nodes.prepared_at.is_none_or(|at| rt.now >= at + RENEW_AFTER);
+    let is_due = subscription.warm_nodes.prepared_at.is_none_or(|at| rt.now >= at + RENEW_PREPARE_AFTER);
     if may_stop && is_due && attempt.spec.call.options.spread {
         prepare_next_step(rt, ticket);
     }

@@ -20,8 +20,6 @@ pub const LAUNCH_RATION_BYTES: usize = 16 << 20;
 /// The most tasks that one worker has been offered and has not yet started.
 pub const MAX_OFFERS: usize = 256;
 
-pub use crate::timing::{ASSURANCE, GRACE, MOVE_WITHIN, SUSPECT_AFTER, VOUCHES_AFTER_END};
-
 /// For a count that a runtime works through or adds to. A message that has it past its limit is malformed.
 pub(crate) fn at_most<'de, const LIMIT: u32, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
     let count = u32::deserialize(from)?;

@@ -135,3 +135,67 @@ const _: () = {
         "a dead gateway is left before other nodes are suspected"
     );
 };
+
+// What a session, its agents and their tracers expect of each other.
+
+/// The longest wait for peers to acknowledge an edit, an attach or a listing.
+pub const ACK_WITHIN: Duration = Duration::from_secs(4);
+/// An attach is several waits in a row, which share this time.
+pub const ATTACH_WITHIN: Duration = Duration::from_millis(4500);
+/// Once that is used up, each of its last two waits still gets this.
+pub const SHORTEST_ATTACH_WAIT: Duration = Duration::from_millis(250);
+/// The longest that a catch's match waits for an attach to come down to it. An eviction takes far less.
+pub const MATCH_WAITS: Duration = Duration::from_secs(10);
+/// How often its node is told to keep it meanwhile, and how soon an attach that fell short is repeated.
+pub const MATCH_ROUND: Duration = Duration::from_millis(250);
+/// A matching task runs on if the session says nothing of it for this long.
+pub const KEEP_MATCH_FOR: Duration = Duration::from_secs(2);
+/// A tracer keeps a failed task's frames for a catch this long, unless its agent answers.
+pub const KEEP_FAILED_FRAMES_FOR: Duration = Duration::from_secs(15);
+/// The time limit on typed code that may import a library, or move a large value.
+pub const LONGEST_EVALUATION: Duration = Duration::from_secs(10);
+/// The session's longest wait for a tracer whose node still answers.
+pub const TRACER_ANSWERS_WITHIN: Duration = Duration::from_secs(15);
+/// A task that resumed this lately is still adopted by a retried ancestor.
+pub const LATELY_PAUSED: Duration = Duration::from_secs(60);
+/// How long an orphan that is no longer paused, or its result, waits to be adopted.
+pub const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
+/// A task that may stop asks again for a preforked worker after this long. Each stop does too.
+pub const RENEW_PREPARE_AFTER: Duration = Duration::from_secs(10);
+/// For this long after a `Prepare`, a worker is kept empty for the session's step.
+pub const PREPARED_FOR: Duration = Duration::from_secs(30);
+/// How often a runtime reports that a session is silent.
+pub const REPORT_SILENCE_EVERY: Duration = Duration::from_secs(1);
+/// A node passes a client's report of that on to the voters for this long.
+pub const SILENCE_RELAYED_FOR: Duration = Duration::from_secs(3);
+
+const _: () = {
+    assert!(
+        is_shorter(&[SUSPECT_AFTER, BENEFIT_OF_DOUBT], ACK_WITHIN),
+        "a silent peer is reported before a wait for it ends"
+    );
+    assert!(is_shorter(&[ACK_WITHIN], ERROR_WITHIN), "a wait for a silent peer ends in time");
+    assert!(
+        !is_shorter(&[ERROR_WITHIN], ATTACH_WITHIN.saturating_add(SHORTEST_ATTACH_WAIT.saturating_mul(2))),
+        "an attach ends in time"
+    );
+    assert!(is_shorter(&[SUSPECT_AFTER], MATCH_WAITS), "a match outwaits an eviction");
+    assert!(is_shorter(&[MATCH_ROUND], KEEP_MATCH_FOR), "a match is renewed before it runs on");
+    assert!(
+        is_shorter(&[MATCH_WAITS, KEEP_MATCH_FOR], KEEP_FAILED_FRAMES_FOR),
+        "the agent answers before the tracer gives up"
+    );
+    assert!(
+        is_shorter(&[LONGEST_EVALUATION], TRACER_ANSWERS_WITHIN),
+        "the tracer answers before the session gives up"
+    );
+    assert!(
+        !is_shorter(&[ADOPTION_PATIENCE], LATELY_PAUSED),
+        "a node keeps an orphan for as long as its session looks for it"
+    );
+    assert!(is_shorter(&[RENEW_PREPARE_AFTER], PREPARED_FOR), "a preforked worker is kept between requests");
+    assert!(
+        is_shorter(&[REPORT_SILENCE_EVERY, LONGEST_BEAT_ROUND], SILENCE_RELAYED_FOR),
+        "a client's report reaches every voter"
+    );
+};

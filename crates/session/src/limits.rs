@@ -17,30 +17,16 @@ pub const CATCH_LASTS: Duration = Duration::from_secs(600);
 pub(crate) const CATCH_SEEN_WITHIN: Duration = Duration::from_secs(1);
 pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 
-/// The longest wait for peers to acknowledge an edit, an attach or a listing.
-pub(crate) const ACK_WITHIN: Duration = Duration::from_secs(4);
 /// The longest that an attach then waits for all nodes. A silent one does its part when it wakes.
 pub(crate) const SWEEP_WITHIN: Duration = Duration::from_secs(1);
 /// The longest wait for the nodes to take an order of guards. A stop waits for one that is under way, and two more.
 pub(crate) const GUARD_WITHIN: Duration = Duration::from_millis(500);
-/// An attach is several waits in a row, which share this time.
-pub(crate) const ATTACH_WITHIN: Duration = Duration::from_millis(4500);
-/// Once that is used up, each of its last two waits still gets this.
-pub(crate) const SHORTEST_WAIT: Duration = Duration::from_millis(250);
-/// The longest that a catch's match waits for an attach to come down to it. An eviction takes far less.
-pub(crate) const MATCH_WAITS: Duration = Duration::from_secs(10);
-/// How often its node is told to keep it meanwhile, and how soon an attach that fell short is repeated.
-pub(crate) const MATCH_ROUND: Duration = Duration::from_millis(250);
 /// A step that has not landed is polled after the first of these, and then ever less often, up to the second.
 pub(crate) const POLL_STEP_AFTER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
-/// The longest wait for a tracer that still answers probes. It is above the evaluator's own time limit.
-pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// The longest wait for a launching frame's live variables, before those of the launch are shown.
 pub(crate) const LIVE_FRAME_WITHIN: Duration = Duration::from_secs(2);
 /// The longest wait for `Ended`. Peers that miss it resume their tasks after the grace time.
 pub(crate) const DETACH_WITHIN: Duration = Duration::from_secs(3);
-/// A task that resumed this lately is still adopted by a retried ancestor.
-pub(crate) const LATELY_PAUSED: Duration = Duration::from_secs(60);
 /// The most tasks that are remembered as lately paused.
 pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;
 /// The most digests of launches that are kept. A retry's repeat of an older launch waits, if one of its function is paused.

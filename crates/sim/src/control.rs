@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::debug::StepId;
-use hopstep_protocol::limits::{GRACE, SUSPECT_AFTER};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedResult};
+use hopstep_protocol::timing::{GRACE, SUSPECT_AFTER};
 use hopstep_protocol::{Demand, JobId, Lapse, Member, PeerId, Silence};
 
 use crate::context::Event;

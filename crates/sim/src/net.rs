@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::limits::{GRACE, SUSPECT_AFTER};
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::timing::{GRACE, SUSPECT_AFTER};
 use rand::seq::SliceRandom;
 
 use crate::context::Event;

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Sender};
-use std::time::Duration;
 
 use hopstep_protocol::debug::{Catch, FromTracer};
+use hopstep_protocol::timing::KEEP_FAILED_FRAMES_FOR;
 use hopstep_protocol::{PeerId, Ticket};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -18,8 +18,6 @@ use crate::{control, hooks};
 
 /// A task that succeeds leaves its entry behind, so that it pays nothing as it ends. The oldest entries go.
 const MAX_WATCHED: usize = 4096;
-/// The agent always answers sooner, unless it has given the attempt up.
-const TAKE_PATIENCE: Duration = Duration::from_secs(15);
 
 type Catches = Vec<(PeerId, Catch)>;
 
@@ -84,7 +82,7 @@ fn offer(py: Python<'_>, ticket: Ticket, session: PeerId, catch: u32) -> bool {
     OFFERED.lock().push((ticket, waiter));
     send(FromTracer::Raised { ticket, session, catch });
     host.free_slot(py, ticket);
-    let take = py.detach(move || verdict.recv_timeout(TAKE_PATIENCE)).unwrap_or(false);
+    let take = py.detach(move || verdict.recv_timeout(KEEP_FAILED_FRAMES_FOR)).unwrap_or(false);
     answer(ticket, false);
     host.retake_slot(py, ticket);
     take

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use hopstep_net::Event;
 use hopstep_protocol::Member;
-use hopstep_protocol::limits::{GRACE, MAX_VALUE_BYTES};
+use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::timing::GRACE;
 
 use crate::proxy::Flow;
 use crate::world::{PATIENCE, World, exchange};

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use hopstep_protocol::debug::{Admin, Command, Debug};
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
 
 use super::Engine;
 use super::peer_waits::{Expect, Gathered, Heard};
-use crate::limits::{ACK_WITHIN, DETACH_WITHIN};
+use crate::limits::DETACH_WITHIN;
 use crate::{CallId, Error, EventKind, Reply, Result, SessionInfo, TaskInfo, Update};
 
 impl Engine {

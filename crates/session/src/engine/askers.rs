@@ -5,11 +5,11 @@
 
 use hopstep_protocol::JobId;
 use hopstep_protocol::debug::{Command, Notice, StepId};
+use hopstep_protocol::timing::ACK_WITHIN;
 
 use super::Engine;
 use super::peer_waits::{Expect, Heard};
 use crate::Error;
-use crate::limits::ACK_WITHIN;
 
 impl Engine {
     /// Whoever keeps the result says so at each `PollStep`.

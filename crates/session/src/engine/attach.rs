@@ -6,11 +6,11 @@ use std::time::Duration;
 use hopstep_protocol::debug::{Command, Due, Notice, Refusal, SweepTarget, Who};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{JobRequest, JobStatus};
+use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, PeerId, Role, TaskId};
 
 use super::Engine;
 use super::peer_waits::{Expect, Gathered, Heard};
-use crate::limits::ACK_WITHIN;
 use crate::{Error, EventKind, Result};
 
 /// Which hops of an attach have reported. A child's report may overtake the one that names it.

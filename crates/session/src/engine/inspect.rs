@@ -3,11 +3,12 @@
 use hopstep_protocol::debug::{
     Answer, AttemptAt, Command, FrameOf, Hop, LaunchFrame, Notice, ObjectRow, Query, Variable,
 };
+use hopstep_protocol::timing::{ACK_WITHIN, TRACER_ANSWERS_WITHIN};
 use hopstep_protocol::{ObjectId, PeerId};
 
 use super::peer_waits::{Expect, Gathered, Heard};
 use super::{Engine, check_length};
-use crate::limits::{ACK_WITHIN, ANSWER_WITHIN, LIVE_FRAME_WITHIN};
+use crate::limits::LIVE_FRAME_WITHIN;
 use crate::stop::Origin;
 use crate::{CallId, Error, Inspection, RefInfo, Reply, Result, Scope, Stop, StopKey};
 
@@ -73,7 +74,7 @@ impl Engine {
         self.gather(
             [stop.at().peer],
             Expect::Answer(id, Some(key)),
-            ANSWER_WITHIN,
+            TRACER_ANSWERS_WITHIN,
             move |engine, gathered| {
                 let reply = answer(gathered).unwrap_or_else(|| {
                     engine.stops.usable(key)?;
@@ -92,7 +93,8 @@ impl Engine {
         let depth = (hop.frames.len() - 1 - index) as u32;
         let live = FrameOf::Live { depth, function: launch.frame.function.clone() };
         let id = self.ask(hop.who.at, query(live, what.clone()));
-        let within = if matches!(what, Inspection::Locals) { LIVE_FRAME_WITHIN } else { ANSWER_WITHIN };
+        let within =
+            if matches!(what, Inspection::Locals) { LIVE_FRAME_WITHIN } else { TRACER_ANSWERS_WITHIN };
         self.gather([hop.who.at.peer], Expect::Answer(id, Some(key)), within, move |engine, gathered| {
             let reply = engine.stops.loss(key).map(Err).or_else(|| answer(gathered));
             engine.reply(call, reply.unwrap_or_else(|| as_at_launch(Some(&launch), &what)));

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AttemptAt, Command};
+use hopstep_protocol::timing::{MATCH_ROUND, MATCH_WAITS};
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use super::Engine;
 use super::attach::Begun;
 use super::recent::Recent;
-use crate::limits::{MATCH_ROUND, MATCH_WAITS, MAX_PAUSED};
+use crate::limits::MAX_PAUSED;
 use crate::{Error, EventKind, Result, Stop};
 
 #[derive(Default)]

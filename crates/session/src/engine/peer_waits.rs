@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Admin, Command, Notice};
 use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::timing::{ACK_WITHIN, ATTACH_WITHIN, SHORTEST_ATTACH_WAIT};
 use hopstep_protocol::{Guest, JobId, PeerId, TaskId};
 
 use super::Engine;
 use super::attach::Coverage;
-use crate::limits::{ACK_WITHIN, ATTACH_WITHIN, SHORTEST_WAIT};
 use crate::{Output, StopKey};
 
 /// Listing this job costs a peer nothing, and shows that it has handled all that was sent before.
@@ -146,7 +146,7 @@ impl Engine {
     /// What an attach has left for its next wait. The time that this process was frozen does not count.
     pub(super) fn time_left(&self, longest: Duration, began: Option<Duration>) -> Duration {
         let spent = began.map_or(Duration::ZERO, |began| self.now - began.max(self.peers.woke));
-        ATTACH_WITHIN.saturating_sub(spent).clamp(SHORTEST_WAIT, longest)
+        ATTACH_WITHIN.saturating_sub(spent).clamp(SHORTEST_ATTACH_WAIT, longest)
     }
 
     pub(super) fn after(&mut self, delay: Duration, then: impl FnOnce(&mut Self) + Send + 'static) {

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::timing::{ACK_WITHIN, GRACE};
 use hopstep_protocol::{CLIENT_NAME, Member, PeerId};
 
 use super::Engine;
-use crate::limits::ACK_WITHIN;
 use crate::{EventKind, Output, Stop};
 
 pub(super) struct Peers {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{Command, StepId};
-use hopstep_protocol::limits::{MOVE_WITHIN, SUSPECT_AFTER};
+use hopstep_protocol::timing::{MOVE_WITHIN, SUSPECT_AFTER};
 
 use super::Engine;
 use crate::{Error, StopKey};

@@ -6,11 +6,12 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     Breakpoint, Breakpoints, Command, Config, Location, Remark, StepId, Variable, Who,
 };
+use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use super::peer_waits::Expect;
 use super::{Engine, check_length};
-use crate::limits::{ACK_WITHIN, MAX_BREAKPOINTS, MAX_PAUSED};
+use crate::limits::{MAX_BREAKPOINTS, MAX_PAUSED};
 use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Stop, Update};
 
 #[derive(Default)]

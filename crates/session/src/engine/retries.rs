@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Fate, Who};
+use hopstep_protocol::timing::LATELY_PAUSED;
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use super::Engine;
@@ -14,7 +15,7 @@ use super::orphans::Orphans;
 use super::rivals::Rivals;
 use super::steps::Step;
 use super::twins::Siblings;
-use crate::limits::{LATELY_PAUSED, MAX_LATELY_PAUSED, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
+use crate::limits::{MAX_LATELY_PAUSED, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
 use crate::{EventKind, Stop};
 
 /// An attempt that is over, as its owner reports it.

@@ -7,11 +7,12 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     AttemptAt, Candidate, Command, Motion, Progress, Query, Reason, StepError, StepId, Target,
 };
+use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 
 use super::Engine;
 use super::peer_waits::Expect;
-use crate::limits::{ACK_WITHIN, POLL_STEP_AFTER};
+use crate::limits::POLL_STEP_AFTER;
 use crate::{ArmedStep, CallId, Error, Reply, Result, Stop, StopKey};
 
 /// An error names at most this many candidates.

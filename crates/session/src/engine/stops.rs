@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, Hop, Motion, Reason, StepId, StopId, Who};
+use hopstep_protocol::timing::ACK_WITHIN;
 
 use super::Engine;
 use super::peer_waits::{Expect, Heard};
-use crate::limits::ACK_WITHIN;
 use crate::{CallId, Error, EventKind, Reply, Result, Stop, StopGroup, StopKey, Update};
 
 #[derive(Default)]

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Due, Notice, Refusal, SweepTarget};
+use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, PeerId};
 
 use super::Engine;
 use super::attach::Coverage;
 use super::peer_waits::{Expect, Gathered, Heard};
-use crate::limits::{ACK_WITHIN, SWEEP_WITHIN};
+use crate::limits::SWEEP_WITHIN;
 
 /// Gets `Refusal::Finished` if no node has such a task.
 type Then = Box<dyn FnOnce(&mut Engine, Result<(), Refusal>) + Send>;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::Command;
-use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
+use hopstep_protocol::timing::{ASSURANCE, VOUCHES_AFTER_END};
 
 use super::Engine;
 

@@ -1,6 +1,6 @@
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::*;
-use hopstep_protocol::limits::MOVE_WITHIN;
+use hopstep_protocol::timing::MOVE_WITHIN;
 use hopstep_session::{CallId, Error, EventKind, Reply, Request};
 
 use crate::bench::*;

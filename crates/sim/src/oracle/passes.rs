@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::Location;
-use hopstep_protocol::limits::GRACE;
+use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::{PeerId, TaskId};
 use hopstep_session::{Event, EventKind, Point};
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hopstep_protocol::debug::LaunchNotice;
-use hopstep_protocol::limits::{ASSURANCE, VOUCHES_AFTER_END};
+use hopstep_protocol::timing::{ASSURANCE, VOUCHES_AFTER_END};
 use hopstep_protocol::{PeerId, TaskId};
 
 use super::{Oracle, Run, RunId};

@@ -3,9 +3,9 @@
 use hopstep_protocol::debug::{
     AgentMessage, Command, Debug, Marker, Notice, Progress, SessionRoute, StepError, StepId, Token,
 };
-use hopstep_protocol::limits::SUSPECT_AFTER;
 use hopstep_protocol::peer::{Dep, Loan, Message, Provenance, Resolved, Run, Transfer, Verdict};
 use hopstep_protocol::saved::{Assigned, JobRequest, SavedJob};
+use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{
     Call, Failure, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, WorkerId,

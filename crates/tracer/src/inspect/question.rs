@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hopstep_protocol::debug::{Answer, Input, Outcome, Variable};
+use hopstep_protocol::timing::LONGEST_EVALUATION;
 use pyo3::exceptions::{PyNameError, PySyntaxError};
 use pyo3::prelude::*;
 
@@ -17,8 +18,6 @@ use crate::hooks::RETURNED;
 /// How long the reprs of one answer may take, and those of one variable among several.
 const REPRS_LIMIT: Duration = Duration::from_secs(2);
 const REPR_LIMIT: Duration = Duration::from_millis(400);
-/// For what may import a library, or move a large value.
-const LONG_LIMIT: Duration = Duration::from_secs(10);
 const MAX_CHILDREN: usize = 1000;
 
 pub(crate) enum Question {
@@ -69,8 +68,11 @@ impl Question {
                 Failure::NeedsSandbox(_) => unreachable!("nothing is refused in the sandbox"),
             })
         };
-        let limit =
-            if matches!(self, Self::Exec(_) | Self::Pickle(_)) { LONG_LIMIT } else { sandbox::TIME_LIMIT };
+        let limit = if matches!(self, Self::Exec(_) | Self::Pickle(_)) {
+            LONGEST_EVALUATION
+        } else {
+            sandbox::TIME_LIMIT
+        };
         let Ran { answer, printed } = sandbox::run(py, limit, &scope, in_copy);
         let answer = answer.unwrap_or_else(|why| {
             // A repr that wrecks the copy must not hide the values that can be read in place.
