@@ -139,7 +139,8 @@ pub fn accept_transfer(
     new.retain(|ReturnedRef { object, state, .. }| {
         owner::extend_owners(rt, state);
         let old_maker = rt.objects.table.get(object).and_then(|object| object.maker);
-        let is_news = take_ownership(rt, from, maker, *object);
+        let is_ready = matches!(state, ReturnedRefState::Ready(_));
+        let is_news = take_ownership(rt, from, maker, *object, is_ready);
         let contents = if is_news { Vec::new() } else { reassign_contents(rt, *object, old_maker) };
         if from != rt.me && matches!(state, ReturnedRefState::Pending { line, .. } if line.contains(&rt.me)) {
             back.extend(contents.into_iter().chain([*object]));
@@ -160,7 +161,13 @@ pub fn accept_transfer(
 }
 
 /// Becomes the object's owner, and says whether that is news.
-fn take_ownership(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticket>, id: ObjectId) -> bool {
+fn take_ownership(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    maker: Option<Ticket>,
+    id: ObjectId,
+    is_ready: bool,
+) -> bool {
     let me = rt.me;
     let has_lent_it = rt.objects.loans.get(&from).is_some_and(|loans| loans.contains_key(&id));
     let object = values::object_or_new(rt, id, from);
@@ -181,7 +188,7 @@ fn take_ownership(rt: &mut Runtime<impl Host>, from: PeerId, maker: Option<Ticke
         (object.owner, object.provenance, object.asked) = (me, Provenance::Original, Some(from));
         // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
         // Nor would two in a ring, and a sender that had the value from the store may keep its loan from here.
-        let needs_no_loan = from == me || has_lent_it && object.outcome.is_some();
+        let needs_no_loan = from == me || has_lent_it && (is_ready || object.outcome.is_some());
         if needs_no_loan { Some(from) } else { object.lender.replace(from) }
     };
     if let Some(redundant) = redundant {

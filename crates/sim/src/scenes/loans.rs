@@ -232,6 +232,10 @@ fn a_ref_outlives_its_first_lender_if_another_task_had_it_from_a_second() {
 
 #[test]
 fn a_borrower_takes_no_loan_with_the_title_from_a_node_that_borrows_from_it() {
+    [true, false].into_iter().for_each(is_returned_by_its_borrower);
+}
+
+fn is_returned_by_its_borrower(has_value: bool) {
     let (mut node, mut mint) = (node(), Mint::new(CLIENT, WorkerId::CLIENT));
     let (outer, object) = (mint.object(), mint.object());
     let resolved = |refs| Resolved {
@@ -242,10 +246,12 @@ fn a_borrower_takes_no_loan_with_the_title_from_a_node_that_borrows_from_it() {
         node.on_message(owner, run(&mut mint, Loan { object, owner, provenance: Provenance::Original }));
         node.on_message(CLIENT, Message::Fetch(object));
     }
-    node.on_message(
-        MAKER,
-        Message::Value { object, value: resolved(Vec::new()), transfer: Transfer::default() },
-    );
+    if has_value {
+        node.on_message(
+            MAKER,
+            Message::Value { object, value: resolved(Vec::new()), transfer: Transfer::default() },
+        );
+    }
     node.on_message(OTHER, Message::Borrow(object));
     let returned_refs =
         vec![ReturnedRef { history: None, object, state: ReturnedRefState::Ready(resolved(Vec::new())) }];
