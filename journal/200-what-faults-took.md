@@ -47,6 +47,8 @@ One race in 100,000 seeds is too slow to work with. A build that gave three stat
 | The same. | A task that was launched after its session's end was not told of its lag, and dated the refs that it returned by the real time. |
 | The debugger's own delays are lag. | A retry waits 2 s for an ended session's last word, and lost its race by that. A timer can now fire up to 2 s late, which [I had mended before](135-a-clock-for-each-result.md#the-two-known-breaks) at the answer's cost. |
 | A stall is a fault's time. | A client that woke after 30 s dated everything in its sockets as new. A runtime that knows a session beats once a second, and counts a missed beat as lost. |
+| A lag is taken off once. | An unknown result counts as delayed by its reader's lag. With a negative lag that doubled at each child that timed out. |
+| A borrower knows of a shift before it has its own. | An adopted task's child saw a borrowed result 30 s in the past, and a second adoption took that for its age. |
 | A wait reads all that it returned. | An adoption rewound a `get` that was being claimed, which then forgot its slow value. |
 
 **A retry on its way back to a paused child had a stopped clock.** That kept its callers from timing out, but its own timeout was never charged for the work that it did again,

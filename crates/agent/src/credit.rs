@@ -73,7 +73,7 @@ impl Arrival {
 
     /// An unknown result may have been held up by all the pauses that gave its reader this `lag`.
     pub fn earliest(self, lag: Time) -> Time {
-        if self.is_known { self.at } else { self.not_before.max(self.at - lag) }
+        if self.is_known { self.at } else { self.not_before.max(self.at - lag.max(ZERO)) }
     }
 }
 
@@ -100,7 +100,9 @@ pub(crate) fn arrival(rt: &Runtime<impl Host>, id: ObjectId) -> Arrival {
     let known = result.filter(|it| it.is_known && !it.is_misdated && !is_cut_short && !is_job);
     let Timeline { lost, shift, .. } = known.map(|it| it.timeline).unwrap_or_default();
     let at = if at == LONG_AGO { at } else { at + shift };
-    Arrival { at, lost: lost + shift, is_known: known.is_some(), not_before: LONG_AGO }
+    // Only a fault keeps a cancellation or a loss from coming at once.
+    let lost = if is_cut_short { -LONG_AGO } else { lost + shift };
+    Arrival { at, lost, is_known: known.is_some(), not_before: LONG_AGO }
 }
 
 pub(crate) fn is_late(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
@@ -171,7 +173,8 @@ pub(crate) fn hear_lenders_lag(rt: &mut Runtime<impl Host>, from: PeerId, id: Ob
     let task = object.task.and_then(|task| rt.owner.get(&task));
     if task.is_none_or(|owned| owned.state == OwnedState::Inherited(from)) {
         set_result(rt, id, |result| {
-            (result.timeline.lost, result.saved_job) = (lost, saved_job);
+            // The lender has allowed for any adoption.
+            (result.timeline.lost, result.timeline.shift, result.saved_job) = (lost, ZERO, saved_job);
             result.note_earlier_owners_word(time(now) - lag);
             time(now) - lag
         });

@@ -199,7 +199,7 @@ pub(crate) fn catch_up(rt: &mut Runtime<impl Host>, key: u64, request: &Request)
     let ended = end(order.began(), arrivals.iter().map(|it| it.earliest(order.lag)).collect());
     if clock_of(rt, request.by).is_some() {
         // Of an unknown result, nothing says that a fault delayed it any less than its reader.
-        let lost = |it: &Arrival| if it.is_known { it.lost } else { order.lost };
+        let lost = |it: &Arrival| if it.is_known { it.lost } else { it.lost.max(order.lost) };
         let clean = arrivals.iter().map(|it| it.earliest(order.lag) - lost(it)).collect();
         let lost = ended - end(order.began() - order.lost, clean);
         if is_future(request) {

@@ -79,6 +79,10 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
         deserialize_u16() |it, visitor| visitor.visit_u64(it.number(u16::MAX.into()));
         deserialize_u32() |it, visitor| visitor.visit_u64(it.number(u32::MAX.into()));
         deserialize_u64() |it, visitor| visitor.visit_u64(it.number(u64::MAX));
+        deserialize_i64() |it, visitor| {
+            let size = it.number(i64::MAX as u64) as i64;
+            visitor.visit_i64(if it.below(2) == 0 { size } else { !size })
+        };
         deserialize_f64() |it, visitor| visitor.visit_f64(f64::from_le_bytes([(); 8].map(|()| it.below(256) as u8)));
         deserialize_string() |it, visitor| visitor.visit_str(TEXTS[it.below(TEXTS.len())]);
         deserialize_str() |it, visitor| it.deserialize_string(visitor);
@@ -113,7 +117,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 char unit_struct tuple_struct identifier ignored_any
+        i8 i16 i32 char unit_struct tuple_struct identifier ignored_any
     }
 }
 

@@ -124,7 +124,9 @@ pub(crate) fn keep_time(rt: &mut Runtime<impl Host>, owner: PeerId, known_as: (T
 pub(crate) fn head_start(rt: &Runtime<impl Host>, ticket: Ticket) -> Elapsed {
     let Some(it) = attempt_state(rt, ticket).map(|state| &state.time) else { return Elapsed::default() };
     let Elapsed { lag, age } = it.elapsed(rt.executor[&ticket].arrived, rt.now);
-    Elapsed { lag, age: (age + (it.timeline.lost - it.lost_at_arrival).min(ZERO)).max(ZERO) }
+    let age = age + (it.timeline.lost - it.lost_at_arrival).min(ZERO);
+    // A wait for an earlier result may have set its clock back past its start, for now.
+    Elapsed { lag: lag + age.min(ZERO), age: age.max(ZERO) }
 }
 
 /// It has its code and its arguments. Only a fault keeps those from it for long.

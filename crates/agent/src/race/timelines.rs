@@ -61,10 +61,18 @@ pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
     let mut requests = Vec::from_iter(time.requests.iter().copied());
     requests.sort_unstable();
     spend_timeout(rt, ticket, -refund.max(ZERO));
-    for (_, object) in rt.objects.all_debug_mut().filter(|(_, object)| object.maker == Some(ticket)) {
+    let mut shifted = Vec::new();
+    for (id, object) in rt.objects.all_debug_mut().filter(|(_, object)| object.maker == Some(ticket)) {
         if let Some(result) = object.debug.watch.as_mut().map(|watch| &mut watch.time) {
             (result.timeline, result.launcher) = (renewed(result.timeline, by), None);
+            shifted.extend((by != ZERO).then_some(id.to_owned()));
         }
+    }
+    // Before its children hear, as they may have borrowed these.
+    shifted.sort_unstable();
+    for id in shifted {
+        let waiters = rt.objects[&id].waiters.clone();
+        credit::tell_borrowers_lag(rt, id, &waiters);
     }
     for task in tasks_where(rt, |owned| owned.launcher == Some(ticket)) {
         if let OwnedState::Sent(executor) = rt.owner[&task].state {
