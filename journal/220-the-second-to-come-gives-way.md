@@ -61,5 +61,8 @@ A session that knew attempt 1 to have failed then ended all that a later attempt
 
 ## What stays
 
+An attach cannot reach a task whose owner has just died, and no sweep takes it, as its parent seems to live. Until the eviction ends it, its children are retried without asking.
+Two storms showed a copy there, beside a stop in the same doomed work.
+
 Work that a replaced attempt had launched *before* the retry's task paused runs on beside it, as it does with no debugger. It cannot stop. To end it the session would have to know every
 task of the job, and the pause would then change what outside services see.

@@ -41,9 +41,12 @@ impl Engine {
                 fates.of(own) == Some(Fate::Raised) && self.stops.held().all(|it| it.key != stop.key);
             return is_in_hand && !has_ended && !is_candidate && !self.retries.siblings.are_apart(&old, &new);
         }
+        // Of two copies, the later is below a retry, and nothing can have confirmed the earlier.
+        let may_be_earlier =
+            |chain: &[&Who], other: &Who| is_unconfirmed(chain) && other.retry_above.is_some();
         own.task != launch.task
             && own.retry_above != launch.retry_above
-            && (is_unconfirmed(&old) || is_unconfirmed(&new))
+            && (may_be_earlier(&old, launch) || may_be_earlier(&new, own))
     }
 
     /// The stop is in a saved job that an earlier attempt submitted, and the launch's job may be that one over again.
