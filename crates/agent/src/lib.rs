@@ -3,6 +3,17 @@
 //! The runtime reaches it only through `hooks`, and it reaches the runtime only through `hopstep_runtime::view`.
 //! It changes no record of the runtime's but its `debug` field. For work that no session has touched, each hook is
 //! one test of a count or of an empty `Option`.
+//!
+//! `docs/architecture.md` follows a step and a retry through this crate. Some words that it does not define:
+//!
+//! | word | meaning |
+//! |---|---|
+//! | passive | marked only so that its retries ask the session: it is not traced, and runs with production |
+//! | pace | how fast the timers that depend on something run: normally, slowly, or not at all |
+//! | token | a step's id, and the route to its session |
+//! | landing | the pause that ends a step |
+//! | replaying | said of a retry that has yet to get back to a descendant that is paused |
+//! | dormant | said of an agent none of whose tasks or attempts is of interest to a session |
 
 mod adoption;
 mod attach;

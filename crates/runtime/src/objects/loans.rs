@@ -3,6 +3,9 @@
 //! Whoever sends a ref holds it until the receiver repays. No message ever raises a count that could have
 //! reached zero, so order does not matter. A receiver then moves its loan to the owner, so that it does not
 //! depend on a machine in between.
+//!
+//! Invariant: loans of one ref never form a cycle, as the peers in it would keep the ref alive for ever. So a peer
+//! that becomes a ref's owner repays its lender, and a borrower changes owner only for a better `Provenance`.
 
 use hopstep_protocol::peer::{Loan, Message, Provenance};
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
@@ -16,7 +19,7 @@ pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
         values::retain(rt, id);
         *rt.objects.loans.entry(to).or_default().entry(id).or_default() += 1;
     }
-    // A node stands in for a client, which would otherwise have to serve the whole cluster.
+    // A node lends a client's ref in its own name. Otherwise every borrower would turn to the client.
     let object = rt.objects.table.get_mut(&id).filter(|object| !object.owner.is_guest());
     let owner = object.map(|object| {
         object.was_lent_on |= object.owner != rt.me;
@@ -25,7 +28,7 @@ pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
     Loan { object: id, owner: owner.unwrap_or(rt.me), provenance: provenance_of(rt, id) }
 }
 
-/// An earlier owner's value is only a copy, and its later owner may have made again a ref that is lost in it.
+/// Whether this earlier owner's copy of the value contains a lost ref. The later owner may have a working one.
 fn is_broken<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
     let inner = object.outcome.iter().flat_map(Outcome::refs).copied();
     object.has_later_owners && object.is_readable() && transfer::leads_to_lost_ref(rt, inner)
@@ -43,7 +46,7 @@ fn provenance_of(rt: &Runtime<impl Host>, id: ObjectId) -> Provenance {
 /// The object lasts to the end of the turn, and after that for as long as something here holds it.
 pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, provenance }: Loan) {
     let owner_is_gone = rt.peers.is_gone(owner) || owner == rt.me;
-    // The later owner of a copy may keep its loan from here, and two loans in a ring would never be repaid.
+    // A peer that borrows the ref from here must not also become our lender, which would make a cycle.
     let is_from_later_owner = || rt.objects.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
     let is_outranked = |own| {
         provenance > own
@@ -101,7 +104,7 @@ fn is_being_refetched<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bo
     object.has_later_owners && object.outcome.is_none() && object.task.is_none() && object.owner == rt.me
 }
 
-/// The refs inside a value are lent only when it is fetched. If one is lost here, every retry would meet that.
+/// Forgets a borrowed value that contains a lost ref. Fetching it again brings new loans of the refs inside it.
 fn drop_broken_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let object = &rt.objects.table[&id];
     let (owner, provenance) = (object.owner, object.provenance);
@@ -118,7 +121,7 @@ fn drop_broken_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
-/// Even a ref that has been freed is lent, as lost. Loans that stayed with the machines in between could form a ring.
+/// Answers `Borrow`, even for a freed ref, which then reads as lost. Loans left with other peers could form a cycle.
 pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
     lend(rt, to, id);
     rt.send(to, Message::Lent(id));
@@ -163,10 +166,10 @@ pub fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
     }
 }
 
-/// A task here may have had the ref from a healthy owner, whose loan was repaid as one too many.
+/// The object's owner is lost. A second owner that offered the ref earlier may still serve it.
 fn turn_to_other_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
-    // Those that stand in for a lost client would only turn to each other.
+    // If the owner was a client, the other is a node that lent it in its own name, and has no value either.
     let is_of_use = |other: &PeerId| {
         *other != object.owner
             && !object.owner.is_guest()
@@ -193,7 +196,7 @@ fn lose_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
-/// For a new owner. The lender may come to borrow from here, and two loans in a ring would never be repaid.
+/// For a peer that has become the owner. Its lender may next borrow from it, which would make a cycle.
 pub fn repay_lender(rt: &mut Runtime<impl Host>, id: ObjectId) {
     if let Some(lender) = rt.objects.table.get_mut(&id).and_then(|object| object.lender.take()) {
         rt.send(lender, Message::Repay(id));
@@ -206,7 +209,7 @@ pub fn take_loan(rt: &mut Runtime<impl Host>, id: ObjectId, lender: PeerId) -> b
     object.map(|object| object.lender = Some(lender)).is_some()
 }
 
-/// Becomes the object's owner. It may have been borrowed, and two loans in a ring would never be repaid.
+/// Becomes the object's owner, and ends any loan of it.
 pub fn become_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
     values::object_or_new(rt, id, rt.me).owner = rt.me;
     repay_lender(rt, id);

@@ -12,7 +12,7 @@ use super::{is_lost, loans, receipts, values};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent};
 
-/// How long a lost later owner, or a later owner of that, has to ask again.
+/// How long a returned ref is kept after the channel to its later owner is lost, so that it can be asked for again.
 const LATER_OWNER_PATIENCE: Duration = Duration::from_secs(60);
 
 /// If nothing here has kept the object, it reads as lost, and the later owner goes on without this peer.
@@ -47,7 +47,8 @@ pub fn keep_returned_refs_of(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
         promised.iter().for_each(|id| values::retain(rt, *id));
         agent::later_owner_lost(rt, later_owner, &promised);
         rt.objects.unclaimed.entry(later_owner).or_default().extend(promised);
-        // Our own asking ends channel after channel to a client that has gone, which is no sign of life.
+        // Only a peer that has borrowed again extends the wait. A channel that we opened ourselves is no sign of
+        // life.
         if rt.objects.loans.get(&later_owner).is_some_and(|loans| !loans.is_empty()) {
             rt.timers.cancel(Alarm::Unclaimed(later_owner));
         }
@@ -55,7 +56,8 @@ pub fn keep_returned_refs_of(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
     }
 }
 
-/// They go together, or a later owner could get one of a task's results and make another.
+/// Releases all that was kept for a lost peer at once. Otherwise it could get one of a task's results from here, and
+/// another from a second run.
 pub fn release_returned_refs_of(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
     for id in rt.objects.unclaimed.get(&later_owner).cloned().unwrap_or_default() {
         let has_asked = rt.objects.loans.get(&later_owner).is_some_and(|loans| loans.contains_key(&id));

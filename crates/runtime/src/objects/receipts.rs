@@ -32,7 +32,7 @@ impl<A: Records> Object<A> {
 
 /// Sends the later owner the value, now or when it comes.
 pub(super) fn add_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
-    // A borrower's copy would have the refs inside it only lent.
+    // It must get the value as an owner, with the refs inside it returned and not just lent.
     values::stop_waiting(rt, id, Waiter::Borrower(later_owner));
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     object.has_later_owners = true;
@@ -81,7 +81,7 @@ pub(super) fn awaiting_receipts_from(rt: &Runtime<impl Host>, later_owner: PeerI
     awaiting
 }
 
-/// An evicted later owner cannot say whether it had passed the ref on.
+/// An evicted peer may have passed the ref on, so its receipt counts as saying that the value was lost.
 fn ask_for_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
     if rt.peers.is_gone(later_owner) {
         take_receipt(rt, later_owner, id, true);
@@ -95,7 +95,7 @@ fn ask_for_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectI
     }
 }
 
-/// Only a lender is kept waiting. Loans make no ring, and so neither do these waits.
+/// Only this peer's lender is made to wait for the receipt. Loans form no cycle, so these waits cannot deadlock.
 pub fn take_ask_for_receipt(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
     match rt.objects.table.get_mut(&id) {
         Some(object) if object.owner == rt.me && object.lender == Some(from) && !object.is_readable() => {

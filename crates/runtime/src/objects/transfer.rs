@@ -129,7 +129,8 @@ pub fn accept_transfer(
 ) {
     for loan in transfer.loans {
         loans::borrow(rt, from, loan);
-        // A ref can overtake the value that would have brought its ownership. No retry repairs a client's refs.
+        // A client fetches a lent value at once, as it has no retry that could repair the ref if the lender were
+        // lost.
         if rt.me.is_guest() {
             values::fetch(rt, loan.object, None);
         }
@@ -173,7 +174,7 @@ fn take_ownership(
     let object = values::object_or_new(rt, id, from);
     let is_ownerless = object.is_ownerless;
     let known = object.owner == me && !is_ownerless;
-    // Never take it from an attempt that is still running here: it would then not pass it on.
+    // A running attempt stays its maker, or the ref would only be lent when that attempt returns it.
     let (old_maker, task) = (object.maker, object.task);
     let kept = known && old_maker.is_some_and(|old| rt.executor.is_working(old));
     let object = if is_ownerless { values::revive(rt, id, me) } else { values::object_or_new(rt, id, from) };
@@ -183,7 +184,8 @@ fn take_ownership(
     let redundant = if known {
         Some(from)
     } else {
-        // Those loans named this sender only if it was the owner. One with a mere copy may come to borrow from here.
+        // Our own loans of it named the old owner. They keep our loan from the sender alive only if that was the
+        // sender.
         object.was_lent_on &= object.owner == from && object.provenance == Provenance::Original;
         (object.owner, object.provenance, object.asked) = (me, Provenance::Original, Some(from));
         // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
@@ -200,7 +202,8 @@ fn take_ownership(
     !known
 }
 
-/// A ref that comes back as pending may have a value here by now, and the refs inside that go with it.
+/// Gives the refs inside the object's value its new maker too, and lists them. It may have come back here as
+/// pending.
 fn reassign_contents(rt: &mut Runtime<impl Host>, id: ObjectId, old_maker: Option<Ticket>) -> Vec<ObjectId> {
     let (maker, mut reassigned) = (rt.objects.table[&id].maker, Vec::new());
     let inner =

@@ -316,7 +316,7 @@ pub fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
 /// A later owner also gets the refs that the object's maker made, as returned refs.
 pub(super) fn send_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, is_later_owner: bool) {
     let maker = if is_later_owner { rt.objects.table[&id].maker } else { None };
-    // Any other borrower serves only the arguments of its own tasks.
+    // Only an owner, or a node that lends a client's ref, sends copies. Any other borrower sends a task's argument.
     let speaks_for_it = |object: &Object<_>| object.owner == rt.me || object.owner.is_guest();
     let mut value = resolved(rt, id, !is_later_owner && rt.objects.table.get(&id).is_some_and(speaks_for_it));
     let transfer = transfer::transfer_refs(rt, to, maker, std::slice::from_ref(&value.outcome))
@@ -361,7 +361,7 @@ pub fn take_value(
 pub fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     let arbitrated = object.debug.arrive(&value);
-    // A later owner has no more need of the old owner, unless reads are claimed there, or its later owners or borrowers may ask there.
+    // A later owner repays the earlier one now, unless reads are still claimed there or other peers may ask there.
     let is_needed = (arbitrated || object.has_later_owners || object.was_lent_on) && !is_lost(&value.outcome);
     let paid_off = object.lender.take_if(|_| object.owner == rt.me && !is_needed);
     let task = object.task;
@@ -373,7 +373,7 @@ pub fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved)
     owner::prune_inherited(rt, task);
 }
 
-/// A faulty peer can have named the id already, and what holds that object will still let go of it.
+/// Adds a task's pending result. If a faulty peer has used the id already, its reference count carries over.
 #[inline]
 pub fn add_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, maker: Option<Ticket>) {
     let result = Object { maker, task: Some(task), ..Object::new(rt.me) };
@@ -404,20 +404,20 @@ pub fn load_stored(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)
         if object.is_ownerless || object.provenance < Provenance::Original {
             revive(rt, *id, rt.me);
         }
-        // It needs no other peer now, and that peer may come to borrow it from here.
+        // With the value here, this peer becomes the owner and ends its loan, so that no cycle of loans can form.
         let me = rt.me;
         let object = object_or_new(rt, *id, me);
         if object.task.is_none() && object.lender.is_some() {
             object.owner = me;
         }
-        // A step may be armed on it for as long as the loan lasts.
+        // The loan of an unread marked value stays, as it keeps a `follow` armed at the lender.
         if let Some(lender) = object.lender.take_if(|_| object.task.is_none() && !object.debug.is_unread()) {
             let repayment = object.debug.repayment(*id);
             rt.send(lender, repayment);
         }
     }
     for (id, outcome) in objects {
-        // Its owner may be back, and a loan from there must replace this.
+        // A value that was stored as lost gives way to any later loan of the ref.
         rt.objects
             .table
             .entry(id)

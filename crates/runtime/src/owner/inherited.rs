@@ -93,7 +93,7 @@ fn asks_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     true
 }
 
-/// Gives a result back unless its task has others. Those count together, or some could come from a second run.
+/// Gives the value back, unless its task has several results. Those wait for each other, so that all are of one run.
 pub fn unless_early(
     rt: &mut Runtime<impl Host>,
     from: PeerId,

@@ -17,7 +17,7 @@ pub struct Owned<A: Records> {
     pub launcher: Option<Ticket>,
 
     pub state: OwnedState,
-    /// Its known owners, from the one that sees it through. Empty while this peer is the only one.
+    /// Its known owners, from the one that runs it to the latest. Empty while this peer is the only one.
     pub owners: Vec<PeerId>,
     /// The results of an inherited task that have come before the rest. They hold the refs inside them.
     pub(super) early: Vec<(ObjectId, Resolved)>,
@@ -250,7 +250,7 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
             retry_or_fail(rt, task, AttemptEnd::Crashed, failed(failure, &why))
         }
         Verdict::Failed(failure, why) => fail(rt, task, Outcome::Failed(failure, why)),
-        // Only a retry of its parent can give it refs that work, and reading this brings one about.
+        // Its arguments are lost. The parent that reads this result is retried, and makes them again.
         Verdict::LostRef if was_given_lost_ref(rt, task) || keeps_losing_refs(rt, task) => {
             fail(rt, task, lost(task.result(0)))
         }
@@ -268,7 +268,7 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
     }
 }
 
-/// A node that stands in for a ref's owner can lose it without a word to its borrowers. A second loss shows that.
+/// Whether a task with ref arguments has lost one twice. A node that lends a client's ref cannot report losing it.
 fn keeps_losing_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
     let is_again = |owned: &Owned<_>| owned.solo && owned.spec.call.refs().next().is_some();
     rt.owner
@@ -302,7 +302,8 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
     }
     let max_retries = owned.spec.call.options.max_retries;
-    // Only once, or a child that always crashes would have its parent retried for ever.
+    // A task that was not to blame is retried free, but only once: a child that always crashes must not loop for
+    // ever.
     let free = end == AttemptEnd::Bystander && !owned.solo && max_retries > 0;
     let has_retries = owned.retries_used < max_retries;
     let free = agent::defers_retry(rt, task, end, (!free).then_some(&error)) || free;

@@ -76,7 +76,8 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64) {
     match gathering.purpose {
         Purpose::Submit { mut job, by, worker, request } => {
             executor::end_wait(rt, by);
-            // As in a `get`, the task's retry has refs that work. A key would tie that to a job with an error in it.
+            // A task that submits a lost ref is retried, as in a `get`. Saving the job would bind its key to the
+            // error.
             let is_doomed = by != Ticket::CLIENT && gathering.gathered.iter().any(|(_, it)| is_lost(it));
             if is_doomed {
                 if !agent::defers_lost_submit(rt, by) {

@@ -246,7 +246,8 @@ pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, st
     if rt.saved.submitting.get(&job).is_some_and(|submitting| submitting.awaits_result) {
         answer_submitters(rt, job, Ok(()));
     }
-    // The answer can overtake the `get` that asked for it. That is no poll, and must not outlast the retention.
+    // A result is kept for the next poll only if a wait for it has timed out. An answer that merely came before its
+    // `get` is not.
     let is_last_word =
         is_done || matches!(status, JobStatus::Unknown) || !rt.objects.is_pending(job.result());
     let is_missed = is_last_word && !rt.saved.unmissed.remove(&job.result());
