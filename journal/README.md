@@ -28,6 +28,31 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 In the entries, a *twin* is a second copy of a paused task, a *stray* is a task whose parent has ended, and a *storm* is a simulation seed with many faults.
 [The architecture](../docs/architecture.md) defines the other terms.
 
+## Old and new names
+
+Entries use the names of their time. These have since changed in the code and the manual:
+
+| in older entries | now |
+|---|---|
+| haunt | warm node |
+| heirloom, heir | returned ref, later owner |
+| estate, bequeath, succession | transfer, `transfer_refs`, owner chain |
+| a loan's standing, title | `Provenance`, `Original` |
+| stray | parentless task |
+| urge | `poll_step` |
+| spare | preforked worker |
+| spared voters | dedicated voters |
+| an offer's seat | offer cell |
+| a voter's seat, seating | `RaftNode`, `RaftMembership` |
+| tempo, habits | arrival rate, blocking history |
+| a peer's lag | round trip |
+| an object's holds, stranded, spoilt | `ref_count`, ownerless, broken |
+| seal (of a saved job's values) | gathering |
+| mishap, manner | `AttemptEnd`, `CancelMode` |
+| errand | `PeerWait` in the session, callback elsewhere |
+| leash, courier | core pin, callback thread |
+| witness, rota, desk, post, shelf | detector, schedule, leader, supervisor, subtable |
+
 ## Every entry
 
 The numbers have gaps, and are not in order of time.
