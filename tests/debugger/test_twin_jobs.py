@@ -157,7 +157,8 @@ def tour(log, gates):
     note(log, f"tour-{attempt}")
     await_file(gates / str(attempt))
     hopstep.get(ship.remote(log, f"ship-{attempt}"))
-    hopstep.get(leg.remote(log, attempt), timeout=2)
+    # The twin's goes to a node that has yet to fetch its code.
+    hopstep.get(leg.options(node=f"n{attempt + 1}").remote(log, attempt), timeout=2)
     return attempt
 
 

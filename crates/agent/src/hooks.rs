@@ -181,7 +181,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn arrived(rt: &mut Runtime<H>, ticket: Ticket) {
+    fn delays_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool {
         twin_jobs::hold_attempt_if_twin(rt, ticket)
     }
 

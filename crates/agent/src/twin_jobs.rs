@@ -201,12 +201,14 @@ pub(crate) fn note_submit(rt: &mut Runtime<impl Host>, call: &Call) {
     }
 }
 
-/// For an attempt that has just arrived.
+/// For an attempt that has its code, without which its function's name is not known.
 #[inline]
-pub(crate) fn hold_attempt_if_twin(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    if !rt.agent.guards.is_empty() && review_attempt(rt, ticket) {
+pub(crate) fn hold_attempt_if_twin(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let waits = !rt.agent.guards.is_empty() && review_attempt(rt, ticket);
+    if waits {
         review_twins(rt);
     }
+    waits
 }
 
 fn is_barred_by(rt: &Runtime<impl Host>, session: PeerId, guard: &Guard, spec: &Spec) -> bool {

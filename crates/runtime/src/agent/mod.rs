@@ -68,7 +68,8 @@ hooks! {
     // The executor.
     #[cfg(feature = "debugger")]
     fn marker_arrived(rt: &mut Runtime<H>, ticket: Ticket, marker: debug::Marker);
-    fn arrived(rt: &mut Runtime<H>, ticket: Ticket);
+    /// For an attempt that has its code and values. True if the agent has added a prerequisite.
+    fn delays_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
     fn prepared(rt: &mut Runtime<H>, ticket: Ticket);
     /// A session's attempt is about to be given a worker.
     fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket);

@@ -184,7 +184,6 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run) {
     if let Some(marker) = run.marker {
         agent::marker_arrived(rt, ticket, *marker);
     }
-    agent::arrived(rt, ticket);
     prerequisite_ready(rt, ticket);
 }
 
@@ -210,8 +209,10 @@ pub fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         return give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
     }
     rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.deps = deps);
-    agent::prepared(rt, ticket);
-    slots::enqueue(rt, ticket, false);
+    if !agent::delays_start(rt, ticket) {
+        agent::prepared(rt, ticket);
+        slots::enqueue(rt, ticket, false);
+    }
 }
 
 pub fn start_clock(rt: &mut Runtime<impl Host>, ticket: Ticket) {
