@@ -4,11 +4,12 @@ use std::num::Saturating;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, Elapsed, FromTracer, Hold, LaunchDebug, Pace, SessionRoute, StepId, Token,
+    AgentMessage, AttemptAt, Command, Debug, Elapsed, FromTracer, Hold, LaunchDebug, Pace, SessionRoute,
+    StepId, Time, ToTracer, Token,
 };
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Member, Mint, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Failure, Member, Mint, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
@@ -26,6 +27,10 @@ struct Scene {
     node: PeerId,
     attempt: u32,
     now: Duration,
+}
+
+fn time(duration: Duration) -> Time {
+    Saturating(duration.as_nanos() as i64)
 }
 
 impl Scene {
@@ -65,7 +70,7 @@ impl Scene {
 
     fn goes(&mut self, racer: usize, pace: Pace, lag: Duration) {
         let (task, hold) = (self.tasks[racer], Hold { below: pace, result: pace });
-        let lag = Elapsed { lag: Saturating(lag.as_nanos() as i64), ..Elapsed::default() };
+        let lag = Elapsed { lag: time(lag), ..Elapsed::default() };
         self.hear_agent(AgentMessage::Hold { task, attempt: self.attempt, hold, lag });
     }
 
@@ -103,6 +108,34 @@ impl Scene {
             }
         }
         self.client.settle();
+    }
+
+    /// Both racers adopt attempts on another node.
+    fn adopt_elsewhere(&mut self) {
+        self.lose_the_node();
+        let at = Some(AttemptAt { peer: self.node, ticket: Ticket(7) });
+        for task in self.tasks {
+            for command in [Command::Retry(task, 1), super::clear(task, at, true)] {
+                self.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
+                self.client.settle();
+            }
+        }
+    }
+
+    fn has_run_for(&mut self, racer: usize, age: Duration) {
+        let by = Elapsed { age: time(age), ..Elapsed::default() };
+        self.hear_agent(AgentMessage::HeadStart { task: self.tasks[racer], by });
+    }
+
+    /// What the client's event loop was last told.
+    fn lag(&self) -> Option<Time> {
+        self.client.host.told.iter().rev().find_map(|(_, message)| match message {
+            ToWorker::Debug(order) => match **order {
+                ToTracer::Clock { lag_nanos, .. } => Some(Saturating(lag_nanos)),
+                _ => None,
+            },
+            _ => None,
+        })
     }
 
     fn winner(&self) -> Option<usize> {
@@ -167,7 +200,7 @@ fn a_retry_is_credited_with_no_more_work_than_was_lost() {
     scene.retry_elsewhere(true);
     scene.goes(QUICK, Pace::Paused, Duration::ZERO);
     let (task, hold) = (scene.tasks[SLOW], Hold { below: Pace::Paused, result: Pace::Normal });
-    let lag = Elapsed { age: Saturating(2_000_000_000), ..Elapsed::default() };
+    let lag = Elapsed { age: time(2 * SECOND), ..Elapsed::default() };
     scene.at(2).hear_agent(AgentMessage::Hold { task, attempt: 2, hold, lag });
     scene.returns(SLOW);
     scene.at(9).goes(QUICK, Pace::Normal, SECOND * 8);
@@ -212,4 +245,34 @@ fn a_get_whose_value_came_too_late_does_not_sit_out_its_timeout() {
     scene.client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
     let last = scene.client.host.told.last();
     assert!(matches!(last, Some((_, ToWorker::Reply { reply: Reply::TimedOut, .. }))), "{last:?}");
+}
+
+#[test]
+fn late_word_of_an_adoption_is_no_head_start() {
+    let mut scene = Scene::new();
+    scene.adopt_elsewhere();
+    scene.has_run_for(QUICK, SECOND);
+    scene.at(3).has_run_for(SLOW, 2 * SECOND);
+    scene.goes(SLOW, Pace::Normal, 3 * SECOND);
+    scene.returns(SLOW);
+    scene.returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
+fn a_clock_that_an_adoption_has_put_ahead_gains_no_more_from_a_failure() {
+    let mut scene = Scene::new();
+    scene.adopt_elsewhere();
+    scene.has_run_for(QUICK, 10 * SECOND);
+    scene.has_run_for(SLOW, 11 * SECOND);
+    scene.returns(QUICK);
+    assert_eq!(scene.lag(), Some(-time(10 * SECOND)));
+
+    let (task, verdict) = (scene.tasks[SLOW], Verdict::Failed(Failure::Refused, String::new()));
+    let objects = vec![task.result(0)];
+    let waiting =
+        Waiting { by: Ticket::CLIENT, request: 2, objects, timeout: None, aside: false, marking: true };
+    scene.client.on_worker(WorkerId::CLIENT, FromWorker::Get(waiting));
+    scene.hear(Message::Done { task, attempt: 2, verdict, transfer: Default::default() });
+    assert_eq!(scene.lag(), Some(-time(11 * SECOND)));
 }
