@@ -221,7 +221,9 @@ def test_a_step_waits_behind_a_race_further_down(s, use, start, step, landing, c
     s.break_at(at(start, __file__))
     ref = launch(s, calls_a_race, use)
     stops = {stop.function: stop for stop in (s.wait(PATIENCE), s.wait(PATIENCE))}
-    with pytest.raises(StillWaiting, match=rf"behind the pause of nap \(task {stops['nap'].task_id}\)"):
+    with pytest.raises(
+        StillWaiting, match=rf"behind the pause of nap \(task {stops['nap'].task_id}\)"
+    ):
         step(stops["calls_a_race"])(timeout=PAUSE + 1)
     stops["nap"].resume()
     assert s.wait(PATIENCE).function == landing

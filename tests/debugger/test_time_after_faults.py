@@ -176,7 +176,9 @@ async def works_around_a_child(folder):
 
 
 @pytest.mark.parametrize(("timeout", "answer"), [(3.5, "missed"), (10, "met")])
-def test_a_retry_is_charged_for_the_work_that_brings_it_back_to_its_paused_child(s, tmp_path, timeout, answer):
+def test_a_retry_is_charged_for_the_work_that_brings_it_back_to_its_paused_child(
+    s, tmp_path, timeout, answer
+):
     s.break_at("quick")
     ref = launch(s, works_around_a_child.options(timeout=timeout), tmp_path)
     stop = s.wait(PATIENCE)
