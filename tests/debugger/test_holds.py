@@ -9,8 +9,7 @@ from debuggees import await_file, double, gated, nap, note, noted, notes, relay,
 from debugging import at, event, result, running_task
 
 import hopstep
-from hopstep.debug import Session
-from hopstep.debug import StillWaiting
+from hopstep.debug import Session, StillWaiting
 from hopstep.exceptions import GetTimeoutError, TaskCancelledError, TaskTimeoutError
 from support import PATIENCE, eventually, launch, stop_in
 
