@@ -8,12 +8,12 @@ use std::task::Poll::{Pending, Ready};
 
 use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
 use hopstep_protocol::{Needs, WorkerId};
-use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, Report, RingError, Urgency};
+use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, RingError, Urgency};
 use rustc_hash::FxHashMap;
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, warn};
 
-use crate::fork_servers::{ForkServers, watch};
+use crate::fork_servers::{ForkServers, News, watch};
 use crate::memory::Pids;
 
 struct Worker {
@@ -107,7 +107,7 @@ impl Workers {
             rung.clear_ready();
         }
         // Exits are read first, so that the rings below hold those workers' last words.
-        self.read_reports(context);
+        self.read_news(context, messages);
         self.doorbell.get_ref().take_callers(self.places.len(), &mut self.callers);
         // A worker that has spoilt its ring or the doorbell makes no call.
         if std::mem::take(&mut self.looks_at_all) {
@@ -157,7 +157,9 @@ impl Workers {
 
     /// Has calls of this urgency ring from now on. False if there is already something to drain.
     pub fn may_sleep(&self, woken_by: Urgency) -> bool {
-        self.exits.is_empty() && self.doorbell().may_sleep(self.places.len(), woken_by)
+        self.exits.is_empty()
+            && !self.servers.has_news()
+            && self.doorbell().may_sleep(self.places.len(), woken_by)
     }
 
     pub fn doorbell(&self) -> &Doorbell {
@@ -180,20 +182,22 @@ impl Workers {
         let _ = tokio::time::timeout(CLEAN_UP_TIME, all_gone).await;
     }
 
-    fn read_reports(&mut self, context: &mut Context) {
-        self.servers.read_reports(context, |report| match report {
-            Report::Started { worker, pid } => {
-                debug!("worker {} has pid {pid}", worker.0);
-                self.pids.lock().insert(worker, pid);
+    fn read_news(&mut self, context: &mut Context, messages: &mut Vec<(WorkerId, FromWorker)>) {
+        for news in self.servers.read_news(context) {
+            match news {
+                News::Started(worker, pid) => {
+                    debug!("worker {} has pid {pid}", worker.0);
+                    self.pids.lock().insert(worker, pid);
+                }
+                News::Cold(worker) => messages.push((worker, FromWorker::Leaving)),
+                News::Exited(worker, how) => {
+                    let fault = self.all.get(&worker).and_then(|worker| worker.fault.as_ref());
+                    let how = fault.map_or(how, |fault| format!("killed by its node: {fault}"));
+                    debug!("worker {} ended: {how}", worker.0);
+                    self.pids.lock().remove(&worker);
+                    self.exits.push((worker, how));
+                }
             }
-            Report::Exited { worker, how } => {
-                let fault = self.all.get(&worker).and_then(|worker| worker.fault.as_ref());
-                let how = fault.map_or(how, |fault| format!("killed by its node: {fault}"));
-                debug!("worker {} ended: {how}", worker.0);
-                self.pids.lock().remove(&worker);
-                self.exits.push((worker, how));
-            }
-            Report::Imported(_) | Report::Outdated => {}
-        });
+        }
     }
 }

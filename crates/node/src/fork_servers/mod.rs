@@ -1,8 +1,9 @@
 //! The node's fork servers. Each environment has a plain one, and one for each set of libraries that work imports.
 //!
-//! A server imports only while it has no workers, and forks only while it imports nothing. So no worker ever
-//! waits for an import that it does not need, or is lost to one that fails.
+//! A server imports only while it has no workers, and forks only while it imports nothing. So no worker is
+//! lost to an import that fails.
 
+mod choice;
 mod preloads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::task::Context;
 use std::task::Poll::Ready;
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::worker::Profile;
 use hopstep_protocol::{BlobId, Import, Needs, WorkerId};
@@ -21,6 +23,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, info, warn};
 
+use self::choice::Order;
 use self::preloads::{Lessons, Preload};
 
 /// Numerical libraries size their pools by these, once, as they are imported.
@@ -39,6 +42,17 @@ const KEPT_SERVERS: usize = 8;
 /// With this many, no more libraries are preloaded.
 const MAX_SERVERS: usize = 24;
 const MAX_IMPORTING_SERVERS: usize = 2;
+/// How often a busy node asks whether a worker has waited long enough.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub enum News {
+    /// With its pid.
+    Started(WorkerId, i32),
+    /// It should take no more tasks: a new worker would have libraries that it has yet to import.
+    Cold(WorkerId),
+    /// It has been reaped, or was never forked. The text says how.
+    Exited(WorkerId, String),
+}
 
 #[derive(Clone, PartialEq, Eq)]
 struct Environment {
@@ -52,6 +66,7 @@ struct Server {
     preload: Preload,
     /// How many of its imports it has finished.
     imported: usize,
+    importing_since: Instant,
     /// It forks no more: another has all that it has, or its libraries have changed on disk.
     is_outdated: bool,
     has_forked: bool,
@@ -70,6 +85,9 @@ impl Server {
     }
 
     fn import(&mut self, more: &Preload) {
+        if !self.is_importing() {
+            self.importing_since = Instant::now();
+        }
         for import in more.imports.iter().filter(|import| self.preload.add(import)) {
             self.process.get_mut().import(import.module.clone());
         }
@@ -82,6 +100,7 @@ struct Forked {
     named: Option<BTreeSet<String>>,
     /// What it has imported for itself.
     imports: Preload,
+    at: Instant,
 }
 
 /// Dropping this kills every worker.
@@ -92,6 +111,10 @@ pub struct ForkServers {
     all: Vec<Server>,
     lessons: Lessons,
     uses: u64,
+    /// For a server's imports.
+    waiting: Vec<Order>,
+    next_look: Instant,
+    news: Vec<News>,
 }
 
 impl ForkServers {
@@ -100,7 +123,9 @@ impl ForkServers {
         let files = data_dir.join("files");
         // They are never synced, so those of an earlier life may be damaged.
         let _ = std::fs::remove_dir_all(&files);
-        let mut servers = Self { python, files, all: Vec::new(), lessons: Lessons::default(), uses: 0 };
+        let (all, lessons, uses, waiting, news) = Default::default();
+        let mut servers =
+            Self { python, files, all, lessons, uses, waiting, next_look: Instant::now(), news };
         servers.spawn(Environment { threads: 1, variables: BTreeMap::new() })?;
         Ok(servers)
     }
@@ -128,6 +153,7 @@ impl ForkServers {
             environment,
             preload,
             imported,
+            importing_since: Instant::now(),
             is_outdated,
             has_forked,
             last_use,
@@ -146,26 +172,14 @@ impl ForkServers {
         let (code, Needs { env: mut variables, libraries: named }) = (profile.code, needs);
         variables.extend(profile.env.clone());
         let environment = Environment { threads: profile.threads, variables };
-        let is_allowed =
-            |it: &Server| named.as_ref().is_some_and(|named| self.lessons.allows(code, named, &it.preload));
-        let ready = self.all.iter().enumerate().filter(|(_, it)| !it.is_importing() && !it.is_outdated);
-        let fit = ready.filter(|(_, it)| it.environment == environment && (it.is_plain() || is_allowed(it)));
-        let warmest =
-            fit.max_by_key(|(_, it)| (it.preload.libraries.len(), it.imported)).map(|(index, _)| index);
-        self.uses += 1;
-        let uses = self.uses;
-        let server = match warmest {
-            Some(index) => &mut self.all[index],
-            None => self.spawn(environment)?,
-        };
-        (server.has_forked, server.last_use) = (true, uses);
-        server.workers.insert(worker, Forked { code, named, imports: Preload::default() });
-        server.process.get_mut().start(worker, descriptors);
-        Ok(())
+        self.place(Order { worker, environment, code, named, descriptors })
     }
 
     pub fn kill(&mut self, worker: WorkerId) {
-        if let Some(server) = self.all.iter_mut().find(|server| server.workers.contains_key(&worker)) {
+        if let Some(index) = self.waiting.iter().position(|order| order.worker == worker) {
+            self.waiting.remove(index);
+            self.news.push(News::Exited(worker, "killed before it was forked".to_owned()));
+        } else if let Some(server) = self.all.iter_mut().find(|server| server.workers.contains_key(&worker)) {
             server.process.get_mut().kill(worker);
         }
     }
@@ -226,27 +240,33 @@ impl ForkServers {
         }
     }
 
-    /// Every worker that was started gets one `Exited`. The task is woken when there is more.
-    pub fn read_reports(&mut self, context: &mut Context, mut take: impl FnMut(Report)) {
+    /// Every worker that was started gets one `Exited`. The task is woken when a server has more.
+    pub fn read_news(&mut self, context: &mut Context) -> impl Iterator<Item = News> {
         let mut index = 0;
         while index < self.all.len() {
-            match self.read_server(index, context, &mut take) {
+            match self.read_server(index, context) {
                 Ok(()) if self.all[index].is_outdated && self.all[index].workers.is_empty() => {
                     end(self.all.remove(index))
                 }
                 Ok(()) => index += 1,
-                Err(why) => self.lose(index, &why, &mut take),
+                Err(why) => self.lose(index, &why),
             }
         }
+        if !self.waiting.is_empty() && Instant::now() >= self.next_look {
+            self.next_look = Instant::now() + LOOK_EVERY;
+            self.place_waiting();
+            // A server that this has started has yet to be polled.
+            context.waker().wake_by_ref();
+        }
+        self.news.drain(..)
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
     }
 
     /// An error says why the server is of no more use.
-    fn read_server(
-        &mut self,
-        index: usize,
-        context: &mut Context,
-        take: &mut impl FnMut(Report),
-    ) -> Result<(), String> {
+    fn read_server(&mut self, index: usize, context: &mut Context) -> Result<(), String> {
         while let Ready(Ok(mut ready)) = self.all[index].process.poll_read_ready_mut(context) {
             let Ok(report) = ready.try_io(|process| process.get_mut().next_report()) else { continue };
             let server = &mut self.all[index];
@@ -254,14 +274,18 @@ impl ForkServers {
                 Report::Imported(Err(why)) => return Err(why),
                 Report::Imported(Ok(())) => {
                     server.imported += 1;
-                    self.outdate_by(index);
+                    if !server.is_importing() {
+                        self.outdate_by(index);
+                        self.replace_cold_workers(index);
+                        self.next_look = Instant::now();
+                    }
                 }
                 Report::Outdated => server.is_outdated = true,
                 Report::Exited { worker, how } => {
                     server.workers.remove(&worker);
-                    take(Report::Exited { worker, how });
+                    self.news.push(News::Exited(worker, how));
                 }
-                started => take(started),
+                Report::Started { worker, pid } => self.news.push(News::Started(worker, pid)),
             }
         }
         Ok(())
@@ -269,14 +293,14 @@ impl ForkServers {
 
     fn outdate_by(&mut self, index: usize) {
         let (earlier, later) = self.all.split_at_mut(index);
-        let Some(new) = later.first().filter(|new| !new.is_importing()) else { return };
+        let new = &later[0];
         for old in earlier.iter_mut().filter(|old| old.environment == new.environment && !old.is_plain()) {
             old.is_outdated |=
                 old.preload.libraries == new.preload.libraries && new.preload.covers(&old.preload);
         }
     }
 
-    fn lose(&mut self, index: usize, why: &str, take: &mut impl FnMut(Report)) {
+    fn lose(&mut self, index: usize, why: &str) {
         let mut server = self.all.remove(index);
         if let Some(culprit) = server.preload.imports.get(server.imported) {
             info!("each worker will import {} for itself, as {why}", culprit.module);
@@ -285,7 +309,8 @@ impl ForkServers {
         } else {
             warn!("{} workers are lost, as {why}", server.workers.len());
         }
-        server.workers.drain().for_each(|(worker, _)| take(Report::Exited { worker, how: why.to_owned() }));
+        self.news.extend(server.workers.drain().map(|(worker, _)| News::Exited(worker, why.to_owned())));
+        self.next_look = Instant::now();
         end(server);
     }
 }

@@ -44,6 +44,8 @@ impl Preload {
 pub struct Lessons {
     /// The libraries that a version's workers have imported. Its arguments can need some that its code does not name.
     imported_by: FxHashMap<BlobId, BTreeSet<String>>,
+    /// The libraries that a version names, and that a worker of it has started without.
+    forked_without: FxHashMap<BlobId, BTreeSet<String>>,
     unsafe_modules: FxHashSet<String>,
 }
 
@@ -55,6 +57,23 @@ impl Lessons {
         self.imported_by.entry(code).or_default().extend(preload.libraries.iter().cloned());
     }
 
+    pub fn note_forked_without(&mut self, code: BlobId, libraries: Vec<String>) {
+        if self.forked_without.len() >= MAX_REMEMBERED {
+            self.forked_without.clear();
+        }
+        self.forked_without.entry(code).or_default().extend(libraries);
+    }
+
+    pub fn has_imported(&self, code: BlobId, library: &str) -> bool {
+        self.imported_by.get(&code).is_some_and(|all| all.contains(library))
+    }
+
+    /// A version is taken to need a library that it names, until its workers have done without it.
+    pub fn is_likely_needed(&self, code: BlobId, library: &str) -> bool {
+        self.has_imported(code, library)
+            || self.forked_without.get(&code).is_none_or(|all| !all.contains(library))
+    }
+
     pub fn note_unsafe(&mut self, module: String) {
         if self.unsafe_modules.len() >= MAX_REMEMBERED {
             self.unsafe_modules.clear();
@@ -64,8 +83,7 @@ impl Lessons {
 
     /// Whether a version that names these libraries may start with `preload`.
     pub fn allows(&self, code: BlobId, named: &BTreeSet<String>, preload: &Preload) -> bool {
-        let was_imported = |name| self.imported_by.get(&code).is_some_and(|all| all.contains(name));
-        preload.libraries.iter().all(|name| named.contains(name) || was_imported(name))
+        preload.libraries.iter().all(|name| named.contains(name) || self.has_imported(code, name))
     }
 
     /// `preload`, less each module that is unsafe or is in a package that is.
