@@ -5,6 +5,7 @@ control: it shows what noise alone does to a comparison.
 """
 
 import argparse
+import contextlib
 import json
 import statistics
 import subprocess
@@ -12,11 +13,14 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from apart import cluster_apart
 from costs import LOAD, cost, interval, table, verdict
 
 Series = dict[str, list[object]]
 """The command of "without", "with" and "control"."""
 Reports = dict[str, list[Any]]
+APART = "--nodes-apart"
+"""In a command, in place of `--nodes`: the cluster has cores of its own."""
 
 
 def series(sessions: int, control: bool) -> Series:
@@ -36,7 +40,11 @@ def series(sessions: int, control: bool) -> Series:
 def bench(command: list[object]) -> Any:
     """The report of one run, on a cluster of its own. A wrong answer ends the comparison."""
     words = list(map(str, command))
-    done = subprocess.run(words, capture_output=True, text=True)
+    with contextlib.ExitStack() as stack:
+        if APART in words:
+            at = words.index(APART)
+            words[at : at + 2] = "--cluster", stack.enter_context(cluster_apart(int(words[at + 1])))
+        done = subprocess.run(words, capture_output=True, text=True)
     if done.returncode:
         sys.exit(f"{' '.join(words)} failed:\n{done.stderr}{done.stdout[:2000]}")
     return json.loads(done.stdout)
@@ -125,6 +133,13 @@ def main() -> None:
     parser.add_argument("--sizes", nargs="+", default=["none", "short", "typical"])
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--duration", type=float, default=8, help="seconds in each run")
+    parser.add_argument("--pace", type=float, default=1, help="each engineer's commands a second")
+    parser.add_argument("--steps-per-ms", type=int, help="simulation speed (default: calibrate)")
+    parser.add_argument(
+        "--apart",
+        action="store_true",
+        help="each engineer has a process and a checkout, and the cluster has half of the cores",
+    )
     parser.add_argument("--no-control", action="store_true", help="leave out the third series")
     parser.add_argument("--json", action="store_true", help="print every run's figure too")
     args = parser.parse_args()
@@ -132,9 +147,12 @@ def main() -> None:
         parser.error("an interval needs at least 3 rounds")
     commands = series(args.sessions, control=not args.no_control)
     # One calibration for all, so that every series does exactly the same work.
-    shared: list[object] = ["--nodes", args.nodes]
-    speed = bench([*commands["without"], *shared, "--closed", "--duration", 1])["steps_per_ms"]
-    shared += ["--duration", args.duration, "--steps-per-ms", speed]
+    shared: list[object] = (
+        [APART, args.nodes, "--beside", "checkouts"] if args.apart else ["--nodes", args.nodes]
+    )
+    trial = [*commands["without"], *shared, "--closed", "--duration", 1]
+    speed = args.steps_per_ms or bench(trial)["steps_per_ms"]
+    shared += ["--pace", args.pace, "--duration", args.duration, "--steps-per-ms", speed]
     sizes = {size: compare(commands, args.rounds, [*shared, "--size", size]) for size in args.sizes}
     print(json.dumps(sizes) if args.json else render(sizes))
 

@@ -79,6 +79,7 @@ def _add_engineer_options(parser: argparse.ArgumentParser) -> None:
         type=number(int, 0, MAX_SESSIONS),
         help=f"engineers (default: {MAX_SESSIONS}, or 0 in a build without the debugger)",
     )
+    add("--pace", type=number(float, 0.01), default=1.0, help="commands a second each (default: 1)")
     add("--cold-steps", action="store_true", help="step onto nodes that are new to the session")
     add("--undebugged", action="store_true", help="run the engineers' jobs with no session")
     add(
@@ -162,6 +163,7 @@ def _plan(args: argparse.Namespace) -> Plan:
         outside_faults=args.outside_faults,
         beside=tuple(sorted(set(args.beside))),
         cold_steps=args.cold_steps,
+        pace=args.pace,
     )
 
 

@@ -18,7 +18,6 @@ from .tally import Tally
 if TYPE_CHECKING:
     from hopstep.debug import Session, Stop
 
-COMMANDS_PER_S = 1.0
 COMMANDS_PER_ROUND = 4
 NODES_PER_COLD_ROUND = 3
 MISS_S = 5.0
@@ -70,7 +69,7 @@ class Engineer:
         return {function: {"node": node} for function, node in nodes.items()}
 
     def _think(self) -> None:
-        self._due += self._pace.expovariate(COMMANDS_PER_S)
+        self._due += self._pace.expovariate(self._plan.pace)
         if self._due >= self._window.closes:
             raise TimeIsUp
         sleep_until(self._due)

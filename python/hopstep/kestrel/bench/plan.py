@@ -40,6 +40,8 @@ class Plan:
     """Of `NEIGHBOURS`."""
     cold_steps: bool = False
     """Whether engineers step onto nodes that their sessions have not stopped on."""
+    pace: float = 1.0
+    """Commands a second, for each engineer."""
 
     def median_steps(self, steps_per_ms: int) -> float:
         return MEDIAN_TASK_MS[self.size] * steps_per_ms
