@@ -12,6 +12,7 @@ const MEMORY: Duration = Duration::from_millis(400);
 /// A lane is dwarfed by one that keeps this many slots busy, and this many times as many as it does.
 const HEAVY: f32 = 0.5;
 const DWARFED_BY: f32 = 8.0;
+const SHORT_TASK: Duration = Duration::from_millis(5);
 
 /// No worker ever serves two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,6 +44,8 @@ struct Lane {
     /// How many of its workers are busy, and the moving average of that as of `averaged_at`.
     running: u32,
     recent: f32,
+    /// How many tasks it has started in the time that `recent` covers.
+    starts: f32,
     averaged_at: Duration,
 }
 
@@ -50,6 +53,10 @@ impl Lane {
     fn recent_at(&self, now: Duration) -> f32 {
         let elapsed = (now - self.averaged_at).as_secs_f32() / MEMORY.as_secs_f32();
         self.recent + (self.running as f32 - self.recent) * elapsed / (1.0 + elapsed)
+    }
+
+    fn starts_at(&self, now: Duration) -> f32 {
+        self.starts / (1.0 + (now - self.averaged_at).as_secs_f32() / MEMORY.as_secs_f32())
     }
 
     fn is_active(&self) -> bool {
@@ -63,6 +70,8 @@ pub struct LaneUse<'a> {
     pub is_low: bool,
     pub running: u32,
     pub recent: f32,
+    /// Its tasks have lately kept a slot for less than `SHORT_TASK`, on average.
+    pub has_short_tasks: bool,
     pub has_queue: bool,
 }
 
@@ -110,6 +119,12 @@ impl Lanes {
         self.all.get_mut(&id)?.queue.peek()
     }
 
+    /// Removes an attempt that is about to be offered to a worker.
+    pub fn take(&mut self, id: LaneId, ticket: Ticket) {
+        self.all.entry(id).and_modify(|lane| lane.starts += 1.0);
+        self.remove(id, ticket);
+    }
+
     /// It is quick for an attempt near the front.
     pub fn remove(&mut self, id: LaneId, ticket: Ticket) {
         let Some(lane) = self.all.get_mut(&id) else { return };
@@ -137,7 +152,10 @@ impl Lanes {
         self.active.iter().map(|id| {
             let lane @ Lane { tenant, running, .. } = &self.all[id];
             let (recent, has_queue) = (lane.recent_at(self.now), !lane.queue.is_empty());
-            (*id, LaneUse { user: &tenant.user, is_low: tenant.is_low, running: *running, recent, has_queue })
+            let has_short_tasks =
+                recent * MEMORY.as_secs_f32() < lane.starts_at(self.now) * SHORT_TASK.as_secs_f32();
+            let (user, is_low, running) = (&tenant.user, tenant.is_low, *running);
+            (*id, LaneUse { user, is_low, running, recent, has_short_tasks, has_queue })
         })
     }
 
@@ -202,7 +220,8 @@ impl Lanes {
         let change = i32::from(to == Listing::Busy) - i32::from(from == Listing::Busy);
         let Some(lane) = self.all.get_mut(&id).filter(|_| change != 0) else { return };
         let was_active = lane.is_active();
-        (lane.recent, lane.averaged_at) = (lane.recent_at(self.now), self.now);
+        (lane.recent, lane.starts) = (lane.recent_at(self.now), lane.starts_at(self.now));
+        lane.averaged_at = self.now;
         lane.running = lane.running.strict_add_signed(change);
         match (was_active, lane.is_active()) {
             (false, true) => self.active.push(id),

@@ -2,6 +2,7 @@
 //!
 //! The lane that has had least lately is served first. One that has had well under its share starts a task even when
 //! every slot is taken, and the kernel shares the core. So a light client never waits for a heavy one's task.
+//! Nor does one whose tasks are short, as each of its hops would then take as long as the other's task.
 
 use smallvec::SmallVec;
 
@@ -23,6 +24,7 @@ pub struct Share {
     /// How many it has had lately, and has now.
     recent: f32,
     pub running: u32,
+    pub has_short_tasks: bool,
     /// A lane that comes before it has work and no slot.
     pub must_yield: bool,
     is_open: bool,
@@ -80,7 +82,18 @@ pub(super) fn shares(rt: &Runtime<impl Host>) -> Shares {
             |other: &Share| other.lane.shares_slots_with(lane) && rt.lanes.user(other.lane) == usage.user;
         let user = shares.iter().position(is_same_user).unwrap_or(shares.len());
         let (is_low, recent, running, is_open) = (usage.is_low, usage.recent, usage.running, usage.has_queue);
-        shares.push(Share { lane, is_low, user, slots: 0.0, recent, running, must_yield: false, is_open });
+        let has_short_tasks = usage.has_short_tasks;
+        shares.push(Share {
+            lane,
+            is_low,
+            user,
+            slots: 0.0,
+            recent,
+            running,
+            has_short_tasks,
+            must_yield: false,
+            is_open,
+        });
     }
     for index in 0..shares.len() {
         let Share { lane, user, is_low, .. } = shares[index];

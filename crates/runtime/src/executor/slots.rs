@@ -140,7 +140,7 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
         spot = find_spot(rt, &rt.executor.attempts[&ticket], history, share, &usage, true);
     }
     let Some(spot) = spot else { return false };
-    rt.lanes.remove(lane, ticket);
+    rt.lanes.take(lane, ticket);
     if must_claim && agent::claims_arguments(rt, ticket) {
         return true;
     }
@@ -170,10 +170,13 @@ fn usage_of(rt: &Runtime<impl Host>, lane: LaneId, is_low: bool) -> SlotUse {
     let mut usage = SlotUse::default();
     for (_, worker) in busy_workers(rt, lane).filter(|(_, worker)| is_low || !worker.profile.is_low) {
         // An import holds a slot only against its own client, whose other new workers would import too.
-        if worker.readiness == Readiness::Importing && worker.lane != lane {
+        // A worker that is slow to start waits for a fork server's import.
+        let is_long = worker.is_in_long_turn(rt.now);
+        let is_importing =
+            worker.readiness == Readiness::Importing || worker.readiness == Readiness::Starting && is_long;
+        if is_importing && worker.lane != lane {
             continue;
         }
-        let is_long = worker.is_in_long_turn(rt.now);
         if worker.is_aside && !is_long {
             usage.brief += u32::from(worker.lane == lane);
             continue;
@@ -196,8 +199,8 @@ fn has_slot(rt: &Runtime<impl Host>, usage: &SlotUse, milli_cpus: u32) -> bool {
     usage.busy == 0 || (fits || milli_cpus == 0) && usage.busy < 4 * rt.slots + 12
 }
 
-/// Whether a lane may start a task though no slot is free. Among short tasks that is always fair, and saves
-/// handing a slot over through the node.
+/// Whether a lane may start a task though no slot is free. If its tasks or the others are short, the kernel shares
+/// the core as fairly, and saves handing a slot over through the node.
 fn may_borrow(rt: &Runtime<impl Host>, share: &Share, usage: &SlotUse, milli_cpus: u32) -> bool {
     // No engineer waits for another's task, which may never end.
     if !share.lane.is_production() && share.running == 0 {
@@ -209,7 +212,7 @@ fn may_borrow(rt: &Runtime<impl Host>, share: &Share, usage: &SlotUse, milli_cpu
         && !share.is_low
         && !share.has_all(rt.slots)
         && usage.leaves < 2 * rt.slots + 2
-        && (share.is_light() || !usage.has_long_tasks && !share.must_yield)
+        && (share.is_light() || (share.has_short_tasks || !usage.has_long_tasks) && !share.must_yield)
 }
 
 /// Whether each slot may be waiting for a lock that a blocked task in the same shared worker holds. Only a
