@@ -115,3 +115,13 @@ def test_no_slot_idles_while_children_queue_elsewhere(make_cluster, tmp_path):
         eventually(lambda folder=folder: began(folder) == 6, 40)
         (folder / "go").touch()
         hopstep.get(ref)
+
+
+def test_a_client_of_short_tasks_keeps_going_beside_a_task_that_never_ends(
+    make_cluster, start_batch, tmp_path
+):
+    start_batch(make_cluster(1, 1))
+    eventually(lambda: began(tmp_path) == 1)
+    # Far more than a light client's part of the slot.
+    assert hopstep.get([echo.remote(n) for n in range(20_000)], timeout=90) == [*range(20_000)]
+    assert began(tmp_path) == 1

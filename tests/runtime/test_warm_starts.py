@@ -1,10 +1,12 @@
 """Later workers start with the libraries that their code imports, where a fork is as good."""
 
 import json
+import os
 
 import pytest
 
-from support import eventually, run_script
+import hopstep
+from support import eventually, is_running, run_script
 
 # Each call has a new worker. A task notes whether its libraries were there before it.
 CLIENT = """
@@ -162,3 +164,54 @@ def test_dropped_closures_leave_the_node_and_its_workers(make_cluster, write_scr
         print(max(process.memory_info().rss for process in everyone) >> 20)
     """)
     assert int(run_script(script, cluster=cluster).stdout) < 250
+
+
+def test_workers_that_come_during_an_import_do_not_repeat_it(run, libraries, tmp_path):
+    importers, go = tmp_path / "importers", tmp_path / "go"
+    importers.mkdir()
+    (libraries / "heavy.py").write_text(
+        f"{SLOW}import colorsys, os\nos.mkdir(f'{importers}/{{os.getpid()}}')\n"
+        f"while not os.path.exists({str(go)!r}): time.sleep(0.01)"
+    )
+    hopstep.init(run.cluster)
+
+    def load():
+        import heavy
+
+        return heavy.__name__
+
+    # Each of these needs a new worker, and no slot.
+    task = hopstep.remote(num_cpus=0)(load)
+    refs = [task.remote()]
+    eventually(lambda: len(list(importers.iterdir())) == 2, what="the worker's and the server's")
+    refs += [task.remote() for _ in range(8)]
+    assert hopstep.wait(refs, timeout=0.3)[0] == []
+    go.touch()
+    assert hopstep.get(refs) == ["heavy"] * 9
+    assert len(list(importers.iterdir())) == 2
+
+
+def test_a_library_that_never_loads_holds_up_no_task_for_good(run, libraries, tmp_path):
+    importers = tmp_path / "importers"
+    importers.mkdir()
+    (libraries / "stuck.py").write_text(
+        f"{SLOW}import colorsys, os\nos.mkdir(f'{importers}/{{os.getpid()}}')\ntime.sleep(999)"
+    )
+    hopstep.init(run.cluster)
+    task = hopstep.remote(num_cpus=0)(lambda is_stuck: is_stuck and __import__("stuck"))
+    stuck = task.remote(True)
+    eventually(lambda: len(list(importers.iterdir())) == 2)
+    cancelled, free = task.remote(True), task.remote(False)
+    hopstep.cancel(cancelled, force=True)
+    assert hopstep.get(free, timeout=60) is False
+    hopstep.cancel(stuck, force=True)
+
+
+def test_a_young_worker_gives_way_to_one_that_has_its_libraries(run, libraries):
+    (libraries / "late.py").write_text(SLOW + "import colorsys")
+    hopstep.init(run.cluster)
+    child = hopstep.remote(lambda: __import__("late").__name__)
+    parent = hopstep.remote(lambda: (hopstep.get(child.remote()), os.getpid()))
+    _, pid = hopstep.get(parent.remote())
+    eventually(lambda: not is_running(pid), what="the end of the parent's worker")
+    assert hopstep.get(parent.remote())[0] == "late"
