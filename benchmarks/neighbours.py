@@ -54,7 +54,8 @@ def flat():
     assert hopstep.get([item.remote(at) for at in range({count})]) == list(range({count}))
 
 def nested():
-    assert sum(hopstep.get([part.remote(at) for at in range(0, {count}, 100)])) == sum(range({count}))
+    parts = [part.remote(at) for at in range(0, {count}, 100)]
+    assert sum(hopstep.get(parts)) == sum(range({count}))
 
 hopstep.get(item.remote(0))
 repeat({count}, {shape})
@@ -91,7 +92,8 @@ def work():
     version, script = next(versions), os.path.join(os.path.dirname(__file__), "edited.py")
     with open(script, "w") as file:
         file.write(SCRIPT % version)
-    assert int(subprocess.check_output([sys.executable, script, sys.argv[1]])) == 2016 + 64 * version
+    total = subprocess.check_output([sys.executable, script, sys.argv[1]])
+    assert int(total) == 2016 + 64 * version
 
 work()
 repeat(64, work)
