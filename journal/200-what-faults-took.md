@@ -63,3 +63,6 @@ A freeze inside a task's own code cannot be told from slow code. A sleep of 20 m
 Taking the freeze out would let the slow one meet a deadline, which no undebugged run does. Leaving it in lets the quick one lose, which a freeze can do with no debugger.
 So it stays in an adopted attempt's age, as does a wait for a saved job while there is no leader. The simulation now blames faults from the start of the adopted run.
 Before that change this was 4 of 120,000 seeds of the build with many races.
+
+At 78f0b34, no race or deadline went the wrong way in 150,000 fresh storms, but three timeouts fired. 1001128920 followed 26 s with no leader, and looks like the case above.
+1001134860 and 1001093551 are not traced. No million has been run since the change.
