@@ -1,11 +1,22 @@
 //! What a function's code mentions.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyFrozenSet, PyModule, PyString, PyTuple, PyType};
 
 use crate::bundle::MAIN;
 use crate::imported;
+
+const MAX_REMEMBERED: usize = 1024;
+
+/// By the address of the code, which each entry keeps alive. A function that is an argument is pickled at every launch.
+static SCANNED: Mutex<BTreeMap<usize, Scanned>> = Mutex::new(BTreeMap::new());
+
+type Scanned = (Py<PyAny>, Arc<Mentions>);
 
 #[derive(Default)]
 pub struct Mentions {
@@ -18,10 +29,27 @@ pub struct Mentions {
 }
 
 impl Mentions {
-    pub fn of(function: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let py = function.py();
+    pub fn of(function: &Bound<'_, PyAny>) -> PyResult<Arc<Self>> {
+        let code = function.getattr(intern!(function.py(), "__code__"))?;
+        let address = code.as_ptr().addr();
+        if let Some((_, mentions)) = SCANNED.lock().get(&address) {
+            return Ok(mentions.clone());
+        }
+        let mentions = Arc::new(Self::scan(&code)?);
+        // They are dropped outside the lock.
+        let _forgotten = {
+            let mut scanned = SCANNED.lock();
+            let forgotten = (scanned.len() >= MAX_REMEMBERED).then(|| std::mem::take(&mut *scanned));
+            scanned.insert(address, (code.unbind(), mentions.clone()));
+            forgotten
+        };
+        Ok(mentions)
+    }
+
+    fn scan(code: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let py = code.py();
         let mut mentions = Self::default();
-        let mut constants = vec![function.getattr(intern!(py, "__code__"))?];
+        let mut constants = vec![code.clone()];
         let code_type = imported!(py, "types", "CodeType")?;
         while let Some(constant) = constants.pop() {
             if let Ok(text) = constant.cast::<PyString>() {

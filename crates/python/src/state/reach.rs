@@ -85,7 +85,7 @@ impl Reach {
         is_program_name(name) && (self.names.contains(name) || self.open.contains(module))
     }
 
-    fn add_function(&mut self, function: &Bound<'_, PyAny>, home: &str) -> PyResult<Mentions> {
+    fn add_function(&mut self, function: &Bound<'_, PyAny>, home: &str) -> PyResult<Arc<Mentions>> {
         let mentions = Mentions::of(function)?;
         let mut imported = Vec::new();
         for name in &mentions.imports {
@@ -247,7 +247,7 @@ pub fn watch_by_value(root: &Bound<'_, PyAny>) -> PyResult<Watch> {
         {
             continue;
         }
-        let globals = has_code.then(|| used_globals(&object, &Mentions::of(&object)?)).transpose()?;
+        let globals = has_code.then(|| used_globals(&object, &*Mentions::of(&object)?)).transpose()?;
         let parts = parts(&object)?;
         stack.extend(parts.iter().chain(&globals).flat_map(|it| &it.values).map(|it| it.bind(py).clone()));
         used.extend(globals);
