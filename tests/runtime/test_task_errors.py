@@ -6,6 +6,7 @@ import pickle
 import sys
 import threading
 
+import numpy
 import pytest
 from runtime_tasks import add, echo, fail
 
@@ -176,6 +177,12 @@ def test_what_cannot_be_pickled_says_which_and_harms_nothing():
 
 
 def test_oversized_values_are_refused():
+    # The pages are never touched, so this takes no memory.
+    size = (8 << 30) + (2 << 20)
+    for send in hopstep.put, echo.remote:
+        for value in bytes(size), numpy.zeros(size, "u1"):
+            with pytest.raises(ValueError, match="8194 MiB, and the limit is 8 GiB"):
+                send(value)
+    assert "the limit is 8 GiB" in str(raised_by(lambda: bytes(size)))
     with pytest.raises(ValueError, match="the limit is 256 MiB"):
-        hopstep.put(bytes(257 << 20))
-    assert "the limit is 256 MiB" in str(raised_by(lambda: bytes(257 << 20)))
+        hopstep.remote(lambda held=bytes(257 << 20): 0).remote()  # noqa: B008

@@ -1,6 +1,8 @@
 """Large values: one copy on a node, private to each reader, and passed from node to node."""
 
 import os
+import socket
+import zlib
 from pathlib import Path
 
 import numpy
@@ -10,6 +12,7 @@ import pytest
 from runtime_tasks import echo
 
 import hopstep
+from hopstep.exceptions import RefusedError
 from support import eventually
 
 ROWS = 1_000_000
@@ -134,3 +137,73 @@ def test_values_past_the_budget_go_to_disk(make_cluster):
         assert [hopstep.get(last.remote(table)) for table in tables] == [*range(10)]
     files = value_files(cluster.pid("n0"))
     assert len(files) == 10 and sum("hopstep-value" in file for file in files) <= 5
+
+
+def pattern(size):
+    return bytes(range(251)) * (size // 251)
+
+
+# A node with little memory puts what comes together in a file.
+@pytest.mark.parametrize("memory", [None, "4GB"])
+def test_a_huge_value_goes_every_way(make_cluster, memory):
+    make_cluster(2, 1, memory=memory, node="n0")
+    size = 300 << 20
+    value, check = pattern(size), hopstep.remote(zlib.crc32).options(node="n1")
+    expected = zlib.crc32(value)
+    assert hopstep.get(check.remote(value)) == expected
+    assert hopstep.get(check.remote(hopstep.put(value))) == expected
+    assert hopstep.get(hopstep.remote(pattern).options(node="n1").remote(size)) == value
+
+    @hopstep.remote(node="n0")
+    def between_nodes():
+        return hopstep.get(check.remote(hopstep.put(pattern(size))))
+
+    assert hopstep.get(between_nodes.remote()) == expected
+
+
+def test_a_result_may_be_over_a_gibibyte(make_cluster):
+    make_cluster(1, 1)
+    size = 1100 << 20
+    result = hopstep.remote(lambda: numpy.arange(size // 8)).remote()
+    assert hopstep.get(result)[-1] == size // 8 - 1
+
+
+def test_a_saved_job_keeps_its_own_limit(make_cluster):
+    make_cluster(1, 1)
+    with pytest.raises(RefusedError, match="the limit is 896 MiB"):
+        hopstep.submit(echo, bytes(897 << 20))
+
+
+def bytes_sent():
+    """By this process, on its open connections."""
+    total = 0
+    for descriptor in Path("/proc/self/fd").iterdir():
+        if descriptor.is_socket():
+            with socket.socket(fileno=os.dup(int(descriptor.name))) as own:
+                if own.family == socket.AF_INET:
+                    info = own.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 128)
+                    total += int.from_bytes(info[120:128], "little")
+    return total
+
+
+@pytest.mark.parametrize("at_once", [True, False])
+def test_nodes_pass_large_code_on(make_cluster, at_once):
+    cluster = make_cluster(8, 1)
+    rates, before = os.urandom(10 << 20), bytes_sent()
+    check = hopstep.remote(lambda: zlib.crc32(rates))
+    launches = (check.options(node=name).remote() for name in cluster.names)
+    found = hopstep.get(list(launches)) if at_once else [hopstep.get(ref) for ref in launches]
+    assert found == [zlib.crc32(rates)] * 8
+    # A node that is slow for 3 s costs a copy for each of its two children.
+    assert 1 <= (bytes_sent() - before) / len(rates) < 4
+
+
+@pytest.mark.parametrize("harm", ["kill", "freeze"])
+def test_code_arrives_though_the_node_that_has_it_is_lost(make_cluster, harm):
+    cluster = make_cluster(5, 1, node="n0")
+    rates = os.urandom(3 << 20)
+    check = hopstep.remote(lambda: zlib.crc32(rates))
+    hopstep.get(check.options(node="n4").remote())
+    getattr(cluster, harm)("n4")
+    refs = [check.options(node=name).remote() for name in cluster.names[:4]]
+    assert hopstep.get(refs, timeout=60) == [zlib.crc32(rates)] * 4

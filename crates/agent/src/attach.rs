@@ -145,7 +145,7 @@ fn mark_running_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, marker: Mar
         relay(rt, ticket, Notice::Launch(Box::new(LaunchNotice::KnownAs(ticket, chain.collect()))));
     }
     if let Some(who) = marking::who(rt, ticket).filter(|_| is_paused && is_news) {
-        relay(rt, ticket, Notice::Traced { who, lineage });
+        relay(rt, ticket, Notice::Traced { who, lineage: lineage.to_vec() });
     }
     let Some(marker) = marking::child_marker(rt, ticket, Vec::new()) else { return Vec::new() };
     let children = rt.executor[&ticket].children.clone();

@@ -50,9 +50,17 @@ enum Reader {
 pub(crate) fn claim_for_request(
     rt: &mut Runtime<impl Host>,
     request: u64,
-    arbiters: Vec<(ObjectId, PeerId)>,
+    mut arbiters: Vec<(ObjectId, PeerId)>,
     outcomes: Vec<Outcome>,
 ) {
+    // A `get` may read very many results. Those that are arbitrated here and not followed need no message.
+    arbiters.retain(|&(id, arbiter)| {
+        let must_ask = arbiter != rt.me || rt.objects.get(&id).is_some_and(|it| it.debug.token().is_some());
+        if !must_ask {
+            note_read(rt, id);
+        }
+        must_ask
+    });
     if let Some(request) = rt.requests.debug_mut(request) {
         request.debug.record.get_or_insert_default().claiming = true;
     }

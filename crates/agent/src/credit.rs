@@ -218,7 +218,7 @@ fn set_one_result(
         match waiter {
             Waiter::Request(key) => {
                 if new < old || has_lost_more {
-                    race::wait_from_behind(rt, key);
+                    race::wait_from_behind(rt, key, Some(id));
                 }
                 rt.agent.unsettled.push_back(Timed::Request(key));
             }

@@ -21,8 +21,6 @@ use crate::{
     twin_jobs, warm_nodes,
 };
 
-/// Only this many of a task's nearest ancestors keep their variables, or a deep recursion's markers would be huge.
-const HOPS_WITH_VARIABLES: usize = 16;
 /// How many jobs above it a saved job remembers, as each can submit the next for ever.
 const MAX_SUBMITTERS: usize = 4;
 
@@ -55,9 +53,6 @@ pub(crate) fn child_marker(
     let mut marker = rt.executor.get(&parent)?.debug.marker()?.clone();
     (marker.step, marker.fingerprint) = Default::default();
     marker.lineage.push(Arc::new(Hop { who: who(rt, parent)?, frames }));
-    if let Some(distant) = marker.lineage.iter_mut().nth_back(HOPS_WITH_VARIABLES) {
-        Arc::make_mut(distant).frames.iter_mut().for_each(|frame| frame.variables.clear());
-    }
     Some(marker)
 }
 

@@ -110,7 +110,7 @@ fn mark_parentless(
         return Vec::new();
     }
     // Unmarked work keeps no record of who launched it, so the top-level task is the only known ancestor.
-    let lineage: Vec<_> =
+    let lineage =
         target.top.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect();
     let fingerprint = Fingerprint { is_parentless: true, ..Fingerprint::default() };
     let marker = Marker { lineage, fingerprint, passive: target.passive, ..Marker::new(route) };
@@ -123,7 +123,10 @@ fn mark_parentless(
         attach::mark_running_task(
             rt,
             task,
-            Marker { lineage: marker.lineage[usize::from(is_left_over)..].into(), ..marker.clone() },
+            Marker {
+                lineage: marker.lineage.iter().skip(is_left_over.into()).cloned().collect(),
+                ..marker.clone()
+            },
         )
     };
     parentless.into_iter().filter_map(mark).collect()

@@ -158,14 +158,16 @@ pub(crate) fn on_waiting(rt: &mut Runtime<impl Host>, key: u64) {
     let Some(request) = rt.requests.get(&key).filter(|it| it.debug.keeps_order()) else { return };
     let objects = request.objects.clone();
     objects.iter().for_each(|id| credit::time_result(rt, *id));
-    wait_from_behind(rt, key);
+    wait_from_behind(rt, key, None);
 }
 
 /// Whoever waits for a result may turn out to be as late. `catch_up` settles that.
-pub(crate) fn wait_from_behind(rt: &mut Runtime<impl Host>, key: u64) {
+///
+/// With `changed`, only that result is looked at, or a request for many would cost their square.
+pub(crate) fn wait_from_behind(rt: &mut Runtime<impl Host>, key: u64, changed: Option<ObjectId>) {
     let Some(request) = rt.requests.get(&key).filter(|it| it.blocks) else { return };
-    let by = request.by;
-    let Some(earliest) = credit::earliest_pending(rt, reader(rt, by), &request.objects) else { return };
+    let (by, objects) = (request.by, changed.as_ref().map_or(&request.objects[..], std::slice::from_ref));
+    let Some(earliest) = credit::earliest_pending(rt, reader(rt, by), objects) else { return };
     order_late_request(rt, key);
     if clock_of(rt, by).is_some_and(|clock| earliest < clock.read(rt.now)) {
         set_clock(rt, by, earliest);

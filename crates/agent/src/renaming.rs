@@ -255,6 +255,7 @@ fn rename_in_request(rt: &mut Runtime<impl Host>, key: u64, renames: &Renames) {
         *id = new;
     }
     requests::replace_objects(rt, key, objects);
+    set_clean_at(rt, key, 0);
 }
 
 /// Only the old owner knew how the object stood, and whether it had been read.
@@ -297,6 +298,14 @@ pub(crate) fn puts_off_lost_read(rt: &mut Runtime<impl Host>, key: u64) -> bool 
     let Some(request) = rt.requests.get(&key).filter(|it| attempt_state(rt, it.by).is_some()) else {
         return false;
     };
+    let losses = rt.objects.losses();
+    if request.debug.clean_at == losses {
+        return false;
+    }
+    if !request.objects.iter().any(|id| has_lost(rt, *id)) {
+        set_clean_at(rt, key, losses);
+        return false;
+    }
     let (by, mut lost) = (request.by, request.objects.iter().filter(|id| has_lost(rt, **id)));
     let may_be_replaced = |id: &ObjectId| {
         let is_unused = given_refs(rt, by).is_some_and(|given| given.use_of(*id).is_none());
@@ -308,6 +317,10 @@ pub(crate) fn puts_off_lost_read(rt: &mut Runtime<impl Host>, key: u64) -> bool 
     set_alarm(rt, Alarm::LostReads(by), LOOK_AGAIN);
     set_put_off(rt, key, true);
     true
+}
+
+fn set_clean_at(rt: &mut Runtime<impl Host>, key: u64, losses: u64) {
+    rt.requests.debug_mut(key).into_iter().for_each(|request| request.debug.clean_at = losses);
 }
 
 /// A step keeps an orphan alive and its twin waiting. Without this limit, a step into such a read would never end.

@@ -125,7 +125,7 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
     let (job, marker) = (attempt.spec.job, attempt.debug.marker());
     let origin = attempt.spec.call.options.origin.clone();
     let (lineage, submitters, unattached) =
-        marker.map(|it| (it.lineage.clone(), it.submitters.clone(), it.unattached)).unwrap_or_default();
+        marker.map(|it| (it.lineage.to_vec(), it.submitters.clone(), it.unattached)).unwrap_or_default();
     route_of(rt, ticket).into_iter().for_each(|route| permits::tell_time(rt, route.session));
     relay(
         rt,

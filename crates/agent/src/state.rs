@@ -293,6 +293,8 @@ pub struct RequestDebug {
     pub(crate) record: Option<Box<RequestRecord>>,
     /// The asker is a client's thread that drives a session.
     pub(crate) drives_session: bool,
+    /// `Objects::losses` when none of its objects was found lost, so that a long list is not searched for each result.
+    pub(crate) clean_at: u64,
 }
 
 #[derive(Default)]
@@ -321,7 +323,7 @@ impl DebugRequest for RequestDebug {
 impl RequestDebug {
     #[inline]
     pub(crate) fn new(waiting: &Waiting) -> Self {
-        Self { record: None, drives_session: waiting.by == Ticket::CLIENT && !waiting.marking }
+        Self { record: None, clean_at: 0, drives_session: waiting.by == Ticket::CLIENT && !waiting.marking }
     }
 }
 

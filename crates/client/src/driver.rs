@@ -55,6 +55,10 @@ impl Host for ClientHost {
         self.files.keep(id, value)
     }
 
+    fn backlog(&self, to: PeerId) -> usize {
+        self.net.backlog(to)
+    }
+
     fn gateway(&self) -> PeerId {
         self.net.gateway()
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::spool::Spool;
 use hopstep_protocol::wire::Batch;
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +53,7 @@ impl Segment {
     }
 }
 
-/// The peer acknowledged what was never sent, or its batch is over the limit.
+/// The peer acknowledged what was never sent, or its batch is over the limit or finds no room.
 #[derive(Debug)]
 pub(crate) struct Violation;
 
@@ -75,7 +76,7 @@ pub(crate) struct Channel {
     round: u32,
 
     expected: u64,
-    partial: Vec<u8>,
+    partial: Spool,
     unacked_bytes: usize,
     gap: Option<u32>,
     ping: bool,
@@ -226,8 +227,11 @@ impl Channel {
         if self.partial.len() + chunk.len() > MAX_MESSAGE_BYTES + FULL_BATCH_BYTES {
             return Err(Violation);
         }
-        self.partial.extend_from_slice(&chunk);
-        Ok((!segment.more).then(|| std::mem::take(&mut self.partial).into()))
+        self.partial.append(&chunk, 0..MAX_MESSAGE_BYTES).map_err(|_| Violation)?;
+        (!segment.more)
+            .then(|| std::mem::take(&mut self.partial).into_bytes())
+            .transpose()
+            .map_err(|_| Violation)
     }
 
     /// Whether it acknowledged anything new.

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
-use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::limits::MAX_CONTROL_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
 use crate::credential::Credential;
@@ -20,7 +20,7 @@ pub async fn dial(address: &str, credential: &Credential) -> Result<Stream, Erro
     Ok(Stream::new(socket))
 }
 
-/// Frames of up to `limits::MAX_MESSAGE_BYTES` each way, between two nodes.
+/// Frames of up to `limits::MAX_CONTROL_BYTES` each way, between two nodes.
 pub struct Stream {
     pub reader: StreamReader,
     pub writer: StreamWriter,
@@ -44,7 +44,7 @@ impl StreamReader {
     /// Cancel-safe. The end of the stream is an error.
     pub async fn recv(&mut self) -> io::Result<Bytes> {
         loop {
-            if let Some(frame) = frame::take(&mut self.buffer, MAX_MESSAGE_BYTES)? {
+            if let Some(frame) = frame::take(&mut self.buffer, MAX_CONTROL_BYTES)? {
                 if frame.len() > 64 * READ_BYTES {
                     // Or the stream would keep a buffer as large as its largest frame.
                     self.buffer = BytesMut::from(&self.buffer[..]);
@@ -62,7 +62,7 @@ impl StreamReader {
 impl StreamWriter {
     /// Not cancel-safe: drop the stream if this is cut short.
     pub async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
-        let length = (frame::checked_length(frame.len(), MAX_MESSAGE_BYTES)? as u32).to_le_bytes();
+        let length = (frame::checked_length(frame.len(), MAX_CONTROL_BYTES)? as u32).to_le_bytes();
         self.0.write_all_buf(&mut Buf::chain(&length[..], frame)).await?;
         self.0.flush().await
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hopstep_control as control;
 use hopstep_net::{self as net, Asker};
 use hopstep_protocol::worker::FromWorker;
-use hopstep_protocol::{Guest, PeerId, WorkerId, wire};
+use hopstep_protocol::{Guest, PeerId, WorkerId, spool, wire};
 use hopstep_ring::Urgency;
 use hopstep_runtime::{MemoryUse, Runtime};
 use tokio::sync::mpsc;
@@ -212,6 +212,7 @@ impl Driver {
             // Values get up to half of the memory, and never the last of it.
             let files = &mut self.runtime.host.files;
             files.budget = (memory.limit / 2).min(files.in_memory() + memory.left / 2);
+            spool::set_room(&files.folder, memory.left / 2);
             self.runtime.on_memory(memory);
             self.runtime.host.workers.look_at_all();
         }

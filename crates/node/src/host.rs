@@ -59,6 +59,10 @@ impl Host for NodeHost {
         self.files.keep(id, value)
     }
 
+    fn backlog(&self, to: PeerId) -> usize {
+        self.net.backlog(to)
+    }
+
     fn gateway(&self) -> PeerId {
         self.net.me()
     }

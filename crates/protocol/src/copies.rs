@@ -1,22 +1,30 @@
-//! How nodes pass a large value on to each other.
+//! How nodes pass a large value, or large code, on to each other.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ObjectId, Payload, PeerId};
+use crate::{BlobId, ObjectId, Payload, PeerId};
 
-/// The *source* of a copy is the peer that was sent the `Fetch`.
+/// What is copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CopyId {
+    Value(ObjectId),
+    /// It travels as the encoding of its `Blob`.
+    Code(BlobId),
+}
+
+/// The *source* of a copy is the peer that was sent the `Fetch` or `NeedBlob`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CopyMessage {
     /// From the source: another node will send it.
-    Expect(ObjectId),
+    Expect(CopyId),
     /// From the source, to a node that has the value or is getting it: pass it on.
-    Forward { object: ObjectId, to: PeerId },
+    Forward { id: CopyId, to: PeerId },
     /// An empty piece only says that more will come.
-    Piece { object: ObjectId, source: PeerId, offset: u64, total: u64, bytes: Payload },
+    Piece { id: CopyId, source: PeerId, offset: u64, total: u64, bytes: Payload },
     /// To the source, from the node that now has it all.
-    Has(ObjectId),
+    Has(CopyId),
     /// To the source: this node gets nothing from the one that was to send it.
-    Stalled { object: ObjectId, node: PeerId },
+    Stalled { id: CopyId, node: PeerId },
     /// From the source, which has no more use for the value.
-    Drop(ObjectId),
+    Drop(CopyId),
 }

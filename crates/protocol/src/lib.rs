@@ -11,6 +11,7 @@ mod options;
 mod origin;
 pub mod peer;
 pub mod saved;
+pub mod spool;
 pub mod survey;
 mod task;
 mod text;

@@ -2,10 +2,16 @@
 
 use serde::de::{Deserialize, Deserializer, Error};
 
-/// The largest pickled value, argument list or exception.
-pub const MAX_VALUE_BYTES: usize = 256 << 20;
+/// The largest pickled value or argument list: 8 GiB of data, and room for the pickle round it.
+pub const MAX_VALUE_BYTES: usize = (8 << 30) + (1 << 20);
+/// The largest pickle of anything else: a function, an exception, or a copy for the debugger.
+pub const MAX_PICKLE_BYTES: usize = 256 << 20;
 /// The largest encoded message. It may hold several values.
-pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
+pub const MAX_MESSAGE_BYTES: usize = 10 << 30;
+/// The largest message of the control group, which may hold a saved job.
+pub const MAX_CONTROL_BYTES: usize = 1 << 30;
+/// The most bytes of values in a saved job or its result, which leaves room for all else.
+pub const MAX_SAVED_BYTES: usize = MAX_CONTROL_BYTES / 8 * 7;
 /// The most source text that one client ships.
 pub const MAX_CODE_BYTES: usize = 32 << 20;
 /// The most printing that waits in one place for a slow reader. Past it, text is dropped.

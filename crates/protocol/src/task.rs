@@ -80,6 +80,7 @@ pub struct Blob {
     pub id: BlobId,
     /// The bare name of each function in a group.
     pub functions: Vec<String>,
+    #[serde(with = "crate::wire::value")]
     pub bytes: Bytes,
 }
 

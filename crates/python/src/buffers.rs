@@ -39,26 +39,27 @@ impl Buffers {
 }
 
 impl Buffers {
-    pub fn join(&self, py: Python<'_>, pickle: Vec<u8>) -> PyResult<Vec<u8>> {
-        if self.0.is_empty() {
+    pub fn join(&self, py: Python<'_>, pickle: Sink, limit: usize) -> PyResult<Sink> {
+        if self.0.is_empty() || !pickle.is_whole() {
             return Ok(pickle);
         }
         let sizes = self.0.iter().map(|buffer| Ok(PyUntypedBuffer::get(buffer.bind(py))?.len_bytes()));
-        let room =
-            sizes.sum::<PyResult<usize>>()? + pickle.len() + (self.0.len() + 2) * (ALIGNMENT + 2 * WORD);
-        let mut sink = Sink(Vec::with_capacity(room));
-        sink.0.push(MARK);
-        sink.0.extend_from_slice(&pickle);
-        let mut table = vec![1, pickle.len()];
+        let mut sink = Sink::new(limit);
+        sink.reserve(
+            sizes.sum::<PyResult<usize>>()? + pickle.size + (self.0.len() + 2) * (ALIGNMENT + 2 * WORD),
+        );
+        sink.extend(&[MARK]);
+        sink.extend(&pickle.bytes);
+        let mut table = vec![1, pickle.size];
         for buffer in &self.0 {
-            let start = sink.0.len().next_multiple_of(ALIGNMENT);
-            sink.0.resize(start, 0);
+            let start = sink.size.next_multiple_of(ALIGNMENT);
+            sink.extend(&[0; ALIGNMENT][..start - sink.size]);
             sink.write(buffer.bind(py))?;
-            table.extend([start, sink.0.len() - start]);
+            table.extend([start, sink.size - start]);
         }
         table.push(table.len() / 2);
-        sink.0.extend(table.into_iter().flat_map(|word| (word as u64).to_le_bytes()));
-        Ok(sink.0)
+        table.into_iter().for_each(|word| sink.extend(&(word as u64).to_le_bytes()));
+        Ok(sink)
     }
 }
 

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES};
+use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES, MAX_VALUE_BYTES};
 use hopstep_protocol::worker::{AskRoom, FromWorker, Launch, Reply};
 use hopstep_protocol::{Call, JobId, Options, TaskId};
 use parking_lot::Mutex;
@@ -170,7 +170,7 @@ impl Invocation<'_, '_> {
         }
         let all = (args, kwargs, PyTuple::new(py, places)?).into_pyobject(py)?;
         let what = || format!("the arguments of {}", self.function.get().name());
-        Ok((pickling::dump(&all, what)?, deps))
+        Ok((pickling::dump_within(&all, MAX_VALUE_BYTES, what)?, deps))
     }
 }
 

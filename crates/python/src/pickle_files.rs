@@ -8,15 +8,42 @@ use pyo3::types::PyBytes;
 
 use crate::memory;
 
+/// Past its limit it only counts, so that a refusal is quick and takes no memory.
 #[pyclass(module = "hopstep._core")]
 #[derive(Default)]
-pub struct Sink(pub Vec<u8>);
+pub struct Sink {
+    pub bytes: Vec<u8>,
+    pub size: usize,
+    limit: usize,
+}
+
+impl Sink {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, ..Self::default() }
+    }
+
+    pub fn extend(&mut self, bytes: &[u8]) {
+        self.size += bytes.len();
+        if self.size <= self.limit {
+            self.bytes.extend_from_slice(bytes);
+        }
+    }
+
+    /// For about this many bytes more. If they are too many, it keeps none of them.
+    pub fn reserve(&mut self, count: usize) {
+        if self.size + count <= self.limit { self.bytes.reserve_exact(count) } else { self.limit = 0 }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.size == self.bytes.len()
+    }
+}
 
 #[pymethods]
 impl Sink {
     pub fn write(&mut self, data: &Bound<'_, PyAny>) -> PyResult<()> {
         if let Ok(bytes) = data.cast::<PyBytes>() {
-            self.0.extend_from_slice(bytes.as_bytes());
+            self.extend(bytes.as_bytes());
             return Ok(());
         }
         let buffer = PyUntypedBuffer::get(data)?;
@@ -24,9 +51,7 @@ impl Sink {
             return Err(PyBufferError::new_err("a pickled buffer must be contiguous"));
         }
         // SAFETY: a contiguous buffer is this many bytes, which stay in place while it is held.
-        self.0.extend_from_slice(unsafe {
-            std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes())
-        });
+        self.extend(unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) });
         Ok(())
     }
 }

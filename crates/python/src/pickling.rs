@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopstep_plain::{LONG_BYTES, PROTOCOL};
-use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::limits::{MAX_PICKLE_BYTES, MAX_VALUE_BYTES};
 use hopstep_protocol::{ObjectId, Payload, TaskId};
 use hopstep_ring::FileName;
 use memmap2::MmapMut;
@@ -51,25 +51,36 @@ pub fn ids(refs: &[Py<ObjectRef>]) -> impl Iterator<Item = ObjectId> + '_ {
 
 /// Pickles `value`. Errors call it `what`.
 pub fn dump(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pickled> {
-    dump_as(value, false, what)
+    dump_as(value, false, MAX_PICKLE_BYTES, what)
+}
+
+/// `dump` with a limit of the caller's.
+pub fn dump_within(value: &Bound<'_, PyAny>, limit: usize, what: impl Fn() -> String) -> PyResult<Pickled> {
+    dump_as(value, false, limit, what)
 }
 
 /// `dump` for what a ref will resolve to. Its large buffers lie beside the pickle.
 pub fn dump_value(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pickled> {
-    dump_as(value, true, what)
+    dump_as(value, true, MAX_VALUE_BYTES, what)
 }
 
-fn dump_as(value: &Bound<'_, PyAny>, has_buffers: bool, what: impl Fn() -> String) -> PyResult<Pickled> {
+fn dump_as(
+    value: &Bound<'_, PyAny>,
+    has_buffers: bool,
+    limit: usize,
+    what: impl Fn() -> String,
+) -> PyResult<Pickled> {
     let pickled = match dump_plain(value) {
-        Some(pickled) => pickled,
-        None => dump_any(value, has_buffers).map_err(|error| explain(value.py(), error, &what()))?,
+        Some(pickled) if pickled.bytes.len() > limit => Err(pickled.bytes.len()),
+        Some(pickled) => Ok(pickled),
+        None => dump_any(value, has_buffers, limit).map_err(|error| explain(value.py(), error, &what()))?,
     };
-    if pickled.bytes.len() > MAX_VALUE_BYTES {
-        let (size, limit) = (pickled.bytes.len() >> 20, MAX_VALUE_BYTES >> 20);
-        let problem = format!("{} would take {size} MiB, and the limit is {limit} MiB", what());
-        return Err(PyValueError::new_err(problem));
-    }
-    Ok(pickled)
+    pickled.map_err(|size| too_large(&what(), size, limit))
+}
+
+pub fn too_large(what: &str, size: usize, limit: usize) -> PyErr {
+    let limit = if limit < 1 << 30 { format!("{} MiB", limit >> 20) } else { format!("{} GiB", limit >> 30) };
+    PyValueError::new_err(format!("{what} would take {} MiB, and the limit is {limit}", size >> 20))
 }
 
 fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
@@ -84,25 +95,30 @@ fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
     Some(Pickled { bytes, refs })
 }
 
-fn dump_any(value: &Bound<'_, PyAny>, has_buffers: bool) -> PyResult<Pickled> {
+/// Gives the size alone, if that is past the limit.
+fn dump_any(value: &Bound<'_, PyAny>, has_buffers: bool, limit: usize) -> PyResult<Result<Pickled, usize>> {
     let outer = DUMPING.replace(Some(Vec::new()));
-    let bytes = pickle(value, has_buffers);
+    let sink = pickle(value, has_buffers, limit);
     let refs = DUMPING.replace(outer).unwrap_or_default();
-    Ok(Pickled { bytes: bytes?, refs })
+    let sink = sink?;
+    Ok(if sink.is_whole() {
+        Ok(Pickled { bytes: sink.bytes.into_boxed_slice().into(), refs })
+    } else {
+        Err(sink.size)
+    })
 }
 
-fn pickle(value: &Bound<'_, PyAny>, has_buffers: bool) -> PyResult<Bytes> {
+fn pickle(value: &Bound<'_, PyAny>, has_buffers: bool, limit: usize) -> PyResult<Sink> {
     let py = value.py();
-    let sink = Bound::new(py, Sink::default())?;
+    let sink = Bound::new(py, Sink::new(limit))?;
     let buffers = has_buffers.then(|| Bound::new(py, Buffers::default())).transpose()?;
     let pickler = imported!(py, "hopstep._pickler", "Pickler")?.call1((&sink, PROTOCOL, &buffers))?;
     pickler.call_method1(intern!(py, "dump"), (value,))?;
-    let pickle = std::mem::take(&mut sink.borrow_mut().0);
-    let whole = match buffers {
-        Some(buffers) => buffers.borrow().join(py, pickle)?,
-        None => pickle,
-    };
-    Ok(whole.into_boxed_slice().into())
+    let pickle = std::mem::take(&mut *sink.borrow_mut());
+    match buffers {
+        Some(buffers) => buffers.borrow().join(py, pickle, limit),
+        None => Ok(pickle),
+    }
 }
 
 fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {

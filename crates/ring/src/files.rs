@@ -25,6 +25,8 @@ use serde::{Deserialize, Serialize};
 
 /// No pickle begins with this.
 const NAMES_FILE: u8 = 0xfe;
+/// A value of this size is written and freed by a thread of its own, so that no other waits for that.
+const SLOW_BYTES: usize = 32 << 20;
 const WRITE_POLL: Duration = Duration::from_micros(100);
 
 /// How another process finds a value's file.
@@ -92,33 +94,36 @@ impl Drop for Stored {
 }
 
 /// The value as it came, or else as it is mapped.
-struct Copy<T: AsRef<[u8]>>(T, Arc<Stored>);
+struct Copy(Bytes, Option<Arc<Stored>>);
 
-impl<T: AsRef<[u8]> + Send + 'static> Copy<T> {
-    fn into_bytes(self) -> Bytes {
-        if let Some((_, name)) = self.1.file {
-            self.1.shared.names.lock().insert(self.as_ref().as_ptr().addr(), name);
-        }
-        Bytes::from_owner(self)
+fn copy_of(value: Bytes, stored: &Arc<Stored>) -> Bytes {
+    if let Some((_, name)) = stored.file {
+        stored.shared.names.lock().insert(value.as_ptr().addr(), name);
     }
+    Bytes::from_owner(Copy(value, Some(stored.clone())))
 }
 
-impl<T: AsRef<[u8]>> AsRef<[u8]> for Copy<T> {
+impl AsRef<[u8]> for Copy {
     fn as_ref(&self) -> &[u8] {
-        self.0.as_ref()
+        &self.0
     }
 }
 
-impl<T: AsRef<[u8]>> Drop for Copy<T> {
+impl Drop for Copy {
     fn drop(&mut self) {
-        self.1.shared.names.lock().remove(&self.0.as_ref().as_ptr().addr());
+        let (value, stored) = (std::mem::take(&mut self.0), self.1.take());
+        stored.iter().for_each(|stored| _ = stored.shared.names.lock().remove(&value.as_ptr().addr()));
+        if value.len() >= SLOW_BYTES {
+            // If there is no thread to be had, it is freed here.
+            let _ = thread::Builder::new().spawn(move || drop((value, stored)));
+        }
     }
 }
 
 pub struct Files {
     /// Past this many bytes in memory, values go to `folder`.
     pub budget: u64,
-    folder: PathBuf,
+    pub folder: PathBuf,
     has_workers: bool,
     serial: u64,
     shared: Arc<Shared>,
@@ -147,14 +152,17 @@ impl Files {
         let memory = if fits || file.is_none() { length } else { 0 };
         self.shared.in_memory.fetch_add(memory, Relaxed);
         let stored = Arc::new(Stored { file, memory, shared: self.shared.clone() });
-        let value = Copy(value, stored.clone()).into_bytes();
-        if stored.file.is_some() {
+        let value = copy_of(value, &stored);
+        let job = (id, value.clone(), stored.clone());
+        let has_own_thread =
+            |job| value.len() >= SLOW_BYTES && thread::Builder::new().spawn(|| write(job)).is_ok();
+        if stored.file.is_some() && !has_own_thread(job.clone()) {
             let writer = self.writer.get_or_insert_with(|| {
                 let (writer, values) = mpsc::channel();
                 thread::spawn(move || values.into_iter().for_each(write));
                 writer
             });
-            writer.send((id, value.clone(), stored)).expect("the thread outlives its sender");
+            writer.send(job).expect("the thread outlives its sender");
         }
         value
     }
@@ -204,7 +212,7 @@ fn write((id, value, stored): (ObjectId, Bytes, Arc<Stored>)) {
     match mapped {
         Ok(pages) => {
             let old = value.clone();
-            let value = Copy(pages, stored.clone()).into_bytes();
+            let value = copy_of(Bytes::from_owner(pages), &stored);
             let (values, waiting) = &mut *stored.shared.written.lock();
             values.push(Moved { id, from: old, to: value });
             waiting.iter().for_each(Waker::wake_by_ref);

@@ -1,10 +1,11 @@
-//! Code bundles and pickled functions. A node fetches each once, from the owner of the first task to need it.
+//! Code bundles and pickled functions. A node asks for each once, at the owner of the first task to need it.
+//! A large one then comes from node to node, as a large value does.
 
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::{Blob, BlobId, Call, Failure, PeerId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Host, Runtime, executor};
+use crate::{Host, Runtime, executor, objects};
 
 /// Unused blobs are dropped each time that this much more has been stored.
 const SWEEP_BYTES: usize = 16 << 20;
@@ -25,6 +26,10 @@ struct Awaited {
 impl Blobs {
     pub fn get(&self, id: BlobId) -> Option<&Blob> {
         self.stored.get(&id)
+    }
+
+    pub fn is_awaited_from(&self, id: BlobId, peer: PeerId) -> bool {
+        self.awaited.get(&id).is_some_and(|awaited| awaited.asked == peer)
     }
 
     pub fn function_names(&self) -> impl Iterator<Item = &String> {
@@ -70,8 +75,11 @@ pub(crate) fn await_blob(rt: &mut Runtime<impl Host>, id: BlobId, owner: PeerId,
 }
 
 pub(crate) fn serve_blob(rt: &mut Runtime<impl Host>, to: PeerId, id: BlobId) {
-    let answer = rt.blobs.get(id).cloned().map_or(Message::NoBlob(id), Message::Blob);
-    rt.send(to, answer);
+    match rt.blobs.get(id).cloned() {
+        Some(blob) if objects::serve_code(rt, to, &blob) => {}
+        Some(blob) => rt.send(to, Message::Blob(blob)),
+        None => rt.send(to, Message::NoBlob(id)),
+    }
 }
 
 /// An owner keeps the code of its live tasks. Asking it again for those that still wait would never end.
@@ -121,5 +129,7 @@ pub(crate) fn sweep_blobs(rt: &mut Runtime<impl Host>) {
     for worker in rt.workers.values() {
         used.extend(worker.blobs_in_use());
     }
-    rt.blobs.stored.retain(|id, _| used.contains(id));
+    for (id, _) in rt.blobs.stored.extract_if(|id, _| !used.contains(id)).collect::<Vec<_>>() {
+        objects::drop_copy_of_code(rt, id);
+    }
 }

@@ -21,6 +21,11 @@ pub trait Host: Sized {
     /// Queues a message for a worker, which may still be starting. For an offer, this also fills its offer cell.
     fn tell(&mut self, worker: WorkerId, message: ToWorker);
 
+    /// How many bytes wait to be sent to the peer, or to be acknowledged.
+    fn backlog(&self, _to: PeerId) -> usize {
+        0
+    }
+
     /// The node through which a guest is connected, or a node's own id.
     fn gateway(&self) -> PeerId;
 

@@ -18,6 +18,8 @@ pub enum Alarm<A> {
     Stuck(WorkerId),
     Admission,
     Copies,
+    /// More pieces of large values may be sent.
+    Pieces,
     Reap,
     /// Ends the hold on a large value or a polled result, which was kept in case it is wanted again.
     Release(ObjectId),

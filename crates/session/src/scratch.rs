@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hopstep_protocol::debug::{Input, Outcome};
-use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::limits::MAX_PICKLE_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Scratch(BTreeMap<String, Bytes>);
@@ -24,12 +24,12 @@ impl Scratch {
         for (name, pickle) in outcome.scratch.drain(..) {
             bytes -= self.0.remove(&name).map_or(0, |old| old.len());
             match pickle {
-                Some(pickle) if bytes + pickle.len() <= MAX_VALUE_BYTES => {
+                Some(pickle) if bytes + pickle.len() <= MAX_PICKLE_BYTES => {
                     bytes += pickle.len();
                     self.0.insert(name, pickle);
                 }
                 Some(_) => {
-                    let limit = MAX_VALUE_BYTES >> 20;
+                    let limit = MAX_PICKLE_BYTES >> 20;
                     outcome.printed +=
                         &format!("({name} is not kept: your names would pass {limit} MiB in all)\n");
                 }

@@ -80,7 +80,7 @@ pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
         }
     }
     for key in requests {
-        wait_from_behind(rt, key);
+        wait_from_behind(rt, key, None);
         rt.agent.unsettled.push_back(Timed::Request(key));
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
+use hopstep_protocol::limits::MAX_CONTROL_BYTES;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -91,7 +91,7 @@ impl Replica {
         let folder = self.store.folder.clone();
         let mut spool = blocking(move || Spool::new(&folder)).await?;
         loop {
-            let chunk: Chunk = within(time_for(MAX_MESSAGE_BYTES as u64), connection.recv()).await?;
+            let chunk: Chunk = within(time_for(MAX_CONTROL_BYTES as u64), connection.recv()).await?;
             if chunk.is_empty() {
                 return blocking(move || spool.finish()).await;
             }
@@ -156,7 +156,7 @@ impl Caller {
                 drop(image);
                 return within(time_for(bytes), connection.call(chunk)).await;
             }
-            within(time_for(bytes.min(MAX_MESSAGE_BYTES as u64)), connection.send(chunk)).await?;
+            within(time_for(bytes.min(MAX_CONTROL_BYTES as u64)), connection.send(chunk)).await?;
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_net::Event;
 use hopstep_protocol::Member;
-use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::limits::MAX_PICKLE_BYTES;
 use hopstep_protocol::timing::GRACE;
 
 use crate::proxy::Flow;
@@ -113,7 +113,7 @@ async fn nodes_that_were_frozen_together_blame_nobody() {
 async fn the_largest_value_passes_a_gateway_while_others_are_served() {
     let (world, [mut gateway, mut far]) = World::start(&[]).await;
     let (guest, mut other) = (world.guest("ada", "n0").await, world.guest("bob", "n0").await);
-    let value: Vec<u8> = (0..251).collect::<Vec<_>>().repeat(MAX_VALUE_BYTES / 251);
+    let value: Vec<u8> = (0..251).collect::<Vec<_>>().repeat(MAX_PICKLE_BYTES / 251);
     let (hash, to) = (blake3::hash(&value), far.id);
     guest.ask(move |net| net.send(to, &value)).await;
     exchange(&mut other, &mut far, 0..10).await;

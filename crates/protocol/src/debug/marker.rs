@@ -1,10 +1,8 @@
 //! The marker: debug context that travels with a task.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
-use super::{Fingerprint, LaunchFrame, StepId, Submitters};
+use super::{Fingerprint, LaunchFrame, Lineage, StepId, Submitters};
 use crate::{PeerId, TaskId, Ticket};
 
 /// A session, and the node through which it could last be reached.
@@ -25,8 +23,7 @@ pub struct AttemptAt {
 pub struct Marker {
     pub route: SessionRoute,
     pub fingerprint: Fingerprint,
-    /// The attempts that led here, outermost first.
-    pub lineage: Vec<Arc<Hop>>,
+    pub lineage: Lineage,
     pub submitters: Submitters,
     /// Set for the rest of a job in which one task was caught: never traced, but retries still ask.
     pub passive: bool,
@@ -41,15 +38,14 @@ pub struct Marker {
 impl Marker {
     /// Whether it is below a retry, in its own job or in the one that submitted that.
     pub fn is_below_retry(&self) -> bool {
-        let above = self.lineage.iter().map(|hop| &hop.who);
-        above.chain(self.submitters.last().into_iter().flatten()).any(|who| who.attempt > 1)
+        self.lineage.has_retry() || self.submitters.last().into_iter().flatten().any(|who| who.attempt > 1)
     }
 
     pub fn new(route: SessionRoute) -> Self {
         Self {
             route,
             fingerprint: Fingerprint::default(),
-            lineage: Vec::new(),
+            lineage: Lineage::default(),
             submitters: Submitters::default(),
             passive: false,
             step: None,

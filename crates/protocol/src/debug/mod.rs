@@ -3,6 +3,7 @@
 mod agent;
 mod inspect;
 mod launches;
+mod lineage;
 mod marker;
 mod session;
 mod step;
@@ -13,6 +14,7 @@ mod twin_jobs;
 pub use agent::*;
 pub use inspect::*;
 pub use launches::*;
+pub use lineage::*;
 pub use marker::*;
 use serde::{Deserialize, Serialize};
 pub use session::*;

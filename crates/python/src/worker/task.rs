@@ -207,11 +207,9 @@ impl<'py> Task<'py> {
             let count = if results.len() > returns { "more".to_owned() } else { results.len().to_string() };
             return Err(mismatch(format!("{count} values")));
         }
-        if results.iter().map(|result| result.bytes.len()).sum::<usize>() > MAX_VALUE_BYTES {
-            let limit = MAX_VALUE_BYTES >> 20;
-            return Err(PyValueError::new_err(format!(
-                "the results of {name} are over the limit of {limit} MiB"
-            )));
+        let size = results.iter().map(|result| result.bytes.len()).sum();
+        if size > MAX_VALUE_BYTES {
+            return Err(pickling::too_large(&format!("the results of {name}"), size, MAX_VALUE_BYTES));
         }
         Ok(results)
     }

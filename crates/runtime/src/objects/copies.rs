@@ -1,25 +1,32 @@
-//! Large values: a node keeps its copy while the ref lives, and nodes pass it on to each other.
+//! Large values and code: a node keeps its copy while the source does, and nodes pass it on to each other.
 //!
-//! A copy holds no loan, so it keeps nothing alive: its source says when to drop it. Only a value with no refs inside
-//! and no arbiter travels this way. The source puts the nodes that ask in a binary tree, in which each passes every
-//! piece on as it comes. A node's parent always asked before it, so the tree has no cycle.
+//! A copy holds no loan, so it keeps nothing alive: its source says when to drop it. A value travels this way only if
+//! it has no refs inside and no arbiter. The source puts the nodes that ask in a binary tree, in which each passes
+//! every piece on as it comes. A node's parent always asked before it, so the tree has no cycle.
 
 use std::collections::VecDeque;
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::copies::CopyMessage;
-use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::copies::{CopyId, CopyMessage};
+use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::peer::{Message, Resolved, Transfer};
-use hopstep_protocol::wire::SHARED_BYTES;
-use hopstep_protocol::{ObjectId, Outcome, Payload, PeerId};
+use hopstep_protocol::spool::Spool;
+use hopstep_protocol::wire::{self, SHARED_BYTES};
+use hopstep_protocol::{Blob, BlobId, Failure, ObjectId, Outcome, Payload, PeerId};
 use rustc_hash::FxHashMap;
 
 use super::values;
 use crate::timers::Alarm;
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, blobs};
 
 const PIECE_BYTES: usize = 512 << 10;
+/// For each piece that comes, a child that began late is sent at most this much.
+const CATCH_UP_BYTES: usize = 4 * PIECE_BYTES;
+/// Pieces are queued for a peer only while less than this waits for it, so that other messages get their turn.
+const BACKLOG_BYTES: usize = 4 << 20;
+const SEND_EVERY: Duration = Duration::from_millis(1);
 const CHILDREN: usize = 2;
 /// A node that waits for pieces tells its children so this often. So only a lost node's own children stall.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -30,7 +37,7 @@ const UNUSED_LIFE: Duration = Duration::from_secs(600);
 
 struct Copy {
     value: Bytes,
-    /// `None` where the ref itself is kept.
+    /// `None` where the original is kept.
     source: Option<PeerId>,
     used_at: Duration,
     /// The nodes that asked here, each with its parent until it has the value.
@@ -41,35 +48,53 @@ struct Copy {
 
 struct Incoming {
     source: PeerId,
-    bytes: Vec<u8>,
+    bytes: Spool,
     total: u64,
-    children: Vec<PeerId>,
+    /// Each with how much it has been sent.
+    children: Vec<(PeerId, usize)>,
     /// `None` once the source itself sends it, whose channel loses nothing.
     heard_at: Option<Duration>,
 }
 
+struct Outgoing {
+    to: PeerId,
+    label: Label,
+    /// The end of the value, which has yet to be sent.
+    rest: Bytes,
+}
+
+/// What all the pieces of one copy say.
+#[derive(Clone, Copy)]
+struct Label {
+    id: CopyId,
+    source: PeerId,
+    total: u64,
+}
+
 #[derive(Default)]
 pub struct Copies {
-    whole: FxHashMap<ObjectId, Copy>,
-    incoming: FxHashMap<ObjectId, Incoming>,
+    whole: FxHashMap<CopyId, Copy>,
+    incoming: FxHashMap<CopyId, Incoming>,
+    outgoing: Vec<Outgoing>,
 }
 
 impl Copies {
+    /// Code does not count, as it is kept until the next sweep of blobs.
     pub fn is_empty(&self) -> bool {
-        self.whole.is_empty() && self.incoming.is_empty()
+        self.whole.keys().all(|id| matches!(id, CopyId::Code(_))) && self.incoming.is_empty()
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
-        self.whole.contains_key(&id)
+        self.whole.contains_key(&CopyId::Value(id))
     }
 }
 
 /// Has the host move a large value to where workers can map it.
-pub(super) fn keep_large(rt: &mut Runtime<impl Host>, id: ObjectId, outcome: &mut Outcome) {
+pub(super) fn keep_large(host: &mut impl Host, id: ObjectId, outcome: &mut Outcome) {
     if let Outcome::Value(Payload { bytes, .. }) = outcome
         && bytes.len() >= SHARED_BYTES
     {
-        *bytes = rt.host.keep_value(id, std::mem::take(bytes));
+        *bytes = host.keep_value(id, std::mem::take(bytes));
     }
 }
 
@@ -78,24 +103,32 @@ pub fn on_value_moved(rt: &mut Runtime<impl Host>, id: ObjectId, kept: &Bytes, m
         Some(Outcome::Value(value)) => Some(&mut value.bytes),
         _ => None,
     };
-    let values = own.into_iter().chain(rt.objects.copies.whole.get_mut(&id).map(|copy| &mut copy.value));
+    let copy = rt.objects.copies.whole.get_mut(&CopyId::Value(id)).map(|copy| &mut copy.value);
+    let values = own.into_iter().chain(copy);
     values.filter(|value| value.as_ptr() == kept.as_ptr()).for_each(|value| *value = moved.clone());
 }
 
-fn keep_copy(rt: &mut Runtime<impl Host>, id: ObjectId, value: Bytes, source: Option<PeerId>) -> &mut Copy {
+fn keep_copy(
+    rt: &mut Runtime<impl Host>,
+    id: CopyId,
+    source: Option<PeerId>,
+    value: impl FnOnce() -> Bytes,
+) -> &mut Copy {
     rt.timers.set(Alarm::Copies, rt.now + CHECK_EVERY);
-    let copy = Copy { value, source, used_at: rt.now, holders: FxHashMap::default(), free: [rt.me].into() };
-    let copy = rt.objects.copies.whole.entry(id).or_insert(copy);
-    copy.used_at = rt.now;
+    let (used_at, holders, free) = (rt.now, FxHashMap::default(), [rt.me].into());
+    let copy = rt.objects.copies.whole.entry(id);
+    let copy = copy.or_insert_with(|| Copy { value: value(), source, used_at, holders, free });
+    copy.used_at = used_at;
     copy
 }
 
 /// Answers a fetch from this node's own copy, if it has one.
 pub(super) fn fetch_own_copy(rt: &mut Runtime<impl Host>, object: ObjectId, source: PeerId) -> bool {
-    let Some(copy) = rt.objects.copies.whole.get(&object).filter(|copy| copy.source.is_some()) else {
+    let id = CopyId::Value(object);
+    let Some(copy) = rt.objects.copies.whole.get(&id).filter(|copy| copy.source.is_some()) else {
         return false;
     };
-    send_piece(rt, rt.me, object, source, 0, copy.value.len() as u64, copy.value.clone());
+    send_piece(rt, rt.me, Label { id, source, total: copy.value.len() as u64 }, 0, copy.value.clone());
     true
 }
 
@@ -110,59 +143,80 @@ pub(super) fn serve_copy(
     if bytes.len() < SHARED_BYTES || !refs.is_empty() || to.is_guest() || value.arbiter().is_some() {
         return false;
     }
+    add_to_tree(rt, to, CopyId::Value(object), || bytes.clone());
+    true
+}
+
+/// The same for a node that needs code.
+pub fn serve_code(rt: &mut Runtime<impl Host>, to: PeerId, blob: &Blob) -> bool {
+    let is_passed_on = blob.bytes.len() >= SHARED_BYTES && !to.is_guest() && to != rt.me;
+    if is_passed_on {
+        add_to_tree(rt, to, CopyId::Code(blob.id), || wire::encode_one(blob).into());
+    }
+    is_passed_on
+}
+
+fn add_to_tree(rt: &mut Runtime<impl Host>, to: PeerId, id: CopyId, value: impl FnOnce() -> Bytes) {
     let me = rt.me;
-    let copy = keep_copy(rt, object, bytes.clone(), None);
+    let copy = keep_copy(rt, id, None, value);
     copy.free.retain(|holder| *holder != to);
     // One that asks again may have children already, so it goes under none of them.
     let parent = if copy.holders.contains_key(&to) { me } else { copy.free.pop_front().unwrap_or(me) };
     copy.holders.insert(to, Some(parent));
     copy.free.extend([to; CHILDREN]);
     if parent == me {
-        send_pieces(rt, to, object, me, bytes.len() as u64, bytes.clone());
+        send_whole(rt, to, id, me);
     } else {
-        tell_holder(rt, to, CopyMessage::Expect(object));
-        tell_holder(rt, parent, CopyMessage::Forward { object, to });
+        tell_holder(rt, to, CopyMessage::Expect(id));
+        tell_holder(rt, parent, CopyMessage::Forward { id, to });
     }
-    true
 }
 
 fn tell_holder(rt: &mut Runtime<impl Host>, to: PeerId, message: CopyMessage) {
     rt.send(to, Message::Copies(Box::new(message)));
 }
 
-fn send_piece(
-    rt: &mut Runtime<impl Host>,
-    to: PeerId,
-    object: ObjectId,
-    source: PeerId,
-    offset: u64,
-    total: u64,
-    bytes: Bytes,
-) {
-    let bytes = Payload { bytes, refs: Vec::new() };
-    tell_holder(rt, to, CopyMessage::Piece { object, source, offset, total, bytes });
+fn send_piece(rt: &mut Runtime<impl Host>, to: PeerId, label: Label, offset: usize, bytes: Bytes) {
+    let (Label { id, source, total }, bytes) = (label, Payload { bytes, refs: Vec::new() });
+    tell_holder(rt, to, CopyMessage::Piece { id, source, offset: offset as u64, total, bytes });
 }
 
-fn send_pieces(
-    rt: &mut Runtime<impl Host>,
-    to: PeerId,
-    object: ObjectId,
-    source: PeerId,
-    total: u64,
-    start: Bytes,
-) {
-    for offset in (0..start.len()).step_by(PIECE_BYTES) {
-        let piece = start.slice(offset..start.len().min(offset + PIECE_BYTES));
-        send_piece(rt, to, object, source, offset as u64, total, piece);
+pub fn send_pieces(rt: &mut Runtime<impl Host>) {
+    for Outgoing { to, label, mut rest } in std::mem::take(&mut rt.objects.copies.outgoing) {
+        while !rest.is_empty() && rt.host.backlog(to) < BACKLOG_BYTES {
+            let offset = label.total as usize - rest.len();
+            send_piece(rt, to, label, offset, rest.split_to(rest.len().min(PIECE_BYTES)));
+        }
+        if !rest.is_empty() {
+            rt.objects.copies.outgoing.push(Outgoing { to, label, rest });
+            rt.timers.set(Alarm::Pieces, rt.now + SEND_EVERY);
+        }
     }
 }
 
-fn awaits(rt: &Runtime<impl Host>, id: ObjectId, source: PeerId) -> bool {
-    rt.objects.table.get(&id).is_some_and(|object| object.outcome.is_none() && object.asked == Some(source))
+fn send_rest(rt: &mut Runtime<impl Host>, to: PeerId, label: Label, rest: Bytes) {
+    rt.objects.copies.outgoing.push(Outgoing { to, label, rest });
+    send_pieces(rt);
+}
+
+/// False if there is no whole copy here.
+fn send_whole(rt: &mut Runtime<impl Host>, to: PeerId, id: CopyId, source: PeerId) -> bool {
+    let Some(Copy { value, .. }) = rt.objects.copies.whole.get(&id) else { return false };
+    send_rest(rt, to, Label { id, source, total: value.len() as u64 }, value.clone());
+    true
+}
+
+fn awaits(rt: &Runtime<impl Host>, id: CopyId, source: PeerId) -> bool {
+    match id {
+        CopyId::Value(id) => {
+            rt.objects.table.get(&id).is_some_and(|it| it.outcome.is_none() && it.asked == Some(source))
+        }
+        CopyId::Code(id) => rt.blobs.is_awaited_from(id, source),
+    }
 }
 
 /// `None` unless the value is on its way from this source, or is wanted from it.
-fn incoming_from(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId) -> Option<&mut Incoming> {
+fn incoming_from(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId) -> Option<&mut Incoming> {
     if awaits(rt, id, source) && rt.objects.copies.incoming.get(&id).is_none_or(|it| it.source != source) {
         let (bytes, children) = Default::default();
         rt.objects
@@ -176,106 +230,143 @@ fn incoming_from(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId) -> O
 
 pub fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyMessage) {
     match message {
-        CopyMessage::Expect(object) => {
+        CopyMessage::Expect(id) => {
             let now = rt.now;
-            incoming_from(rt, object, from).into_iter().for_each(|incoming| incoming.heard_at = Some(now));
+            incoming_from(rt, id, from).into_iter().for_each(|incoming| incoming.heard_at = Some(now));
         }
-        CopyMessage::Forward { object, to } if !to.is_guest() && to != rt.me => forward(rt, object, from, to),
-        CopyMessage::Piece { object, source, bytes, .. } if from == rt.me => {
-            take_copy(rt, object, source, bytes.bytes)
+        CopyMessage::Forward { id, to } if !to.is_guest() && to != rt.me => forward(rt, id, from, to),
+        CopyMessage::Piece { id, source, bytes, .. } if from == rt.me => {
+            take_copy(rt, id, source, bytes.bytes)
         }
-        CopyMessage::Piece { object, source, offset, total, bytes } => {
-            take_piece(rt, from, object, source, offset, total, bytes.bytes)
+        CopyMessage::Piece { id, source, offset, total, bytes } if total <= MAX_MESSAGE_BYTES as u64 => {
+            take_piece(rt, from, Label { id, source, total }, offset, bytes.bytes)
         }
-        CopyMessage::Has(object) => {
-            let Some(copy) = rt.objects.copies.whole.get_mut(&object) else { return };
+        CopyMessage::Has(id) => {
+            let Some(copy) = rt.objects.copies.whole.get_mut(&id) else { return };
             let parent = copy.holders.get_mut(&from).and_then(Option::take);
-            // A peer that has it all is the better parent.
-            parent.into_iter().for_each(|parent| copy.free.push_front(parent));
+            // A peer that has it all is the better parent, but a client's link may be slow.
+            copy.free.push_front(parent.filter(|parent| !parent.is_guest()).unwrap_or(from));
         }
-        CopyMessage::Stalled { object, node } if !node.is_guest() => {
-            match rt.objects.copies.whole.get(&object) {
-                Some(Copy { value, .. }) => {
-                    send_pieces(rt, node, object, rt.me, value.len() as u64, value.clone())
-                }
-                None if node == from => values::serve_value(rt, node, object),
-                None => {}
-            }
+        CopyMessage::Stalled { id, node } if !node.is_guest() => {
+            match id {
+                _ if send_whole(rt, node, id, rt.me) || node != from => {}
+                CopyId::Value(id) => values::serve_value(rt, node, id),
+                CopyId::Code(id) => blobs::serve_blob(rt, node, id),
+            };
         }
-        CopyMessage::Drop(object)
-            if rt.objects.copies.whole.get(&object).is_some_and(|it| it.source == Some(from)) =>
+        CopyMessage::Drop(id)
+            if rt.objects.copies.whole.get(&id).is_some_and(|it| it.source == Some(from)) =>
         {
-            drop_copy(rt, object)
+            drop_copy(rt, id)
         }
-        CopyMessage::Forward { .. } | CopyMessage::Stalled { .. } | CopyMessage::Drop(_) => {}
+        CopyMessage::Forward { .. }
+        | CopyMessage::Piece { .. }
+        | CopyMessage::Stalled { .. }
+        | CopyMessage::Drop(_) => {}
     }
 }
 
-fn forward(rt: &mut Runtime<impl Host>, object: ObjectId, source: PeerId, to: PeerId) {
-    if let Some(Copy { value, .. }) = rt.objects.copies.whole.get(&object) {
-        send_pieces(rt, to, object, source, value.len() as u64, value.clone());
-    } else if let Some(incoming) =
-        rt.objects.copies.incoming.get_mut(&object).filter(|it| it.source == source)
-    {
-        incoming.children.push(to);
-        let (total, so_far) = (incoming.total, Bytes::copy_from_slice(&incoming.bytes));
-        send_pieces(rt, to, object, source, total, so_far);
-    } else {
-        tell_holder(rt, source, CopyMessage::Stalled { object, node: to });
+fn forward(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, to: PeerId) {
+    if send_whole(rt, to, id, source) {
+        return;
+    }
+    match rt.objects.copies.incoming.get_mut(&id).filter(|it| it.source == source) {
+        Some(incoming) => incoming.children.push((to, 0)),
+        None => tell_holder(rt, source, CopyMessage::Stalled { id, node: to }),
     }
 }
 
 /// Every sender starts from the beginning, so after a change of sender there are repeats and never a gap.
-fn take_piece(
-    rt: &mut Runtime<impl Host>,
-    from: PeerId,
-    id: ObjectId,
-    source: PeerId,
-    offset: u64,
-    total: u64,
-    piece: Bytes,
-) {
-    let now = rt.now;
-    let Some(incoming) = incoming_from(rt, id, source).filter(|_| total <= MAX_VALUE_BYTES as u64) else {
-        return;
-    };
+fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u64, piece: Bytes) {
+    let (now, Label { id, source, total }) = (rt.now, label);
+    let Some(incoming) = incoming_from(rt, id, source) else { return };
     incoming.heard_at = incoming.heard_at.filter(|_| from != source).and(Some(now));
     if piece.is_empty() || offset != incoming.bytes.len() as u64 || offset + piece.len() as u64 > total {
         return;
     }
     incoming.total = total;
-    incoming.bytes.reserve_exact((total - offset) as usize);
-    incoming.bytes.extend_from_slice(&piece);
-    let is_whole = incoming.bytes.len() as u64 == total;
-    for child in incoming.children.clone() {
-        send_piece(rt, child, id, source, offset, total, piece.clone());
+    match incoming.add(piece) {
+        Ok(parts) => {
+            parts.into_iter().for_each(|(child, offset, part)| send_piece(rt, child, label, offset, part))
+        }
+        Err(error) => return refuse(rt, label, &error),
     }
-    if let Some(Incoming { bytes, .. }) = is_whole.then(|| rt.objects.copies.incoming.remove(&id)).flatten() {
-        tell_holder(rt, source, CopyMessage::Has(id));
-        take_copy(rt, id, source, bytes.into());
+    let is_whole = rt.objects.copies.incoming[&id].bytes.len() as u64 == total;
+    let Some(Incoming { bytes, children, .. }) =
+        is_whole.then(|| rt.objects.copies.incoming.remove(&id)).flatten()
+    else {
+        return;
+    };
+    match bytes.into_bytes() {
+        Ok(bytes) => {
+            children.into_iter().for_each(|(child, sent)| send_rest(rt, child, label, bytes.slice(sent..)));
+            tell_holder(rt, source, CopyMessage::Has(id));
+            take_copy(rt, id, source, bytes);
+        }
+        Err(error) => refuse(rt, label, &error),
     }
 }
 
-fn take_copy(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId, bytes: Bytes) {
+impl Incoming {
+    /// Gives what each child is to be sent now, with its offset.
+    fn add(&mut self, piece: Bytes) -> io::Result<Vec<(PeerId, usize, Bytes)>> {
+        let (start, total) = (self.bytes.len(), self.total as usize);
+        self.bytes.append(&piece, total..total + 1)?;
+        let next_for = |(child, sent): &mut (PeerId, usize)| {
+            let end = self.bytes.len().min(*sent + CATCH_UP_BYTES);
+            let part = if *sent == start { piece.clone() } else { self.bytes.copy(*sent..end)? };
+            Ok((*child, std::mem::replace(sent, *sent + part.len()), part))
+        };
+        self.children.iter_mut().map(next_for).collect()
+    }
+}
+
+/// Its children stall, and turn to the source.
+fn refuse(rt: &mut Runtime<impl Host>, Label { id, source, total }: Label, error: &io::Error) {
+    rt.objects.copies.incoming.remove(&id);
+    if let CopyId::Value(id) = id {
+        let why = format!("{} has no room for a value of {} MiB: {error}", rt.name, total >> 20);
+        let value = Resolved::new(Outcome::Failed(Failure::Refused, why), None);
+        values::take_value(rt, source, id, value, Transfer::default());
+    }
+}
+
+fn take_copy(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, bytes: Bytes) {
     if !awaits(rt, id, source) {
         return;
     }
-    let bytes = rt.host.keep_value(id, bytes);
-    keep_copy(rt, id, bytes.clone(), Some(source));
-    let value = Resolved::new(Outcome::Value(Payload { bytes, refs: Vec::new() }), None);
-    values::take_value(rt, source, id, value, Transfer::default());
+    match id {
+        CopyId::Value(object) => {
+            let bytes = rt.host.keep_value(object, bytes);
+            keep_copy(rt, id, Some(source), || bytes.clone());
+            let value = Resolved::new(Outcome::Value(Payload { bytes, refs: Vec::new() }), None);
+            values::take_value(rt, source, object, value, Transfer::default());
+        }
+        CopyId::Code(wanted) => {
+            let blob = wire::decode_shared::<Blob>(&bytes).next().and_then(Result::ok);
+            let Some(blob) = blob.filter(|blob| blob.id == wanted) else {
+                return blobs::take_no_blob(rt, source, wanted);
+            };
+            keep_copy(rt, id, Some(source), || bytes);
+            blobs::store_blob(rt, blob);
+        }
+    }
 }
 
 /// The object has been freed here. A copy that came from another peer stays until that one says.
 pub(super) fn drop_own_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
-    if rt.objects.copies.whole.get(&id).is_some_and(|copy| copy.source.is_none()) {
-        drop_copy(rt, id);
+    if rt.objects.copies.whole.get(&CopyId::Value(id)).is_some_and(|copy| copy.source.is_none()) {
+        drop_copy(rt, CopyId::Value(id));
     }
 }
 
-fn drop_copy(rt: &mut Runtime<impl Host>, object: ObjectId) {
-    let holders = rt.objects.copies.whole.remove(&object).map(|copy| copy.holders).unwrap_or_default();
-    holders.into_keys().for_each(|holder| tell_holder(rt, holder, CopyMessage::Drop(object)));
+pub fn drop_copy_of_code(rt: &mut Runtime<impl Host>, id: BlobId) {
+    drop_copy(rt, CopyId::Code(id));
+}
+
+fn drop_copy(rt: &mut Runtime<impl Host>, id: CopyId) {
+    let holders = rt.objects.copies.whole.remove(&id).map(|copy| copy.holders).unwrap_or_default();
+    holders.into_keys().for_each(|holder| tell_holder(rt, holder, CopyMessage::Drop(id)));
 }
 
 fn drop_copies(rt: &mut Runtime<impl Host>, is_unwanted: impl Fn(&Copy) -> bool) {
@@ -286,37 +377,41 @@ fn drop_copies(rt: &mut Runtime<impl Host>, is_unwanted: impl Fn(&Copy) -> bool)
 pub fn copies_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     drop_copies(rt, |copy| copy.source == Some(peer));
     rt.objects.copies.incoming.retain(|_, incoming| incoming.source != peer);
+    rt.objects.copies.outgoing.retain(|outgoing| outgoing.to != peer);
     // Pieces may have been lost with the channel, so its child must stall.
-    rt.objects
-        .copies
-        .incoming
-        .values_mut()
-        .for_each(|incoming| incoming.children.retain(|child| *child != peer));
+    for incoming in rt.objects.copies.incoming.values_mut() {
+        incoming.children.retain(|(child, _)| *child != peer);
+    }
     for copy in rt.objects.copies.whole.values_mut() {
         copy.free.retain(|other| *other != peer);
+    }
+}
+
+/// It has come some other way.
+fn is_here(rt: &Runtime<impl Host>, id: CopyId) -> bool {
+    match id {
+        CopyId::Value(id) => !rt.objects.is_pending(id) && rt.objects.table.contains_key(&id),
+        CopyId::Code(id) => rt.blobs.get(id).is_some(),
     }
 }
 
 pub fn check_copies(rt: &mut Runtime<impl Host>) {
     let now = rt.now;
     drop_copies(rt, |copy| now >= copy.used_at + UNUSED_LIFE);
-    for object in rt.objects.copies.incoming.keys().copied().collect::<Vec<_>>() {
-        let Incoming { source, total, children, heard_at, .. } = &rt.objects.copies.incoming[&object];
-        let (source, total, is_stalled) = (*source, *total, heard_at.is_some_and(|at| now >= at + PATIENCE));
-        children
-            .clone()
-            .into_iter()
-            .for_each(|child| send_piece(rt, child, object, source, 0, total, Bytes::new()));
-        if !awaits(rt, object, source)
-            && (is_stalled || !rt.objects.is_pending(object) && rt.objects.table.contains_key(&object))
-        {
-            rt.objects.copies.incoming.remove(&object);
+    for id in rt.objects.copies.incoming.keys().copied().collect::<Vec<_>>() {
+        let &Incoming { source, total, ref children, heard_at, .. } = &rt.objects.copies.incoming[&id];
+        let is_stalled = heard_at.is_some_and(|at| now >= at + PATIENCE);
+        for (child, _) in children.clone() {
+            send_piece(rt, child, Label { id, source, total }, 0, Bytes::new());
+        }
+        if !awaits(rt, id, source) && (is_stalled || is_here(rt, id)) {
+            rt.objects.copies.incoming.remove(&id);
         } else if is_stalled {
-            rt.objects.copies.incoming.entry(object).and_modify(|incoming| incoming.heard_at = None);
-            tell_holder(rt, source, CopyMessage::Stalled { object, node: rt.me });
+            rt.objects.copies.incoming.entry(id).and_modify(|incoming| incoming.heard_at = None);
+            tell_holder(rt, source, CopyMessage::Stalled { id, node: rt.me });
         }
     }
-    if !rt.objects.copies.is_empty() {
+    if !(rt.objects.copies.whole.is_empty() && rt.objects.copies.incoming.is_empty()) {
         rt.timers.set(Alarm::Copies, now + CHECK_EVERY);
     }
 }

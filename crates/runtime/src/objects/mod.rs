@@ -12,7 +12,10 @@ mod values;
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
-pub use self::copies::{check_copies, copies_lost_peer, on_copy_message, on_value_moved};
+pub use self::copies::{
+    check_copies, copies_lost_peer, drop_copy_of_code, on_copy_message, on_value_moved, send_pieces,
+    serve_code,
+};
 pub use self::invariants::assert_invariants;
 pub use self::loans::{
     become_owner, borrow, lend, lend_directly, repay_lender, settle_loans_with, switch_lender, take_loan,
@@ -43,6 +46,8 @@ pub struct Objects<A: Records> {
     loans: FxHashMap<PeerId, FxHashMap<ObjectId, u32>>,
     /// The returned refs that are kept for each lost later owner.
     unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
+    /// How often an object has been given a lost outcome.
+    losses: u64,
     copies: copies::Copies,
     unread: unread::Unread,
 }
@@ -52,6 +57,11 @@ read_only!(Objects<A>.table: FxHashMap<ObjectId, Object<A>>);
 impl<A: Records> Objects<A> {
     pub fn outcome(&self, id: ObjectId) -> Option<&Outcome> {
         self.table.get(&id)?.outcome.as_ref()
+    }
+
+    /// While this stays the same, no further object is lost.
+    pub fn losses(&self) -> u64 {
+        self.losses
     }
 
     pub fn is_pending(&self, id: ObjectId) -> bool {

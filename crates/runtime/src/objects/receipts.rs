@@ -155,6 +155,7 @@ fn wake_readers(rt: &mut Runtime<impl Host>, id: ObjectId) {
 fn drop_unread(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     let unread = object.outcome.replace(lost(id));
+    rt.objects.losses += 1;
     object.is_ownerless = true;
     values::release_all(rt, unread.iter().flat_map(|outcome| outcome.refs()).copied());
     give_receipt(rt, id);

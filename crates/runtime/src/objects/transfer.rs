@@ -13,7 +13,7 @@ use crate::agent::Records;
 use crate::{Host, Runtime, agent, blobs, owner};
 
 /// The most bytes of values in one message, which leaves room for all else.
-pub const MAX_CARGO_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
+pub const MAX_CARGO_BYTES: usize = MAX_MESSAGE_BYTES / 10 * 9;
 
 pub fn too_large(what: &str, bytes: usize) -> String {
     format!("{what} come to {} MiB, and the limit is {} MiB", bytes >> 20, MAX_CARGO_BYTES >> 20)

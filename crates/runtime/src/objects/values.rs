@@ -160,7 +160,10 @@ pub(super) fn revive<H: Host>(rt: &mut Runtime<H>, id: ObjectId, owner: PeerId) 
 
 pub fn retain(rt: &mut Runtime<impl Host>, id: ObjectId) {
     // A ref that nobody lent us must fail, not hang.
-    let unknown = || Object { outcome: Some(lost(id)), is_ownerless: true, ..Object::new(rt.me) };
+    let unknown = || {
+        rt.objects.losses += 1;
+        Object { outcome: Some(lost(id)), is_ownerless: true, ..Object::new(rt.me) }
+    };
     rt.objects.table.entry(id).or_insert_with(unknown).ref_count += 1;
 }
 
@@ -260,12 +263,13 @@ pub fn fetch(rt: &mut Runtime<impl Host>, id: ObjectId, holder: Option<PeerId>) 
 
 /// Sets the outcome, unless there is one: a ref's value never changes.
 pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) {
-    copies::keep_large(rt, id, &mut outcome);
     let Some(object) = rt.objects.table.get_mut(&id).filter(|object| object.outcome.is_none()) else {
         return;
     };
+    copies::keep_large(&mut rt.host, id, &mut outcome);
     let inner = outcome.refs().to_vec();
     let is_error = !outcome.is_value();
+    rt.objects.losses += u64::from(is_lost(&outcome));
     object.outcome = Some(outcome);
     let (waiters, has_receipts) = (std::mem::take(&mut object.waiters), object.receipts.is_some());
     if object.debug.is_watched() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hopstep_protocol::limits::MAX_SAVED_BYTES;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
@@ -11,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::gathering;
 use super::gathering::Purpose;
 use crate::agent::Records;
-use crate::objects::{MAX_CARGO_BYTES, Waiter, too_large};
+use crate::objects::Waiter;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, blobs, executor, objects, owner, requests};
 
@@ -142,6 +143,10 @@ pub fn submit_job(rt: &mut Runtime<impl Host>, worker: WorkerId, request: Reques
     gathering::begin_gathering(rt, roots, Purpose::Submit { job, by: launch.by, worker, request });
 }
 
+fn too_large(what: &str, bytes: usize) -> String {
+    format!("{what} come to {} MiB, and the limit is {} MiB", bytes >> 20, MAX_SAVED_BYTES >> 20)
+}
+
 pub(super) fn save_job(
     rt: &mut Runtime<impl Host>,
     job: Box<SavedJob>,
@@ -149,7 +154,7 @@ pub(super) fn save_job(
     request: RequestId,
 ) {
     let bytes = job.call.args.bytes.len() + stored_bytes(&job.objects);
-    if bytes > MAX_CARGO_BYTES {
+    if bytes > MAX_SAVED_BYTES {
         return requests::answer(
             rt,
             worker,
@@ -404,7 +409,7 @@ pub fn save_result(
     let Some(running) = rt.saved.running.get_mut(&job).filter(|it| !it.has_result()) else { return };
     let bytes = outcome.size() + stored_bytes(&objects);
     let mut result = SavedResult { outcome, objects };
-    if bytes > MAX_CARGO_BYTES {
+    if bytes > MAX_SAVED_BYTES {
         let outcome = Outcome::Failed(Failure::Refused, too_large("the job's results", bytes));
         result = SavedResult { outcome, objects: Vec::new() };
     }

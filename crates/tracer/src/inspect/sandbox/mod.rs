@@ -14,7 +14,7 @@ use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::limits::MAX_PICKLE_BYTES;
 use hopstep_protocol::wire;
 pub(crate) use interpreter::within;
 use pyo3::prelude::*;
@@ -31,7 +31,7 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(800);
 const WATCH_EVERY: Duration = Duration::from_millis(5);
 /// On top of what the process already uses.
 const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
-const MAX_ANSWER_BYTES: usize = MAX_VALUE_BYTES + (1 << 20);
+const MAX_ANSWER_BYTES: usize = MAX_PICKLE_BYTES + (1 << 20);
 const MAX_SHOWN_OUTPUT_BYTES: usize = 64 << 10;
 
 type Answer<T> = Result<T, String>;
@@ -114,7 +114,7 @@ impl Child {
             match self.answer.read(&mut chunk) {
                 Ok(0) => return Ok(Some(bytes)),
                 Ok(_) if bytes.len() > MAX_ANSWER_BYTES => {
-                    return Err(format!("the answer is over the limit of {} MiB", MAX_VALUE_BYTES >> 20));
+                    return Err(format!("the answer is over the limit of {} MiB", MAX_PICKLE_BYTES >> 20));
                 }
                 Ok(count) => bytes.extend_from_slice(&chunk[..count]),
                 Err(error) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {

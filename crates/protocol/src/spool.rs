@@ -1,0 +1,93 @@
+//! Bytes that arrive in parts. What may outgrow a node's memory is put together in a file.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use bytes::Bytes;
+
+/// Up to this much always stays in memory.
+const MEMORY_BYTES: usize = 256 << 20;
+
+/// Where files go, and the most that may stay in memory. Only a node sets it.
+static ROOM: Mutex<Option<(PathBuf, u64)>> = Mutex::new(None);
+
+pub fn set_room(folder: &Path, memory_bytes: u64) {
+    *ROOM.lock().expect("nothing panics under this lock") = Some((folder.into(), memory_bytes));
+}
+
+#[derive(Default)]
+pub struct Spool {
+    /// Empty once there is a file.
+    memory: Vec<u8>,
+    file: Option<File>,
+    length: usize,
+}
+
+impl Spool {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    /// The whole will have a size within `expected`. After an error the spool is of no use.
+    pub fn append(&mut self, part: &[u8], expected: Range<usize>) -> io::Result<()> {
+        let least = expected.start.max(self.length + part.len());
+        // It is decided once, so that little has to be moved.
+        if least > MEMORY_BYTES && self.length <= MEMORY_BYTES && self.file.is_none() {
+            let room = ROOM.lock().expect("nothing panics under this lock").clone();
+            if let Some((folder, _)) = room.filter(|(_, memory_bytes)| expected.end as u64 > *memory_bytes) {
+                self.file
+                    .insert(tempfile::tempfile_in(folder)?)
+                    .write_all(&std::mem::take(&mut self.memory))?;
+            }
+        }
+        match &mut self.file {
+            Some(file) => file.write_all(part)?,
+            None => {
+                self.memory.try_reserve(least - self.length)?;
+                self.memory.extend_from_slice(part);
+            }
+        }
+        self.length += part.len();
+        Ok(())
+    }
+
+    pub fn copy(&self, range: Range<usize>) -> io::Result<Bytes> {
+        let Some(file) = &self.file else { return Ok(Bytes::copy_from_slice(&self.memory[range])) };
+        let mut part = vec![0; range.len()];
+        file.read_exact_at(&mut part, range.start as u64)?;
+        Ok(part.into())
+    }
+
+    pub fn into_bytes(self) -> io::Result<Bytes> {
+        match self.file {
+            // SAFETY: the file has no name, and nothing writes to it any more.
+            Some(file) => Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }?)),
+            None => Ok(self.memory.into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_may_outgrow_memory_goes_to_a_file() {
+        set_room(&std::env::temp_dir(), 1 << 30);
+        for (total, has_file) in [(5, false), (1 << 29, false), (1 << 31, true)] {
+            let mut spool = Spool::default();
+            [&b"ab"[..], b"cde"].iter().for_each(|part| spool.append(part, total..total + 1).unwrap());
+            assert_eq!(spool.file.is_some(), has_file);
+            assert_eq!(spool.copy(1..4).unwrap(), "bcd");
+            assert_eq!(spool.into_bytes().unwrap(), "abcde");
+        }
+    }
+}
