@@ -92,7 +92,7 @@ impl Driver {
         self.runtime.settle();
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
-        if self.idle_watch.begins(now, || self.runtime.stats()) {
+        if self.idle_watch.begins(now, self.runtime.progress()) {
             hopstep_ring::trim_heap();
         }
 

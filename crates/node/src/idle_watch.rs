@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use hopstep_runtime::Stats;
 use tokio::time::Instant;
 
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -20,13 +19,12 @@ impl IdleWatch {
     }
 
     /// True once for each lull.
-    pub fn begins(&mut self, now: Instant, stats: impl FnOnce() -> Stats) -> bool {
+    pub fn begins(&mut self, now: Instant, progress: (u64, u64)) -> bool {
         if now < self.next_look {
             return false;
         }
         self.next_look = now + IDLE_AFTER;
-        let Stats { tasks_finished, objects, .. } = stats();
-        let works = std::mem::replace(&mut self.seen, (tasks_finished, objects)) != self.seen;
+        let works = std::mem::replace(&mut self.seen, progress) != self.seen;
         std::mem::replace(&mut self.has_worked, works) && !works
     }
 }

@@ -50,6 +50,11 @@ impl<H: Host> Runtime<H> {
         }
     }
 
+    /// How many tasks have finished here, and how many objects there are. Unlike `stats`, it visits no record.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.counters.tasks_finished, self.objects.len() as u64)
+    }
+
     /// Whether every slot is busy, so that a task which arrived now could not start.
     pub fn is_saturated(&self) -> bool {
         balance::is_saturated(self)

@@ -18,8 +18,8 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A look visits every owned task. An owner of very many has traffic enough to notice a silence without it.
-const LOOK_LATER_PER_TASK: Duration = Duration::from_micros(10);
+/// An owner of more tasks than this does not go through them. It takes all its neighbours to have some.
+const MAX_VISITED: usize = 4096;
 /// A task that has run for longer gains little from a backup, and is not worth the pings.
 const WATCH_FOR: Duration = Duration::from_secs(5);
 
@@ -82,15 +82,18 @@ pub(super) fn watch_executors(rt: &mut Runtime<impl Host>) {
 pub fn look_at_executors(rt: &mut Runtime<impl Host>) {
     let mut nodes = Vec::new();
     if rt.owner.backups.placed_at.is_some_and(|at| rt.now < at + WATCH_FOR) {
-        nodes.extend(rt.owner.tasks.values().filter_map(|it| it.node_to_back_up()).filter(|it| *it != rt.me));
+        match rt.owner.tasks.len() {
+            ..=MAX_VISITED => nodes.extend(rt.owner.tasks.values().filter_map(|it| it.node_to_back_up())),
+            _ => nodes.extend(&rt.peers.neighbours),
+        }
+        nodes.retain(|node| *node != rt.me);
         nodes.sort_unstable();
         nodes.dedup();
     }
     if nodes.is_empty() {
         rt.owner.backups.placed_at = None;
     } else {
-        let wait = LOOK_EVERY.max(LOOK_LATER_PER_TASK * rt.owner.tasks.len() as u32);
-        rt.timers.set(Alarm::Executors, rt.now + wait);
+        rt.timers.set(Alarm::Executors, rt.now + LOOK_EVERY);
     }
     rt.host.expect_answers(nodes);
 }
