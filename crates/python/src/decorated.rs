@@ -2,7 +2,7 @@
 
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyDict, PyTuple};
 
 use crate::state::is_function;
 
@@ -16,7 +16,7 @@ pub fn known_as<'py>(function: &Bound<'py, PyAny>) -> Bound<'py, PyAny> {
     for _ in 0..MOST_DECORATORS {
         if !is_function(&layer) {
             break;
-        } else if let Ok(Some(wrapped)) = layer.getattr_opt(intern!(layer.py(), "__wrapped__")) {
+        } else if let Some(wrapped) = wrapped(&layer) {
             layer = wrapped;
         } else {
             let Some(inner) = enclosed(&layer) else { break };
@@ -24,6 +24,12 @@ pub fn known_as<'py>(function: &Bound<'py, PyAny>) -> Bound<'py, PyAny> {
         }
     }
     known
+}
+
+/// Not by `getattr`, whose error would cost each task that a catch looks at a microsecond.
+fn wrapped<'py>(function: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    let attributes = function.getattr(intern!(function.py(), "__dict__")).ok()?.cast_into::<PyDict>().ok()?;
+    attributes.get_item(intern!(function.py(), "__wrapped__")).ok()?
 }
 
 /// The one other function in the closure of a function that takes any arguments.
