@@ -19,6 +19,7 @@ from typing import Any
 import hopstep
 
 MIB = 1 << 20
+STEPS = 30
 
 
 class Cluster:
@@ -87,6 +88,15 @@ def fan_out(count: int) -> int:
 
 
 @hopstep.remote
+def fan_out_and_stop(count: int) -> None:
+    refs = [empty.remote() for _ in range(count)]
+    breakpoint()
+    for _ in range(STEPS):
+        count += 1
+    hopstep.get(refs)
+
+
+@hopstep.remote
 def pass_ints(count: int) -> None:
     for _ in range(20):
         hopstep.get(empty.remote(list(range(count))))
@@ -109,7 +119,7 @@ def node_ms(pid: int) -> float:
 
 
 def production(file: Path, pid: int, pipe: Any) -> None:
-    """For each of its tasks: the time that it took, and the CPU time of the node's thread meanwhile."""
+    """For each of its tasks: the CPU time of the node's thread meanwhile, and the wall time."""
     hopstep.init(file)
     task, waits = hopstep.remote(lambda: None), []
     pipe.send(hopstep.get(task.remote()))
@@ -130,15 +140,32 @@ def marking(is_marked: bool = True) -> Iterator[None]:
         yield
 
 
-def stalls(task: Any, size: int, is_marked: bool) -> dict[str, object]:
+def run(task: Any, size: int, is_marked: bool = False) -> None:
+    with marking(is_marked):
+        hopstep.get(task.remote(size))
+
+
+def step_and_detach(size: int) -> None:
+    from hopstep.debug import Session
+
+    with Session() as session:
+        with session.marking():
+            ref = fan_out_and_stop.remote(size)
+        stop = session.wait(timeout=None)
+        for _ in range(STEPS):
+            stop = stop.next(timeout=None)
+            time.sleep(0.05)
+    hopstep.get(ref)
+
+
+def stalls(work: Callable[[], None]) -> dict[str, object]:
     with cluster_of(1, 2) as cluster:
         ours, theirs = multiprocessing.Pipe()
         arguments = (cluster.file, cluster.pids[0], theirs)
         spawn = multiprocessing.get_context("spawn")
         spawn.Process(target=production, args=arguments, daemon=True).start()
         ours.recv()
-        with marking(is_marked):
-            hopstep.get(task.remote(size))
+        work()
         ours.send(None)
         waits = ours.recv()
         found: dict[str, object] = {
@@ -234,10 +261,11 @@ def table(cluster: Cluster, count: int) -> int:
 
 
 CASES: dict[str, tuple[int, Callable[[int], dict[str, object]]]] = {
-    "job": (190_000, lambda size: stalls(fan_out, size, False)),
-    "marked_job": (190_000, lambda size: stalls(fan_out, size, True)),
-    "argument": (900_000, lambda size: stalls(pass_ints, size, False)),
-    "marked_argument": (900_000, lambda size: stalls(pass_ints, size, True)),
+    "job": (190_000, lambda size: stalls(lambda: run(fan_out, size))),
+    "marked_job": (190_000, lambda size: stalls(lambda: run(fan_out, size, True))),
+    "steps": (190_000, lambda size: stalls(lambda: step_and_detach(size))),
+    "argument": (900_000, lambda size: stalls(lambda: run(pass_ints, size))),
+    "marked_argument": (900_000, lambda size: stalls(lambda: run(pass_ints, size, True))),
     "catch": (100_000, catch),
     "chain": (3000, lambda size: growth(lambda it: deep(it, size, False))),
     "marked_chain": (3000, lambda size: growth(lambda it: deep(it, size, True))),
@@ -253,6 +281,6 @@ if __name__ == "__main__":
     parser.add_argument("case", choices=CASES)
     parser.add_argument("size", type=int, nargs="?")
     options = parser.parse_args()
-    usual, run = CASES[options.case]
+    usual, measure = CASES[options.case]
     size = options.size or usual
-    print(json.dumps({"case": options.case, "size": size, **run(size)}))
+    print(json.dumps({"case": options.case, "size": size, **measure(size)}))

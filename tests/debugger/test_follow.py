@@ -99,10 +99,10 @@ def reads_the_second():
 
 
 @hopstep.remote
-def reads_with_another(gate):
+def reads_with_another(gate, copies=1):
     ref = double.remote(1)
     eager = read.options(node="n3").remote([ref], f"{gate}.eager")
-    return hopstep.get([ref, gated.remote(gate, 7), eager])
+    return hopstep.get([ref] * copies + [gated.remote(gate, 7), eager])
 
 
 @hopstep.remote
@@ -294,12 +294,45 @@ def test_one_of_several_results_is_dropped_and_another_read(s):
     assert stop.follow().function == "reads_the_second"
 
 
-def test_a_get_that_still_waits_for_another_ref_has_not_read(s, gate):
-    _, stop = stop_in(s, "double", reads_with_another, gate)
+@pytest.mark.parametrize("copies", [1, 5000])
+def test_a_get_that_still_waits_for_another_ref_has_not_read(s, gate, copies):
+    _, stop = stop_in(s, "double", reads_with_another, gate, copies)
     with pytest.raises(StillWaiting):
         stop.follow(timeout=0.3)
     gate.with_suffix(".eager").touch()
     assert s.wait(PATIENCE).function == "read"
+
+
+@hopstep.remote
+def reads_many(place):
+    refs = [hopstep.put(0) for _ in range(5000)]
+    refs[place] = double.remote(21)
+    values = hopstep.get(refs)  # @reads_many
+    return values.index(42)
+
+
+@pytest.mark.parametrize("place", [0, 4999])
+def test_lands_as_a_get_of_many_refs_returns(s, place):
+    ref, stop = stop_in(s, "double", reads_many, place)
+    reader = stop.follow(timeout=PATIENCE)
+    assert (reader.function, reader.line) == ("reads_many", line("reads_many", __file__))
+    reader.resume()
+    assert result(ref) == place
+
+
+@hopstep.remote(shares_process=True, scheduling_strategy="SPREAD")
+def chain(depth):
+    return hopstep.get(chain.remote(depth - 1) if depth else double.remote(1))
+
+
+def test_a_deep_chain_keeps_every_ancestor(s):
+    ref, stop = stop_in(s, "double", chain, 150)
+    tasks = [frame.task_id for frame in stop.backtrace() if frame.function == "chain"]
+    assert len(set(tasks)) == 151
+    reader = stop.follow(timeout=PATIENCE)
+    assert reader.task_id == tasks[0]
+    reader.resume()
+    assert result(ref) == 2
 
 
 def test_follows_a_value_that_was_put(s):

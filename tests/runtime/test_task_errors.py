@@ -185,4 +185,4 @@ def test_oversized_values_are_refused():
                 send(value)
     assert "the limit is 8 GiB" in str(raised_by(lambda: bytes(size)))
     with pytest.raises(ValueError, match="the limit is 256 MiB"):
-        hopstep.remote(lambda held=bytes(257 << 20): 0).remote()  # noqa: B008
+        hopstep.remote(lambda held=bytes(257 << 20): 0).remote()

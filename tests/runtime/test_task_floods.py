@@ -94,3 +94,20 @@ def test_endless_recursion_is_refused(make_cluster):
             ref = hopstep.get(ref, timeout=30)
             levels += 1
     assert levels == 10_001
+
+
+def test_a_tasks_long_get_keeps_its_order_and_ends_at_the_first_error(cluster, tmp_path):
+    @hopstep.remote
+    def fail(why):
+        raise KeyError(why)
+
+    @hopstep.remote
+    def read(gate):
+        refs = [echo.remote(index) for index in range(5000)]
+        assert hopstep.get(refs) == [*range(5000)]
+        early, late = fail.remote("early"), fail.remote("late")
+        hopstep.get([*refs, early, gated.remote(gate), *refs, late])
+
+    with pytest.raises(KeyError, match="early"):
+        hopstep.get(read.remote(tmp_path / "gate"), timeout=60)
+    (tmp_path / "gate").touch()

@@ -200,6 +200,8 @@ pub enum FromWorker {
         value: Payload,
     },
     Get(Waiting),
+    /// Waits as `Get` does, but reads nothing. It is answered by `Ready`, with the index of the first error if any.
+    Check(Waiting),
     Wait {
         waiting: Waiting,
         count: u32,

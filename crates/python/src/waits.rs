@@ -21,6 +21,9 @@ use crate::{errors, options};
 /// A `wait` for more refs than this is answered, if it can be, from what earlier ones have found.
 const LONG_LIST: usize = 64;
 
+/// A task's `get` asks for this many refs at a time, as its node does nothing else while it goes through them.
+const PART: usize = 2048;
+
 /// A task that has just woken finds its allocator's memory cold, so short lists stay on the stack.
 type Few<T> = SmallVec<[T; 8]>;
 type Refs<'py> = Few<Bound<'py, ObjectRef>>;
@@ -88,24 +91,65 @@ fn values<'py>(
     timeout: Option<Duration>,
 ) -> PyResult<Few<Bound<'py, PyAny>>> {
     let py = refs[0].py();
-    let (caller, waiting, slot) = waiting(refs, timeout)?;
-    let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
+    // A timeout leaves pauses out, so only the node can count it.
+    let is_in_parts =
+        refs.len() > PART && timeout.is_none() && matches!(refs[0].get().link.port, Port::Worker(_));
+    if is_in_parts {
+        await_in_parts(refs)?;
+    }
+    let mut values = Ok(Few::new());
     #[cfg(feature = "debugger")]
-    let (reply, landed) = match reply {
-        Reply::Landed(outcomes, step) => (Reply::Got(outcomes), Some(step)),
-        other => (other, None),
-    };
-    let values = match reply {
-        Reply::Got(outcomes) => open(py, &caller, outcomes),
-        Reply::TimedOut => Err(errors::GetTimeoutError::new_err(format!(
-            "get() timed out after {} s",
-            timeout.unwrap_or_default().as_secs_f64()
-        ))),
-        other => Err(errors::unexpected(&other)),
-    };
+    let (mut ticket, mut landings) = (None, Vec::new());
+    for part in refs.chunks(if is_in_parts { PART } else { refs.len() }) {
+        let Ok(earlier) = &mut values else { break };
+        let (caller, waiting, slot) = waiting(part, timeout)?;
+        let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
+        let opened = match reply {
+            Reply::Got(outcomes) => open(py, &caller, outcomes),
+            #[cfg(feature = "debugger")]
+            Reply::Landed(outcomes, step) => {
+                landings.push(step);
+                open(py, &caller, outcomes)
+            }
+            Reply::TimedOut => Err(errors::GetTimeoutError::new_err(format!(
+                "get() timed out after {} s",
+                timeout.unwrap_or_default().as_secs_f64()
+            ))),
+            other => Err(errors::unexpected(&other)),
+        };
+        match opened {
+            Ok(more) if !earlier.is_empty() => earlier.extend(more),
+            first_or_error => values = first_or_error,
+        }
+        #[cfg(feature = "debugger")]
+        ticket.replace(caller.ticket());
+    }
     #[cfg(feature = "debugger")]
-    hopstep_tracer::after_wait(py, caller.ticket(), landed)?;
+    if let Some(ticket) = ticket {
+        let mut landings = landings.into_iter();
+        hopstep_tracer::after_wait(py, ticket, landings.next())?;
+        landings.try_for_each(|step| hopstep_tracer::after_wait(py, ticket, Some(step)))?;
+    }
     values
+}
+
+/// Returns once all have values, and raises the first error in list order. No value is read meanwhile.
+fn await_in_parts(mut refs: &[Bound<'_, ObjectRef>]) -> PyResult<()> {
+    refs.iter().try_for_each(|one| one.get().live_id().map(drop))?;
+    while !refs.is_empty() {
+        let part = &refs[..refs.len().min(PART)];
+        let (caller, waiting, slot) = waiting(part, None)?;
+        let checked = match caller.ask(part[0].py(), waiting.request, FromWorker::Check(waiting), slot)? {
+            Reply::Ready(failed) => match failed.first().map(|index| *index as usize) {
+                // This raises, unless the ref was lost and has been made again.
+                Some(index) => values(&part[index..=index], None).map(|_| index + 1)?,
+                None => part.len(),
+            },
+            other => return Err(errors::unexpected(&other)),
+        };
+        refs = &refs[checked..];
+    }
+    Ok(())
 }
 
 fn open<'py>(py: Python<'py>, caller: &Caller, outcomes: Vec<Outcome>) -> PyResult<Few<Bound<'py, PyAny>>> {

@@ -78,7 +78,10 @@ impl<H: Host> Runtime<H> {
             FromWorker::OpenJob(job) => saved::open_job(self, worker, job),
             FromWorker::Put { by, object, value } => objects::put(self, worker, by, object, value),
             FromWorker::Get(waiting) => {
-                requests::begin_request(self, worker, waiting, Goal::Values { next: 0 })
+                requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: true })
+            }
+            FromWorker::Check(waiting) => {
+                requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: false })
             }
             FromWorker::Wait { waiting, count } => {
                 requests::begin_request(self, worker, waiting, Goal::Ready { count, ready: 0 })

@@ -57,7 +57,7 @@ impl<A: Records> Request<A> {
 #[derive(Clone, Copy)]
 pub enum Goal {
     /// All before `next` are values. It ends at the first error in list order, so timing never picks the error.
-    Values { next: usize },
+    Values { next: usize, reads: bool },
     /// `ready` is counted only while the request is registered.
     Ready { count: u32, ready: u32 },
 }
@@ -115,7 +115,7 @@ pub fn wait_again(rt: &mut Runtime<impl Host>, id: ObjectId) {
         for index in (0..request.objects.len()).filter(|index| request.objects[*index] == id) {
             rt.objects.add_waiter(id, Waiter::Request(*key));
             match &mut request.goal {
-                Goal::Values { next } => *next = index.min(*next),
+                Goal::Values { next, .. } => *next = index.min(*next),
                 Goal::Ready { ready, .. } => *ready = ready.saturating_sub(1),
             }
         }
@@ -139,7 +139,7 @@ pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
         return true;
     };
     match &mut request.goal {
-        Goal::Values { next } => {
+        Goal::Values { next, reads } => {
             let outcome = |id| rt.objects.get(id).map(|it| it.outcome.as_ref().filter(|_| it.is_readable()));
             *next += request.objects[*next..]
                 .iter()
@@ -147,6 +147,11 @@ pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
                 .count();
             let read = match request.objects.get(*next) {
                 Some(id) if matches!(outcome(id), Some(None)) => return false,
+                failed if !*reads => {
+                    let failed = failed.map(|_| *next as u32);
+                    reply(rt, key, Reply::Ready(failed.into_iter().collect()));
+                    return true;
+                }
                 Some(&failed) => vec![failed],
                 None => request.objects.clone(),
             };
@@ -254,7 +259,7 @@ fn close_request(rt: &mut Runtime<impl Host>, key: u64) {
 fn unregister<H: Host>(rt: &mut Runtime<H>, key: u64, request: &Request<H::Agent>) {
     let pending = match request.goal {
         _ if !request.registered => &[],
-        Goal::Values { next } => &request.objects[next..],
+        Goal::Values { next, .. } => &request.objects[next..],
         Goal::Ready { .. } => &request.objects[..],
     };
     pending.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Request(key)));
@@ -276,7 +281,7 @@ pub fn replace_objects(rt: &mut Runtime<impl Host>, key: u64, objects: Vec<Objec
     let count = objects.iter().filter(|id| !rt.objects.is_pending(**id)).count() as u32;
     let Some(request) = rt.requests.open.get_mut(&key) else { return };
     match &mut request.goal {
-        Goal::Values { next } => *next = 0,
+        Goal::Values { next, .. } => *next = 0,
         Goal::Ready { ready, .. } => *ready = count,
     }
     request.objects = objects;

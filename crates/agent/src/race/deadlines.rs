@@ -35,7 +35,7 @@ pub(crate) fn misses_deadline(rt: &Runtime<impl Host>, key: u64) -> bool {
     let Some(request) = rt.requests.get(&key).filter(|it| it.timed) else {
         return false;
     };
-    let Goal::Values { next } = request.goal else { return false };
+    let Goal::Values { next, .. } = request.goal else { return false };
     request.objects.iter().take(next + 1).any(|id| is_too_late(rt, request, *id))
 }
 
