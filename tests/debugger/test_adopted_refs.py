@@ -6,7 +6,7 @@ import uuid
 
 import pytest
 from debuggees import await_file, note, notes
-from debugging import at, event, result
+from debugging import at, event, result, running_task
 
 import hopstep
 from hopstep.debug import TaskFinished
@@ -307,6 +307,51 @@ def test_an_id_that_a_child_of_the_paused_task_sees_is_its_callers(
     may_look.touch()
     eventually(has_looked.exists)
     assert "ObjectRef(" in stop.eval("named")
+    stop.resume()
+
+    mine, theirs = result(ref)
+    assert mine == theirs
+
+
+@hopstep.remote(node="n3")
+def leaves_it_to_be_named(boxed, may_look, has_looked):
+    return [names_it.remote(boxed, may_look, has_looked)]
+
+
+@hopstep.remote(node="n2")
+def has_it_named_below(boxed, may_look, has_looked, go, is_direct):
+    if is_direct:
+        named = names_it.remote(boxed, may_look, has_looked)
+    else:
+        [named] = hopstep.get(leaves_it_to_be_named.remote(boxed, may_look, has_looked))
+    may_look.touch()
+    name = hopstep.get(named)
+    go.with_suffix(".named").touch()
+    await_file(go)
+    return name  # @has_it_named_below
+
+
+@hopstep.remote(node="n1")
+def compares_names_below(*args):
+    mine = hopstep.put("fixed")
+    return mine.hex(), hopstep.get(has_it_named_below.remote([mine], *args))
+
+
+@pytest.mark.parametrize("is_direct", [True, False], ids=["child", "parentless"])
+def test_an_id_that_was_seen_below_before_an_attach_is_not_replaced(
+    s, cluster, gate, tmp_path, is_direct
+):
+    ref = compares_names_below.remote(
+        tmp_path / "may_look", tmp_path / "has_looked", gate, is_direct
+    )
+    eventually(gate.with_suffix(".named").exists)
+    s.attach(running_task(s, "has_it_named_below").job_id)
+    point = s.break_at(at("has_it_named_below", __file__))
+    gate.touch()
+    stop = s.wait(PATIENCE)
+    point.remove()
+    cluster.kill("n1")
+    event(s, "relaunched")
     stop.resume()
 
     mine, theirs = result(ref)

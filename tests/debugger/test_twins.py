@@ -8,7 +8,7 @@ import uuid
 
 import pytest
 from debuggees import await_file, note, notes
-from debugging import assert_no_stop, at, event, kinds, result
+from debugging import assert_no_stop, at, event, kinds, result, running_task
 
 import hopstep
 from support import PATIENCE, eventually, launch, stop_in
@@ -209,6 +209,40 @@ def test_a_long_loop_makes_no_second_copy_and_does_not_stick(s, cluster, log, ho
     s.detach()
     assert result(ref) == sum(range(100))
     assert notes(log).count("99") == 1 or how == "reordered"
+
+
+@hopstep.remote
+def naps():
+    time.sleep(0.02)
+
+
+@hopstep.remote(node="n1")
+def tolls_round_a_gate(gate, log, how):
+    box = hopstep.put if how == "refs" else int
+    table = bytes(300_000 if how == "large" else 0)
+    table = [hopstep.put(table)] if how == "boxed" else table
+    total = 0
+    for number in range(100):
+        if number == 50:
+            await_file(gate)
+        table = naps.remote() if how == "pending" else table
+        total += hopstep.get(toll.remote(log, box(number), table))
+    return total
+
+
+@pytest.mark.parametrize("how", ["small", "large", "refs", "boxed", "pending"])
+def test_a_loop_that_was_attached_midway_adopts_its_paused_task(s, cluster, gate, log, how):
+    ref = tolls_round_a_gate.remote(gate, log, how)
+    eventually(lambda: len(notes(log)) == 50)
+    s.attach(running_task(s, "tolls_round_a_gate").job_id)
+    s.break_at(at("toll", __file__), "number == 60")
+    gate.touch()
+    stop = s.wait(PATIENCE)
+    cluster.kill("n1")
+    assert event(s, "adopted").task_id == stop.task_id
+    s.detach()
+    assert result(ref) == sum(range(100))
+    assert notes(log).count("60") == 1
 
 
 @pytest.mark.parametrize("noise", ["none", "uuid"])

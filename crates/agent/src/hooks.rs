@@ -18,8 +18,8 @@ use crate::runtime::{Host, Object, Owned, Request};
 use crate::state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
 use crate::{
     Agent, Alarm, adoption, attach, claims, credit, follow, holds, input, job_steps, launches, leases,
-    listing, marking, origins, orphans, preforks, race, recall, renaming, reservations, retries, stops,
-    stored, subscriptions, twin_jobs, warm_nodes,
+    listing, marking, origins, orphans, preforks, race, recall, renaming, reservations, retries, siblings,
+    stops, stored, subscriptions, twin_jobs, warm_nodes,
 };
 
 impl Records for Agent {
@@ -109,6 +109,8 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     fn launched(rt: &mut Runtime<H>, by: Ticket, task: TaskId, debug: Option<Box<debug::LaunchDebug>>) {
         if debug.is_some() || !rt.agent.is_dormant() {
             marking::mark_launch(rt, by, task, debug)
+        } else {
+            siblings::note_unmarked_launch(rt, by, task)
         }
     }
 

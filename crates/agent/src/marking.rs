@@ -63,8 +63,8 @@ pub(crate) fn mark_launch(
     task: TaskId,
     launch: Option<Box<LaunchDebug>>,
 ) {
-    if !rt.agent.catches.is_empty() && route_of(rt, by).is_none() {
-        siblings::note_unmarked_launch(rt, by, &rt.owner[&task].spec.clone().call);
+    if route_of(rt, by).is_none() {
+        siblings::note_unmarked_launch(rt, by, task);
     }
     if launch.is_none() && attempt_state(rt, by).is_none() {
         return;

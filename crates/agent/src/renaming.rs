@@ -11,11 +11,11 @@ use hopstep_protocol::debug::{AgentMessage, FromTracer, Pace, Renames, StepError
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::timing::ADOPTION_PATIENCE;
 use hopstep_protocol::worker::{Ending, FromWorker, Launch};
-use hopstep_protocol::{ObjectId, Payload, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::objects::{Waiter, is_lost};
 use hopstep_runtime::view::{executor, objects, requests};
 use hopstep_runtime::{DebugRequest, Runtime};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::holds::Timed;
 use crate::runtime::Host;
@@ -42,8 +42,6 @@ pub struct GivenRefs {
     used: FxHashMap<ObjectId, Use>,
     /// Since when it has waited for a lost ref to be replaced, with no pause or adoption.
     stuck_since: Option<Duration>,
-    /// Those whose ids its owner has been told that it has seen.
-    seen_ids: FxHashSet<ObjectId>,
     /// It ends with this when it is no longer paused.
     due_verdict: Option<Verdict>,
 }
@@ -128,6 +126,7 @@ pub(crate) fn on_reading(rt: &mut Runtime<impl Host>, by: Ticket, objects: &[Obj
 }
 
 /// What the task computes may now depend on the id, so no other ref can stand for this one, here or in its callers.
+/// Unmarked work tells them too, as any of them may be attached and adopted later.
 pub(crate) fn note_seen_id(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
     if given_refs(rt, by).is_some_and(|given| given.present_name(id) != id) {
         // The look has crossed the adoption, or is that of a child which has the old ref.
@@ -137,17 +136,28 @@ pub(crate) fn note_seen_id(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId
         return;
     };
     object.debug.is_id_seen = true;
-    let state = rt.executor.debug_mut(by).and_then(|attempt| attempt.debug.record.as_mut());
-    if state.is_some_and(|state| state.refs.seen_ids.insert(id)) && by != Ticket::CLIENT {
+    // No adoption replaces a client's ref.
+    let may_be_replaced = by != Ticket::CLIENT && !PeerId(id.0.origin).is_guest();
+    let attempt = rt.executor.debug_mut(by).filter(|_| may_be_replaced);
+    if attempt.is_some_and(|attempt| attempt.debug.past_mut().seen_ids.insert(id)) {
         let (owner, task) = (rt.executor[&by].owner, rt.executor[&by].known_as.0);
         tell_agent(rt, owner, AgentMessage::SawId { task, object: id });
     }
 }
 
+/// The news goes where the task's results will: to its launcher, or to whoever that has returned them to.
 pub(crate) fn take_seen_id(rt: &mut Runtime<impl Host>, task: TaskId, id: ObjectId) {
-    if let Some(launcher) = rt.owner.get(&task).and_then(|owned| owned.launcher) {
+    let Some(owned) = rt.owner.get(&task) else { return };
+    let waiters = owned.spec.call.results().filter_map(|id| rt.objects.get(&id)).flat_map(|it| &it.waiters);
+    let later_owners = waiters.filter(|it| matches!(it, Waiter::LaterOwner(_))).filter_map(|it| it.peer());
+    // A ref that has come back makes a ring of owners, which the news goes round only once.
+    let later_owners: Vec<_> = later_owners.filter(|it| !owned.earlier_owners(rt.me).contains(it)).collect();
+    if let Some(launcher) = owned.launcher {
         note_seen_id(rt, launcher, id);
     }
+    later_owners
+        .into_iter()
+        .for_each(|owner| tell_agent(rt, owner, AgentMessage::SawId { task, object: id }));
 }
 
 #[cold]

@@ -9,7 +9,8 @@ use hopstep_protocol::worker::Waiting;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::room::HeldShare;
 use hopstep_runtime::{DebugAttempt, DebugObject, DebugRequest, DebugTask, Records, Runtime};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::credit::ResultTime;
 use crate::holds::Timed;
@@ -182,9 +183,17 @@ pub struct AttemptDebug {
     /// Its launches and puts so far. Unmarked work counts them for an attach.
     pub(crate) launches: u32,
     submits: u32,
-    /// Of the launches that a session may yet need to know of.
-    pub(crate) digests: Vec<u64>,
+    pub(crate) past: Option<Box<Past>>,
     pub(crate) record: Option<Box<AttemptRecord>>,
+}
+
+/// What an attempt has done that an attach could not find out later. So unmarked work keeps it too.
+#[derive(Default)]
+pub struct Past {
+    /// Of the launches that no session has been told of.
+    pub digests: SmallVec<[u64; 16]>,
+    /// The refs whose ids it or a descendant has seen. Its owner has been told of each.
+    pub seen_ids: FxHashSet<ObjectId>,
 }
 
 #[derive(Default)]
@@ -275,6 +284,10 @@ impl AttemptDebug {
 
     pub(crate) fn is_paused(&self) -> bool {
         self.record.as_ref().is_some_and(|state| !state.pauses.is_empty())
+    }
+
+    pub(crate) fn past_mut(&mut self) -> &mut Past {
+        self.past.get_or_insert_default()
     }
 
     pub(crate) fn count_launch(&mut self) -> u32 {

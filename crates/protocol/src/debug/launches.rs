@@ -20,7 +20,9 @@ pub struct Fingerprint {
     pub digest: u64,
     /// Of its function's name, the bytes of its arguments and the values of their refs, or 0 if those were not at hand.
     pub exact: u64,
-    /// Both digests of the parent's earlier launches, back to its last `LaunchNotice::Launched`.
+    /// The same from only the ends of long pickles: without its refs' values, and with the first few of them or else 0.
+    pub samples: [u64; 2],
+    /// The first two digests of the parent's earlier launches, back to its last `LaunchNotice::Launched`.
     pub earlier: Arc<[u64]>,
     /// Its parent had ended when an attach found it, so nothing has confirmed that the attempts above it still count.
     pub is_parentless: bool,

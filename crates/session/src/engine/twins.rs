@@ -36,8 +36,9 @@ impl Siblings {
             old.fingerprint.earlier.contains(&digest)
                 || parent.is_some_and(|it| self.0.all().contains(&(it.at, digest)))
         };
-        let (own, other) = (&old.fingerprint, &new.fingerprint);
-        let mut digests = [(own.digest, other.digest), (own.exact, other.exact)].into_iter();
+        let digests_of =
+            |Who { fingerprint: it, .. }: &Who| [it.digest, it.exact, it.samples[0], it.samples[1]];
+        let mut digests = digests_of(old).into_iter().zip(digests_of(new));
         old.task != new.task
             && digests.any(|(own, other)| ![0, other].contains(&own) && other != 0 && is_known(other))
     }
