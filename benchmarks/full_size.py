@@ -7,12 +7,14 @@ the load. They share nothing but the clock, and each leaves its part of the reco
 
 import argparse
 import contextlib
+import functools
 import json
 import os
 import random
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from fnmatch import fnmatch
@@ -24,21 +26,24 @@ from metrics import scrape
 ROOT = Path(__file__).resolve().parent.parent
 FLEET = ROOT / "benchmarks" / "fleet.py"
 FAULT_RUN = ROOT / "tests" / "promises" / "fault_run.py"
-PORTS = {"debugger": 7000, "plain": 11000}
-METRICS_ABOVE = 2000
+PORT, METRICS_PORT = 7000, 9000
+"""Of node 0. Each node adds its index, so that several can share a machine."""
 VOTERS = range(5, 10)
 """They start first. The benchmark takes its gateways from the first names."""
-LEAD_S, WARM_UP_S, DRAIN_S, OUTAGE_S = 7, 6, 2, 8
+LEAD_S, SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 7, 2, 8, 4
 PAUSE_S = 600
+NEIGHBOURS = "--beside batch --beside checkouts --beside table --generators 1"
+"""Each generator has a table of its own, so there are fewer of them."""
 
 
 class Phase(NamedTuple):
     name: str
     seconds: int
     options: str
+    """Of `hopstep bench`. With none, the phase times the table."""
     rate: float = 0
     """For each machine. Below 1 it is a share of saturation, and 0 is a closed loop."""
-    build: str = "debugger"
+    warm_up_s: int = 6
 
 
 class Fault(NamedTuple):
@@ -48,50 +53,60 @@ class Fault(NamedTuple):
     """Empty for the leader."""
 
 
-def phases(story: float = 50, sessions: int = 60) -> Iterator[Phase]:
-    debugged = f"--sessions {sessions}"
-    yield Phase("cold", 6, "--sessions 0", story)
-    yield Phase("cold-plain", 2, "--sessions 0", story, "plain")
-    # Each side leads in turn, as a phase leaves warm links and workers to the next.
-    for turn, order in zip("abc", (1, -1, 1), strict=True):
-        alone = Phase(f"alone-{turn}", 10, "--sessions 0", story)
-        yield from (alone, alone._replace(name=f"plain-{turn}", build="plain"))[::order]
-    for turn, order in zip("abc", (1, -1, 1), strict=True):
+def phases(args: argparse.Namespace) -> Iterator[Phase]:
+    """The outages fall within the long pause. The drain follows it, as it would wait for it."""
+    story, debugged, alone = args.rate, f"--sessions {args.sessions}", "--sessions 0"
+    yield Phase("first", 6, alone, story)
+    # Each side leads in turn, as a phase leaves warm links to the next.
+    for turn, order in zip("ab", (1, -1), strict=True):
         yield from (
             Phase(f"undebugged-{turn}", 20, f"{debugged} --undebugged", story),
             Phase(f"sessions-{turn}", 20, debugged, story),
         )[::order]
-    yield Phase("closed", 8, "--sessions 0")
-    yield Phase("busy", 25, debugged, 0.7)
+    yield Phase("cold-steps", 20, f"{debugged} --cold-steps --beside checkouts", story)
+    yield Phase("neighbours", 20, f"{debugged} {NEIGHBOURS}", story, warm_up_s=30)
+    yield Phase("closed", 8, alone, warm_up_s=10)
+    yield Phase("busy", 20, debugged, 0.7, warm_up_s=10)
+    yield Phase("busy-cold-steps", 20, f"{debugged} --cold-steps", 0.7, warm_up_s=10)
+    yield Phase("loss", 36, f"{alone} --outside-faults", 0.7, warm_up_s=10)
+    yield Phase("twentieth", 20, f"{alone} --outside-faults", story)
     yield Phase("outages", 76, f"{debugged} --outside-faults", story)
-    yield Phase("loss", 36, "--sessions 0 --outside-faults", 0.7)
-    for rate in (500, 750, 1000, 1250, 1500):
-        yield Phase(f"short-{rate}", 8, "--sessions 0 --size short", rate)
+    yield Phase("table", 50, "", warm_up_s=0)
+    drain_s = DRAIN_EVERY_S * (args.drains + 1)
+    yield Phase("drain", drain_s, f"{alone} --outside-faults", 0.7, warm_up_s=10)
+    for rate in args.short:
+        yield Phase(f"short-{rate}", 8, f"{alone} --size short", rate, warm_up_s=12)
 
 
-def faults(phase: str, nodes: int) -> list[Fault]:
-    """The last node holds the long pause, and is never harmed."""
+def faults(phase: str, args: argparse.Namespace) -> list[Fault]:
+    """The last node holds the long pause, and is harmed by nothing but a drain."""
+    nodes = args.nodes
     others = [index for index in range(nodes - 5) if index not in VOTERS]
-    crowd = random.Random(1).sample(others, max(2, nodes // 20))
+
+    def twentieth(second: int) -> list[Fault]:
+        crowd = random.Random(second).sample(others, max(2, nodes // 20))
+        return [Fault(second, "kill", crowd[::2]), Fault(second, "freeze", crowd[1::2])]
+
     return {
         "outages": [
             Fault(8, "kill", [nodes - 4]),
             Fault(24, "freeze", [nodes - 5]),
             Fault(40, "kill", []),
-            Fault(56, "kill", crowd[::2]),
-            Fault(56, "freeze", crowd[1::2]),
+            *twentieth(56),
         ],
         "loss": [Fault(8, "kill", [nodes - 2]), Fault(24, "freeze", [nodes - 3])],
+        "twentieth": twentieth(5),
+        "drain": [Fault(1 + DRAIN_EVERY_S * node, "drain", [node]) for node in range(args.drains)],
     }.get(phase, [])
 
 
 def timetable(args: argparse.Namespace) -> Iterator[tuple[Phase, float]]:
     """Each phase, and when its measured time opens."""
     clock = args.at
-    for phase in phases(args.rate, args.sessions):
+    for phase in phases(args):
         if any(fnmatch(phase.name, pattern) for pattern in args.phases):
-            yield phase, clock + LEAD_S + WARM_UP_S
-            clock += LEAD_S + WARM_UP_S + phase.seconds + DRAIN_S
+            yield phase, clock + LEAD_S + phase.warm_up_s
+            clock += LEAD_S + phase.warm_up_s + phase.seconds + SETTLE_S
 
 
 def sleep_until(moment: float) -> None:
@@ -102,88 +117,87 @@ class Machine:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.name = args, f"n{args.index}"
 
-    def python(self, build: str, log: str, *command: object) -> "subprocess.Popen[bytes]":
-        folder = self.args.builds / build
-        settings = {"HOPSTEP_CLUSTER": str(folder / "cluster.json")}
+    def python(self, log: str, *command: object) -> "subprocess.Popen[bytes]":
         with (self.args.out / log).open("ab") as out, (self.args.out / "errors").open("ab") as err:
             return subprocess.Popen(
-                [folder / "bin" / "python", *map(str, command)],
-                env=os.environ | settings,
+                [sys.executable, *map(str, command)],
+                env=os.environ | {"HOPSTEP_CLUSTER": str(self.args.cluster)},
                 stdout=out,
                 stderr=err,
                 start_new_session=True,
             )
 
+    def note(self, log: str, record: object) -> None:
+        with (self.args.out / log).open("a") as file:
+            print(json.dumps(record), file=file)
+
 
 class Server(Machine):
-    def start(self, build: str) -> int:
-        args, port = self.args, PORTS[build] + self.args.index
+    def start(self) -> int:
+        args, port = self.args, PORT + self.args.index
         command = ["-m", "hopstep", "node", "--name", self.name, "--workers", 1]
-        command += ["--data-dir", args.data / build, "--listen", f"{args.listen}:{port}"]
+        command += ["--data-dir", args.data, "--listen", f"{args.listen}:{port}"]
         command += ["--advertise", f"{args.hosts[args.index]}:{port}"]
-        command += ["--metrics", f"127.0.0.1:{port + METRICS_ABOVE}"]
-        founds = args.index == VOTERS[0] and not (args.data / build).exists()
-        return self.python(build, "errors", *command, *["--found"] * founds).pid
+        command += ["--metrics", f"127.0.0.1:{METRICS_PORT + args.index}"]
+        founds = args.index == VOTERS[0] and not args.data.exists()
+        return self.python("errors", *command, *["--found"] * founds).pid
 
-    def metrics(self, build: str) -> dict[str, float]:
+    def metrics(self) -> dict[str, float]:
         """Empty while the node is down."""
-        port = PORTS[build] + self.args.index + METRICS_ABOVE
         with contextlib.suppress(OSError):
-            return scrape("127.0.0.1", port, timeout=3)
+            return scrape("127.0.0.1", METRICS_PORT + self.args.index, timeout=3)
         return {}
 
-    def reading(self, build: str, pid: int) -> dict[str, float]:
+    def reading(self, pid: int) -> dict[str, float]:
         """The node's own process is read too, as several nodes may share a machine."""
         ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
-        found: dict[str, float] = {"at": time.time(), "ticks": sum(ticks)}
+        found: dict[str, float] = {"at": time.time(), "pid": pid, "ticks": sum(ticks)}
         found["idle_ticks"] = ticks[3] + ticks[4]
         with contextlib.suppress(OSError):
             own = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
             found["node_cpu_s"] = sum(map(int, own)) / os.sysconf("SC_CLK_TCK")
-        return found | self.metrics(build)
+        return found | self.metrics()
 
-    def suffer(self, fault: Fault, pid: int, opens: float) -> int:
-        """Returns the node's process, which may be a new one."""
+    def is_victim(self, fault: Fault, opens: float) -> bool:
+        if fault.nodes:
+            return self.args.index in fault.nodes
         sleep_until(opens + fault.second - 3)
-        leads = not fault.nodes and self.metrics("debugger").get("control_leader")
-        if not leads and self.args.index not in fault.nodes:
-            return pid
-        if leads:
+        if leads := bool(self.metrics().get("control_leader")):
             (self.args.out / "led").touch()
-        sleep_until(opens + fault.second)
-        record: dict[str, Any] = {"how": fault.how, "names": [self.name], "begun": time.time()}
-        os.killpg(pid, signal.SIGKILL if fault.how == "kill" else signal.SIGSTOP)
-        time.sleep(OUTAGE_S)
-        if fault.how == "kill":
-            os.waitpid(pid, 0)
-            pid = self.start("debugger")
+        return leads
+
+    def suffer(self, how: str, pid: int) -> int:
+        """Returns the node's process, which may be a new one."""
+        record: dict[str, Any] = {"how": how, "names": [self.name], "begun": time.time()}
+        if how == "drain":
+            os.kill(pid, signal.SIGTERM)
         else:
+            os.killpg(pid, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
+            time.sleep(OUTAGE_S)
+        if how == "freeze":
             os.killpg(pid, signal.SIGCONT)
-        with (self.args.out / "faults").open("a") as file:
-            print(json.dumps(record | {"undone": time.time()}), file=file)
+        else:
+            os.waitpid(pid, 0)
+            pid = self.start()
+        self.note("faults", record | {"undone": time.time()})
         return pid
 
     def play(self) -> None:
         sleep_until(self.args.at - self.args.join_s + 4 * (self.args.index not in VOTERS))
-        table = list(timetable(self.args))
-        pids = {build: self.start(build) for build in {phase.build for phase, _ in table}}
+        pid = self.start()
         try:
-            for number, (phase, opens) in enumerate(table):
+            for phase, opens in timetable(self.args):
                 sleep_until(opens)
-                before = self.reading(phase.build, pids[phase.build])
-                for fault in faults(phase.name, self.args.nodes):
-                    pids["debugger"] = self.suffer(fault, pids["debugger"], opens)
+                before = self.reading(pid)
+                for fault in faults(phase.name, self.args):
+                    if self.is_victim(fault, opens):
+                        sleep_until(opens + fault.second)
+                        pid = self.suffer(fault.how, pid)
                 sleep_until(opens + phase.seconds)
-                after = self.reading(phase.build, pids[phase.build])
-                with (self.args.out / "readings").open("a") as file:
-                    print(json.dumps([phase.name, before, after]), file=file)
-                time.sleep(DRAIN_S + 3)
-                for build in pids.keys() - {later.build for later, _ in table[number:]}:
-                    os.killpg(pids.pop(build), signal.SIGKILL)
+                self.note("readings", [phase.name, before, self.reading(pid)])
             time.sleep(self.args.linger_s)
         finally:
-            for pid in pids.values():
-                os.killpg(pid, signal.SIGKILL)
+            os.killpg(pid, signal.SIGKILL)
 
 
 class Loader(Machine):
@@ -191,55 +205,60 @@ class Loader(Machine):
         """The last shard watches the outages, as the first has the long pause."""
         if phase.name != "outages" or shard != self.args.loaders - 1:
             return
-        paused, target, _, killed, frozen = faults(phase.name, self.args.nodes)
+        paused, target, _, killed, frozen = faults(phase.name, self.args)
         unharmed = ["--through", f"n{self.args.nodes - 1}"]
         for drill, fault in (("paused", paused), ("target", target)):
             when = (f"lose-{drill}", f"n{fault.nodes[0]}", opens + fault.second)
-            yield self.python("debugger", f"lose-{drill}.json", FLEET, *unharmed, *when)
+            yield self.python(f"lose-{drill}.json", FLEET, *unharmed, *when)
         on = {*VOTERS, *range(self.args.nodes - 8, self.args.nodes)}
         on |= {*killed.nodes[:2], *frozen.nodes[:2]}
         sleep_until(opens - 2)
-        record = ["--cluster", self.args.builds / "debugger" / "cluster.json", "--engineers", 12]
+        record = ["--cluster", self.args.cluster, "--engineers", 12]
         record += ["--dir", self.args.history, "--seconds", phase.seconds - 4]
-        yield self.python("debugger", "errors", FAULT_RUN, *record, "--on", *(f"n{i}" for i in on))
+        yield self.python("errors", FAULT_RUN, *record, "--on", *(f"n{i}" for i in on))
 
+    @functools.cached_property
     def saturation(self) -> float:
         """For each machine. The first shard to ask decides for all, by what its own share got."""
         mine = json.loads((self.args.out / "closed.json").read_text())["tasks_per_s"]
         share = mine * self.args.loaders / self.args.nodes
-        (self.args.out / "saturation").unlink(missing_ok=True)
-        self.python("debugger", "saturation", FLEET, "agree", "saturation", share).wait()
+        self.python("saturation", FLEET, "agree", "saturation", share).wait()
         return float(json.loads((self.args.out / "saturation").read_text())["value"])
+
+    def measure(self, shard: int, phase: Phase, opens: float) -> "subprocess.Popen[bytes]":
+        args, log = self.args, f"{phase.name}.json"
+        if not phase.options:
+            return self.python(log, FLEET, "table")
+        rate = args.nodes * phase.rate * (self.saturation if 0 < phase.rate < 1 else 1)
+        bench: list[object] = ["-m", "hopstep", "bench", "--json", "--warmup", phase.warm_up_s]
+        bench += ["--shard", f"{shard}/{args.loaders}", "--generators", args.generators]
+        bench += ["--steps-per-ms", args.steps_per_ms, "--duration", phase.seconds]
+        bench += ["--start-at", opens - phase.warm_up_s]
+        bench += ["--rate", round(rate)] if rate else ["--closed"]
+        return self.python(log, *bench, *phase.options.split())
 
     def play(self) -> None:
         args, shard, running = self.args, self.args.index - self.args.nodes, []
-        bench: list[object] = ["-m", "hopstep", "bench", "--json", "--warmup", WARM_UP_S]
-        bench += ["--shard", f"{shard}/{args.loaders}", "--generators", args.generators]
-        bench += ["--steps-per-ms", args.steps_per_ms]
-        saturation = 0.0
+        status = ["-m", "hopstep", "status", "--json"]
         sleep_until(args.at)
         if shard == 0:
-            self.python("debugger", "first.status", "-m", "hopstep", "status", "--json").wait()
+            self.python("start.status", *status).wait()
+        if shard == 0 and args.pause_s:
             unharmed = f"n{args.nodes - 1}"
             pause = ["--through", unharmed, "--outside-faults", "pause", unharmed, args.pause_s]
-            running.append(self.python("debugger", "pause.json", FLEET, *pause))
+            running.append(self.python("pause.json", FLEET, *pause))
         for phase, opens in timetable(args):
-            if 0 < phase.rate < 1:
-                saturation = saturation or self.saturation()
-            rate = args.nodes * phase.rate * (saturation if phase.rate < 1 else 1)
-            load = ["--rate", round(rate)] if rate else ["--closed"]
-            when = ["--start-at", opens - WARM_UP_S, "--duration", phase.seconds]
-            options = [*load, *when, *phase.options.split()]
-            running.append(self.python(phase.build, f"{phase.name}.json", *bench, *options))
-            measuring = running[-1]
-            running += self.drills(shard, phase, opens)
+            if shard > 0 and not phase.options:
+                continue
+            sleep_until(opens - phase.warm_up_s - LEAD_S - SETTLE_S)
+            measuring = self.measure(shard, phase, opens)
+            running += [measuring, *self.drills(shard, phase, opens)]
             try:
-                measuring.wait(opens + phase.seconds + DRAIN_S + 2 - time.time())
+                measuring.wait(opens + phase.seconds + SETTLE_S + 2 - time.time())
             except subprocess.TimeoutExpired:
                 (args.out / f"{phase.name}.overran").touch()
             if shard == 0:
-                status = ["-m", "hopstep", "status", "--json"]
-                running.append(self.python("debugger", f"{phase.name}.status", *status))
+                running.append(self.python(f"{phase.name}.status", *status))
         for process in running:
             process.wait()
         if (args.history / "record.jsonl").exists():
@@ -254,8 +273,8 @@ def parse() -> argparse.Namespace:
     add("--loaders", type=int, default=1, help="how many machines make the load")
     add("--generators", type=int, default=3, help="processes on each of those")
     add("--listen", default="127.0.0.1")
-    add("--builds", type=Path, required=True, help="holds debugger/ and plain/: see docs/scale.md")
-    add("--data", type=Path, required=True, help="an empty folder for the node's data")
+    add("--cluster", type=Path, required=True, help="a cluster.json that lists n5 to n9")
+    add("--data", type=Path, required=True, help="a new folder for the node's data")
     add("--out", type=Path, required=True)
     add("--history", type=Path, required=True, help="the same new folder on every machine")
     add("--at", type=float, required=True, help="the Unix time at which the first phase begins")
@@ -263,7 +282,9 @@ def parse() -> argparse.Namespace:
     add("--linger-s", type=float, default=30, help="how long they stay after the last phase")
     add("--rate", type=float, default=50, help="the story's tasks a second for each node")
     add("--sessions", type=int, default=60)
-    add("--pause-s", type=float, default=PAUSE_S)
+    add("--pause-s", type=float, default=PAUSE_S, help="0 leaves the long pause out")
+    add("--drains", type=int, default=5, help="how many nodes are restarted in turn")
+    add("--short", type=int, nargs="+", default=[500, 1000, 1250, 1500, 2000], help="rates a node")
     add("--phases", nargs="+", default=["*"], help="only those that match these patterns")
     add("--steps-per-ms", type=int, default=6030)
     args = parser.parse_args()

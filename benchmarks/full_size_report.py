@@ -14,9 +14,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from full_size import FAULT_RUN, phases
+from full_size import FAULT_RUN
 
 from hopstep.kestrel.bench.report import merge
+from hopstep.kestrel.bench.tally import Histogram
 
 
 def documents(folder: Path, name: str) -> list[Any]:
@@ -32,11 +33,11 @@ def machines(readings: list[Any]) -> dict[str, float]:
     whole = [
         (old, new)
         for old, new in readings
-        if 0 <= old.get("sent_bytes", -1) <= new.get("sent_bytes", -1)
+        if old["pid"] == new["pid"] and 0 <= old.get("sent_bytes", -1) <= new.get("sent_bytes", -1)
     ]
 
     def total(name: str) -> float:
-        return sum(new[name] - old[name] for old, new in whole) or 1e-9
+        return sum(new.get(name, 0) - old.get(name, 0) for old, new in whole) or 1e-9
 
     def busy_share(old: Any, new: Any) -> float:
         idle: float = (new["idle_ticks"] - old["idle_ticks"]) / (new["ticks"] - old["ticks"])
@@ -67,30 +68,40 @@ def machines(readings: list[Any]) -> dict[str, float]:
         ),
         "us_a_task": round(busy * total("ticks") * 10_000 / total("tasks_finished")),
         "batches_a_task": round(total("batches_sent") / total("tasks_finished"), 2),
+        "backups_share": round(total("tasks_backed_up") / total("tasks_finished"), 6),
+        "retries": round(total("tasks_retried")),
         "detours": round(total("detours")),
         "links": statistics.median(new["links"] for _, new in whole),
         "most_links": max(new["links"] for _, new in whole),
         "workers": statistics.median(new["workers"] for _, new in whole),
+        "most_workers": max(new["workers"] for _, new in whole),
     }
 
 
 def line(name: str, run: dict[str, Any]) -> str:
+    """Times are p50/p99 in ms, and for jobs also p99.9 and the slowest."""
+
     def times(spread: dict[str, Any]) -> str:
         return f"{spread['p50_ms']:.0f}/{spread['p99_ms']:.1f}" if spread["count"] else "-"
 
-    steps = " ".join(f"{step} {times(it)}" for step, it in run["commands"].items() if it["count"])
-    notes = run["problems"][:3]
-    figures = " ".join(f"{key}={value}" for key, value in run["load"].items())
-    return f"{name}: {run['tasks_per_s']:.0f}/s job {times(run['job'])} {steps} {figures} {notes}"
+    p999 = Histogram(run["tally"]["times"]["job"]).quantile_ms(0.999) or 0
+    job = f"{times(run['job'])}/{p999:.0f}/{run['job']['max_ms'] or 0:.0f}"
+    commands = run["commands"] | {"first_steps": run["first_steps"]}
+    steps = " ".join(f"{step} {times(it)}" for step, it in commands.items() if it["count"])
+    more = {"remote": run["remote_child_share"], "retried_jobs": run["retried_job"]["count"]}
+    more |= {"per_core": round(run["tasks_per_s_per_core"]), "batch": run["batch_tasks_per_s"]}
+    figures = " ".join(f"{key}={value}" for key, value in (more | run["load"]).items())
+    return f"{name}: {run['tasks_per_s']:.0f}/s job {job} {steps} {figures} {run['problems'][:3]}"
 
 
 def measured(folder: Path) -> dict[str, Any]:
-    """Every phase that the machines played. One that no shard reported is None."""
+    """Every phase of the benchmark that the machines played. One that no shard reported is None."""
     readings = defaultdict(list)
     for name, *pair in documents(folder, "readings"):
         readings[name].append(pair)
+    readings.pop("table", None)
     runs: dict[str, Any] = {}
-    for name in (phase.name for phase in phases() if phase.name in readings):
+    for name in readings:
         shards = documents(folder, f"{name}.json")
         run = runs[name] = merge(shards) if shards else None
         if run:
@@ -133,11 +144,13 @@ def main() -> int:
         print(line(name, run) if run else f"{name}: no shard reported")
         if not (run and run["correct"] and len(run["shards"]) == run["plan"]["shards"]):
             failed.append(name)
-    drills = ["pause", *["lose-paused", "lose-target"] * ("outages" in runs)]
-    for drill in drills:
+    if runs.get("drain") and runs["drain"]["retried_job"]["count"]:
+        failed.append("a drain reran a task")
+    drills = [drill for drill in ("pause", "table") if any(folder.rglob(f"{drill}.json"))]
+    for drill in drills + ["lose-paused", "lose-target"] * ("outages" in runs):
         runs[drill] = documents(folder, f"{drill}.json")
         print(f"{drill}: {runs[drill]}")
-        if not runs[drill] or runs[drill][0]["problems"]:
+        if not runs[drill] or runs[drill][0].get("problems"):
             failed.append(drill)
     (folder / "report.json").write_text(json.dumps(runs))
     if "outages" in runs:

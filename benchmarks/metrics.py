@@ -8,5 +8,5 @@ def scrape(host: str, port: int, timeout: float) -> dict[str, float]:
     with contextlib.closing(HTTPConnection(host, port, timeout=timeout)) as server:
         server.request("GET", "/metrics")
         lines = server.getresponse().read().decode().splitlines()
-    pairs = (line.split() for line in lines if line.startswith("hopstep_"))
-    return {name.removeprefix("hopstep_").removesuffix("_total"): int(it) for name, it in pairs}
+    pairs = (line.split() for line in lines if line.startswith("hopstep_") and "{" not in line)
+    return {name.removeprefix("hopstep_").removesuffix("_total"): float(it) for name, it in pairs}
