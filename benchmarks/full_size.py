@@ -63,8 +63,9 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
             Phase(f"undebugged-{turn}", 20, f"{debugged} --undebugged", story),
             Phase(f"sessions-{turn}", 20, debugged, story),
         )[::order]
-    yield Phase("cold-steps", 20, f"{debugged} --cold-steps --beside checkouts", story)
-    yield Phase("neighbours", 20, f"{debugged} {NEIGHBOURS}", story, warm_up_s=30)
+    yield Phase("cold-steps", 20, f"{debugged} --cold-steps", story)
+    yield Phase("neighbours", 20, f"{debugged} {NEIGHBOURS}", story, warm_up_s=50)
+    yield Phase("cold-checkouts", 20, f"{debugged} --cold-steps --beside checkouts", story)
     yield Phase("closed", 8, alone, warm_up_s=10)
     yield Phase("busy", 20, debugged, 0.7, warm_up_s=10)
     yield Phase("busy-cold-steps", 20, f"{debugged} --cold-steps", 0.7, warm_up_s=10)

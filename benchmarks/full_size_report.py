@@ -130,7 +130,8 @@ def history_holds(folder: Path, faults: list[Any]) -> bool:
     if archive is None:
         return False
     shutil.unpack_archive(archive, folder / "history")
-    (folder / "faults.json").write_text(json.dumps(faults))
+    outages = [fault for fault in faults if fault["how"] != "drain"]
+    (folder / "faults.json").write_text(json.dumps(outages))
     judge = ["--judge", str(folder / "history"), "--faults", str(folder / "faults.json")]
     sys.stdout.flush()
     return subprocess.call([sys.executable, FAULT_RUN, *judge]) == 0
