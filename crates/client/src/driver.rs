@@ -31,6 +31,7 @@ struct ClientHost {
     files: Files,
     net: Net,
     told: Vec<ToWorker>,
+    runs: std::collections::HashMap<PeerId, u64>,
     born: Instant,
 }
 
@@ -44,6 +45,13 @@ impl Host for ClientHost {
     type Agent = hopstep_runtime::NoAgent;
 
     fn send(&mut self, to: PeerId, message: Message) {
+        if hopstep_runtime::trial!("HS_SHORTCUT", 1) == 1 && matches!(message, Message::Run(_)) {
+            let runs = self.runs.entry(to).or_default();
+            *runs += 1;
+            if *runs % 16 == 0 {
+                self.net.open_shortcut(to);
+            }
+        }
         self.net.queue(to, &message);
     }
 
@@ -155,6 +163,7 @@ impl Driver {
                     files: Files::new(std::env::temp_dir(), VALUE_BUDGET_BYTES, false),
                     net,
                     told: Vec::new(),
+                    runs: Default::default(),
                     born,
                 },
             ),

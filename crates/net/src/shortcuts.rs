@@ -50,7 +50,7 @@ impl Shortcuts {
 
     /// Only a watched node takes another's place, so that a job on every node does not have them all dialled.
     fn make_room(&mut self, node: PeerId, shared: &mut Shared) -> bool {
-        if self.0.len() >= MAX_SHORTCUTS {
+        if self.0.len() >= if shared.peers.is_session { MAX_SHORTCUTS } else { 64 } {
             if !shared.peers.is_watched(node) {
                 return false;
             }

@@ -173,7 +173,7 @@ pub fn is_slow(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
 }
 
 fn patience(rt: &Runtime<impl Host>) -> Duration {
-    if rt.arrival_rate.is_batching() { PATIENCE_WHILE_BATCHING } else { PATIENCE }
+    if rt.arrival_rate.is_batching() { PATIENCE_WHILE_BATCHING * crate::trial!("HS_BOUNCE", 20) as u32 / 20 } else { PATIENCE * crate::trial!("HS_BOUNCE2", 2) as u32 / 2 }
 }
 
 /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
@@ -241,8 +241,12 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
         movable.partition(|ticket| rt.now >= rt.executor[ticket].arrived + patience(rt));
     let mut look_again = !fresh.is_empty();
     rt.peers.choose_neighbours(rt.me);
+    let far_patience = Duration::from_millis(crate::trial!("HS_FARWAIT", 100));
+    let goes_far = waited.iter().any(|ticket| rt.now >= rt.executor[ticket].arrived + far_patience);
+    let reach = if goes_far { rt.peers.neighbours.len() } else { rt.peers.near };
+    look_again |= !waited.is_empty() && reach < rt.peers.neighbours.len();
     let mut others: Vec<_> =
-        rt.peers.neighbours.iter().copied().filter(|peer| *peer != rt.me && !is_slow(rt, *peer)).collect();
+        rt.peers.neighbours.iter().take(reach).copied().filter(|peer| *peer != rt.me && !is_slow(rt, *peer)).collect();
     others.shuffle(&mut rt.random);
     for &peer in &others {
         let slots = slots_of(rt, peer);

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use hopstep_protocol::{Member, PeerId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::{Host, Runtime, agent, owner};
+use crate::{Host, Runtime, agent, owner, trial};
 
 /// How many nodes a node gives work to, unless a task names another. This is what keeps the mesh sparse.
 const NODE_NEIGHBOURS: usize = 16;
@@ -33,6 +33,8 @@ pub struct Peers {
     pub dedicated: Vec<PeerId>,
     /// With this node itself, unless it is dedicated. Empty when it has to be chosen afresh.
     pub neighbours: Vec<PeerId>,
+    /// How many of them, from the first, are near.
+    pub near: usize,
 }
 
 fn most_neighbours(me: PeerId) -> usize {
@@ -73,6 +75,36 @@ impl Peers {
         let answering =
             self.live.iter().filter(|(_, node)| !node.quiet && !node.is_draining).map(|(peer, _)| *peer);
         let mut all: Vec<_> = answering.map(|peer| (self.rank(me, peer), peer)).collect();
+        if trial!("HS_XOR", 1) == 1 {
+            all.sort_unstable();
+            let mut rest: Vec<_> = all.into_iter().map(|(_, peer)| peer).collect();
+            let by_chance = rest.clone();
+            let (group, near, far) = if me.is_guest() {
+                (trial!("HS_CGROUP", 8) as usize, trial!("HS_CNEAR", 32) as usize, 0)
+            } else {
+                let near = trial!("HS_NNEAR", 16) as usize + 1;
+                (near, near, trial!("HS_NFAR", 4) as usize)
+            };
+            let grouped = if me.is_guest() { CLIENT_NEIGHBOURS } else { near };
+            for centre in by_chance.iter().filter(|_| me.is_guest()).chain([&me]) {
+                if self.neighbours.len() >= grouped || rest.is_empty() {
+                    break;
+                }
+                if self.neighbours.contains(centre) {
+                    continue;
+                }
+                rest.sort_unstable_by_key(|peer| (self.dedicated.contains(peer), (peer.0 ^ centre.0).reverse_bits()));
+                self.neighbours.extend(rest.drain(..group.min(rest.len())));
+            }
+            self.near = near.min(self.neighbours.len()).max(1);
+            let others: Vec<_> = by_chance.into_iter().filter(|it| rest.contains(it)).take(far).collect();
+            self.neighbours.extend(others);
+            if self.neighbours.is_empty() && self.live.contains_key(&me) {
+                self.neighbours.push(me);
+            }
+            return;
+        }
+        self.near = all.len().min(most_neighbours(me)).max(1);
         if all.len() > most_neighbours(me) {
             all.select_nth_unstable(most_neighbours(me));
             all.truncate(most_neighbours(me));
@@ -88,7 +120,7 @@ impl Peers {
     /// Choosing looks at every node, so it is done again only for news that can change the choice.
     fn note_change(&mut self, me: PeerId, peer: PeerId) {
         let last = self.neighbours.get(most_neighbours(me) - 1);
-        if last.is_none_or(|last| self.rank(me, peer) <= self.rank(me, *last)) {
+        if trial!("HS_XOR", 1) == 1 || last.is_none_or(|last| self.rank(me, peer) <= self.rank(me, *last)) {
             self.neighbours.clear();
         }
     }

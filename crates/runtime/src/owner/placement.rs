@@ -13,7 +13,7 @@ use crate::lanes::LaneId;
 use crate::objects::INLINE_BYTES;
 use crate::queue::DepthQueue;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, agent, objects};
+use crate::{Host, Runtime, agent, objects, trial};
 
 /// The most bytes of argument values inside one submission.
 const INLINE_TOTAL_BYTES: usize = 1 << 20;
@@ -24,8 +24,6 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(2);
 const STRANGERS_FROM: u64 = 2 * FULL;
 /// While short tasks go in batches, a packet of its own counts as this much pressure. A task that is to be spread
 /// pays half of it for staying here, so it takes a packet that is leaving anyway.
-const PACKET_COST: u64 = 8 * FULL;
-const HOME_COST: u64 = PACKET_COST / 2;
 /// Batches keep to this many neighbours. A packet to another costs double, so it goes only under imbalance.
 const NEAR: usize = 6;
 /// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
@@ -138,7 +136,7 @@ fn node_in_place_of(rt: &mut Runtime<impl Host>, idle: PeerId, task: TaskId) -> 
     let neighbours = &rt.peers.neighbours;
     let idle =
         Some(idle).filter(|idle| balance::has_room(rt, *idle, client, depth) && !balance::is_slow(rt, *idle));
-    if idle.is_some_and(|idle| neighbours.contains(&idle)) {
+    if trial!("HS_FOLLOW", 1) == 1 || idle.is_some_and(|idle| neighbours.contains(&idle)) {
         return idle;
     }
     let elsewhere = neighbours.iter().filter(|it| **it != rt.me && state != OwnedState::Sent(**it));
@@ -204,19 +202,24 @@ fn least_loaded(
     if stays && here < FULL {
         return Some(rt.me);
     }
-    rt.owner.turn = (rt.owner.turn + 1) % neighbours.len();
+    rt.owner.turn = (rt.owner.turn + 1) % rt.peers.near;
     if outbox::may_batch(rt, LaneId::Client(client)) {
         return cheapest(rt, client, depth, spread, parents);
     }
     let neighbours = &rt.peers.neighbours;
     // Two different ones, or a node that has fallen silent would now and then have no rival.
-    let other = rt.owner.turn + rt.random.random_range(1..neighbours.len().max(2));
-    let pair = [rt.owner.turn, other].map(|index| neighbours[index % neighbours.len()]);
+    let other = rt.owner.turn + rt.random.random_range(1..rt.peers.near.max(2));
+    let pair = [rt.owner.turn, other].map(|index| neighbours[index % rt.peers.near]);
     let best = |peers: &[PeerId]| {
         let open = peers.iter().filter(|peer| balance::has_room(rt, **peer, client, depth));
         open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
     };
-    let (there, node) = best(&pair).or_else(|| best(neighbours))?;
+    let (near, far) = neighbours.split_at(rt.peers.near);
+    let far_cost = if rt.me.is_guest() { trial!("HS_CFAR", 16) } else { trial!("HS_FAR", 16) } * FULL;
+    let from_afar = || best(far).map(|(pressure, node)| (pressure + far_cost, node));
+    let (there, node) = best(&pair)
+        .filter(|(pressure, _)| *pressure < far_cost && trial!("HS_ALL", 0) == 0 || far.is_empty())
+        .or_else(|| best(near).into_iter().chain(from_afar()).min())?;
     let worth_the_trip = there < FULL || there * 2 < here;
     Some(if stays && !worth_the_trip { rt.me } else { node })
 }
@@ -231,12 +234,14 @@ fn cheapest(
 ) -> Option<PeerId> {
     let ranked = rt.peers.neighbours.iter().copied().enumerate();
     let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
+    let packet_cost = trial!("HS_PACKET", 8) * FULL;
     let cost = |rank, peer| match peer {
-        _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_COST,
-        _ if peer == rt.me => HOME_COST * u64::from(spread),
+        _ if parents.iter().filter(|it| **it == peer).count() >= trial!("HS_PARENTS", 2) as usize => 2 * packet_cost,
+        _ if peer == rt.me => trial!("HS_HOME", 4) * FULL * u64::from(spread),
         _ if rt.outbox.is_holding_for(peer) => 0,
-        _ if rank <= NEAR => PACKET_COST,
-        _ => 2 * PACKET_COST,
+        _ if rank <= trial!("HS_NEAR", 6) as usize => packet_cost,
+        _ if rank < rt.peers.near => 2 * packet_cost,
+        _ => 2 * packet_cost + trial!("HS_FAR", 16) * FULL,
     };
     let open = in_turn.filter(|(_, peer)| balance::has_room(rt, *peer, client, depth));
     open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer))
