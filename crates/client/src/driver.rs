@@ -1,5 +1,6 @@
 //! Turns the runtime between the mailbox and the network, on the client's thread or on a caller's.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -26,12 +27,15 @@ const LINGER: Duration = Duration::from_millis(10);
 /// While batches arrive closer together than this, launches are written in the next one's turn, or by a caller
 /// that blocks. So a busy client wakes no thread for a launch, and puts several in a packet.
 const BUSY_GAP: Duration = Duration::from_millis(1);
+/// A node that gets this many tasks is worth a handshake, which spares the gateway from relaying the rest.
+const TASKS_PER_SHORTCUT: u32 = 16;
 
 struct ClientHost {
     files: Files,
     net: Net,
     told: Vec<ToWorker>,
-    runs: std::collections::HashMap<PeerId, u64>,
+    /// To each node, since its shortcut was last asked for.
+    tasks_sent: BTreeMap<PeerId, u32>,
     born: Instant,
 }
 
@@ -45,10 +49,10 @@ impl Host for ClientHost {
     type Agent = hopstep_runtime::NoAgent;
 
     fn send(&mut self, to: PeerId, message: Message) {
-        if hopstep_runtime::trial!("HS_SHORTCUT", 1) == 1 && matches!(message, Message::Run(_)) {
-            let runs = self.runs.entry(to).or_default();
-            *runs += 1;
-            if *runs % 16 == 0 {
+        if matches!(message, Message::Run(_)) {
+            let sent = self.tasks_sent.entry(to).or_default();
+            *sent = (*sent + 1) % TASKS_PER_SHORTCUT;
+            if *sent == 0 {
                 self.net.open_shortcut(to);
             }
         }
@@ -163,7 +167,7 @@ impl Driver {
                     files: Files::new(std::env::temp_dir(), VALUE_BUDGET_BYTES, false),
                     net,
                     told: Vec::new(),
-                    runs: Default::default(),
+                    tasks_sent: BTreeMap::new(),
                     born,
                 },
             ),
@@ -279,7 +283,10 @@ impl Driver {
                     }
                 }
             }
-            Event::Lost(peer) => self.runtime.on_peer_lost(peer),
+            Event::Lost(peer) => {
+                self.runtime.host.tasks_sent.remove(&peer);
+                self.runtime.on_peer_lost(peer);
+            }
             Event::Quiet(peer, quiet) => self.runtime.on_peer_quiet(peer, quiet),
             Event::Member(member) => self.runtime.on_member(&member),
             Event::Dedicated(nodes) => self.runtime.on_dedicated(nodes),

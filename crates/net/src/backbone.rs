@@ -67,7 +67,7 @@ impl Backbone {
     }
 }
 
-/// The runtime ranks its neighbours the same way, so many of these links are open anyway.
+/// The runtime ranks its far neighbours the same way.
 fn rank(chooser: PeerId, candidate: PeerId, dedicated: &[PeerId]) -> (bool, u64) {
     (dedicated.contains(&candidate), FxBuildHasher.hash_one(candidate.0 ^ chooser.0))
 }

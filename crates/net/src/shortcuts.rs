@@ -16,8 +16,9 @@ use crate::handshake::Hello;
 use crate::link::{Input, LinkId, Links};
 use crate::shared::Shared;
 
-const MAX_SHORTCUTS: usize = 16;
-/// A shortcut outlasts the watch on its node by this long, as the next step may well come back there.
+const MOST_OF_A_SESSION: usize = 16;
+const MOST_OF_A_CLIENT: usize = 64;
+/// A shortcut outlasts the last call for it, or the watch on its node, by this long, as the next step may well come back there.
 const KEEP_FOR: Duration = Duration::from_secs(60);
 
 struct Shortcut {
@@ -39,6 +40,9 @@ pub(crate) fn can_carry(links: &Links, link: LinkId, packet: &Packet, body: &[u8
 
 impl Shortcuts {
     pub fn open(&mut self, node: PeerId, credential: &Credential, hello: Hello, shared: &mut Shared) {
+        if let Some(open) = self.0.get_mut(&node).filter(|it| it.link.is_some()) {
+            open.wanted = shared.links.now;
+        }
         if node == shared.peers.here.node || self.0.contains_key(&node) || !self.make_room(node, shared) {
             return;
         }
@@ -50,7 +54,7 @@ impl Shortcuts {
 
     /// Only a watched node takes another's place, so that a job on every node does not have them all dialled.
     fn make_room(&mut self, node: PeerId, shared: &mut Shared) -> bool {
-        if self.0.len() >= if shared.peers.is_session { MAX_SHORTCUTS } else { 64 } {
+        if self.0.len() >= if shared.peers.is_session { MOST_OF_A_SESSION } else { MOST_OF_A_CLIENT } {
             if !shared.peers.is_watched(node) {
                 return false;
             }

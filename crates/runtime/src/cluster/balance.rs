@@ -30,7 +30,9 @@ const MOST_WEIGHT: u64 = 8;
 /// A task that has queued for this long is worth two more messages.
 const PATIENCE: Duration = Duration::from_millis(2);
 /// The same while packets cost more than the tasks in them.
-const PATIENCE_WHILE_BATCHING: Duration = Duration::from_millis(20);
+const PATIENCE_WHILE_BATCHING: Duration = Duration::from_millis(10);
+/// The same before it goes to a far neighbour, where its client is likely to have no process.
+const FAR_PATIENCE: Duration = Duration::from_millis(100);
 /// A load that has not changed still rides this often, for its stamp.
 const STAMP_EVERY: Duration = Duration::from_millis(50);
 /// How many more neighbours hear of our queue at each look.
@@ -173,7 +175,7 @@ pub fn is_slow(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
 }
 
 fn patience(rt: &Runtime<impl Host>) -> Duration {
-    if rt.arrival_rate.is_batching() { PATIENCE_WHILE_BATCHING * crate::trial!("HS_BOUNCE", 20) as u32 / 20 } else { PATIENCE * crate::trial!("HS_BOUNCE2", 2) as u32 / 2 }
+    if rt.arrival_rate.is_batching() { PATIENCE_WHILE_BATCHING } else { PATIENCE }
 }
 
 /// Top-level tasks do not count against nested ones, so new jobs cannot crowd out those under way.
@@ -241,12 +243,11 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
         movable.partition(|ticket| rt.now >= rt.executor[ticket].arrived + patience(rt));
     let mut look_again = !fresh.is_empty();
     rt.peers.choose_neighbours(rt.me);
-    let far_patience = Duration::from_millis(crate::trial!("HS_FARWAIT", 100));
-    let goes_far = waited.iter().any(|ticket| rt.now >= rt.executor[ticket].arrived + far_patience);
-    let reach = if goes_far { rt.peers.neighbours.len() } else { rt.peers.near };
-    look_again |= !waited.is_empty() && reach < rt.peers.neighbours.len();
+    let goes_far = waited.iter().any(|ticket| rt.now >= rt.executor[ticket].arrived + FAR_PATIENCE);
+    let in_reach = if goes_far { &rt.peers.neighbours[..] } else { &rt.peers.neighbours[..rt.peers.near] };
+    look_again |= !waited.is_empty() && in_reach.len() < rt.peers.neighbours.len();
     let mut others: Vec<_> =
-        rt.peers.neighbours.iter().take(reach).copied().filter(|peer| *peer != rt.me && !is_slow(rt, *peer)).collect();
+        in_reach.iter().copied().filter(|it| *it != rt.me && !is_slow(rt, *it)).collect();
     others.shuffle(&mut rt.random);
     for &peer in &others {
         let slots = slots_of(rt, peer);

@@ -13,10 +13,7 @@ use crate::lanes::LaneId;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
-#[path = "trial.rs"]
-mod trial;
-
-const LONGEST_WAIT: Duration = Duration::from_millis(2);
+const LONGEST_WAIT: Duration = Duration::from_millis(1);
 /// More than this fill their packets anyway, and would make the list slow to search.
 const MOST_HELD: usize = 64;
 
@@ -49,7 +46,7 @@ pub fn may_batch(rt: &Runtime<impl Host>, lane: LaneId) -> bool {
 pub fn send_for(rt: &mut Runtime<impl Host>, lane: Option<LaneId>, to: PeerId, message: Message) {
     let may_wait = to != rt.me && rt.outbox.held.len() < MOST_HELD;
     if may_wait && lane.is_some_and(|lane| may_batch(rt, lane)) && !rt.peers.is_gone(to) {
-        rt.timers.set(Alarm::Outbox, rt.now + LONGEST_WAIT * crate::trial!("HS_HOLD", 2) as u32 / 2);
+        rt.timers.set(Alarm::Outbox, rt.now + LONGEST_WAIT);
         rt.outbox.held.push((to, message));
     } else {
         rt.send(to, message);

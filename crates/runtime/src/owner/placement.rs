@@ -13,17 +13,19 @@ use crate::lanes::LaneId;
 use crate::objects::INLINE_BYTES;
 use crate::queue::DepthQueue;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, agent, objects, trial};
+use crate::{Host, Runtime, agent, objects};
 
 /// The most bytes of argument values inside one submission.
 const INLINE_TOTAL_BYTES: usize = 1 << 20;
 /// How long a task waits for a node that it needs to show up, as news of a join takes a moment.
 const JOIN_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Work goes beyond the neighbours only once each of them has a queue.
-const STRANGERS_FROM: u64 = 2 * FULL;
+/// A far neighbour is likely to need a fork, which takes as long as this much pressure.
+const FAR_COST: u64 = 16 * FULL;
 /// While short tasks go in batches, a packet of its own counts as this much pressure. A task that is to be spread
 /// pays half of it for staying here, so it takes a packet that is leaving anyway.
+const PACKET_COST: u64 = 4 * FULL;
+const HOME_COST: u64 = PACKET_COST / 2;
 /// Batches keep to this many neighbours. A packet to another costs double, so it goes only under imbalance.
 const NEAR: usize = 6;
 /// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
@@ -116,37 +118,20 @@ pub fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 pub(super) fn place_bounced(rt: &mut Runtime<impl Host>, task: TaskId, idle: Option<PeerId>) {
-    match idle.and_then(|idle| node_in_place_of(rt, idle, task)) {
+    match idle.filter(|idle| can_take(rt, *idle, task)) {
         Some(node) => dispatch(rt, task, node),
         None => tasks::await_arguments(rt, task),
     }
 }
 
-/// A bounce names a neighbour of the executor's. Following them all would link us to hundreds of nodes.
-/// With `None` the task takes its turn in the backlog.
-fn node_in_place_of(rt: &mut Runtime<impl Host>, idle: PeerId, task: TaskId) -> Option<PeerId> {
-    let owned = rt.owner.tasks.get(&task)?;
-    let (state, depth, client) = (owned.state, owned.spec.depth, owned.spec.call.options.tenant.client);
-    rt.peers
-        .live
-        .get(&idle)
-        .filter(|node| !node.quiet && !node.is_draining && !rt.peers.dedicated.contains(&idle))?;
-    rt.peers.choose_neighbours(rt.me);
-    balance::refresh_own_load(rt);
-    let neighbours = &rt.peers.neighbours;
-    let idle =
-        Some(idle).filter(|idle| balance::has_room(rt, *idle, client, depth) && !balance::is_slow(rt, *idle));
-    if trial!("HS_FOLLOW", 1) == 1 || idle.is_some_and(|idle| neighbours.contains(&idle)) {
-        return idle;
-    }
-    let elsewhere = neighbours.iter().filter(|it| **it != rt.me && state != OwnedState::Sent(**it));
-    let open = elsewhere.filter(|it| balance::has_room(rt, **it, client, depth));
-    let best = open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min();
-    let packets_cost_most = rt.arrival_rate.longest_run() > 1;
-    match best {
-        Some((pressure, node)) if pressure < STRANGERS_FROM || packets_cost_most => Some(node),
-        _ => idle.filter(|_| !packets_cost_most),
-    }
+/// A bounce names one of the executor's neighbours, which are mostly ours too.
+fn can_take(rt: &Runtime<impl Host>, idle: PeerId, task: TaskId) -> bool {
+    let (Some(owned), Some(node)) = (rt.owner.tasks.get(&task), rt.peers.live.get(&idle)) else {
+        return false;
+    };
+    let is_willing = !node.quiet && !node.is_draining && !rt.peers.dedicated.contains(&idle);
+    let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
+    is_willing && balance::has_room(rt, idle, client, depth) && !balance::is_slow(rt, idle)
 }
 
 /// The node that a task's options ask for. A task that can go anywhere takes its turn in the backlog.
@@ -185,7 +170,7 @@ fn required_node(rt: &Runtime<impl Host>, spec: &Spec) -> Choice {
     )
 }
 
-/// The better of two neighbours. Without `spread`, a task stays here unless that is clearly worse.
+/// Without `spread`, a task stays here unless that is clearly worse.
 fn least_loaded(
     rt: &mut Runtime<impl Host>,
     client: u64,
@@ -206,20 +191,20 @@ fn least_loaded(
     if outbox::may_batch(rt, LaneId::Client(client)) {
         return cheapest(rt, client, depth, spread, parents);
     }
-    let neighbours = &rt.peers.neighbours;
-    // Two different ones, or a node that has fallen silent would now and then have no rival.
-    let other = rt.owner.turn + rt.random.random_range(1..rt.peers.near.max(2));
-    let pair = [rt.owner.turn, other].map(|index| neighbours[index % rt.peers.near]);
+    let offset = rt.random.random_range(1..rt.peers.near.max(2));
+    let (near, far) = rt.peers.neighbours.split_at(rt.peers.near);
     let best = |peers: &[PeerId]| {
         let open = peers.iter().filter(|peer| balance::has_room(rt, **peer, client, depth));
         open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
     };
-    let (near, far) = neighbours.split_at(rt.peers.near);
-    let far_cost = if rt.me.is_guest() { trial!("HS_CFAR", 16) } else { trial!("HS_FAR", 16) } * FULL;
-    let from_afar = || best(far).map(|(pressure, node)| (pressure + far_cost, node));
-    let (there, node) = best(&pair)
-        .filter(|(pressure, _)| *pressure < far_cost && trial!("HS_ALL", 0) == 0 || far.is_empty())
-        .or_else(|| best(near).into_iter().chain(from_afar()).min())?;
+    let (there, node) = if far.is_empty() {
+        // Two different ones, or a node that has fallen silent would now and then have no rival.
+        let other = rt.owner.turn + offset;
+        best(&[rt.owner.turn, other].map(|index| near[index % near.len()])).or_else(|| best(near))?
+    } else {
+        // Of equals the first wins, so in a large cluster work keeps to the nodes that are warm for it.
+        best(near).into_iter().chain(best(far).map(|(pressure, node)| (pressure + FAR_COST, node))).min()?
+    };
     let worth_the_trip = there < FULL || there * 2 < here;
     Some(if stays && !worth_the_trip { rt.me } else { node })
 }
@@ -234,14 +219,13 @@ fn cheapest(
 ) -> Option<PeerId> {
     let ranked = rt.peers.neighbours.iter().copied().enumerate();
     let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
-    let packet_cost = trial!("HS_PACKET", 8) * FULL;
     let cost = |rank, peer| match peer {
-        _ if parents.iter().filter(|it| **it == peer).count() >= trial!("HS_PARENTS", 2) as usize => 2 * packet_cost,
-        _ if peer == rt.me => trial!("HS_HOME", 4) * FULL * u64::from(spread),
+        _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_COST,
+        _ if peer == rt.me => HOME_COST * u64::from(spread),
         _ if rt.outbox.is_holding_for(peer) => 0,
-        _ if rank <= trial!("HS_NEAR", 6) as usize => packet_cost,
-        _ if rank < rt.peers.near => 2 * packet_cost,
-        _ => 2 * packet_cost + trial!("HS_FAR", 16) * FULL,
+        _ if rank <= NEAR => PACKET_COST,
+        _ if rank < rt.peers.near => 2 * PACKET_COST,
+        _ => 2 * PACKET_COST + FAR_COST,
     };
     let open = in_turn.filter(|(_, peer)| balance::has_room(rt, *peer, client, depth));
     open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer))

@@ -35,17 +35,6 @@ fn placements(client: &mut Runtime<SimHost>) -> Vec<(PeerId, TaskId)> {
     runs.collect()
 }
 
-/// Whether a client that has launched this many tasks takes the advice.
-fn goes_to_the_stranger(tasks: usize) -> bool {
-    let neighbours = nodes_of(&placements(&mut client_with(1000)));
-    let stranger = stranger_to(&neighbours);
-    let mut client = client_with(tasks);
-    let placed = placements(&mut client)[0];
-    let [node] = bounce(&mut client, placed, stranger)[..] else { panic!("the task was not placed again") };
-    assert!(node == stranger || neighbours.contains(&node));
-    node == stranger
-}
-
 fn bounce(client: &mut Runtime<SimHost>, (by, task): (PeerId, TaskId), idle: PeerId) -> Vec<PeerId> {
     let verdict = Verdict::Bounced(Some(idle));
     client.on_message(by, Message::Done { task, attempt: 1, verdict, transfer: Transfer::default() });
@@ -106,7 +95,15 @@ fn dedicated_nodes_get_only_the_tasks_that_no_other_can_take() {
 }
 
 #[test]
-fn a_bounced_task_stays_among_the_neighbours_until_they_all_have_queues() {
-    assert!(!goes_to_the_stranger(10));
-    assert!(goes_to_the_stranger(1000));
+fn a_client_keeps_to_its_near_neighbours_until_they_all_have_long_queues() {
+    assert_eq!(nodes_of(&placements(&mut client_with(300))).len(), 32);
+    assert_eq!(nodes_of(&placements(&mut client_with(1000))).len(), 64);
+}
+
+#[test]
+fn a_bounced_task_goes_to_the_idle_node_though_that_is_no_neighbour() {
+    let stranger = stranger_to(&nodes_of(&placements(&mut client_with(1000))));
+    let mut client = client_with(10);
+    let placed = placements(&mut client)[0];
+    assert_eq!(bounce(&mut client, placed, stranger), [stranger]);
 }
