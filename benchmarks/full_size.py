@@ -30,8 +30,9 @@ PORT, METRICS_PORT = 7000, 9000
 """Of node 0. Each node adds its index, so that several can share a machine."""
 VOTERS = range(5, 10)
 """They start first. The benchmark takes its gateways from the first names."""
-LEAD_S, SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 7, 2, 8, 4
-PAUSE_S = 600
+LEAD_S, SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 9, 2, 8, 4
+PAUSE_S = 630
+"""Ten minutes, and enough more to outlast the outages."""
 NEIGHBOURS = "--beside batch --beside checkouts --beside table --generators 1"
 """Each generator has a table of its own, so there are fewer of them."""
 
@@ -285,7 +286,7 @@ def parse() -> argparse.Namespace:
     add("--sessions", type=int, default=60)
     add("--pause-s", type=float, default=PAUSE_S, help="0 leaves the long pause out")
     add("--drains", type=int, default=5, help="how many nodes are restarted in turn")
-    add("--short", type=int, nargs="+", default=[500, 1000, 1250, 1500, 2000], help="rates a node")
+    add("--short", type=int, nargs="+", default=[500, 750, 1000, 1250], help="rates a node")
     add("--phases", nargs="+", default=["*"], help="only those that match these patterns")
     add("--steps-per-ms", type=int, default=6030)
     args = parser.parse_args()
