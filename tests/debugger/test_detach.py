@@ -183,3 +183,18 @@ def test_a_forked_child_cannot_use_the_session_or_end_it(s):
             os._exit(1)
     assert os.waitpid(child, 0)[1] == 0
     s.break_at("still_open").remove()
+
+
+@hopstep.remote
+def launches_many():
+    refs = [double.remote(index) for index in range(8000)]
+    breakpoint()
+    return hopstep.get(refs)
+
+
+def test_a_job_with_thousands_of_waiting_tasks_runs_on(cluster):
+    with Session() as session:
+        with session.marking():
+            ref = launches_many.remote()
+        assert session.wait(PATIENCE).next(timeout=PATIENCE).function == "launches_many"
+    assert result(ref) == [2 * index for index in range(8000)]

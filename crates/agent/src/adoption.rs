@@ -21,8 +21,8 @@ use crate::pace::ZERO;
 use crate::renaming::rename_in;
 use crate::runtime::{Attempt, Host};
 use crate::send::{cancel_alarm, set_alarm, tell_agent};
-use crate::state::{attempt_state, attempts_where, change_attempt, route_of};
-use crate::{Alarm, halt, keys, launches, orphans, race, renaming};
+use crate::state::{attempt_state, change_attempt, route_of};
+use crate::{Alarm, halt, keys, launches, orphans, race, renaming, stepping};
 
 /// A result that was probably delivered is kept only if it and its inputs are this small.
 const KEPT_BYTES: usize = 4 << 20;
@@ -116,7 +116,9 @@ pub(crate) fn on_key_changed(rt: &mut Runtime<impl Host>) {
 }
 
 pub(crate) fn renew_keys(rt: &mut Runtime<impl Host>) {
-    attempts_where(rt, |state| !state.pauses.is_empty()).into_iter().for_each(|it| keep_values_of(rt, it));
+    stepping::attempts_where(rt, |state| !state.pauses.is_empty())
+        .into_iter()
+        .for_each(|it| keep_values_of(rt, it));
     for ticket in rt.agent.adoptions.watched.keys().copied().collect::<Vec<_>>() {
         renews_orphan_key(rt, ticket);
     }

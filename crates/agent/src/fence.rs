@@ -19,8 +19,9 @@ use crate::permits::Permits;
 use crate::runtime::Host;
 use crate::send::{notify, set_alarm};
 use crate::state::{attempts_where, change_task};
-use crate::{Alarm, credit, halt, orphans, permits, stops, subscriptions};
+use crate::{Alarm, credit, halt, orphans, permits, stops, subscriptions, unmarking};
 
+const NEXT_SLICE: Duration = Duration::from_micros(100);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// How long after a session's end a thread can move on its word.
 pub const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
@@ -178,6 +179,10 @@ fn let_through(rt: &mut Runtime<impl Host>, session: PeerId, release: Release) {
             halt::tell_armed(rt, session, step, may_move);
         }
         Release::Discard(ticket) => orphans::discard(rt, session, ticket),
+        Release::End | Release::Expired if unmarking::unmark_slice(rt, session) => {
+            rt.agent.sessions.entry(session).and_modify(|subscription| subscription.fence.push(release));
+            set_alarm(rt, Alarm::Fence(session), NEXT_SLICE);
+        }
         Release::Expired => subscriptions::end_session(rt, session),
         Release::End => {
             subscriptions::end_session(rt, session);

@@ -135,6 +135,7 @@ pub(crate) fn halt_task(rt: &mut Runtime<impl Host>, id: ObjectId, halt: Halt) {
     displace(rt, rt.owner[&task].debug.token(), token);
     if let Some(marker) = rt.owner.debug_mut(task).and_then(|owned| owned.debug.marker_mut()) {
         (marker.step, marker.passive) = (Some(token.step), false);
+        rt.agent.stepping.tasks.insert(task);
     }
     report_child(rt, task);
     answer_halt(rt, halt, None);

@@ -17,7 +17,7 @@ use crate::pace::{ZERO, stands_still};
 use crate::runtime::{Alarm, Host, Object, Request};
 use crate::send::{report_waiting, tell_agent};
 use crate::state::{attempt_state, change_attempt, change_task, existing_watch};
-use crate::{credit, follow, parentless, preforks, race, reports, showing};
+use crate::{credit, follow, parentless, preforks, race, reports, showing, stepping};
 
 #[derive(Clone, Copy)]
 pub enum Timed {
@@ -41,6 +41,7 @@ pub(crate) fn spread_holds(rt: &mut Runtime<impl Host>) {
 fn settle_paces(rt: &mut Runtime<impl Host>) {
     race::beat_if_due(rt);
     while let Some(timed) = rt.agent.unsettled.pop_front() {
+        stepping::note_change(rt, timed);
         match timed {
             Timed::Attempt(ticket) => settle_attempt(rt, ticket),
             Timed::Task(task) => settle_task(rt, task),

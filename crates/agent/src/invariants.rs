@@ -6,6 +6,7 @@ use hopstep_runtime::view::lanes::LaneId;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::runtime::Host;
+use crate::stepping;
 
 /// For tests, after `Runtime::settle`. It visits every record.
 pub fn assert_invariants(rt: &Runtime<impl Host>) {
@@ -18,6 +19,7 @@ pub fn assert_invariants(rt: &Runtime<impl Host>) {
         }
         let Some(record) = &attempt.debug.record else { continue };
         assert!(attempt.debug.session().is_none_or(is_subscribed), "a session's end removes its markers");
+        assert!(!stepping::is_attempt_stepping(rt, ticket) || agent.stepping.attempts.contains(&ticket));
         if !record.pauses.is_empty() {
             assert!(attempt.waits > 0, "a paused attempt has no slot");
             assert_eq!(record.hold.below, Pace::Paused, "a pause holds the timers above it");
@@ -32,6 +34,7 @@ pub fn assert_invariants(rt: &Runtime<impl Host>) {
     }
     for (&task, owned) in rt.owner.iter() {
         assert!(owned.debug.marker().is_none() || !rt.owner.has_backup(task), "a marked task has no backup");
+        assert!(!stepping::is_task_stepping(rt, task) || agent.stepping.tasks.contains(&task));
         assert!(owned.debug.session().is_none_or(is_subscribed), "a session's end removes its markers");
         if let Some(record) = owned.debug.record.as_ref().filter(|_| owned.peer().is_some()) {
             assert!(!record.asking, "a launch that has asked its session is not sent before the answer");

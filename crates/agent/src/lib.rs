@@ -52,10 +52,12 @@ mod send;
 mod showing;
 mod siblings;
 mod state;
+mod stepping;
 mod stops;
 mod stored;
 mod subscriptions;
 mod twin_jobs;
+mod unmarking;
 mod warm_nodes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -77,6 +79,7 @@ pub struct Agent {
     /// Whatever may have changed its pace.
     unsettled: VecDeque<holds::Timed>,
     stalls: race::Stalls,
+    stepping: stepping::Stepping,
     /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
     probes: Vec<showing::Probe>,

@@ -14,8 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::fence::Release;
 use crate::runtime::Host;
 use crate::send::{notify, set_alarm};
-use crate::state::attempts_where;
-use crate::{Alarm, fence};
+use crate::{Alarm, fence, stepping};
 
 /// Clocks drift apart, so a session that holds a thread here is told the time this often.
 const TELL_TIME_EVERY: Duration = Duration::from_secs(60);
@@ -89,7 +88,9 @@ pub(crate) fn tell_time(rt: &mut Runtime<impl Host>, session: PeerId) {
 }
 
 pub(crate) fn tell_time_if_paused(rt: &mut Runtime<impl Host>, session: PeerId) {
-    if !attempts_where(rt, |state| state.is_marked_by(session) && !state.pauses.is_empty()).is_empty() {
+    if !stepping::attempts_where(rt, |state| state.is_marked_by(session) && !state.pauses.is_empty())
+        .is_empty()
+    {
         tell_time(rt, session);
     }
 }

@@ -10,10 +10,10 @@ use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::runtime::Host;
 use crate::send::{fail_step, notify, relay, tell_tracer};
-use crate::state::{attempt_state, attempts_where, change_attempt, change_task, route_of, tasks_where};
+use crate::state::{attempt_state, change_attempt, change_task, route_of};
 use crate::{
     adoption, catch, follow, halt, holds, launches, orphans, parentless, permits, renaming, reports, showing,
-    warm_nodes,
+    stepping, warm_nodes,
 };
 
 /// The worker of an attempt that this session has marked.
@@ -117,12 +117,14 @@ pub(crate) fn disarm(rt: &mut Runtime<impl Host>, session: PeerId, step: StepId)
     rt.agent.sessions.entry(session).and_modify(|subscription| subscription.fence.call_off(step));
     follow::unfollow(rt, session, step);
     rt.agent.arming.remove(&(session, step));
-    for task in tasks_where(rt, |owned| {
-        owned.debug.token().is_some_and(|it| (it.route.session, it.step) == (session, step))
-    }) {
-        change_task(rt, task, |state| state.marker.iter_mut().for_each(|marker| marker.step = None));
+    for task in stepping::tasks(rt) {
+        if rt.owner[&task].debug.token().is_some_and(|it| (it.route.session, it.step) == (session, step)) {
+            change_task(rt, task, |state| state.marker.iter_mut().for_each(|marker| marker.step = None));
+        }
     }
-    for ticket in attempts_where(rt, |state| state.is_marked_by(session) && state.step == Some(step)) {
+    for ticket in
+        stepping::attempts_where(rt, |state| state.is_marked_by(session) && state.step == Some(step))
+    {
         change_attempt(rt, ticket, |state| (state.step, state.entry) = (None, None));
         forget_landing(rt, ticket, step);
         orphans::cancel_if_free(rt, ticket);

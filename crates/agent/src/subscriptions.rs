@@ -1,10 +1,11 @@
 //! The sessions that have work here: their breakpoints, and what happens when they end.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Answer, Config, Marker, Notice, Pace, SessionRoute, ToTracer};
-use hopstep_protocol::{JobId, PeerId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor::AttemptState;
 use hopstep_runtime::view::lanes::LaneId;
@@ -16,7 +17,8 @@ use crate::runtime::Host;
 use crate::send::{notify, route_to, tell_agent, tell_tracer};
 use crate::state::{attempt_state, attempts_where, change_attempt, change_task, tasks_where};
 use crate::{
-    adoption, attach, catch, follow, halt, launches, marking, orphans, preforks, reservations, twin_jobs,
+    adoption, attach, catch, follow, halt, launches, marking, orphans, preforks, reservations, stepping,
+    twin_jobs,
 };
 
 /// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
@@ -44,6 +46,7 @@ pub struct Subscription {
     /// The saved jobs that were submitted here under its marker.
     pub submitted: FxHashSet<JobId>,
     pub fence: Fence,
+    pub unmarking: Option<crate::unmarking::Unmarking>,
 }
 
 pub(crate) fn learn_route(rt: &mut Runtime<impl Host>, route: SessionRoute) {
@@ -136,8 +139,8 @@ pub(crate) fn has_work_of(rt: &Runtime<impl Host>, session: PeerId) -> bool {
         || rt.agent.guards.has_any_of(session)
         || rt.agent.reservations.has_any_of(session)
         || rt.agent.adoptions.is_watched_by(session)
-        || !attempts_where(rt, |state| state.is_marked_by(session)).is_empty()
-        || !tasks_where(rt, |owned| owned.debug.session() == Some(session)).is_empty()
+        || rt.executor.values().any(|attempt| attempt.debug.session() == Some(session))
+        || rt.owner.values().any(|owned| owned.debug.session() == Some(session))
 }
 
 /// A long session's work passes through every node, and its edits must not go on reaching them all.
@@ -233,7 +236,8 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
     for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {
         unmark_attempt(rt, ticket);
     }
-    unmark_tasks(rt, session);
+    unmark_tasks(rt, session, subscription.unmarking.map(|it| it.executors).unwrap_or_default());
+    stepping::refresh(rt);
     for step in
         rt.agent.followed.keys().filter(|(owner, _)| *owner == session).map(|key| key.1).collect::<Vec<_>>()
     {
@@ -273,17 +277,20 @@ pub(crate) fn unmark_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
-fn unmark_tasks(rt: &mut Runtime<impl Host>, session: PeerId) {
-    let (mut executors, vouched_until) = (Vec::new(), rt.now + LAST_WORD);
+/// Gives the peer that has the task.
+pub(crate) fn unmark_task(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<PeerId> {
+    let (executor, vouched_until) = (rt.owner[&task].peer(), rt.now + LAST_WORD);
+    reservations::save_marker(rt, task, None);
+    change_task(rt, task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
+    halt::open_gates(rt, task, |state| (state.held, state.asking, state.inquiry) = Default::default());
+    executor
+}
+
+fn unmark_tasks(rt: &mut Runtime<impl Host>, session: PeerId, mut executors: BTreeSet<PeerId>) {
     for task in tasks_where(rt, |owned| owned.debug.session() == Some(session)) {
-        executors.extend(rt.owner[&task].peer());
-        reservations::save_marker(rt, task, None);
-        change_task(rt, task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
-        halt::open_gates(rt, task, |state| (state.held, state.asking, state.inquiry) = Default::default());
+        executors.extend(unmark_task(rt, task));
     }
     // A client's word is not believed.
     executors.retain(|_| !rt.me.is_guest());
-    executors.sort_unstable();
-    executors.dedup();
     executors.into_iter().for_each(|peer| tell_agent(rt, peer, AgentMessage::Ended(session)));
 }
