@@ -99,6 +99,10 @@ pub fn look_at_executors(rt: &mut Runtime<impl Host>) {
 }
 
 pub fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
+    // A node that has no other to turn to would place the backup beside the original.
+    if node == rt.me {
+        return;
+    }
     let its = rt.owner.tasks.iter().filter(|(_, owned)| owned.node_to_back_up() == Some(node));
     let mut tasks: Vec<_> =
         its.map(|(task, _)| *task).filter(|it| !rt.owner.backups.originals.contains_key(it)).collect();
