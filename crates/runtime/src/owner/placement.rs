@@ -7,6 +7,7 @@ use hopstep_protocol::{Failure, Outcome, PeerId, Spec, TaskId};
 use rand::RngExt;
 
 use super::{OwnedState, backups, tasks};
+use crate::agent::DebugTask;
 use crate::cluster::balance::FULL;
 use crate::cluster::{balance, outbox};
 use crate::lanes::LaneId;
@@ -60,6 +61,12 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
     let mut parents = Vec::new();
     while let Some(task) = queue.peek() {
         if let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
+            // It may have been marked, or sent and lost, since it joined the queue. The agent unblocks it again.
+            if owned.debug.is_touched() && agent::withholds(rt, task) {
+                queue.pop();
+                continue;
+            }
+            let owned = &rt.owner.tasks[&task];
             let (depth, call) = (owned.spec.depth + u32::from(owned.is_needed), &owned.spec.call);
             let is_parent = rt.arrival_rate.is_batching() && rt.executor.may_block(call.function);
             let (spread, siblings) = (call.options.spread, if is_parent { &parents[..] } else { &[] });

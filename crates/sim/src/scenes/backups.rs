@@ -147,3 +147,17 @@ fn the_loss_of_the_silent_node_starts_no_third_attempt() {
     scene.client.on_peer_lost(scene.first);
     assert_eq!(scene.sent(), []);
 }
+
+#[test]
+fn a_retry_that_waited_for_room_asks_the_session_that_has_attached_since() {
+    let mut scene = Scene::new(3);
+    scene.client.on_peer_quiet(scene.other, true);
+    assert_eq!(scene.quiet(true), []);
+    scene.client.on_peer_lost(scene.first);
+    assert_eq!(scene.sent(), []);
+    assert_eq!(scene.attach(), []);
+    assert_eq!(scene.quiet(false), []);
+    let clearance = Debug::Command(super::clear(scene.task, None, false));
+    scene.client.on_message(SESSION, Message::Debug(Box::new(clearance)));
+    assert_eq!(scene.sent(), [Sent::Run(scene.first, 2)]);
+}
