@@ -73,7 +73,7 @@ enum Decision {
     Adopt(AttemptAt, u64, Renames),
     Abandon,
     SendKey,
-    /// For a key, an adoption or the values of its refs, and at most until then.
+    /// For a key, an adoption, the values of its refs or the end of the session's word, and at most until then.
     Wait(Option<Duration>),
     /// For an orphan to resume, or else to end until then.
     Twin(AttemptAt, Option<Duration>),
@@ -255,9 +255,11 @@ impl Engine {
             }
             Disposition::LeftRunning | Disposition::Replaced => return Decision::Abandon,
         }
-        let run = || {
-            self.paused_relative(&launch.question)
-                .map_or(Decision::Run, |(stop, until)| Decision::Relative(stop, until))
+        let run = || match self.paused_relative(&launch.question) {
+            Some((stop, until)) => Decision::Relative(stop, until),
+            // It may repeat a task on an evicted node, which can still move on the session's word.
+            None if self.now < self.word_runs_out(None) => Decision::Wait(Some(self.word_runs_out(None))),
+            None => Decision::Run,
         };
         let chain = self.retries.fates.chain(&launch.question.chain);
         let mut candidates = self.candidates(launch, &chain);
