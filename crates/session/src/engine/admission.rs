@@ -7,7 +7,7 @@ use hopstep_protocol::debug::{AttemptAt, Command, Motion, Reason, StepId, StopId
 
 use super::Engine;
 use super::orphans::Disposition;
-use super::rivals::is_unconfirmed;
+use super::rivals::{ErrorKind, is_unconfirmed};
 use super::steps::Landing;
 use super::stops::Held;
 use crate::limits::{ATTACH_BEFORE_SHOWING, MAX_PAUSED};
@@ -33,8 +33,8 @@ impl Engine {
         if disposition != Disposition::Counts {
             return self.drop_stale(&stop, disposition);
         }
-        if let Some(why) = self.rival_of(&stop) {
-            return self.pass_repeated(&stop, why);
+        if let Some((error, why)) = self.rival_of(&stop) {
+            return self.pass_repeated(&stop, error, why);
         }
         let is_caught = self.note_caught(&stop);
         if self.is_wanted(&stop, is_caught) { self.hold(stop) } else { self.let_go(from, id) }
@@ -51,24 +51,29 @@ impl Engine {
             self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why);
             self.let_go(peer, stop.raw.paused.stop);
         }
-        self.fail_landing(
-            stop,
-            format!("a task that launched {stop} was lost, and runs again from its start"),
-        );
+        let error = match disposition {
+            Disposition::Replaced => Error::MachineLost(format!(
+                "a task that launched {stop} was lost, and runs again from its start"
+            )),
+            _ => Error::TaskFinished(format!(
+                "a task that launched {stop} has raised, and runs again from its start"
+            )),
+        };
+        self.fail_landing(stop, error);
     }
 
-    fn pass_repeated(&mut self, stop: &Stop, why: String) {
+    fn pass_repeated(&mut self, stop: &Stop, error: ErrorKind, why: String) {
         self.miss_caught(stop.at().peer, Some(stop.task), &why);
         let why = format!("{why}, so it runs on");
         self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why.clone());
         self.let_go(stop.at().peer, stop.raw.paused.stop);
-        self.fail_landing(stop, why);
+        self.fail_landing(stop, error(why));
     }
 
-    fn fail_landing(&mut self, stop: &Stop, why: String) {
+    fn fail_landing(&mut self, stop: &Stop, error: Error) {
         match stop.step {
-            Some(step) if self.steps.contains_key(&step) => self.fail_step(step, Error::MachineLost(why)),
-            Some(step) => self.report_failure(step, stop.from, Error::MachineLost(why)),
+            Some(step) if self.steps.contains_key(&step) => self.fail_step(step, error),
+            Some(step) => self.report_failure(step, stop.from, error),
             None => {}
         }
     }
@@ -153,13 +158,13 @@ impl Engine {
             return self.show_when_guarded(key, landing);
         }
         self.after_sweep(stop.job, move |engine| match engine.rival_of(&stop) {
-            Some(why) => engine.give_back(key, Error::MachineLost, format!("{why}, so it runs on")),
+            Some((error, why)) => engine.give_back(key, error, format!("{why}, so it runs on")),
             None => engine.show_when_guarded(key, landing),
         });
     }
 
     /// Lets a stop go that has not been shown.
-    fn give_back(&mut self, key: StopKey, error: fn(String) -> Error, why: String) {
+    fn give_back(&mut self, key: StopKey, error: ErrorKind, why: String) {
         let is_unseen = |held: &&Held| !held.shown;
         let Some(stop) = self.stops.held.get(&key).filter(is_unseen).map(|it| it.stop.clone()) else {
             return;

@@ -131,7 +131,8 @@ impl Engine {
                 let within = engine.time_left(ACK_WITHIN, began);
                 engine.gather([owner], expect, within, move |engine, gathered| {
                     let target = SweepTarget { top: top_in(&gathered), ..target };
-                    let has_gaps = has_gaps(&gathered);
+                    let (has_gaps, silent) = (!unreported([], &gathered).is_empty(), unreported([owner], &gathered));
+                    engine.note_gaps(job, silent);
                     let has_begun = has_begun(&gathered);
                     let judged = engine.judge_attach(job, owner, passive, gathered);
                     // The order to go ahead is on its way, so the attach can no longer fail.
@@ -252,14 +253,15 @@ fn has_begun(gathered: &Gathered) -> bool {
     gathered.answers.iter().any(|(_, heard)| matches!(heard, Heard::Notice(Notice::Attached { .. })))
 }
 
-fn has_gaps(gathered: &Gathered) -> bool {
-    let mut coverage = Coverage::new([]);
+/// The peers that were asked, or that a report names, and that have not reported.
+fn unreported(asked: impl IntoIterator<Item = PeerId>, gathered: &Gathered) -> BTreeSet<PeerId> {
+    let mut coverage = Coverage::new(asked);
     for (from, heard) in &gathered.answers {
         if let Heard::Notice(Notice::Attached { task, next, .. }) = heard {
             coverage.add(*from, *task, next);
         }
     }
-    !coverage.due.is_empty()
+    coverage.awaited().collect()
 }
 
 fn top_in(gathered: &Gathered) -> Option<Who> {

@@ -248,6 +248,7 @@ impl Engine {
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {
                 self.matches.note_hop(from, job, task);
+                self.sweeps.note_hop(from, job);
                 self.hear(from, Heard::Notice(notice));
             }
             Notice::Reserved(job) => {

@@ -10,8 +10,10 @@ use hopstep_protocol::debug::{AttemptAt, Rival, Who};
 
 use super::Engine;
 use super::recent::Recent;
-use crate::Stop;
 use crate::limits::MAX_RIVALS;
+use crate::{Error, Stop};
+
+pub(super) type ErrorKind = fn(String) -> Error;
 
 #[derive(Default)]
 pub(super) struct Rivals(Recent<Rival, MAX_RIVALS>);
@@ -67,17 +69,24 @@ pub(super) fn is_unconfirmed(chain: &[&Who]) -> bool {
 }
 
 impl Engine {
-    /// Why the stop must not be shown, if a retry may be running the same call.
-    pub(super) fn rival_of(&self, stop: &Stop) -> Option<String> {
-        let chain = self.retries.fates.chain(stop.chain());
-        let what = if !is_unconfirmed(&chain) {
+    /// Why the stop must not be shown, if a retry may be running the same call, and the error for its step.
+    pub(super) fn rival_of(&self, stop: &Stop) -> Option<(ErrorKind, String)> {
+        let (chain, job) = (self.retries.fates.chain(stop.chain()), stop.job);
+        let is_retried = || self.retries.rivals.has_any_above(job, stop.raw.who.depth);
+        let (error, what): (ErrorKind, _) = if !is_unconfirmed(&chain) {
             return None;
-        } else if self.retries.rivals.may_repeat(stop.job, &chain) {
-            "a retry may have made the same call".into()
+        } else if self.retries.rivals.may_repeat(job, &chain) {
+            (Error::TaskFinished, "a retry may have made the same call".into())
+        } else if let Some(peer) = self.gap_in(job).or(self.unswept_node(job).filter(|_| is_retried())) {
+            (
+                Error::MachineLost,
+                format!("{} does not answer, and may have a retry of it", self.peers.title(peer)),
+            )
+        } else if self.is_shared(job) && is_retried() {
+            (Error::TaskFinished, "another session has part of its job, and may have a retry of it".into())
         } else {
-            let is_retried = self.retries.rivals.has_any_above(stop.job, stop.raw.who.depth);
-            format!("{}, and may have a retry of it", self.unswept_part(stop.job).filter(|_| is_retried)?)
+            return None;
         };
-        Some(format!("{stop} has outlived a task that launched it, and {what}"))
+        Some((error, format!("{stop} has outlived a task that launched it, and {what}")))
     }
 }

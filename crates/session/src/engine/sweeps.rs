@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Due, Notice, Refusal, SweepTarget};
-use hopstep_protocol::timing::ACK_WITHIN;
+use hopstep_protocol::timing::{ACK_WITHIN, GRACE};
 use hopstep_protocol::{JobId, PeerId};
 
 use super::Engine;
@@ -30,6 +30,8 @@ pub(super) struct Sweeps {
     overdue: BTreeMap<(PeerId, u64), Arc<[JobId]>>,
     /// The jobs of which their latest sweep found another session to have a part.
     shared: BTreeSet<JobId>,
+    /// The silent peers at which the first half of an attach has stopped, and when. It missed the tasks below theirs.
+    gaps: BTreeMap<(JobId, PeerId), Duration>,
     next: Vec<(SweepTarget, Then)>,
     /// When the oldest of those began for which someone is waiting.
     began: Option<Duration>,
@@ -41,17 +43,42 @@ impl Sweeps {
         let taken = findings.iter().filter(|(_, it)| matches!(it, Err(Refusal::Taken { .. })));
         self.shared.extend(taken.map(|(job, _)| *job));
     }
+
+    pub fn note_hop(&mut self, peer: PeerId, job: JobId) {
+        self.gaps.remove(&(job, peer));
+    }
 }
 
 impl Engine {
-    /// Who has, or may have, a part of the job that launches without asking this session.
-    pub(super) fn unswept_part(&self, job: JobId) -> Option<String> {
+    pub(super) fn note_gaps(&mut self, job: JobId, unreported: BTreeSet<PeerId>) {
+        let mut gaps = std::mem::take(&mut self.sweeps.gaps);
+        gaps.extend(unreported.into_iter().map(|peer| ((job, peer), self.now)));
+        gaps.retain(|(_, peer), since| self.hides_work(*peer, *since));
+        self.sweeps.gaps = gaps;
+    }
+
+    /// The work below a peer ends with its eviction. A client is not evicted, but its silence ends its channels.
+    fn hides_work(&self, peer: PeerId, since: Duration) -> bool {
+        let has_ended = self.peers.is_evicted(peer) || peer.is_guest() && self.now > since + GRACE;
+        self.peers.is_lost(peer) && !has_ended
+    }
+
+    /// A peer below which the job may have running tasks that are not marked, and so are retried without asking.
+    pub(super) fn gap_in(&self, job: JobId) -> Option<PeerId> {
+        let gaps = self.sweeps.gaps.range((job, PeerId(0))..=(job, PeerId(u64::MAX)));
+        gaps.map(|((_, peer), since)| (*peer, *since))
+            .find(|(peer, since)| self.hides_work(*peer, *since))
+            .map(|it| it.0)
+    }
+
+    /// A node that may have a part of the job, which would launch without asking this session.
+    pub(super) fn unswept_node(&self, job: JobId) -> Option<PeerId> {
         let overdue = self.sweeps.overdue.iter().filter(|(_, jobs)| jobs.contains(&job));
-        let silent = overdue.map(|((node, _), _)| *node).find(|node| !self.peers.is_evicted(*node));
-        let silent = silent.map(|node| format!("{} does not answer", self.peers.title(node)));
-        silent.or_else(|| {
-            self.sweeps.shared.contains(&job).then(|| "another session has part of its job".into())
-        })
+        overdue.map(|((node, _), _)| *node).find(|node| !self.peers.is_evicted(*node))
+    }
+
+    pub(super) fn is_shared(&self, job: JobId) -> bool {
+        self.sweeps.shared.contains(&job)
     }
 
     pub(super) fn sweep(&mut self, target: SweepTarget, began: Option<Duration>, then: Then) {

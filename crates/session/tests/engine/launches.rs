@@ -1,6 +1,7 @@
 //! The table of orphans, with a paused grandchild whose top-level task is retried.
 
 use hopstep_protocol::debug::*;
+use hopstep_protocol::timing::ASSURANCE;
 use hopstep_protocol::{TaskId, Ticket};
 use hopstep_session::EventKind;
 
@@ -283,4 +284,40 @@ fn a_twin_waits_through_a_step_and_not_after_it_has_failed() {
     bench.tell(N3, Notice::Progress(step, Progress::Failed(StepError::TaskFinished, String::new())));
     bench.pass(5 * SECOND);
     assert_eq!(cleared(&mut bench), [(twin, None)]);
+}
+
+#[test]
+fn a_launch_waits_while_an_evicted_node_can_move_its_twin_on_the_sessions_word() {
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    let twin = ask(&mut bench, &chain, at_turn(1), key(&[2]));
+    bench.tell(N3, Notice::Unsure(1));
+    bench.engine.on_member(&member(N3, false));
+    bench.settle();
+    bench.pass(ASSURANCE / 2);
+    assert_eq!(cleared(&mut bench), []);
+    bench.pass(ASSURANCE);
+    assert_eq!(cleared(&mut bench), [(twin, None)]);
+}
+
+#[test]
+fn a_parentless_task_does_not_stop_while_a_silent_node_hides_part_of_its_job() {
+    for (then, stops) in [("stays silent", false), ("reports", true), ("is evicted", true)] {
+        let (mut bench, [top, _, mut own]) = (Bench::new(), family());
+        let client = JOB.client().unwrap();
+        own.fingerprint.is_parentless = true;
+        bench.tell(client, Notice::Subscribe);
+        bench.ask(hopstep_session::Request::Attach(JOB));
+        bench.tell(client, Notice::Reserved(JOB));
+        bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N2, top.task)] });
+        bench.quiet(N2, true);
+        bench.pass(2 * SECOND);
+        match then {
+            "reports" => {
+                bench.tell(N2, Notice::Attached { job: JOB, task: Some(top.task), next: Vec::new() })
+            }
+            "is evicted" => bench.engine.on_member(&member(N2, false)),
+            _ => {}
+        }
+        assert_eq!(is_shown(&mut bench, &[own]), stops, "{then}");
+    }
 }
