@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use hopstep_protocol::{PeerId, TaskId};
 
-use super::Oracle;
+use super::timers::gaps::RequestKey;
+use super::{DEADLINE, Oracle};
 use crate::plan::ScriptId;
 use crate::world::TICK;
 
@@ -73,6 +74,10 @@ pub struct Harms {
     /// Whom each peer has asked for code.
     suppliers: BTreeMap<PeerId, Peers>,
     names: BTreeMap<PeerId, String>,
+    /// From each `submit` to its answer.
+    submits: BTreeMap<RequestKey, Range<Duration>>,
+    /// When a task of each script last failed for good.
+    pub(super) gave_up: BTreeMap<ScriptId, Duration>,
     /// The scripts of which an attempt has ended for a lost ref.
     pub(super) met_lost_ref: BTreeSet<ScriptId>,
 }
@@ -134,10 +139,19 @@ impl Oracle {
 
     /// A task keeps its slot while it submits a job. So the control group can hold up whatever shares its node.
     pub(super) fn time_behind_submits(&self, on: &Reliance, since: Duration) -> Duration {
-        let submitters = self.plan.scripts.iter().filter(|it| it.is_saved).filter_map(|it| it.parent);
-        let shares_a_node = self.hosts(submitters).peers().any(|it| !it.is_guest() && on.peers.contains(&it));
-        let times = self.harms.times.get(&Harm::Control).filter(|_| shares_a_node);
-        TICK * times.into_iter().flatten().filter(|at| **at >= since).count() as u32
+        let submits =
+            self.harms.submits.iter().filter(|((peer, ..), _)| !peer.is_guest() && on.peers.contains(peer));
+        let is_in_submit = |at: &Duration| submits.clone().any(|(_, time)| time.contains(at));
+        let times = self.harms.times.get(&Harm::Control).into_iter().flatten();
+        TICK * times.filter(|at| **at >= since && is_in_submit(at)).count() as u32
+    }
+
+    pub(super) fn note_submit(&mut self, key: RequestKey) {
+        self.harms.submits.insert(key, self.now..Duration::MAX);
+    }
+
+    pub(super) fn note_answer(&mut self, key: RequestKey) {
+        self.harms.submits.entry(key).and_modify(|time| time.end = time.end.min(self.now));
     }
 
     /// All whose harm can end an attempt of the script or of one above it, by its loss or by its timeout.
@@ -192,10 +206,11 @@ impl Oracle {
         (!named.is_empty()).then(|| is_away || recent.any(|(harm, _)| blames(harm)))
     }
 
-    /// Whether the text names an evicted machine that one of these scripts had been sent to.
-    pub(super) fn names_evicted_host(&self, text: &str, scripts: Vec<ScriptId>) -> bool {
+    /// Whether the text names an evicted machine that the script had been sent to, and its task has just failed.
+    pub(super) fn names_evicted_host(&self, text: &str, script: ScriptId) -> bool {
         let is_named =
             |peer: PeerId| text.ends_with(&format!("lost with machine {}", self.harms.names[&peer]));
-        self.hosts(scripts).peers().any(|peer| self.evicted.contains(&peer) && is_named(peer))
+        let has_failed = self.harms.gave_up.get(&script).is_some_and(|at| self.now <= *at + DEADLINE);
+        has_failed && self.hosts([script]).peers().any(|peer| self.evicted.contains(&peer) && is_named(peer))
     }
 }

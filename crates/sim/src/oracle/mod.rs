@@ -240,7 +240,10 @@ impl Oracle {
             }
             match &**debug {
                 _ if self.checks_only_answers => {}
-                Debug::Notice(Notice::GaveUp { task, why }) => self.check_failed_task(from, *task, why),
+                Debug::Notice(Notice::GaveUp { task, why }) => {
+                    self.harms.gave_up.extend(self.script_of(*task).map(|script| (script, self.now)));
+                    self.check_failed_task(from, *task, why)
+                }
                 Debug::Notice(Notice::Launch(notice)) => self.note_launch_notice(to, notice),
                 _ => {}
             }

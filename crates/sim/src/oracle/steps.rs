@@ -246,18 +246,24 @@ impl Oracle {
         }
         let since = step.and_then(|it| it.first_armed).unwrap_or(self.now).saturating_sub(DEADLINE);
         let was_harmed = self.was_harmed(&self.reliance_of(way.clone()).and([session]));
+        let is_flaky = !self.kin_of(way.clone()).is_disjoint(&self.flaked);
         let has_reason = match error {
             Error::MachineLost(why) => {
-                let was_retried = way.iter().any(|it| self.may_be_taken_for_a_leftover(*it))
-                    || !self.kin_of(way).is_disjoint(&self.flaked);
+                let may_be_leftover = way.iter().any(|it| self.may_be_taken_for_a_leftover(*it));
+                let blame = self.blames_rightly(session, why, since);
                 // A task that waited to adopt its lost attempt fails for that loss only when it cannot.
                 let child = step.and_then(|it| {
                     if let Goal::Child { task, .. } = it.goal { self.script_of(task) } else { None }
                 });
-                (was_harmed || was_retried) && self.blames_rightly(session, why, since) != Some(false)
-                    || self.names_evicted_host(why, child.into_iter().collect())
+                (was_harmed || is_flaky) && blame != Some(false)
+                    || child.is_some_and(|child| self.names_evicted_host(why, child))
+                    || excuse!(
+                        self,
+                        "steps that fail for a machine off their way",
+                        may_be_leftover && blame == Some(true)
+                    )
             }
-            Error::TaskFinished(_) => was_harmed || !had_to_land,
+            Error::TaskFinished(_) => was_harmed || is_flaky || !had_to_land,
             _ => true,
         };
         if !has_reason {

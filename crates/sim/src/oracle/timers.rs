@@ -122,7 +122,16 @@ impl Oracle {
     fn held_for_orphans_key(&self, script: ScriptId) -> Option<Duration> {
         let above = self.pauses.touched.keys().flat_map(|paused| self.line_of(*paused));
         let alike = above.filter(|it| self.plan.scripts[*it].function == self.plan.scripts[script].function);
-        self.last_harm(&self.hosts(alike)).filter(|_| self.pauses.asked.contains_key(&script))
+        Some(self.last_harm(&self.hosts(alike))?.min(self.last_start_after_asking(script)?))
+    }
+
+    /// Of the script's launches that have asked a session. One that has yet to start counts as starting now.
+    fn last_start_after_asking(&self, script: ScriptId) -> Option<Duration> {
+        let started = |(task, asked): (&TaskId, &Duration)| {
+            let runs = self.runs.iter().filter(|it| it.task.is_some_and(|it| it.1 == *task));
+            runs.map(|it| it.started).find(|at| at >= asked).unwrap_or(self.now)
+        };
+        self.pauses.asked.get(&script)?.iter().map(started).max()
     }
 
     /// Below a retry, a launch may wait for any task of its function that is paused or in a step, and its callers
@@ -134,11 +143,7 @@ impl Oracle {
         let in_hand =
             alike.map(|(it, at)| self.pauses.stepped.get(it).map_or(*at, |stepped| *stepped.max(at)));
         let until = in_hand.max().map(|at| at.saturating_add(TWIN_PATIENCE));
-        let started = |(task, asked): (&TaskId, &Duration)| {
-            let runs = self.runs.iter().filter(|it| it.task.is_some_and(|it| it.1 == *task));
-            runs.map(|it| it.started).find(|at| at >= asked).unwrap_or(self.now)
-        };
-        Some(until?.min(self.pauses.asked.get(&script)?.iter().map(started).max()?))
+        Some(until?.min(self.last_start_after_asking(script)?))
     }
 
     /// When a timer on a script was last stopped by a pause of it, or kept from firing by a fault.

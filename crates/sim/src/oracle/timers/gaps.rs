@@ -15,7 +15,7 @@ use crate::host::SimHost;
 use crate::oracle::{Oracle, RunId};
 use crate::plan::Fate;
 
-type RequestKey = (PeerId, WorkerId, RequestId);
+pub type RequestKey = (PeerId, WorkerId, RequestId);
 
 struct Request {
     by: Ticket,
@@ -63,6 +63,7 @@ impl Oracle {
                 let request = Request { by: it.by, objects: it.objects.clone(), since: self.now };
                 self.pauses.gaps.open.insert((peer, worker, it.request), request);
             }
+            FromWorker::Submit { request, .. } => self.note_submit((peer, worker, *request)),
             FromWorker::Withdraw(request) => self.close_request((peer, worker, *request)),
             _ => {}
         }
@@ -78,6 +79,7 @@ impl Oracle {
     }
 
     fn close_request(&mut self, key: RequestKey) {
+        self.note_answer(key);
         self.pauses.gaps.open.remove(&key);
         self.pauses.gaps.stopped.retain(|_, through| !through.contains(&key));
     }
@@ -169,9 +171,15 @@ impl Oracle {
                 && timer.is_held(runtime) == Some(false)
                 && self.is_still_paused(run, since)
                 && !self.evicted.contains(&me)
-                && !matches!(timer, Timer::Attempt(_, own) if self.is_no_longer_above(own, run))
         };
-        if let Some(&(_, timer, run, _)) = self.pauses.gaps.stopped.keys().find(is_running) {
+        let running: Vec<_> = self.pauses.gaps.stopped.keys().filter(is_running).copied().collect();
+        for key @ (_, timer, run, _) in running {
+            if let Timer::Attempt(_, own) = timer
+                && excuse!(self, "timeouts that run above a pause", self.is_no_longer_above(own, run))
+            {
+                self.pauses.gaps.stopped.remove(&key);
+                continue;
+            }
             let rule = match timer {
                 Timer::Attempt(..) => "an ancestor's timeout stays stopped for the whole pause",
                 Timer::Wait(..) => "a wait's timeout stays stopped for the whole pause",
