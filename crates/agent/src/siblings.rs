@@ -108,7 +108,8 @@ pub(crate) fn fingerprint(rt: &mut Runtime<impl Host>, by: Ticket, call: &Call, 
     if let Some(parent) = rt.executor.debug_mut(by).filter(|_| by != Ticket::CLIENT) {
         let digests = &mut parent.debug.past_mut().digests;
         fingerprint.earlier = digests[..].into();
-        digests.extend([fingerprint.digest, fingerprint.exact]);
+        let Fingerprint { digest, exact, samples: [bare, full], .. } = fingerprint;
+        digests.extend([digest, [exact, full].into_iter().find(|it| *it != 0).unwrap_or(bare)]);
         if digests.len() > BATCH {
             report_launches(rt, by);
         }

@@ -22,7 +22,7 @@ pub struct Fingerprint {
     pub exact: u64,
     /// The same from only the ends of long pickles: without its refs' values, and with the first few of them or else 0.
     pub samples: [u64; 2],
-    /// The first two digests of the parent's earlier launches, back to its last `LaunchNotice::Launched`.
+    /// Two digests of each of the parent's earlier launches, back to its last `LaunchNotice::Launched`.
     pub earlier: Arc<[u64]>,
     /// Its parent had ended when an attach found it, so nothing has confirmed that the attempts above it still count.
     pub is_parentless: bool,
