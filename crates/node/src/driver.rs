@@ -11,7 +11,7 @@ use hopstep_control as control;
 use hopstep_net::{self as net, Asker};
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{Guest, PeerId, WorkerId, spool, wire};
-use hopstep_ring::Urgency;
+use hopstep_ring::{CoreClaim, Urgency};
 use hopstep_runtime::{MemoryUse, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -45,6 +45,7 @@ pub struct Driver {
     /// Kept between turns for its capacity.
     from_workers: Vec<(WorkerId, FromWorker)>,
     has_lease: bool,
+    core_claim: CoreClaim,
     born: Instant,
     idle_watch: IdleWatch,
     drain: Option<Drain>,
@@ -70,6 +71,7 @@ impl Driver {
             has_lease: true,
             born: Instant::now(),
             idle_watch: IdleWatch::new(Instant::now()),
+            core_claim: CoreClaim::default(),
             drain: None,
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
         }
@@ -96,9 +98,8 @@ impl Driver {
             hopstep_ring::trim_heap();
         }
 
-        let cores = self.runtime.host.workers.doorbell().cores();
-        cores.keep_time(now - self.born);
-        cores.join(0);
+        let home = self.runtime.host.workers.doorbell().home_core();
+        self.core_claim.update(home, now - self.born, self.runtime.keeps_one_core_busy());
         let dozes = self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();

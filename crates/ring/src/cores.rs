@@ -1,76 +1,127 @@
-//! Keeping a node's processes on the cores that run its tasks.
+//! Keeping a busy node that has one slot on one core. See journal/270-a-home-core.md.
 //!
-//! On a machine with no idle core, the kernel wakes a process where it last ran. Left there, it queues behind
-//! another node's work while its own node's core runs dry. So a worker that has tasks queued marks its core, and the
-//! node and its other workers move to a marked one before they sleep. Nothing stays tied, so no task can tell.
+//! Its workers take turns, so one core serves them all, with warm caches and no interrupt between cores. The kernel
+//! would wake each wherever it last ran, behind another node's work. So the node claims a home core, and a worker is
+//! pinned there while it sleeps. No code of a task ever runs pinned.
 
-use std::fs;
+use std::cell::Cell;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// A mark lasts for this epoch and the next.
-const EPOCH: Duration = Duration::from_millis(10);
-/// Work on any later core is left to the kernel.
-const CORES: usize = 256;
+/// A claim is kept for this long after the node was last busy.
+const LINGER: Duration = Duration::from_millis(200);
 
-/// It lives in memory that the node shares with all its workers.
-#[repr(C)]
-pub struct Cores {
-    epoch: AtomicU32,
-    is_crowded: AtomicU32,
-    /// For each core, the first epoch in which it is no longer marked.
-    marked_until: [AtomicU32; CORES],
+thread_local! {
+    /// Whether a `CoreClaim` has changed this thread's policy.
+    static IS_BATCH: Cell<bool> = const { Cell::new(false) };
 }
 
-impl Cores {
-    /// For the node, in every turn.
-    pub fn keep_time(&self, now: Duration) {
-        let epoch = (now.as_millis() / EPOCH.as_millis()) as u32;
-        if self.epoch.load(Relaxed) != epoch {
-            self.epoch.store(epoch, Relaxed);
-            self.is_crowded.store((self.marked().next().is_some() && lacks_idle_core()).into(), Relaxed);
-        }
-    }
+/// The node's home core plus one, or zero for none. It lives in memory that the node shares with its workers.
+#[repr(C)]
+pub struct HomeCore(AtomicU32);
 
-    pub fn mark_this_one(&self) {
-        let until = self.epoch.load(Relaxed).wrapping_add(2);
-        if let Some(mark) = self.marked_until.get(sched_getcpu()).filter(|mark| mark.load(Relaxed) != until) {
-            mark.store(until, Relaxed);
-        }
-    }
-
-    fn is_marked(&self, core: usize) -> bool {
-        let left = |mark: &AtomicU32| mark.load(Relaxed).wrapping_sub(self.epoch.load(Relaxed));
-        self.marked_until.get(core).is_some_and(|mark| matches!(left(mark), 1 | 2))
-    }
-
-    fn marked(&self) -> impl Iterator<Item = usize> + Clone + '_ {
-        (0..CORES).filter(|core| self.is_marked(*core))
-    }
-
-    /// Moves the calling thread to a marked core, unless it is on one. `choice` spreads the callers over them.
-    pub fn join(&self, choice: usize) {
-        if self.is_crowded.load(Relaxed) == 0 || self.is_marked(sched_getcpu()) {
-            return;
-        }
-        let Ok(allowed) = sched_getaffinity(None) else { return };
-        let mut open = self.marked().filter(|core| allowed.is_set(*core));
-        let Some(core) = choice.checked_rem(open.clone().count()).and_then(|nth| open.nth(nth)) else {
-            return;
+impl HomeCore {
+    /// Runs `sleep` with the calling thread pinned to the home core, if there is one and it may use that.
+    pub fn sleep_at_home<T>(&self, sleep: impl FnOnce() -> T) -> T {
+        let home = (self.0.load(Relaxed) as usize).checked_sub(1).filter(|core| *core < CpuSet::MAX_CPU);
+        let Some((home, allowed)) = home.and_then(|home| Some((home, sched_getaffinity(None).ok()?))) else {
+            return sleep();
         };
         let mut only = CpuSet::new();
-        only.set(core);
-        let _ = sched_setaffinity(None, &only);
-        let _ = sched_setaffinity(None, &allowed);
+        only.set(home);
+        let is_pinned = allowed.is_set(home) && sched_setaffinity(None, &only).is_ok();
+        let woken = sleep();
+        if is_pinned {
+            let _ = sched_setaffinity(None, &allowed);
+        }
+        woken
     }
 }
 
-/// Whether the machine has more runnable threads than this process has cores.
-fn lacks_idle_core() -> bool {
-    let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    let runnable = load.split([' ', '/']).nth(3).and_then(|count| count.parse::<u32>().ok());
-    runnable.zip(sched_getaffinity(None).ok()).is_some_and(|(runnable, cores)| runnable > cores.count())
+/// The node's side, for its own thread.
+#[derive(Default)]
+pub struct CoreClaim {
+    /// Set while the node counts as busy.
+    until: Option<Duration>,
+    /// No two nodes of a host can bind one core's name, and the kernel frees it when the node ends.
+    name: Option<UnixDatagram>,
+}
+
+impl CoreClaim {
+    /// Call this in every turn. A busy node also stops preempting its workers, so that each of its turns takes more.
+    pub fn update(&mut self, home: &HomeCore, now: Duration, is_busy: bool) {
+        if is_busy && self.until.replace(now + LINGER).is_none() {
+            let claimed = claim_a_core();
+            home.0.store(claimed.as_ref().map_or(0, |(core, _)| *core as u32 + 1), Relaxed);
+            self.name = claimed.map(|(_, name)| name);
+            IS_BATCH.set(change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH));
+        } else if self.until.is_some_and(|until| now >= until) {
+            home.0.store(0, Relaxed);
+            *self = Self::default();
+            if IS_BATCH.take() {
+                change_policy(0, libc::SCHED_BATCH, libc::SCHED_OTHER);
+            }
+        }
+    }
+}
+
+/// For starting a process, which would inherit a busy node's policy.
+pub(crate) fn with_own_policy<T>(start: impl FnOnce() -> T) -> T {
+    let was_batch = IS_BATCH.get() && change_policy(0, libc::SCHED_BATCH, libc::SCHED_OTHER);
+    let started = start();
+    if was_batch {
+        change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH);
+    }
+    started
+}
+
+fn claim_a_core() -> Option<(usize, UnixDatagram)> {
+    let allowed = sched_getaffinity(None).ok().filter(|cores| cores.count() > 1)?;
+    (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).find_map(|core| {
+        let name = SocketAddr::from_abstract_name(format!("hopstep-core-{core}")).ok()?;
+        Some((core, UnixDatagram::bind_addr(&name).ok()?))
+    })
+}
+
+/// False, and no change, unless the thread's policy was `from`. Thread 0 is the caller.
+pub fn change_policy(thread: libc::pid_t, from: i32, to: i32) -> bool {
+    let priority = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the one pointer is to a live value, which is only read.
+    unsafe {
+        libc::sched_getscheduler(thread) == from && libc::sched_setscheduler(thread, to, &priority) == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn policy() -> i32 {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::sched_getscheduler(0) }
+    }
+
+    #[test]
+    fn a_thread_is_pinned_only_while_it_sleeps() {
+        let allowed = sched_getaffinity(None).unwrap();
+        let first = (0..CpuSet::MAX_CPU).find(|core| allowed.is_set(*core)).unwrap();
+        let home = HomeCore(AtomicU32::new(first as u32 + 1));
+        assert_eq!(home.sleep_at_home(|| sched_getaffinity(None).unwrap().count()), 1);
+        assert_eq!(sched_getaffinity(None).unwrap(), allowed);
+    }
+
+    #[test]
+    fn a_node_that_is_no_longer_busy_gives_everything_back() {
+        let (home, mut claim, before) = (HomeCore(AtomicU32::new(0)), CoreClaim::default(), policy());
+        claim.update(&home, Duration::ZERO, true);
+        assert_ne!(policy(), libc::SCHED_OTHER);
+        assert_eq!(with_own_policy(policy), before);
+        claim.update(&home, LINGER, false);
+        assert_eq!((policy(), home.0.load(Relaxed)), (before, 0));
+    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
-use crate::Cores;
+use crate::HomeCore;
 use crate::mapping::Mapping;
 use crate::segment::Line;
 
@@ -38,7 +38,7 @@ struct Page {
     node: Line<AtomicU32>,
     /// A bit for each worker that has written since the node last looked.
     callers: [AtomicU64; MAX_WORKERS / 64],
-    cores: Line<Cores>,
+    home_core: Line<HomeCore>,
 }
 
 /// Watch it edge-triggered.
@@ -67,8 +67,8 @@ impl Doorbell {
         unsafe { self.mapping.start().cast().as_ref() }
     }
 
-    pub fn cores(&self) -> &Cores {
-        &self.page().cores.0
+    pub fn home_core(&self) -> &HomeCore {
+        &self.page().home_core.0
     }
 
     fn words(&self, places: usize) -> &[AtomicU64] {

@@ -62,7 +62,11 @@ impl ForkServer {
     /// Runs `command`, which must call [`serve`](crate::serve). Requests can be made at once.
     pub fn spawn(mut command: Command) -> io::Result<Self> {
         let (socket, theirs) = socket_pair()?;
-        Ok(Self { process: command.stdin(theirs).spawn()?, socket, backlog: VecDeque::new() })
+        Ok(Self {
+            process: crate::cores::with_own_policy(|| command.stdin(theirs).spawn())?,
+            socket,
+            backlog: VecDeque::new(),
+        })
     }
 
     pub fn start(&mut self, worker: WorkerId, descriptors: Descriptors) {

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use crate::frames::{Frames, Outgoing};
 use crate::segment::{Direction, Segment};
 use crate::stream::{Reader, Writer};
-use crate::{Doorbell, RingError, Urgency};
+use crate::{Doorbell, HomeCore, RingError, Urgency};
 
 /// The shared memory, the worker's urgent doorbell and the node's doorbell.
 pub struct Descriptors(pub(crate) [OwnedFd; 4]);
@@ -129,14 +129,8 @@ impl Signals {
         self.node_bell.call(urgency)
     }
 
-    /// For a worker that has tasks queued.
-    pub fn mark_core(&self) {
-        self.node_bell.cores().mark_this_one();
-    }
-
-    /// For a worker that is about to sleep.
-    pub fn join_marked_core(&self) {
-        self.node_bell.cores().join(self.place);
+    pub fn home_core(&self) -> &HomeCore {
+        self.node_bell.home_core()
     }
 
     /// How often the ordinary doorbell has rung. Read it, then look for work, then pass it to `wait`.

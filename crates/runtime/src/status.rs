@@ -75,6 +75,11 @@ impl<H: Host> Runtime<H> {
         executor::is_stocked(self)
     }
 
+    /// Whether its one slot runs a stream of short tasks, none of them a light client's.
+    pub fn keeps_one_core_busy(&self) -> bool {
+        self.slots == 1 && self.arrival_rate.is_at_longest_run() && !executor::has_light_client(self)
+    }
+
     pub fn is_overloaded(&self) -> bool {
         room::is_overloaded(self)
     }

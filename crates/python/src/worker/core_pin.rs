@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
+use hopstep_ring::change_policy;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
@@ -47,15 +48,6 @@ fn only(core: usize) -> CpuSet {
     let mut cores = CpuSet::new();
     cores.set(core);
     cores
-}
-
-/// False, and no change, unless the thread's policy was `from`.
-pub fn change_policy(thread: Pid, from: i32, to: i32) -> bool {
-    let (thread, priority) = (thread.as_raw_pid(), libc::sched_param { sched_priority: 0 });
-    // SAFETY: the one pointer is to a live value, which is only read.
-    unsafe {
-        libc::sched_getscheduler(thread) == from && libc::sched_setscheduler(thread, to, &priority) == 0
-    }
 }
 
 impl CorePin {
@@ -104,7 +96,7 @@ impl CorePin {
             return;
         }
         // Or it would preempt the thread that wakes it, which must then run again only to fall asleep.
-        state.stays = change_policy(self.thread, libc::SCHED_OTHER, libc::SCHED_BATCH);
+        state.stays = change_policy(self.thread.as_raw_pid(), libc::SCHED_OTHER, libc::SCHED_BATCH);
         if !state.stays {
             self.loosen(&mut state);
         } else if !std::mem::replace(&mut state.is_minded, true) {
@@ -151,7 +143,7 @@ impl CorePin {
             let _ = sched_setaffinity(Some(self.thread), &state.cores);
         }
         if std::mem::take(&mut state.stays) {
-            change_policy(self.thread, libc::SCHED_BATCH, libc::SCHED_OTHER);
+            change_policy(self.thread.as_raw_pid(), libc::SCHED_BATCH, libc::SCHED_OTHER);
         }
         self.core.store(UNTIED, Relaxed);
     }

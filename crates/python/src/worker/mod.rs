@@ -63,6 +63,7 @@ pub struct Worker {
     unannounced: AtomicBool,
     /// Whether more work waits here for the slot, so that the node need not hurry.
     has_backlog: AtomicBool,
+    has_run_marked_task: AtomicBool,
     /// Taken only without Python's lock, which its holder may wait for.
     incoming: Mutex<Incoming>,
     schedule: Mutex<Schedule>,
@@ -110,6 +111,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
         sender: Mutex::new(sender),
         unannounced: AtomicBool::new(false),
         has_backlog: AtomicBool::new(false),
+        has_run_marked_task: AtomicBool::new(false),
         incoming: Mutex::new(Incoming { receiver, groups: FxHashMap::default() }),
         schedule: Mutex::new(Schedule::new(main.as_ref().map(|main| main.sleeper.clone()))),
         main,
@@ -264,11 +266,10 @@ impl Worker {
             }
             if watching {
                 me.core_pin.before_watch();
-                self.main.iter().for_each(|_| self.signals.join_marked_core());
             }
             let mut is_signalled = false;
             me.core_pin.while_asleep(|| match watching {
-                true => is_signalled = !self.signals.wait(seen, None),
+                true => is_signalled = !self.watch_ring(seen),
                 false => std::thread::park(),
             });
             let wake = me.take();
@@ -278,15 +279,22 @@ impl Worker {
         }
     }
 
+    /// Sleeps until the node writes. False if a signal came.
+    fn watch_ring(&self, seen: u32) -> bool {
+        let wait = || self.signals.wait(seen, None);
+        // A step must not wait for production's core, and a shared worker's threads pin themselves.
+        if self.main.is_none() || self.has_run_marked_task.load(Relaxed) || self.signals.rings() != seen {
+            return wait();
+        }
+        self.signals.home_core().sleep_at_home(wait)
+    }
+
     /// Gives out the slot after a change, and says whether `me`, which is about to sleep, watches the ring.
     fn reschedule(&'static self, me: Option<&Sleeper>) -> bool {
         // Threads are woken only once the lock is free, as each may at once take this core.
         let effects = self.schedule.lock().settle(me, &self.signals);
         effects.unused_grants.into_iter().for_each(|id| self.post(&FromWorker::Release(id)));
         self.has_backlog.store(effects.has_backlog, Relaxed);
-        if effects.has_backlog && effects.is_watcher {
-            self.signals.mark_core();
-        }
         effects.long_turns.into_iter().for_each(|function| self.post(&FromWorker::LongTurn(function)));
         self.call_node(match (effects.runs_low, effects.has_backlog) {
             (true, _) => Urgency::Now,

@@ -82,7 +82,7 @@ fn end_stays() {
 fn free_if_later_owner(thread: Pid) {
     if sched_getaffinity(Some(thread)).is_ok_and(|its| its.count() == 1)
         && !STAYS.lock().core_pins.iter().any(|core_pin| core_pin.thread == thread)
-        && core_pin::change_policy(thread, libc::SCHED_BATCH, libc::SCHED_OTHER)
+        && hopstep_ring::change_policy(thread.as_raw_pid(), libc::SCHED_BATCH, libc::SCHED_OTHER)
     {
         let _ = sched_getaffinity(None).and_then(|all| sched_setaffinity(Some(thread), &all));
     }

@@ -173,6 +173,10 @@ impl<'py> Task<'py> {
         let is_timed = self.options().timeout.is_some();
         #[cfg(feature = "debugger")]
         let is_timed = is_timed || crate::debug::is_marked(offer);
+        #[cfg(feature = "debugger")]
+        if crate::debug::is_marked(offer) {
+            self.worker.has_run_marked_task.store(true, Relaxed);
+        }
         if is_timed {
             self.worker.send(&FromWorker::Started(offer.ticket));
         }

@@ -52,9 +52,13 @@ impl ArrivalRate {
         self.run.clamp(1, LONGEST_RUN)
     }
 
-    /// Whether a packet saved is worth a short wait.
+    /// Whether tasks are placed so as to share packets.
     pub fn is_batching(&self) -> bool {
-        self.run > 1 && !self.is_on_one_host
+        self.run > 1
+    }
+
+    pub fn is_at_longest_run(&self) -> bool {
+        self.run >= LONGEST_RUN
     }
 }
 

@@ -61,10 +61,11 @@ pub fn send_now(rt: &mut Runtime<impl Host>, to: PeerId, message: Message) {
     rt.host.send(to, message);
 }
 
-/// At the end of a turn. With a slot free, the node has CPU to spare for packets.
+/// At the end of a turn. With a slot free, the node has CPU to spare for packets. On one host a packet costs
+/// less than a wait, so the outbox only shows placement which peers get one in this turn.
 pub fn release_outbox(rt: &mut Runtime<impl Host>) {
     let may_wait = rt.timers.is_set(Alarm::Outbox) && rt.outbox.held.len() < MOST_HELD;
-    if rt.outbox.is_empty() || may_wait && balance::is_saturated(rt) {
+    if rt.outbox.is_empty() || may_wait && !rt.arrival_rate.is_on_one_host && balance::is_saturated(rt) {
         return;
     }
     rt.timers.cancel(Alarm::Outbox);

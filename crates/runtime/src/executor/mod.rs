@@ -27,7 +27,8 @@ pub use self::invariants::assert_invariants;
 pub use self::memory::{MemoryUse, on_memory};
 pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
 pub use self::slots::{
-    busy_in_production, enqueue, fill_slots, is_stocked, is_ticking, take_offers_back, tick, unschedule,
+    busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
+    tick, unschedule,
 };
 use crate::agent::Records;
 

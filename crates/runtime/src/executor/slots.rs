@@ -338,7 +338,7 @@ pub fn is_stocked(rt: &Runtime<impl Host>) -> bool {
 }
 
 /// Such a client's work is waited for one hop at a time.
-fn has_light_client(rt: &Runtime<impl Host>) -> bool {
+pub fn has_light_client(rt: &Runtime<impl Host>) -> bool {
     rt.lanes
         .active()
         .any(|(lane, usage)| lane.is_production() && !usage.is_low && usage.recent < LIGHT_CLIENT)

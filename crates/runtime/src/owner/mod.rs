@@ -40,6 +40,8 @@ pub struct Owner<A: Records> {
     backups: backups::Backups,
     /// Goes round the neighbours.
     turn: usize,
+    /// The share of the tasks to be spread that have lately stayed here.
+    home_share: f32,
 }
 
 read_only!(Owner<A>.tasks: FxHashMap<TaskId, Box<Owned<A>>>);

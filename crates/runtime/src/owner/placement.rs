@@ -27,6 +27,9 @@ const FAR_COST: u64 = 16 * FULL;
 /// pays half of it for staying here, so it takes a packet that is leaving anyway.
 const PACKET_COST: u64 = 4 * FULL;
 const HOME_COST: u64 = PACKET_COST / 2;
+/// Spreading means that most tasks leave. Past this share of the last `HOME_SHARE_TASKS`, staying costs more than a packet.
+const MOST_AT_HOME: f32 = 0.4;
+const HOME_SHARE_TASKS: f32 = 64.0;
 /// Batches keep to this many neighbours. A packet to another costs double, so it goes only under imbalance.
 const NEAR: usize = 6;
 /// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
@@ -82,6 +85,9 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
                 parents.clear();
             }
             parents.extend(is_parent.then_some(node));
+            if spread {
+                rt.owner.home_share += (f32::from(node == rt.me) - rt.owner.home_share) / HOME_SHARE_TASKS;
+            }
             dispatch(rt, task, node);
         }
         queue.pop();
@@ -228,6 +234,7 @@ fn cheapest(
     let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
     let cost = |rank, peer| match peer {
         _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_COST,
+        _ if peer == rt.me && spread && rt.owner.home_share > MOST_AT_HOME => PACKET_COST + HOME_COST,
         _ if peer == rt.me => HOME_COST * u64::from(spread),
         _ if rt.outbox.is_holding_for(peer) => 0,
         _ if rank <= NEAR => PACKET_COST,
