@@ -1,6 +1,7 @@
 //! The strict key of a call. It is worked out only after a failure, for a call that may adopt or be adopted.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +17,8 @@ use crate::state::attempt_state;
 
 /// A larger pickle is compared byte for byte, which takes about as long as copying it.
 const MAX_READ_BYTES: usize = 256 << 10;
+/// A pickle larger still is not read at all, which would hold up the node for seconds. A miss costs only a second run.
+const MAX_HASHED_BYTES: usize = 256 << 20;
 /// How many large values' digests are remembered, as many calls may take the same one.
 const REMEMBERED: usize = 16;
 /// Only this many of a call's values have their leaves listed.
@@ -43,6 +46,11 @@ pub(crate) fn digest(pickle: &[u8], refs: &[ObjectId]) -> [u8; 32] {
     if pickle.len() <= MAX_READ_BYTES {
         return hopstep_pickled::digest(pickle, &|id| indices.get(id).map(|index| index.to_le_bytes()));
     }
+    if pickle.len() > MAX_HASHED_BYTES {
+        // It equals no other.
+        return blake3::hash(&[(); 2].map(|()| RandomState::new().hash_one(()).to_le_bytes()).concat())
+            .into();
+    }
     let (mut hasher, mut done) = (blake3::Hasher::new_derive_key("hopstep: a large pickle"), 0);
     for found in search_for(refs).find_iter(pickle) {
         hasher.update(&(found.start() - done).to_le_bytes()).update(&pickle[done..found.start()]);
@@ -61,6 +69,9 @@ impl Digests {
         // A saved job's key can come to name another job, and so its result's id another value.
         if value.bytes.len() <= MAX_READ_BYTES || JobId(id.0).client().is_none() {
             return digest(&value.bytes, &value.refs);
+        }
+        if value.bytes.len() > MAX_HASHED_BYTES && is_a_clients(id) {
+            return blake3::derive_key("hopstep: a client's ref", &id.0.to_bytes());
         }
         self.0.iter().find(|(known, _)| *known == id).map(|(_, digest)| *digest).unwrap_or_else(|| {
             let digest = digest(&value.bytes, &value.refs);

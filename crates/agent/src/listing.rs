@@ -2,6 +2,7 @@
 //!
 //! Anyone may see what runs. Arguments and values are only for their own user, and for the oncall role.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Notice, ObjectRow, SessionRoute, TaskRow, TaskState};
@@ -24,12 +25,37 @@ const MAX_AWAITED: usize = 64;
 const SUMMARY_WIDTH: usize = 120;
 const HIDDEN: &str = "<hidden: needs the oncall role>";
 
+/// One listing reads this much of its rows' arguments, and gives only the sizes of the rest.
+const MAX_READ_BYTES: usize = 4 << 20;
+/// About the most that is read of one row's, as a long string or buffer is skipped.
+const MAX_ROW_BYTES: usize = 128 << 10;
+
+struct Asker {
+    peer: PeerId,
+    bytes_read: Cell<usize>,
+}
+
+impl Asker {
+    fn new(peer: PeerId) -> Self {
+        Self { peer, bytes_read: Cell::new(0) }
+    }
+
+    fn arguments(&self, pickle: &[u8]) -> String {
+        self.bytes_read.update(|read| read + pickle.len().min(MAX_ROW_BYTES));
+        match self.bytes_read.get() {
+            ..=MAX_READ_BYTES => hopstep_pickled::arguments(pickle, SUMMARY_WIDTH),
+            _ => format!("<{} bytes>", pickle.len()),
+        }
+    }
+}
+
 pub(crate) fn list_tasks(rt: &mut Runtime<impl Host>, asker: PeerId, id: u64, job: Option<JobId>) {
-    let rows = job.map_or_else(|| job_rows(rt, asker), |job| task_rows(rt, asker, job));
+    let its = &Asker::new(asker);
+    let rows = job.map_or_else(|| job_rows(rt, its), |job| task_rows(rt, its, job));
     subscriptions::answer_broadcast(rt, asker, Notice::Tasks(id, rows));
 }
 
-fn task_rows(rt: &Runtime<impl Host>, asker: PeerId, job: JobId) -> Vec<TaskRow> {
+fn task_rows(rt: &Runtime<impl Host>, asker: &Asker, job: JobId) -> Vec<TaskRow> {
     let owned = rt.owner.values().filter(|owned| owned.spec.job == job);
     let running = rt.executor.iter().filter(|(ticket, attempt)| {
         attempt.spec.job == job && !attempt.given_up && **ticket != Ticket::CLIENT
@@ -39,7 +65,7 @@ fn task_rows(rt: &Runtime<impl Host>, asker: PeerId, job: JobId) -> Vec<TaskRow>
 }
 
 /// Every live task leads up to one whose launcher has ended, or to a paused one that has outlived its owner.
-fn job_rows(rt: &Runtime<impl Host>, asker: PeerId) -> Vec<TaskRow> {
+fn job_rows(rt: &Runtime<impl Host>, asker: &Asker) -> Vec<TaskRow> {
     let has_parent =
         |owned: &Owned| owned.launcher.is_some_and(|it| it != Ticket::CLIENT && rt.executor.is_working(it));
     let mut tops = FxHashMap::<JobId, &Owned>::default();
@@ -86,7 +112,7 @@ pub(crate) fn report_unfinished_marked_tasks(rt: &mut Runtime<impl Host>) {
 
 fn row(
     rt: &Runtime<impl Host>,
-    asker: PeerId,
+    asker: &Asker,
     spec: &Spec,
     attempt: u32,
     state: TaskState,
@@ -99,8 +125,8 @@ fn row(
         parent: None,
         user: spec.call.options.tenant.user.to_string(),
         function: spec.call.options.name.as_deref().unwrap_or(rt.blobs.function_name(&spec.call)).into(),
-        args: if may_see(rt, asker, spec) {
-            hopstep_pickled::arguments(&spec.call.args.bytes, SUMMARY_WIDTH)
+        args: if may_see(rt, asker.peer, spec) {
+            asker.arguments(&spec.call.args.bytes)
         } else {
             HIDDEN.into()
         },
@@ -120,7 +146,7 @@ fn still_pending<'a>(
     objects.into_iter().copied().filter(|id| rt.objects.is_pending(*id)).take(MAX_AWAITED).collect()
 }
 
-fn owned_row(rt: &Runtime<impl Host>, asker: PeerId, owned: &Owned) -> TaskRow {
+fn owned_row(rt: &Runtime<impl Host>, asker: &Asker, owned: &Owned) -> TaskRow {
     let state = match owned.state {
         _ if owned.debug.record.as_ref().is_some_and(|state| state.is_gated()) => TaskState::Held,
         OwnedState::Needs(_) => TaskState::NeedsArguments,
@@ -138,7 +164,7 @@ fn owned_row(rt: &Runtime<impl Host>, asker: PeerId, owned: &Owned) -> TaskRow {
     }
 }
 
-fn attempt_row(rt: &Runtime<impl Host>, asker: PeerId, ticket: Ticket) -> TaskRow {
+fn attempt_row(rt: &Runtime<impl Host>, asker: &Asker, ticket: Ticket) -> TaskRow {
     let attempt = &rt.executor[&ticket];
     let state = match attempt.state {
         _ if attempt.debug.is_paused() => TaskState::Paused,
@@ -166,7 +192,7 @@ pub(crate) fn describe(rt: &mut Runtime<impl Host>, route: SessionRoute, id: u64
     let pending =
         rt.owner.get(&found.and_then(|it| it.task).unwrap_or(object.0)).filter(|_| outcome.is_none());
     let row = (found.is_some() || pending.is_some()).then(|| ObjectRow {
-        pending: pending.map(|owned| owned_row(rt, route.session, owned)),
+        pending: pending.map(|owned| owned_row(rt, &Asker::new(route.session), owned)),
         made_on: found.and_then(|it| it.debug.watch.as_ref()?.made_on),
         value: outcome.map(|outcome| match outcome {
             _ if !is_visible => HIDDEN.into(),

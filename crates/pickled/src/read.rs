@@ -19,9 +19,13 @@ struct Machine<'a> {
 
 /// `None` unless all of it is understood, so that nothing that tells two values apart is ever skipped.
 pub fn read(pickle: &[u8]) -> Option<Graph<'_>> {
+    read_within(pickle, MAX_STEPS)
+}
+
+pub fn read_within(pickle: &[u8], steps: usize) -> Option<Graph<'_>> {
     let [op::PROTO, 2..=5, rest @ ..] = pickle else { return None };
     let mut machine = Machine { rest, ..Machine::default() };
-    for _ in 0..MAX_STEPS {
+    for _ in 0..steps {
         match machine.take(1)?[0] {
             op::STOP => {
                 let ([root], []) = (&machine.stack[..], machine.rest) else { return None };

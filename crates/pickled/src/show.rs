@@ -1,9 +1,11 @@
 //! Short text for a value. It holds no control codes, and the work done is bounded by its width.
 
 use crate::library;
-use crate::read::read;
+use crate::read::read_within;
 use crate::value::{Graph, Id, Kind, Object, Value};
 
+/// A pickle of more opcodes is shown as its size, as nodes do this on the thread that serves tasks.
+const MAX_SHOWN_STEPS: usize = 1 << 16;
 const MAX_SHOWN_DEPTH: usize = 12;
 const ELLIPSIS: &str = "...";
 
@@ -17,7 +19,7 @@ pub struct Text<'a> {
 }
 
 pub fn text(pickle: &[u8], width: usize, show: impl FnOnce(&mut Text, Id) -> Option<()>) -> String {
-    let (graph, empty) = (read(pickle), Graph::default());
+    let (graph, empty) = (read_within(pickle, MAX_SHOWN_STEPS), Graph::default());
     let mut text =
         Text { graph: graph.as_ref().unwrap_or(&empty), shown: String::new(), room: width, open: Vec::new() };
     let whole = match &graph {

@@ -199,7 +199,10 @@ pub fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         let id = rt.executor.attempts[&ticket].spec.call.deps[index];
         let value = dep.get_or_insert_with(|| objects::hand_out(rt, id));
         bytes += value.outcome.size();
-        // The owner had a value, so this one was lost on the way.
+        // The owner had a value, so this one found no room here, or was lost on the way.
+        if let Outcome::Failed(Failure::Refused, why) = &value.outcome {
+            return give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why.clone())));
+        }
         if !value.outcome.is_value() {
             return give_up(rt, ticket, Some(Verdict::LostRef));
         }
