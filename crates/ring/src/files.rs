@@ -27,6 +27,10 @@ use serde::{Deserialize, Serialize};
 const NAMES_FILE: u8 = 0xfe;
 /// A value of this size is written and freed by a thread of its own, so that no other waits for that.
 const SLOW_BYTES: usize = 32 << 20;
+/// How many smaller ones may wait to be written, in memory, before `keep` waits too. Results can come faster than a
+/// client's disk takes them. A node's memory is watched, and its thread should not wait.
+const CLIENT_QUEUE: usize = 4;
+const NODE_QUEUE: usize = 1 << 14;
 const WRITE_POLL: Duration = Duration::from_micros(100);
 
 /// How another process finds a value's file.
@@ -127,7 +131,7 @@ pub struct Files {
     has_workers: bool,
     serial: u64,
     shared: Arc<Shared>,
-    writer: Option<mpsc::Sender<(ObjectId, Bytes, Arc<Stored>)>>,
+    writer: Option<mpsc::SyncSender<(ObjectId, Bytes, Arc<Stored>)>>,
 }
 
 impl Files {
@@ -158,7 +162,8 @@ impl Files {
             |job| value.len() >= SLOW_BYTES && thread::Builder::new().spawn(|| write(job)).is_ok();
         if stored.file.is_some() && !has_own_thread(job.clone()) {
             let writer = self.writer.get_or_insert_with(|| {
-                let (writer, values) = mpsc::channel();
+                let (writer, values) =
+                    mpsc::sync_channel(if self.has_workers { NODE_QUEUE } else { CLIENT_QUEUE });
                 thread::spawn(move || values.into_iter().for_each(write));
                 writer
             });
