@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 from debuggees import noted, notes
-from debugging import at, event, result
+from debugging import at, event, result, running_task
 
 from hopstep.debug import Session
 from support import PATIENCE, environment, eventually, stop_in
@@ -65,6 +65,41 @@ def test_a_frozen_client_causes_no_second_copy(make_cluster, write_script, log, 
             assert (stop.eval("1 + 1"), notes(log), client.poll()) == ("2", [], None)
             stop.resume()
             assert (client.communicate(timeout=PATIENCE)[0], notes(log)) == ("8\n", ["ran"])
+
+
+IMPATIENT = """
+    import os, sys, time
+    import hopstep
+
+    hopstep.init(sys.argv[1])
+
+    @hopstep.remote
+    def slow(gate):
+        while not os.path.exists(gate):
+            time.sleep(0.01)
+        return 7
+
+    print(hopstep.get(slow.remote(sys.argv[2]), timeout=8))
+"""
+
+
+@pytest.mark.parametrize("news", ["hold", "result"])
+def test_a_client_that_wakes_reads_what_has_come_before_it_times_out(
+    make_cluster, write_script, gate, news
+):
+    cluster = make_cluster(nodes=2)
+    with Session() as s, process(write_script(IMPATIENT), cluster.file, gate) as client:
+        task = running_task(s, "slow")
+        if news == "hold":
+            s.attach(task.job_id)
+        client.send_signal(signal.SIGSTOP)
+        stop = s.pause(task.task_id) if news == "hold" else None
+        gate.touch()
+        freeze(client, 9)
+        if stop:
+            time.sleep(1)
+            stop.resume()
+        assert client.communicate(timeout=PATIENCE)[0] == "7\n"
 
 
 def test_a_silent_machine_that_is_not_evicted_keeps_its_pause(make_cluster, log):

@@ -7,6 +7,9 @@ use std::time::Duration;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
+/// A timeout that is later than this has met a stall of this process, and is put off once by as much again.
+const STALL: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Alarm<A> {
     Request(u64),
@@ -36,11 +39,13 @@ pub enum Alarm<A> {
 pub struct Timers<A> {
     in_order: BTreeSet<(Duration, Alarm<A>)>,
     due: FxHashMap<Alarm<A>, Duration>,
+    /// Until when timeouts were last put off.
+    put_off_until: Duration,
 }
 
 impl<A> Default for Timers<A> {
     fn default() -> Self {
-        Self { in_order: BTreeSet::new(), due: FxHashMap::default() }
+        Self { in_order: BTreeSet::new(), due: FxHashMap::default(), put_off_until: Duration::ZERO }
     }
 }
 
@@ -75,8 +80,30 @@ impl<A: Copy + Ord + Hash> Timers<A> {
     }
 
     pub fn pop_due(&mut self, now: Duration) -> Option<Alarm<A>> {
+        let &(at, _) = self.in_order.first().filter(|(at, _)| *at <= now)?;
+        if now - at > STALL {
+            self.put_off_timeouts(now);
+        }
         let &(_, alarm) = self.in_order.first().filter(|(at, _)| *at <= now)?;
         self.cancel(alarm);
         Some(alarm)
+    }
+
+    /// A process that wakes from a freeze sees the time before it sees its sockets, where a result or a hold may wait.
+    #[cold]
+    fn put_off_timeouts(&mut self, now: Duration) {
+        if self.put_off_until > now {
+            return;
+        }
+        let due =
+            self.in_order.iter().take_while(|(at, _)| *at <= now).filter(|(at, _)| *at > self.put_off_until);
+        let timeouts =
+            due.map(|(_, alarm)| *alarm).filter(|it| matches!(it, Alarm::Request(_) | Alarm::Attempt(_)));
+        let timeouts: Vec<_> = timeouts.collect();
+        self.put_off_until = now + STALL;
+        for alarm in timeouts {
+            self.cancel(alarm);
+            self.set(alarm, self.put_off_until);
+        }
     }
 }
