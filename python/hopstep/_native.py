@@ -1,4 +1,4 @@
-"""State that native code keeps to itself, where a walk over an object's references cannot see it."""
+"""State that native code keeps to itself, where a walk over references cannot see it."""
 
 import _random
 import io
