@@ -125,3 +125,47 @@ def test_a_client_of_short_tasks_keeps_going_beside_a_task_that_never_ends(
     # Far more than a light client's part of the slot.
     assert hopstep.get([echo.remote(n) for n in range(20_000)], timeout=90) == [*range(20_000)]
     assert began(tmp_path) == 1
+
+
+ENDLESS = """
+    import pathlib, sys, time, hopstep
+    folder = pathlib.Path(sys.argv[1])
+    nothing = hopstep.remote(lambda: None)
+
+    @hopstep.remote
+    def flood():
+        earlier = []
+        while not (folder / "go").exists():
+            earlier, due = [nothing.remote() for _ in range(20_000)], earlier
+            hopstep.get(due)
+            (folder / "began-flood").touch()
+
+    @hopstep.remote
+    def gate():
+        while not (folder / "go").exists():
+            time.sleep(0.01)
+
+    if sys.argv[2] == "flood":
+        hopstep.get(flood.remote())
+    else:
+        box, waiter = [gate.remote()], hopstep.remote(lambda box: hopstep.get(box[0]))
+        waiters = [waiter.remote(box) for _ in range(2000)]
+        hopstep.wait(waiters, timeout=2)
+        (folder / "began-waiters").touch()
+        hopstep.get(waiters)
+"""
+
+
+@pytest.mark.parametrize("kind", ["flood", "waiters"])
+def test_offered_and_deferred_tasks_shut_out_no_other_client(
+    make_cluster, write_script, tmp_path, kind
+):
+    words = [sys.executable, write_script(ENDLESS), tmp_path, kind]
+    neighbour = subprocess.Popen(words, env=environment(make_cluster(1, 2)))
+    try:
+        eventually(lambda: began(tmp_path), 60)
+        for n in range(100):
+            assert hopstep.get(echo.remote(n), timeout=30) == n
+    finally:
+        (tmp_path / "go").touch()
+        assert neighbour.wait(90) == 0

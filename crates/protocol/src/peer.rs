@@ -250,12 +250,13 @@ pub struct Stamp {
 }
 
 /// One client's long queue at a node, or all its tasks there if it has low priority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backlog {
     #[serde(with = "crate::wire::word")]
     pub client: u64,
     pub runnable: u32,
     pub nested: u32,
+    pub deferred: u32,
     pub is_low: bool,
 }
 
@@ -269,5 +270,11 @@ impl Load {
             taken = if other.is_low { taken } else { slots };
         }
         (runnable.saturating_add(taken), nested)
+    }
+
+    /// How many of those that count against this client are deferred.
+    pub fn deferred_before(&self, client: u64) -> u32 {
+        let others = self.backlogs.iter().filter(|backlog| backlog.client != client);
+        others.fold(self.deferred, |left, other| left.saturating_sub(other.deferred))
     }
 }

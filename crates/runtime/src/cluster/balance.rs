@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::peer::{Backlog, Load, Message, Stamp, Verdict};
+use hopstep_protocol::peer::{Load, Message, Stamp, Verdict};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
+use super::load::own_load;
 use super::round_trip::{RoundTrip, UsualRoundTrip};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, executor};
@@ -17,10 +18,7 @@ use crate::{Host, Runtime, executor};
 /// The pressure on a node with as many runnable tasks as slots.
 pub const FULL: u64 = 256;
 /// An owner keeps a client's tasks once a node has this many of them for each slot.
-const QUEUE_PER_SLOT: u32 = 64;
-/// A node reports a client's queue apart from this length for each slot, and so many at most.
-const LONG_QUEUE_PER_SLOT: u32 = 8;
-const MOST_LONG_QUEUES: usize = 8;
+pub(super) const QUEUE_PER_SLOT: u32 = 64;
 /// Stands for any client that has no long queue.
 pub const LIGHT_CLIENT: u64 = 0;
 /// A report counts half as much after each of these, or a node once busy would never be tried again.
@@ -107,29 +105,6 @@ impl Balance {
     }
 }
 
-fn own_load(rt: &Runtime<impl Host>) -> Load {
-    let in_workers: u32 = executor::busy_in_production(rt).map(|(_, worker)| worker.runnable).sum();
-    let deferred = rt.executor.deferred() as u32;
-    let mut load = Load { runnable: in_workers + deferred, deferred, ..Load::default() };
-    for (client, is_low, queue) in rt.lanes.client_queues() {
-        let (queued, nested) = (queue.len() as u32, queue.nested() as u32);
-        load.runnable += queued;
-        load.nested += nested;
-        if is_low {
-            let its = executor::busy_in_production(rt).filter(|(_, worker)| worker.profile.client == client);
-            let runnable = queued + its.map(|(_, worker)| worker.runnable).sum::<u32>();
-            load.backlogs.push(Backlog { client, runnable, nested, is_low });
-        } else if queued >= LONG_QUEUE_PER_SLOT * rt.slots {
-            load.backlogs.push(Backlog { client, runnable: queued, nested, is_low });
-        }
-    }
-    if load.backlogs.len() > MOST_LONG_QUEUES {
-        load.backlogs.sort_by_key(|backlog| std::cmp::Reverse(backlog.runnable));
-        load.backlogs.truncate(MOST_LONG_QUEUES);
-    }
-    load
-}
-
 pub fn is_saturated(rt: &Runtime<impl Host>) -> bool {
     rt.slots > 0 && executor::busy_in_production(rt).count() >= rt.slots as usize
 }
@@ -158,7 +133,8 @@ pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
     let halvings = (rt.now - link.heard_at).as_micros() as u64 / HALF_LIFE.as_micros() as u64;
     let slots = slots_of(rt, peer);
     // Children go ahead of the deferred, which are only a sign that the node is busy.
-    let passed = if rt.me.is_guest() { 0 } else { link.heard.deferred.saturating_sub(2 * slots) };
+    let passed =
+        if rt.me.is_guest() { 0 } else { link.heard.deferred_before(client).saturating_sub(2 * slots) };
     let ahead = link.heard.before(client, slots).0.saturating_sub(passed);
     let reported = (u64::from(ahead) * FULL) >> halvings.min(63);
     let silent = (rt.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();

@@ -2,6 +2,7 @@
 
 pub mod arrival_rate;
 pub mod balance;
+mod load;
 mod neighbours;
 pub mod outbox;
 pub mod peers;

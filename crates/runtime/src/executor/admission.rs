@@ -75,7 +75,7 @@ pub struct Admission {
     by_client: FxHashMap<u64, u32>,
     by_class: FxHashMap<TaskClass, u32>,
     deferred: BTreeMap<TaskClass, BTreeSet<Ticket>>,
-    deferred_count: usize,
+    deferred_by_client: FxHashMap<u64, u32>,
     /// Whether something has ended since the deferred were last looked at, and when that last happened.
     has_changed: bool,
     changed_at: Duration,
@@ -91,8 +91,8 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn deferred(&self) -> usize {
-        self.deferred_count
+    pub fn deferred_by_client(&self) -> impl Iterator<Item = (u64, u32)> {
+        self.deferred_by_client.iter().map(|(client, count)| (*client, *count))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -154,7 +154,9 @@ impl Admission {
     pub fn withdraw(&mut self, spec: &Spec, ticket: Ticket) {
         let class = TaskClass::of(spec);
         let Some(queue) = self.deferred.get_mut(&class) else { return };
-        self.deferred_count -= usize::from(queue.remove(&ticket));
+        if queue.remove(&ticket) {
+            count_down(&mut self.deferred_by_client, class.client);
+        }
         if queue.is_empty() {
             self.deferred.remove(&class);
         }
@@ -195,7 +197,7 @@ pub(super) fn admit(
     rt.lanes.remove(lane, ticket);
     rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Deferred);
     rt.executor.admission.deferred.entry(class).or_default().insert(ticket);
-    rt.executor.admission.deferred_count += 1;
+    *rt.executor.admission.deferred_by_client.entry(class.client).or_default() += 1;
     rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
     false
 }

@@ -84,7 +84,11 @@ impl<A: Records> Executor<A> {
 
     /// How many attempts wait for a process or for memory.
     pub fn deferred(&self) -> usize {
-        self.admission.deferred()
+        self.deferred_by_client().map(|(_, count)| count as usize).sum()
+    }
+
+    pub fn deferred_by_client(&self) -> impl Iterator<Item = (u64, u32)> {
+        self.admission.deferred_by_client()
     }
 
     pub fn has_leftovers(&self) -> bool {
