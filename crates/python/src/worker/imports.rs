@@ -8,7 +8,7 @@ use hopstep_protocol::worker::{FromWorker, Readiness};
 use pyo3::intern;
 use pyo3::prelude::*;
 
-use super::{Worker, time_slice};
+use super::Worker;
 use crate::{bundle, imported};
 
 /// Imports that take less than this together are worth no message.
@@ -47,7 +47,6 @@ impl Imports {
         }
         if !self.is_slow && now - *self.outermost_began.get_or_insert(now) >= SLOW {
             self.is_slow = true;
-            time_slice::set_long(true);
             worker.post(&FromWorker::Readiness(Readiness::Importing));
             worker.announce();
         }
@@ -87,7 +86,6 @@ impl Worker {
             if imports.under_way.is_empty() {
                 imports.outermost_began = None;
                 if std::mem::take(&mut imports.is_slow) {
-                    time_slice::set_long(false);
                     self.send(&FromWorker::Readiness(Readiness::Ready));
                 }
             }

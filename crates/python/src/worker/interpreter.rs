@@ -6,7 +6,6 @@ use std::time::SystemTime;
 
 use pyo3::prelude::*;
 
-use super::time_slice;
 use crate::imported;
 
 pub struct Interpreter<'py> {
@@ -39,10 +38,7 @@ impl hopstep_ring::Interpreter for Interpreter<'_> {
     }
 
     fn import(&mut self, module: &str) -> Result<(), String> {
-        time_slice::set_long(true);
-        let outcome = self.try_import(module);
-        time_slice::set_long(false);
-        outcome.map_err(|_| "it could not be checked")?.map_or(Ok(()), Err)
+        self.try_import(module).map_err(|_| "it could not be checked")?.map_or(Ok(()), Err)
     }
 
     fn is_outdated(&mut self) -> bool {

@@ -17,7 +17,6 @@ mod prefork;
 mod slot;
 mod stats;
 mod task;
-mod time_slice;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -325,11 +324,9 @@ impl Worker {
 
     /// Runs what the schedule gives this thread, until it is told to end.
     fn run_tasks(&'static self, py: Python<'_>, me: &Sleeper, mut started: Option<Box<task::Started>>) {
-        let mut stretch = time_slice::Stretch::new();
         loop {
             let finished = started.take().map(|started| task::run(py, self, *started));
             self.schedule.lock().rest(finished, me);
-            stretch.note_task_end();
             // A handler that a task has left behind has nobody to raise to.
             let wake = loop {
                 match self.sleep_through_signals(py, me) {
