@@ -14,9 +14,9 @@ use super::preloads::Preload;
 use super::{Environment, ForkServers, Forked, News, Server};
 
 /// Nobody waits for a server that has been importing for this long. It may never finish.
-const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(15);
 /// An older worker is not replaced by a warmer one, as its tasks may have cached something dearer than an import.
-const YOUNG_FOR: Duration = Duration::from_secs(10);
+const YOUNG_FOR: Duration = Duration::from_secs(15);
 
 /// A worker that has yet to be forked.
 pub struct Order {
