@@ -19,6 +19,6 @@ def test_every_function_is_in_the_file_that_is_named_with_it():
     missing = [
         (function, path)
         for function, path in named
-        if not re.search(rf"\bfn {function}\b", (ROOT / "crates" / path).read_text())
+        if not re.search(rf"\b(fn|enum) {function}\b", (ROOT / "crates" / path).read_text())
     ]
     assert missing == []
