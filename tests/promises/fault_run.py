@@ -106,7 +106,7 @@ def main() -> bool:
         return True
     kept = True
     for seed in options.seeds:
-        folder = Path(tempfile.mkdtemp(prefix=f"faults-{seed}-", dir=options.dir))
+        folder = Path(tempfile.mkdtemp(prefix=f"faults-{seed}-", dir=options.dir)).resolve()
         again = [sys.executable, *sys.argv, "--seeds", str(seed), "--play", folder]
         prefix = ["setpriv", "--pdeathsig", "KILL", *(["unshare", "--net"] if routed else [])]
         played = subprocess.run([*prefix, *again], check=False).returncode == 0

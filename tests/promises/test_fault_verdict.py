@@ -352,6 +352,13 @@ def leave_a_pinned_node(d, lasts):
     d.task_row(d.during, role="tree", task="a backup", pinned="n3")
 
 
+def back_up_the_top_task(d, how, after, mode="marked"):
+    """It is on n0, which is harmed 0.1 s into the pause."""
+    d.fault(how, "n0")
+    top = {"task": d.find(role="route").task, "role": "route", "mode": mode}
+    d.task_row(d.pause.begun + after, **top, mark="start", attempt=2, node="n3")
+
+
 def copy_after_a_mishap(d, role):
     d.add("mishap", d.during - 0.1, role=role)
     d.task_row(d.during, task="a copy", mark="start")
@@ -533,6 +540,10 @@ DOCTORINGS = {
         lambda d: leave_a_pinned_node(d, lasts=2),
         lambda d: [d.task_row(d.during + later, role="once", task="once") for later in (0, 1)],
     ],
+    "marked_tasks_and_those_above_a_pause_get_no_backup": [
+        lambda d: back_up_the_top_task(d, "freeze", 1),
+        lambda d: back_up_the_top_task(d, "cut", 1, mode="caught"),
+    ],
     "a_drain_ends_and_runs_nothing_twice": [
         lambda d: d.add("drained", d.during, error="timed out"),
         lambda d: (
@@ -564,6 +575,8 @@ ALLOWED = [
     lambda d: restart_after_a_mishap(d, "client"),
     lambda d: retry_long_after_a_failure(d, attempt=2),
     lambda d: leave_a_pinned_node(d, lasts=5),
+    lambda d: back_up_the_top_task(d, "freeze", 3.5),
+    lambda d: back_up_the_top_task(d, "kill", 1),
     lambda d: time_out_above_untidy_tasks(d, "route"),
     lambda d: (
         time_out_above_untidy_tasks(d, "route", "leg"),

@@ -13,6 +13,7 @@ PARTS = {
     "plain": clients.plain,
     "drowsy": clients.plain,
     "neighbour": neighbour.neighbour,
+    "steady": clients.steady,
     "saved": clients.saved,
     "watch": clients.watch,
     "audit": clients.audit,

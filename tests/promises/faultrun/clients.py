@@ -1,6 +1,7 @@
 """Undebugged clients: plain jobs, saved jobs, a watch on the members, and the closing audit."""
 
 import contextlib
+import functools
 import itertools
 import random
 import time
@@ -50,6 +51,22 @@ def plain(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) ->
         list(pool.map(play, range(THREADS)))
     for entry in held:
         get(*entry)
+
+
+def steady(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) -> None:
+    """Launches unpinned tasks without waiting for earlier ones, so every silence meets backups."""
+
+    def play(job):
+        with contextlib.suppress(Exception):
+            ref = workload.unpinned.remote(job, draw.random() < 0.2)
+            for read in workload.unbox.remote([ref]), ref:
+                get = functools.partial(hopstep.get, read)
+                caller.call("get", get, lambda got: got[:2], ref=job.label, answer=job.label)
+
+    with ThreadPoolExecutor(256) as pool:
+        for number in itertools.takewhile(lambda _: caller.running(), itertools.count()):
+            pool.submit(play, Job(str(caller.folder), f"{caller.actor}-{number}", nodes))
+            time.sleep(0.04)
 
 
 def saved(caller: record.Caller, draw: random.Random, nodes: tuple[str, ...]) -> None:

@@ -78,6 +78,8 @@ def report(folder: Path, faults: Path | None = None) -> bool:
     print("  errors:", dict(Counter(call.error for call in history.calls if call.error)))
     print("  events:", dict(Counter(row.event for row in history.rows["event"])))
     print(f"  pauses: {len(history.pauses)}, of which {len(list(verdict.losses(history)))} lost")
+    shared = sum(row.kind == "reads" for row in rows)
+    print(f"  backups: about {len(list(verdict.backups(history)))}; values compared: {shared}")
     harmed = {name for fault in history.faults if fault.whom != "engineer" for name in fault.names}
     if missing := harmed - {part.stem for part in folder.rglob("*.jsonl")}:
         print("  harmed nodes whose part of the record is missing:", *sorted(missing))

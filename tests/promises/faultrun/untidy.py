@@ -7,6 +7,7 @@ result of another call returns a wrong answer.
 import asyncio
 import concurrent.futures
 import datetime
+import hashlib
 import os
 import random
 import time
@@ -20,6 +21,7 @@ from hopstep.exceptions import GetTimeoutError, TaskTimeoutError, WorkerCrashedE
 
 from .workload import (
     GET_TIMEOUT,
+    TABLE,
     Job,
     name_of,
     note,
@@ -54,6 +56,17 @@ def samples():
     return numpy.random.default_rng().random(4)
 
 
+def rates(first: int):
+    """Large enough for a node to share it between its tasks."""
+    import numpy
+
+    return numpy.arange(first, first + TABLE)
+
+
+def is_large(given: object) -> bool:
+    return getattr(given, "shape", None) == (TABLE,)
+
+
 def seed():
     return noise.getrandbits(30)
 
@@ -77,6 +90,9 @@ ARGUMENTS = {
     "numpy": lambda job: samples(),
     "pandas": lambda job: table(),
     "closure": lambda job: seed(),
+    "shared array": lambda job: hopstep.put(rates(0)),
+    "new shared array": lambda job: hopstep.put(rates(seed())),
+    "large array": lambda job: rates(0),
 }
 ORDERS = ("fixed", "shuffled", "completion")
 LAUNCHES = ("remote", "remote", "submit", "returned", "threads")
@@ -106,7 +122,7 @@ class Habits:
         kinds = [*ARGUMENTS, "constant", "closure", "dict order"]
         return cls(
             draw.choice(kinds),
-            draw.choice(("constant", "constant", "time", "dict order", "put")),
+            draw.choice(("constant", "constant", "time", "dict order", "put", "shared array")),
             draw.choice(ORDERS),
             draw.choice(LAUNCHES),
             draw.choice(WAITS if mode == "marked" else UNMARKED_WAITS),
@@ -125,6 +141,8 @@ def echo(given: object) -> str:
         given = given[0]
     if isinstance(given, hopstep.ObjectRef):
         given = hopstep.get(given)
+    if is_large(given):
+        return hashlib.sha256(given).hexdigest()
     return repr(sorted(given) if isinstance(given, set) else given)
 
 
@@ -271,8 +289,10 @@ def priced(job, index, given):
     with own_state(job, f"rate{index}"):
         value = 10 * (index + 1)  # @priced
         note(job, f"rate{index}", "line")
-    me = hopstep.current()
-    return {"value": value, "echo": echo(given), "run": [me.task_id, me.attempt]}
+    me, seen = hopstep.current(), echo(given)
+    if is_large(given):
+        given += 1  # No other reader may see this.
+    return {"value": value, "echo": seen, "run": [me.task_id, me.attempt]}
 
 
 def rivals(job: Job, seconds: float) -> list[hopstep.ObjectRef]:

@@ -62,6 +62,8 @@ class UntidyVisit(Visit):
     def roam(self):
         """Sits in a leaf through a whole fault, and then leaves, resumes or follows."""
         stop = self.reach_fare(lambda: self.launch(untidy.quote, untidy.ANSWER))
+        if self.job.habits.argument.endswith("array"):
+            self.look(stop, "given.fill(0)", "None")
         self.hold(9)
         ending = self.draw.choice(("detach", "resume", "follow"))
         if ending == "follow" and not self.job.habits.failure:

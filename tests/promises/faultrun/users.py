@@ -50,7 +50,7 @@ class Users:
         self.names = {node["address"]: node["name"] for node in status["nodes"]}
         record.write(self.folder, "names", names=self.names)
         threading.Thread(target=self._watch_load, daemon=True).start()
-        crowd = {"plain": 2, "drowsy": 1, "saved": 3, "engineer": engineers}
+        crowd = {"plain": 2, "drowsy": 1, "steady": 1, "saved": 3, "engineer": engineers}
         for part, count in (crowd | {"neighbour": neighbours}).items():
             for index in range(count):
                 self.start(f"{part}{index}")

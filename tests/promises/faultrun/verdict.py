@@ -25,6 +25,8 @@ RESEND = 2.0
 """Seconds that TCP may take to send again, after a cut too short to cost a node its life."""
 RACE = 2.0
 """Seconds that the slow task of a race takes."""
+BACKUP = 2.0
+"""Seconds into a silence in which a new attempt can only be a backup, as nobody is evicted yet."""
 MOST_ATTEMPTS = 20
 """More than the longest outage can explain, at one for each timeout."""
 READS = ("get", "result", "audit", "bequeath")
@@ -414,13 +416,13 @@ def a_paused_task_stands_still_and_is_not_copied(history):
 def _news_sets_out(history: History, pause: Pause) -> float:
     """No hold passes an ancestor that has just timed out, until its owner hears of that."""
     above = history.lineage(pause.label, pause.task, pause.attempt).keys() - {pause.task}
-    heard = (row.at for row in _expiries(history, pause) if row.task in above)
+    heard = (row.at for row in _expiries(history, pause.label) if row.task in above)
     return max([pause.begun, *(at for at in heard if at < pause.begun + IN_FLIGHT)])
 
 
-def _expiries(history: History, pause: Pause) -> list[Row]:
+def _expiries(history: History, label: str) -> list[Row]:
     """The session's reports of task timeouts."""
-    events = history.of("event", pause.label)
+    events = history.of("event", label)
     return [row for row in events if row.event == "retrying" and "ran out of" in (row.detail or "")]
 
 
@@ -529,7 +531,7 @@ def callers_of_a_paused_task_wait(history):
                 yield pause, row
         # A retry that starts only after the pause shows its timeout in no other way.
         line = history.lineage(pause.label, pause.task, pause.attempt)
-        for row in _expiries(history, pause):
+        for row in _expiries(history, pause.label):
             troubles = history.troubles(pause.label, row.at, since=row.at - BOUND)
             if row.task in line and begun < row.at < until and not troubles:
                 yield pause, row
@@ -642,6 +644,36 @@ def pinned_tasks_and_those_with_no_retries_get_no_backup(history):
                 yield row
     once = (row for row in history.rows["task"] if row.role == "once")
     yield from _disagreements((row.task, row.at) for row in once)
+
+
+def backups(history: History) -> Iterator[Row]:
+    """Starts of later attempts, early in a silence and with no death to explain them."""
+    for row in history.rows["task"]:
+        if row.mark == "start" and row.attempt > 1:
+            harms = history.harms(row.at - BOUND, row.at)
+            if harms and all(f.how not in KILLS and row.at < f.begun + BACKUP for f in harms):
+                yield row
+
+
+@rule
+def marked_tasks_and_those_above_a_pause_get_no_backup(history):
+    for row in backups(history):
+        sent = history.of("sent", row.label)
+        if not sent or history.of("mishap", row.label) or _expired(history, row.label, row.at):
+            continue
+        detached = [call.at for call in sent if call.op == "detach"]
+        ended = min(detached, default=history.killed.get(sent[0].pid, math.inf))
+        above = any(
+            row.task in history.lineage(row.label, pause.task, pause.attempt)
+            for pause in history.pauses
+            if pause.label == row.label and pause.begun + IN_FLIGHT < row.at < pause.ended
+        )
+        own = (it for it in history.of("task", row.label) if it.task == row.task)
+        left = {it.node for it in own if it.attempt == row.attempt - 1} - {row.node}
+        expired = any(it.task == row.task for it in _expiries(history, row.label))
+        marked = row.mode == "marked" and row.at < ended
+        if (marked or above) and history.harms(row.at, row.at, left) and not expired:
+            yield row
 
 
 @rule

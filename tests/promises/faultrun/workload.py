@@ -17,7 +17,9 @@ from . import record
 TASK_TIMEOUT = 2.0
 GET_TIMEOUT = 1.5
 SHAPES = ("get", "argument", "nested", "returned", "put", "flaky", "raises", "wait")
-SHAPES += ("unpinned", "unpinned", "once", "stuck")
+SHAPES += ("unpinned", "unpinned", "once", "array", "dict", "stuck")
+TABLE = 50_000
+"""Numbers of eight bytes in a large value."""
 SETTINGS = {}
 
 # With no limit on retries, a fault can never excuse a failed job.
@@ -132,6 +134,13 @@ def solve(job, shape, path, node):
         case "unpinned":  # These may get backups, and two readers must still agree.
             ref = tree.options(scheduling_strategy="SPREAD").remote(job, path)
             return compare(job, "tree", ref, hopstep.get(unbox.options(node=node).remote([ref])))
+        case "array" | "dict":  # The same, of a large value that every reader writes to.
+            table = tabulate.options(scheduling_strategy="SPREAD").remote(launch(job, path), shape)
+            readers = [deface.options(node=it).remote(table) for it in (node, node, job.nodes[0])]
+            seen = [*hopstep.get(readers), *(defaced(hopstep.get(table)) for _ in range(3))]
+            for theirs in seen[1:]:
+                note(job, "tree", "compared", "reads", ref=name_of(table), values=[seen[0], theirs])
+            return seen[0]
         case "once":
             with contextlib.suppress(WorkerCrashedError):
                 hopstep.get(once.remote(job))
@@ -170,6 +179,27 @@ def same(value):
 
 
 @task
+def tabulate(result, shape):
+    """Its last number differs on every execution."""
+    import numpy
+
+    numbers = [result[0]] * TABLE + [random.SystemRandom().getrandbits(60)]
+    return numpy.array(numbers) if shape == "array" else dict(enumerate(numbers))
+
+
+def defaced(table) -> list[int]:
+    """Reads both ends of a table, and overwrites them."""
+    seen = [int(table[0]), int(table[TABLE])]
+    table[0] = table[TABLE] = -1
+    return seen
+
+
+@task
+def deface(table):
+    return defaced(table)
+
+
+@task
 def unbox(box):
     return hopstep.get(box[0])
 
@@ -205,6 +235,13 @@ def fail(value):
 def once(job):
     note(job, "once", "start")
     time.sleep(0.05)
+
+
+@hopstep.remote(max_retries=-1, num_cpus=0.25, scheduling_strategy="SPREAD")
+def unpinned(job, is_large):
+    note(job, "unpinned", "start")
+    time.sleep(0.1)
+    return [*stamped(job.label), bytes(8 * TABLE if is_large else 0)]
 
 
 @task
