@@ -7,7 +7,8 @@ In a fault run, a client was frozen for 4 seconds, just before a hold came for i
 It was neither. With no debugger, a client that was frozen while its *result* came timed out too, 4 times of 4. A process that wakes sees the time first, and its sockets only
 at the event loop's next poll. The simulation delivers a frozen peer's messages before its timers, so it could not show this.
 
-A timeout that is found over 100 ms late is now put off once, by 100 ms. That is in the runtime's timers, so nodes and clients have it alike.
+A timeout that is found over 100 ms late is now put off once, by 100 ms. The drivers of nodes and clients ask for that as a turn begins.
+It was first done whenever an alarm rang, and six scenes failed: their jumps in time looked like freezes.
 Polling the sockets once more in each driver would miss a client that has to connect again.
 
 ## An evicted node moved a paused attempt

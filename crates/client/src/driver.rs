@@ -195,7 +195,7 @@ impl Driver {
 
     fn turn(&mut self, asked: Option<RequestId>) {
         let now = Instant::now();
-        self.runtime.set_time(now - self.born);
+        self.runtime.wake(now - self.born);
         let has_news = self.drain_net(now);
         self.read_mailbox(now);
         for moved in self.runtime.host.files.written(&self.thread) {

@@ -80,7 +80,7 @@ impl Driver {
     /// One turn. It is ready only when this life is over.
     pub fn turn(&mut self, context: &mut Context) -> Poll<Result<Ending>> {
         let now = Instant::now();
-        self.runtime.set_time(now - self.born);
+        self.runtime.wake(now - self.born);
         // The control group comes first: an evicted node must do nothing more.
         if let Ready(ending) = self.drain_control(context) {
             return Ready(ending);

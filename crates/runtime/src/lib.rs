@@ -167,6 +167,13 @@ impl<H: Host> Runtime<H> {
         self.arrival_rate.advance(now, self.slots);
     }
 
+    /// `set_time`, for a driver with sockets. A process that wakes from a freeze sees the time before it sees those,
+    /// where a result or a hold may wait.
+    pub fn wake(&mut self, now: Duration) {
+        self.set_time(now);
+        self.timers.put_off_if_stalled(now);
+    }
+
     /// Fires due timers, places ready tasks and fills workers.
     pub fn settle(&mut self) {
         // After a stall, a hold and the timer that it should have stopped come due in the same turn.

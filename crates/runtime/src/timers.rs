@@ -80,19 +80,14 @@ impl<A: Copy + Ord + Hash> Timers<A> {
     }
 
     pub fn pop_due(&mut self, now: Duration) -> Option<Alarm<A>> {
-        let &(at, _) = self.in_order.first().filter(|(at, _)| *at <= now)?;
-        if now - at > STALL {
-            self.put_off_timeouts(now);
-        }
         let &(_, alarm) = self.in_order.first().filter(|(at, _)| *at <= now)?;
         self.cancel(alarm);
         Some(alarm)
     }
 
-    /// A process that wakes from a freeze sees the time before it sees its sockets, where a result or a hold may wait.
-    #[cold]
-    fn put_off_timeouts(&mut self, now: Duration) {
-        if self.put_off_until > now {
+    /// Puts off the timeouts that have come due during a stall.
+    pub fn put_off_if_stalled(&mut self, now: Duration) {
+        if self.next().is_none_or(|at| now <= at.saturating_add(STALL)) || self.put_off_until > now {
             return;
         }
         let due =
