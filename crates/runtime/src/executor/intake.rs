@@ -57,7 +57,7 @@ pub(super) fn has_jobs_enough(rt: &Runtime<impl Host>, client: u64) -> bool {
     // Tasks that ask for less than a CPU fill no slot, however many of them run.
     let is_busy = in_use >= BUSY * rt.slots as f32
         && slots::busy_in_production(rt).all(|(_, worker)| worker.milli_cpus >= 1000);
-    if rt.now >= last.at + if is_busy { GAP_WHILE_BUSY } else { GAP } / rt.slots {
+    if rt.now >= last.at + if is_busy { GAP_WHILE_BUSY } else { GAP } / rt.slots.max(1) {
         return false;
     }
     let mut clients: Vec<_> = starts.iter().filter(|it| is_under_way(rt, it)).map(|it| it.client).collect();
