@@ -189,3 +189,37 @@ def test_a_retry_is_charged_for_the_work_that_brings_it_back_to_its_paused_child
         assert hopstep.get(ref) == answer
     except TaskTimeoutError:
         assert answer == "missed"
+
+
+@hopstep.remote(num_cpus=0, timeout=SLOW - 1, max_retries=1)
+def stalls(attempts):
+    if hopstep.current().attempt <= attempts:
+        time.sleep(PATIENCE)
+
+
+@hopstep.remote(num_cpus=0)
+def pauses_after_stalls(attempts):
+    hopstep.wait([stalls.remote(attempts)])
+    breakpoint()
+    return "in time"
+
+
+@hopstep.remote(num_cpus=0)
+def impatient_when_retried(folder, attempts, timeout):
+    sign_in(folder, "top")
+    ref = pauses_after_stalls.remote(attempts)
+    return or_late(ref, None if hopstep.current().attempt == 1 else timeout)
+
+
+@pytest.mark.parametrize(
+    ("attempts", "timeout", "answer"), [(1, SLOW - 1.5, "in time"), (2, SLOW + 1, "late")]
+)
+def test_an_adopted_task_brings_along_only_the_timeouts_that_no_retry_beat(
+    s, tmp_path, attempts, timeout, answer
+):
+    ref = launch(s, impatient_when_retried, tmp_path, attempts, timeout)
+    stop = s.wait(PATIENCE)
+    kill(tmp_path, "top")
+    eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
+    stop.resume()
+    assert hopstep.get(ref) == answer

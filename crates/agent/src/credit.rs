@@ -10,7 +10,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{AgentMessage, History, Pace, Timeline};
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::objects::Waiter;
+use hopstep_runtime::view::objects::{Waiter, is_lost};
 use hopstep_runtime::view::owner::OwnedState;
 
 pub(crate) use self::owner::{
@@ -29,6 +29,8 @@ use crate::{holds, race};
 pub struct ResultTime {
     pub clock: Clock,
     ended: Option<Time>,
+    /// A value has come, and no source has dated it since. Fetching that again after a fault does not make it later.
+    has_come: bool,
     /// The clock counts every pause that came before the result. Otherwise it is only the real time.
     is_known: bool,
     /// Its launcher's lag at the launch.
@@ -49,9 +51,12 @@ pub struct ResultTime {
 }
 
 impl ResultTime {
-    pub fn end(&mut self, now: Duration) {
+    pub fn end(&mut self, now: Duration, is_lost: bool) {
         self.clock.set_pace(Pace::Normal, now);
-        self.ended = Some(self.clock.read(now));
+        if !self.has_come || is_lost {
+            self.ended = Some(self.clock.read(now));
+        }
+        self.has_come = !is_lost;
     }
 }
 
@@ -129,6 +134,13 @@ pub(crate) fn note_cancellation(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
+/// For a result that a wait finds ready. It may have come before anybody noted when.
+pub(crate) fn note_ready(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    if rt.objects.outcome(id).is_some_and(|outcome| !is_lost(outcome)) {
+        rt.objects.change_debug(id, |object| object.debug.watch_mut().time.has_come = true);
+    }
+}
+
 /// Has the end of a pending result noted.
 pub(crate) fn time_result(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.get(&id).filter(|it| it.outcome.is_none()) else { return };
@@ -159,15 +171,15 @@ pub(crate) fn hear_jobs_lag(
     if let Some(watch) = watch.filter(|watch| watch.paced_by != Some(owner)) {
         watch.time.untold = None;
     }
-    let (now, Some(History { lag, .. })) = (rt.now, history) else { return };
+    let (now, Some(History { lag, setback, .. })) = (rt.now, history) else { return };
     set_result(rt, id, |result| {
-        let by_clock = (result.clock.lag(now) - lag).max(ZERO);
+        let by_clock = (result.clock.lag(now) - (lag - setback)).max(ZERO);
         time(now) - *result.untold.get_or_insert(by_clock) - lag
     });
 }
 
 pub(crate) fn hear_lenders_lag(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, history: History) {
-    let History { lag, lost, saved_job } = history;
+    let History { lag, lost, saved_job, .. } = history;
     let lost = lost + race::stall_just_ended(rt);
     let (now, Some(object)) = (rt.now, rt.objects.get(&id)) else { return };
     let task = object.task.and_then(|task| rt.owner.get(&task));
@@ -205,7 +217,7 @@ fn set_one_result(
     let new = time_of(result);
     let has_lost_more = result.timeline.lost > old_lost + NEGLIGIBLE;
     result.clock.set(new, rt.now);
-    result.is_known = true;
+    (result.is_known, result.has_come) = (true, false);
     if (new - old).abs() <= NEGLIGIBLE && !has_lost_more {
         return readers;
     }
@@ -235,7 +247,13 @@ fn set_one_result(
 pub(crate) fn history_of(rt: &Runtime<impl Host>, id: ObjectId) -> Option<History> {
     let arrival = Some(arrival(rt, id)).filter(|it| it.is_known && it.at != LONG_AGO)?;
     let saved_job = result_time(rt, id)?.saved_job;
-    Some(History { lag: time(rt.now) - arrival.at, lost: arrival.lost, saved_job })
+    Some(History { lag: time(rt.now) - arrival.at, lost: arrival.lost, saved_job, setback: ZERO })
+}
+
+pub(crate) fn history_of_job(rt: &Runtime<impl Host>, job: JobId) -> Option<History> {
+    let history = history_of(rt, job.0.result(0))?;
+    let owned_for = rt.owner.get(&job.0).map(|owned| time(rt.now) - time(owned.debug.launched_at));
+    Some(History { setback: owned_for.map_or(ZERO, |most| (history.lag - most).max(ZERO)), ..history })
 }
 
 /// A borrower may ask long after a pause, or after the result has come.

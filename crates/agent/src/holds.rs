@@ -6,7 +6,7 @@
 
 use hopstep_protocol::debug::{AgentMessage, Elapsed, History, Hold, Pace};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
-use hopstep_runtime::view::objects::Waiter;
+use hopstep_runtime::view::objects::{Waiter, is_lost};
 use hopstep_runtime::view::owner::{self, OwnedState};
 use hopstep_runtime::view::requests;
 use hopstep_runtime::view::room::Children;
@@ -276,10 +276,10 @@ pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: W
 
 #[cold]
 pub(crate) fn on_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: &[Waiter]) {
-    let old = object_pace(rt, id);
+    let (old, is_lost) = (object_pace(rt, id), rt.objects.outcome(id).is_some_and(is_lost));
     let Some(watch) = rt.objects.debug_mut(id).map(|object| object.debug.watch_mut()) else { return };
     let was_late = watch.time.clock.is_late(rt.now);
-    watch.time.end(rt.now);
+    watch.time.end(rt.now, is_lost);
     if let Some(token) = watch.token {
         report_waiting(rt, token, None, "a reader of the result, which is ready".into());
         follow::report_if_produced(rt, token);
@@ -344,7 +344,7 @@ pub(crate) fn on_new_job_watcher(rt: &mut Runtime<impl Host>, job: JobId, watche
 
 fn tell_job_pace(rt: &mut Runtime<impl Host>, job: JobId, watcher: PeerId) {
     if let Some(pace) = rt.saved.running(job).map(|running| running.debug) {
-        let lag = credit::history_of(rt, job.0.result(0));
+        let lag = credit::history_of_job(rt, job);
         tell_agent(rt, watcher, AgentMessage::Pace { object: job.result(), pace, lag });
     }
 }

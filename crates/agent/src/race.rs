@@ -156,8 +156,11 @@ fn holds_out(rt: &Runtime<impl Host>, request: &Request) -> bool {
 #[cold]
 pub(crate) fn on_waiting(rt: &mut Runtime<impl Host>, key: u64) {
     let Some(request) = rt.requests.get(&key).filter(|it| it.debug.keeps_order()) else { return };
-    let objects = request.objects.clone();
+    let (objects, has_clock) = (request.objects.clone(), clock_of(rt, request.by).is_some());
     objects.iter().for_each(|id| credit::time_result(rt, *id));
+    if has_clock {
+        objects.iter().for_each(|id| credit::note_ready(rt, *id));
+    }
     wait_from_behind(rt, key, None);
 }
 

@@ -71,7 +71,7 @@ pub(crate) fn on_attempt_failed(
     if let Some(state) = &mut owned.debug.record {
         state.was_evicted = was_evicted;
     }
-    credit::time_failure(rt, task, loss);
+    credit::time_failure(rt, task, end, retry);
     let Some(marker) = rt.owner.debug_mut(task).and_then(|it| it.debug.marker_mut()) else { return };
     marker.step = None;
     let session = marker.route.session;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{AgentMessage, Elapsed, Start, Timeline};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::owner::AttemptEnd;
 
 use super::{ResultTime, earliest_pending, result_time, saved_job_of, set_result, time_result};
 use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, stands_still, time};
@@ -20,8 +21,10 @@ use crate::state::{attempt_state, change_task, existing_watch};
 /// What only the owner of a result's task knows of its time.
 #[derive(Default)]
 pub struct Attempts {
-    /// When the task would have set out with no fault. An attempt that raises or times out moves it.
+    /// When the task would have set out with no fault. An attempt that raises moves it.
     clean_start: Option<Time>,
+    /// What its attempts that timed out took. That counts as lost unless the last one times out too.
+    timed_out: Time,
     /// When the last attempt would have set out, and how late it did.
     dispatched: Option<(Time, Time)>,
     /// The last attempt was late, and was not told.
@@ -111,8 +114,9 @@ pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor:
         result.timeline.redone = redone;
         result.untold = Some(if is_timed && is_late { ZERO } else { lag });
         let (clean_start, dispatched) = (Some(clean), Some((start, lag)));
+        let is_untimed = is_late && !is_timed;
         result.attempts =
-            Attempts { clean_start, dispatched, is_untimed: is_late && !is_timed, heard_from: None };
+            Attempts { clean_start, dispatched, is_untimed, heard_from: None, ..result.attempts };
         start
     });
     let timeline = time_of_task(rt, task).map(|result| result.timeline).unwrap_or_default();
@@ -196,14 +200,25 @@ fn launch_before_retries(rt: &Runtime<impl Host>, task: TaskId) -> Option<Time> 
     rt.owner.get(&task).filter(|it| it.attempt > 1).map(|it| time(it.debug.launched_at))
 }
 
-/// `is_fault` is false for a failure that the program would have met anyway, whose time is the program's own.
-pub(crate) fn time_failure(rt: &mut Runtime<impl Host>, task: TaskId, is_fault: bool) {
+/// An exception is the program's own, and so is its time. A timeout is only if no retry beats it: otherwise the work
+/// fits, and a fault may be what the attempt was waiting out.
+pub(crate) fn time_failure(rt: &mut Runtime<impl Host>, task: TaskId, end: AttemptEnd, is_retried: bool) {
     let now = rt.now;
     for id in results_of(rt, task) {
         let Some(result) = existing_watch(rt, id).map(|watch| &mut watch.time) else { continue };
-        result.timeline.is_renewed |= is_fault;
-        if !is_fault {
-            result.attempts.clean_start = Some(result.clock.read(now) - result.timeline.lost);
+        let clean = result.clock.read(now) - result.timeline.lost;
+        match (end, result.attempts.clean_start) {
+            (AttemptEnd::TimedOut, Some(start)) if is_retried => {
+                let took = (clean - start).max(ZERO);
+                result.attempts.timed_out += took;
+                set_result(rt, id, |result| {
+                    result.timeline.lost += took;
+                    result.clock.read(now)
+                });
+            }
+            (AttemptEnd::TimedOut, Some(_)) => result.timeline.lost -= result.attempts.timed_out,
+            (AttemptEnd::TimedOut | AttemptEnd::Raised, _) => result.attempts.clean_start = Some(clean),
+            _ => result.timeline.is_renewed = true,
         }
     }
 }

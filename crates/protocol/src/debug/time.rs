@@ -51,4 +51,7 @@ pub struct History {
     pub lost: Time,
     /// The saved job by whose clocks that is. Each starts afresh, so its times mean nothing outside it.
     pub saved_job: Option<JobId>,
+    /// For a saved job: how far a wait for an earlier result has set its clock back past its owner's start.
+    /// That part of `lag` goes when the wait ends.
+    pub setback: Time,
 }

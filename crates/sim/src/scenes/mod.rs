@@ -5,6 +5,7 @@ mod backups;
 mod batches;
 mod bounces;
 mod children;
+mod clocks;
 mod executor;
 mod landings;
 mod last_word;
