@@ -64,6 +64,4 @@ Taking the freeze out would let the slow one meet a deadline, which no undebugge
 So it stays in an adopted attempt's age, as does a wait for a saved job while there is no leader. The simulation now blames faults from the start of the adopted run.
 Before that change this was 4 of 120,000 seeds of the build with many races.
 
-At 78f0b34, no race or deadline went the wrong way in 150,000 fresh storms, but three timeouts fired. 1001128920 followed 26 s with no leader, and looks like the case above.
-In 1001134860 a saved job's new owner gave its first lag while a wait had set the job's clock back, so the client took the clock's return for 47 s of work.
-That is not mended, and 1001093551 is not traced. No million has been run since the change.
+At 78f0b34, no race or deadline went the wrong way in 150,000 fresh storms, but [three timeouts fired](203-three-false-timeouts.md). No million has been run since the change.
