@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Message, Run};
-use hopstep_protocol::{JobId, Mint, Spec, WorkerId};
+use hopstep_protocol::{JobId, Mint, ProcessOptions, Spec, WorkerId};
+use hopstep_runtime::MemoryUse;
 
 use super::executor::Scene;
 use super::{CLIENT, call};
@@ -56,4 +57,27 @@ fn a_result_that_waits_ends_with_its_channel() {
     scene.node.on_peer_lost(CLIENT);
     scene.pass(110 * MS);
     assert_eq!(scene.results(), 0);
+}
+
+#[test]
+fn a_clients_deferred_tasks_take_no_room_from_another() {
+    let (mut scene, mut mint) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT));
+    scene.node.on_memory(MemoryUse { limit: 1, used: 0, left: 1, workers: Vec::new() });
+    for task in std::iter::repeat_with(|| mint.task(1)).take(100) {
+        let mut call = call(task);
+        call.options.process = Some(Box::new(ProcessOptions { memory: 1, ..Default::default() }));
+        call.options.tenant.client = 7;
+        call.options.milli_cpus = 0;
+        let spec = Spec { call, job: JobId(task), depth: 0 }.into();
+        let run = Run { spec, attempt: 1, solo: false, deps: Vec::new(), loans: Vec::new(), marker: None };
+        scene.node.on_message(CLIENT, Message::Run(run));
+    }
+    scene.pass(MS);
+    scene.node.on_message(CLIENT, Message::NeedBlob(super::CODE));
+    scene.pass(2 * MS);
+    let Some((_, Message::Load(load, _))) = scene.node.host.sent.last() else {
+        panic!("its load rides along")
+    };
+    assert_eq!((load.deferred_before(7), load.deferred_before(8)), (99, 0));
+    assert_eq!((load.before(7, 1).0, load.before(8, 1).0), (100, 2));
 }
