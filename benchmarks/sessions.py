@@ -44,6 +44,9 @@ def bench(command: list[object]) -> Any:
         if APART in words:
             at = words.index(APART)
             words[at : at + 2] = "--cluster", stack.enter_context(cluster_apart(int(words[at + 1])))
+            # The nodes of a shared cluster have seen the checkouts' libraries.
+            warm_up = [*words, "--undebugged", "--warmup", "0", "--duration", "3"]
+            subprocess.run(warm_up, check=True, stdout=subprocess.DEVNULL)
         done = subprocess.run(words, capture_output=True, text=True)
     if done.returncode:
         sys.exit(f"{' '.join(words)} failed:\n{done.stderr}{done.stdout[:2000]}")

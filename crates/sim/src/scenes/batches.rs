@@ -75,9 +75,13 @@ fn a_clients_deferred_tasks_take_no_room_from_another() {
     scene.pass(MS);
     scene.node.on_message(CLIENT, Message::NeedBlob(super::CODE));
     scene.pass(2 * MS);
-    let Some((_, Message::Load(load, _))) = scene.node.host.sent.last() else {
-        panic!("its load rides along")
-    };
+    let mut reports = scene
+        .node
+        .host
+        .sent
+        .iter()
+        .filter_map(|(_, it)| if let Message::Load(load, _) = it { Some(load) } else { None });
+    let load = reports.next_back().expect("its load rides along");
     assert_eq!((load.deferred_before(7), load.deferred_before(8)), (99, 0));
     assert_eq!((load.before(7, 1).0, load.before(8, 1).0), (100, 2));
 }
