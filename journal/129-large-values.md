@@ -23,6 +23,6 @@ so is a shallow copy of a dict or list of such values. A worker keeps its last t
 In a tree, a lost node stalls all that are below it, and they would all turn to the source at once. So a node that waits tells its children that it is alive, and only the lost node's own children ask.
 The first design timed whole transfers at the source, and my guess of 20 MB/s was too high: a real transfer outlasted it, and was sent again.
 
-**Not built.**
+**Not built** then. [252](252-values-of-8-gib.md) does both.
 - Code travels as before, from the owner of the first task that needs it.
 - Values are still limited to 256 MiB. A message is assembled in one buffer before anything can refuse it or send it to disk, so 8 GiB needs values to travel in parts.
