@@ -32,7 +32,8 @@ impl Rivals {
         if let Some((own, above)) =
             chain.split_last().filter(|(own, _)| own.attempt > 1 || own.retry_above.is_some())
         {
-            let has_known_parent = above.last().is_some_and(|parent| parent.depth + 1 == own.depth);
+            let has_known_parent =
+                above.last().is_some_and(|parent| parent.depth.saturating_add(1) == own.depth);
             self.0.insert(rival(job, own, own.retry_above, has_known_parent));
         }
     }

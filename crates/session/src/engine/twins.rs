@@ -45,7 +45,7 @@ impl Siblings {
 
     /// Whether an attempt in `new` repeats a call that was made beside the one in `old`.
     pub fn are_apart(&self, old: &[&Who], new: &[&Who]) -> bool {
-        let parent_of = |who: &Who| old.iter().copied().find(|it| it.depth + 1 == who.depth);
+        let parent_of = |who: &Who| old.iter().copied().find(|it| it.depth.saturating_add(1) == who.depth);
         pairs(old, new).any(|(old, new)| self.repeats_sibling(parent_of(old), old, new))
     }
 
