@@ -36,3 +36,13 @@ If the last attempt times out too, all of them count. Only a retry or an adopted
 
 The price is a task that times out by design on its first attempt, by reading its attempt number. Below an adopted task it now counts as quicker than it is.
 I judge that much rarer than a timeout that a fault or a slow service caused, but have no count of either.
+
+## Since
+
+No timeout fired falsely in 50,000 fresh storms and 15,000 seeds. At the old rate that many would have shown one, so the scenes are the evidence.
+Two steps broke a rule, and both do so without these changes:
+
+| seed | what happens |
+|---|---|
+| 1001217079 | A paused task is cut off from its owner as an ancestor's worker dies. Its retry waits and does not adopt it, and after the resume has no retry left. A `follow` of that result fails for the loss, 55 s after it. |
+| 7013700 | A `next` leaves a task with two results. One is read as an argument with no landing, and the step goes on waiting for the other, which is in a saved job's result. |
