@@ -161,3 +161,17 @@ def test_no_reply_waits_behind_a_long_call_of_a_function_that_used_to_block_at_o
         assert hopstep.get(refs, timeout=60) == [0] * 299
         gate.touch()
         assert hopstep.get(long) == 0
+
+
+def test_tasks_of_a_busy_node_with_one_slot_have_every_core(make_cluster):
+    hopstep.shutdown()
+    make_cluster(1, 1)
+    leaf = hopstep.remote(lambda: os.sched_getaffinity(0) == CORES)
+
+    @hopstep.remote
+    def parent():
+        return (
+            all(hopstep.get([leaf.remote() for _ in range(4)])) and os.sched_getaffinity(0) == CORES
+        )
+
+    assert all(hopstep.get([parent.remote() for _ in range(3000)]))

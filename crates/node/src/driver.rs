@@ -26,6 +26,8 @@ use crate::{Ending, admin};
 
 /// While every slot is busy, the network waits this long unless a worker calls, so that batches grow.
 const DOZE: Duration = Duration::from_micros(500);
+/// On a home core each of the node's turns also costs its worker a switch, and the caches.
+const DOZE_AT_HOME: Duration = Duration::from_micros(1500);
 /// An idle node wakes this often, to notice that the control group has lost its majority.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
@@ -111,7 +113,8 @@ impl Driver {
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {
-            self.runtime.host.workers.doorbell().wait(DOZE);
+            let doze = if self.core_claim.has_core() { DOZE_AT_HOME } else { DOZE };
+            self.runtime.host.workers.doorbell().wait(doze);
         }
         Pending
     }

@@ -1,8 +1,8 @@
 //! Keeping a busy node that has one slot on one core. See journal/270-a-home-core.md.
 //!
 //! Its workers take turns, so one core serves them all, with warm caches and no interrupt between cores. The kernel
-//! would wake each wherever it last ran, behind another node's work. So the node claims a home core, and a worker is
-//! pinned there while it sleeps. No code of a task ever runs pinned.
+//! would wake each wherever it last ran, behind another node's work. So the node claims a home core and runs there, and
+//! a worker is pinned there while it sleeps. No code of a task ever runs pinned.
 
 use std::cell::Cell;
 use std::os::linux::net::SocketAddrExt;
@@ -11,14 +11,16 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// A claim is kept for this long after the node was last busy.
 const LINGER: Duration = Duration::from_millis(200);
 
 thread_local! {
-    /// Whether a `CoreClaim` has changed this thread's policy.
+    /// Whether `set_batch` has changed this thread's policy.
     static IS_BATCH: Cell<bool> = const { Cell::new(false) };
+    /// The cores that this thread may use, while it is pinned to one.
+    static ALLOWED: Cell<Option<CpuSet>> = const { Cell::new(None) };
 }
 
 /// The node's home core plus one, or zero for none. It lives in memory that the node shares with its workers.
@@ -26,19 +28,13 @@ thread_local! {
 pub struct HomeCore(AtomicU32);
 
 impl HomeCore {
-    /// Runs `sleep` with the calling thread pinned to the home core, if there is one and it may use that.
+    /// Runs `sleep` with the calling thread pinned to the home core, if there is one.
     pub fn sleep_at_home<T>(&self, sleep: impl FnOnce() -> T) -> T {
-        let home = (self.0.load(Relaxed) as usize).checked_sub(1).filter(|core| *core < CpuSet::MAX_CPU);
-        let Some((home, allowed)) = home.and_then(|home| Some((home, sched_getaffinity(None).ok()?))) else {
-            return sleep();
-        };
-        let mut only = CpuSet::new();
-        only.set(home);
-        let is_pinned = allowed.is_set(home) && sched_setaffinity(None, &only).is_ok();
+        let home = (self.0.load(Relaxed) as usize).checked_sub(1);
+        set_batch(home.is_some());
+        home.into_iter().for_each(pin);
         let woken = sleep();
-        if is_pinned {
-            let _ = sched_setaffinity(None, &allowed);
-        }
+        unpin();
         woken
     }
 }
@@ -53,31 +49,65 @@ pub struct CoreClaim {
 }
 
 impl CoreClaim {
-    /// Call this in every turn. A busy node also stops preempting its workers, so that each of its turns takes more.
+    /// Call this in every turn.
     pub fn update(&mut self, home: &HomeCore, now: Duration, is_busy: bool) {
         if is_busy && self.until.replace(now + LINGER).is_none() {
-            let claimed = claim_a_core();
-            home.0.store(claimed.as_ref().map_or(0, |(core, _)| *core as u32 + 1), Relaxed);
-            self.name = claimed.map(|(_, name)| name);
-            IS_BATCH.set(change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH));
+            set_batch(true);
+            if let Some((core, name)) = claim_a_core() {
+                home.0.store(core as u32 + 1, Relaxed);
+                self.name = Some(name);
+                pin(core);
+            }
         } else if self.until.is_some_and(|until| now >= until) {
             home.0.store(0, Relaxed);
             *self = Self::default();
-            if IS_BATCH.take() {
-                change_policy(0, libc::SCHED_BATCH, libc::SCHED_OTHER);
-            }
+            set_batch(false);
+            unpin();
         }
+    }
+
+    pub fn has_core(&self) -> bool {
+        self.name.is_some()
     }
 }
 
-/// For starting a process, which would inherit a busy node's policy.
-pub(crate) fn with_own_policy<T>(start: impl FnOnce() -> T) -> T {
-    let was_batch = IS_BATCH.get() && change_policy(0, libc::SCHED_BATCH, libc::SCHED_OTHER);
+/// For starting a process, which would inherit a busy node's policy and its one core.
+pub(crate) fn unconfined<T>(start: impl FnOnce() -> T) -> T {
+    let (was_batch, home) = (IS_BATCH.get(), ALLOWED.get().map(|_| sched_getcpu()));
+    set_batch(false);
+    unpin();
     let started = start();
-    if was_batch {
-        change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH);
-    }
+    set_batch(was_batch);
+    home.into_iter().for_each(pin);
     started
+}
+
+/// Under `SCHED_BATCH` a thread that wakes preempts nobody, so each of the turns on a core gets more done.
+fn set_batch(is_batch: bool) {
+    match (IS_BATCH.get(), is_batch) {
+        (false, true) => IS_BATCH.set(change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH)),
+        (true, false) => {
+            change_policy(0, libc::SCHED_BATCH, libc::SCHED_OTHER);
+            IS_BATCH.set(false);
+        }
+        _ => {}
+    }
+}
+
+/// It does nothing unless the thread may use that core.
+fn pin(core: usize) {
+    let allowed = sched_getaffinity(None).ok().filter(|cores| core < CpuSet::MAX_CPU && cores.is_set(core));
+    ALLOWED.set(allowed.filter(|_| {
+        let mut only = CpuSet::new();
+        only.set(core);
+        sched_setaffinity(None, &only).is_ok()
+    }));
+}
+
+fn unpin() {
+    if let Some(allowed) = ALLOWED.take() {
+        let _ = sched_setaffinity(None, &allowed);
+    }
 }
 
 fn claim_a_core() -> Option<(usize, UnixDatagram)> {
@@ -117,11 +147,12 @@ mod tests {
 
     #[test]
     fn a_node_that_is_no_longer_busy_gives_everything_back() {
-        let (home, mut claim, before) = (HomeCore(AtomicU32::new(0)), CoreClaim::default(), policy());
+        let freedom = || (policy(), sched_getaffinity(None).unwrap());
+        let (home, mut claim, before) = (HomeCore(AtomicU32::new(0)), CoreClaim::default(), freedom());
         claim.update(&home, Duration::ZERO, true);
         assert_ne!(policy(), libc::SCHED_OTHER);
-        assert_eq!(with_own_policy(policy), before);
+        assert_eq!(unconfined(freedom), before);
         claim.update(&home, LINGER, false);
-        assert_eq!((policy(), home.0.load(Relaxed)), (before, 0));
+        assert_eq!((freedom(), home.0.load(Relaxed)), (before, 0));
     }
 }

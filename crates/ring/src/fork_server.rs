@@ -63,7 +63,7 @@ impl ForkServer {
     pub fn spawn(mut command: Command) -> io::Result<Self> {
         let (socket, theirs) = socket_pair()?;
         Ok(Self {
-            process: crate::cores::with_own_policy(|| command.stdin(theirs).spawn())?,
+            process: crate::cores::unconfined(|| command.stdin(theirs).spawn())?,
             socket,
             backlog: VecDeque::new(),
         })
