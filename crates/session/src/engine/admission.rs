@@ -29,6 +29,16 @@ impl Engine {
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
+        // A match spends its catch, so it must not be held and then passed for what a sweep finds.
+        if self.matches.has(stop.at())
+            && self.is_being_swept(stop.job)
+            && is_unconfirmed(&self.retries.fates.chain(stop.chain()))
+        {
+            return self.after_sweep(stop.job, move |engine| match engine.matches.has(stop.at()) {
+                true => engine.on_paused(from, stop.raw),
+                false => engine.let_go(from, id),
+            });
+        }
         let disposition = self.judge(stop.chain());
         if disposition != Disposition::Counts {
             return self.drop_stale(&stop, disposition);

@@ -56,6 +56,10 @@ impl Matches {
             .map(|it| it.job)
     }
 
+    pub fn has(&self, at: AttemptAt) -> bool {
+        self.waiting.values().any(|it| it.at == at)
+    }
+
     pub fn next_deadline(&self) -> Option<Duration> {
         self.waiting.values().any(|it| it.stage != Stage::Taken).then_some(self.next_round)
     }

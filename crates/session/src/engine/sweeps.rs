@@ -87,9 +87,13 @@ impl Engine {
         self.begin_sweep();
     }
 
+    pub(super) fn is_being_swept(&self, job: JobId) -> bool {
+        self.sweeps.jobs.contains(&job)
+    }
+
     /// At once, unless the job is being swept.
     pub(super) fn after_sweep(&mut self, job: JobId, then: impl FnOnce(&mut Self) + Send + 'static) {
-        if self.sweeps.jobs.contains(&job) { self.sweeps.waiting.push(Box::new(then)) } else { then(self) }
+        if self.is_being_swept(job) { self.sweeps.waiting.push(Box::new(then)) } else { then(self) }
     }
 
     fn begin_sweep(&mut self) {

@@ -177,3 +177,26 @@ fn a_stop_in_a_job_that_is_being_left_marks_its_ancestors_again() {
     let is_attach = |it: &Command| matches!(it, Command::Attach { job: JOB, passive: true });
     assert!(bench.sent().iter().any(|(peer, command)| *peer == client() && is_attach(command)));
 }
+
+#[test]
+fn a_match_that_is_passed_for_what_the_sweep_finds_does_not_spend_its_catch() {
+    for is_repeated in [false, true] {
+        let mut bench = matched_on(&[N1]);
+        let mut own = Who { depth: 2, ..who(1, N1) };
+        own.fingerprint.is_parentless = true;
+        owner_passes_it_to(&mut bench, &[]);
+        is_reached(&mut bench, own.clone());
+        bench.pass(SECOND / 4);
+        assert_eq!(takes(&mut bench), [(N1, true)]);
+        bench.tell(N1, paused(std::slice::from_ref(&own), 1, Reason::Caught, None));
+        if is_repeated {
+            let retry_above = Some(who(5, N2).at);
+            let rival =
+                Rival { job: JOB, depth: 2, function: own.function, retry_above, has_known_parent: false };
+            bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Found(rival))));
+        }
+        bench.pass(SECOND);
+        assert_eq!(bench.collect().is_some(), !is_repeated);
+        assert_eq!(bench.engine.catches().len(), usize::from(is_repeated));
+    }
+}
