@@ -147,7 +147,9 @@ fn consider_job(
 ) -> bool {
     let Some(origin) = spec.call.options.origin.as_deref().and_then(Origin::of_job) else { return false };
     let is_concerned = |key: &&(PeerId, JobId)| {
-        origin.may_repeat(&rt.agent.guards.0[*key].guard.origin) && listing::may_see(rt, key.0, spec)
+        let guarded = &rt.agent.guards.0[*key].guard.origin;
+        (origin.may_repeat(guarded) || !has_started && origin.is_repeated_by(guarded))
+            && listing::may_see(rt, key.0, spec)
     };
     let concerned: Vec<_> = guards.iter().filter(is_concerned).collect();
     let leaves = concerned.first().and_then(|_| leaves_of(rt, spec.job.0));

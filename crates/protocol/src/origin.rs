@@ -76,6 +76,12 @@ impl Origin {
         }
     }
 
+    /// Whether an earlier attempt of `later`'s submitter has submitted this one. It may run on beside its backup.
+    pub fn is_repeated_by(&self, later: &Self) -> bool {
+        let submitter = |origin: &Self| origin.submitters().next().map(|it| it.task);
+        submitter(self) == submitter(later) && later.may_repeat(self)
+    }
+
     /// The ancestors in each job, from the innermost job out.
     fn by_job(&self) -> impl Iterator<Item = &[Ancestor]> {
         self.0.split_inclusive(|it| it.submitted.is_some()).rev()
@@ -109,6 +115,8 @@ mod tests {
         assert!(!origin(&[(1, 6, 2, 2, Some("f"))]).may_repeat(&old), "a sibling's retry");
         assert!(!origin(&[(2, 2, 0, 2, Some("f"))]).may_repeat(&old), "another job");
         assert!(!old.may_repeat(&origin(&[(1, 5, 2, 2, Some("f"))])), "the earlier attempt");
+        assert!(old.is_repeated_by(&origin(&[(1, 5, 2, 2, Some("f"))])));
+        assert!(!old.is_repeated_by(&origin(&[(1, 1, 0, 2, Some("f"))])), "another task's retry");
 
         let below_retry = |task| origin(&[(1, 1, 0, 2, None), (1, task, 1, 1, Some("f"))]);
         assert!(!below_retry(3).may_repeat(&below_retry(3)));
