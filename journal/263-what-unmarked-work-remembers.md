@@ -6,7 +6,7 @@ An attach cannot learn what a task did before it came. Two faults followed from 
 
 - A loop `for x: get(f.remote(x))` was attached midway, and its machine died. The retry's first launch repeated a call that nobody had recorded, so it
   [waited as a twin](221-a-sibling-needs-evidence.md). The retry never came to the paused call, and a detach ran that task again. 0.3.0 adopted it.
-- A child took `ref.hex()` before the attach. Its parent was adopted with [the retry's ref](215-one-value-for-an-id.md), and returned the old id's text.
+- A child took `ref.hex()` before the attach. Its parent was adopted with [the retry's ref](210-one-value-for-an-id.md), and returned the old id's text.
 
 ## The rule
 

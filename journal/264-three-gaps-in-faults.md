@@ -42,3 +42,13 @@ A model-made review found four excuses of the oracle too wide. Each now has its 
 | A timeout behind a `submit`, with no leader | while a `submit` on that node is open |
 
 30,000 seeds and 30,000 storms broke none of them.
+
+The review also asked that `MachineLost` never be allowed after a mere raise. With that rule, 10 of 100,000 storms failed: the step followed a ref that the raised attempt had lost.
+The error is explicit and its text is true, so the excuse stays, and is counted.
+
+## Two more, from the last checks
+
+- **A catch was spent on a stop that was never shown.** On real processes, a parentless match was counted, and then passed for what the sweep found. Its retry ran through.
+  Such a stop is now judged after the sweep, and only then counted.
+- **An earlier attempt submitted a job after its backup's had paused** (storm 1510047338 at 7b037a7). A guard held only later attempts' jobs.
+  It now also holds one that an earlier attempt of the same task submits, if that has not started.

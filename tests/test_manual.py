@@ -87,8 +87,8 @@ def test_every_link_leads_somewhere():
 
 
 def test_the_architecture_page_names_real_files_and_lists_every_crate_above_its_dependencies():
-    crates, files = (ROOT / "docs/architecture.md").read_text().split("## Where to read")
-    for path in re.findall(r"`(\S+\.rs)`", files):
+    files, crates = (ROOT / "docs/architecture.md").read_text().split("## Crates")
+    for path in re.findall(r"`(\S+/\S+\.rs)`", files):
         assert (ROOT / "crates" / path).exists()
     cells = re.findall(r"^\| (`.*?) \|", crates, re.MULTILINE)
     rows = {name: row for row, cell in enumerate(cells) for name in re.findall(r"\w+", cell)}

@@ -77,6 +77,7 @@ IMPATIENT = """
     def slow(gate):
         while not os.path.exists(gate):
             time.sleep(0.01)
+        breakpoint()
         return 7
 
     print(hopstep.get(slow.remote(sys.argv[2]), timeout=8))
@@ -93,8 +94,8 @@ def test_a_client_that_wakes_reads_what_has_come_before_it_times_out(
         if news == "hold":
             s.attach(task.job_id)
         client.send_signal(signal.SIGSTOP)
-        stop = s.pause(task.task_id) if news == "hold" else None
         gate.touch()
+        stop = s.wait(PATIENCE) if news == "hold" else None
         freeze(client, 9)
         if stop:
             time.sleep(1)

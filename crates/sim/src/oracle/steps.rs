@@ -255,7 +255,12 @@ impl Oracle {
                 let child = step.and_then(|it| {
                     if let Goal::Child { task, .. } = it.goal { self.script_of(task) } else { None }
                 });
-                (was_harmed || is_flaky) && blame != Some(false)
+                was_harmed && blame != Some(false)
+                    || excuse!(
+                        self,
+                        "steps that fail for work that a raise has lost",
+                        is_flaky && blame != Some(false)
+                    )
                     || child.is_some_and(|child| self.names_evicted_host(why, child))
                     || excuse!(
                         self,
