@@ -30,12 +30,15 @@ impl Engine {
             return self.let_go(from, id);
         };
         // A match spends its catch, so it must not be held and then passed for what a sweep finds.
-        if self.matches.has(stop.at())
+        if stop.step.is_none()
+            && self.matches.has(stop.at())
             && self.is_being_swept(stop.job)
             && is_unconfirmed(&self.retries.fates.chain(stop.chain()))
         {
             return self.after_sweep(stop.job, move |engine| match engine.matches.has(stop.at()) {
                 true => engine.on_paused(from, stop.raw),
+                // A step has come to it meanwhile.
+                false if engine.stops.held().any(|it| it.at() == stop.at()) => {}
                 false => engine.let_go(from, id),
             });
         }

@@ -200,3 +200,20 @@ fn a_match_that_is_passed_for_what_the_sweep_finds_does_not_spend_its_catch() {
         assert_eq!(bench.engine.catches().len(), usize::from(is_repeated));
     }
 }
+
+#[test]
+fn a_match_that_a_step_comes_to_during_the_sweep_stays_paused() {
+    let mut bench = matched_on(&[N1]);
+    let other = bench.stop_at(&[who(7, N3)]);
+    let (call, step) = bench.step(&other, Motion::Next);
+    let mut own = Who { depth: 2, ..who(1, N1) };
+    own.fingerprint.is_parentless = true;
+    owner_passes_it_to(&mut bench, &[]);
+    is_reached(&mut bench, own.clone());
+    bench.pass(SECOND / 4);
+    bench.tell(N1, paused(std::slice::from_ref(&own), 1, Reason::Caught, None));
+    bench.tell(N1, paused(&[own], 1, Reason::Pause, Some(step)));
+    bench.pass(SECOND);
+    assert!(bench.reply(call).is_some());
+    assert!(!bench.sent().iter().any(|sent| matches!(sent, (N1, Command::Move { .. }))));
+}
