@@ -40,7 +40,7 @@ Sixteen one-slot nodes in a closed loop, with no sessions.
 | H, and [batches](170-batches-that-form.md) with their hold of 2 ms | 2,644 | 34,469 | 102 |
 | H, and **the batches' placement with no hold** | 2,797 | 43,439 | 90 |
 
-So a home core gives 6%, the node's policy 6%, and placement 12%. The workers' policy and pinning the node give nothing. Huge pages for `malloc` gave 3%,
+So a home core gives 6%, the node's policy 6%, and placement 12%. The workers' policy and pinning the node seemed to give nothing, which was a wrong reading (below). Huge pages for `malloc` gave 3%,
 and higher thresholds for trimming 2%, both within the noise.
 
 **Part of placement's gain is that more children stay at home:** 61% changed node, against 94%. At 20,000 tasks a second in an open loop it fell to 41%, which breaks the
@@ -57,11 +57,35 @@ benchmark's rule and is not what `SPREAD` asks for. So at most two in five of th
 
 The last figures for 20,000 a second have the workers' policy too.
 
+## A second pass
+
+Those three, as committed in ff8320c, gave 0.91 of 0.3.0 in three alternated runs (3,057, 3,130 and 3,057 against 3,505, 3,373 and 3,340). The next trial is 19aed61, with 60 sessions.
+The host's speed changed by 12% during it, so these are shares of CPU in task code, which follow the rate per core but do not drift.
+
+| variant | % in task code |
+|---|---|
+| 0.3.0 | 53.8; 54.3 |
+| ff8320c | 50.1; 51.5 |
+| workers under `SCHED_BATCH` | 50.4 |
+| a packet costs three times as much | 49.4 |
+| **a doze of 1.5 ms** | 53.0 |
+| **the workers' policy, and the node pinned at home** (W) | 54.1 |
+| W, and workers stay pinned | 56.0 |
+| W, and dearer packets | 53.2 |
+| that, and 8 jobs a slot | 53.8 |
+| that, with 4 jobs, a doze of 2 ms and a tick of 2 ms | 53.9 |
+
+I had dropped the workers' policy and the node's pin because neither gave anything in the first pass. There each was taken from a variant in which the node still preempted its workers.
+They pay only together with the node's policy: then no wake-up crosses cores or interrupts a turn.
+
+Pinning at every sleep was then 2.6% of all CPU. Pinning only a worker that finds itself elsewhere gave 55.1 and 54.9% in task code, against 51.7 and 53.2, and 52.4 and 54.7 when it
+stayed pinned for four sleeps. Those were 8 nodes on a busy host.
+
 ## Choice
 
 A busy one-slot node claims a core by binding its name as an abstract socket, so nodes on one host never pick the same and a dead node frees its own. A worker is pinned
 there only while it sleeps. Staying pinned gave 3% more, and was dropped because a task, its subprocesses and native thread pools would see one core.
-Debug workers are left out, as pinning them lengthened steps. The policy beat the doze on latency. A node with a light client does none of this.
+Debug workers are left out, as steps were slower in the runs that pinned them. The node runs there too, and dozes for 1.5 ms. A node with a light client does none of this.
 
 With several slots, following cost more than it gave and a home gave nothing, so those nodes leave it all to the kernel. Following is deleted.
 
@@ -79,4 +103,4 @@ with over 300 processes taking turns, but these machines have no counters to sho
 
 ## A stale layout
 
-[The linker's list](100-code-layout.md) was still 0.3.0's, and most of its names were gone. It is renewed. Its gain was not timed apart.
+[The linker's list](100-code-layout.md) was still 0.3.0's, and most of its names were gone. It is renewed, from the build with the debugger alone. Its gain was not timed apart.
