@@ -6,11 +6,36 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-/// Up to this much always stays in memory.
+/// Up to this much stays in memory while the size of the whole is not known.
 const MEMORY_BYTES: usize = 256 << 20;
+/// A whole that is known to be no larger always stays in memory.
+const SMALL_BYTES: usize = 4 << 20;
+
+/// What all the larger spools in memory will come to. Many that each fit must not fill it together.
+static RESERVED: AtomicUsize = AtomicUsize::new(0);
+
+#[derive(Default)]
+struct Reservation(usize);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        RESERVED.fetch_sub(self.0, Relaxed);
+    }
+}
+
+/// The reservation lasts for as long as the bytes do.
+struct Reserved(Vec<u8>, #[expect(dead_code)] Reservation);
+
+impl AsRef<[u8]> for Reserved {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
 
 /// Where files go, and the most that may stay in memory. Only a node sets it.
 static ROOM: Mutex<Option<(PathBuf, u64)>> = Mutex::new(None);
@@ -25,6 +50,7 @@ pub struct Spool {
     memory: Vec<u8>,
     file: Option<File>,
     length: usize,
+    reservation: Reservation,
 }
 
 impl Spool {
@@ -40,12 +66,17 @@ impl Spool {
     pub fn append(&mut self, part: &[u8], expected: Range<usize>) -> io::Result<()> {
         let least = expected.start.max(self.length + part.len());
         // It is decided once, so that little has to be moved.
-        if least > MEMORY_BYTES && self.length <= MEMORY_BYTES && self.file.is_none() {
+        let is_large = least > MEMORY_BYTES || expected.start > SMALL_BYTES;
+        if is_large && self.reservation.0 == 0 && self.file.is_none() {
             let room = ROOM.lock().expect("nothing panics under this lock").clone();
-            if let Some((folder, _)) = room.filter(|(_, memory_bytes)| expected.end as u64 > *memory_bytes) {
+            let wanted = RESERVED.load(Relaxed).saturating_add(expected.end) as u64;
+            if let Some((folder, _)) = room.filter(|(_, memory_bytes)| wanted > *memory_bytes) {
                 self.file
                     .insert(tempfile::tempfile_in(folder)?)
                     .write_all(&std::mem::take(&mut self.memory))?;
+            } else {
+                RESERVED.fetch_add(least, Relaxed);
+                self.reservation = Reservation(least);
             }
         }
         match &mut self.file {
@@ -70,7 +101,8 @@ impl Spool {
         match self.file {
             // SAFETY: the file has no name, and nothing writes to it any more.
             Some(file) => Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }?)),
-            None => Ok(self.memory.into()),
+            None if self.reservation.0 == 0 => Ok(self.memory.into()),
+            None => Ok(Bytes::from_owner(Reserved(self.memory, self.reservation))),
         }
     }
 }
@@ -89,5 +121,15 @@ mod tests {
             assert_eq!(spool.copy(1..4).unwrap(), "bcd");
             assert_eq!(spool.into_bytes().unwrap(), "abcde");
         }
+
+        let begin = || {
+            let mut spool = Spool::default();
+            spool.append(b"a", 100 << 20..(100 << 20) + 1).unwrap();
+            spool
+        };
+        let many: Vec<_> = (0..24).map(|_| begin()).collect();
+        assert_eq!(many.iter().filter(|it| it.file.is_none()).count(), 10, "they share the room");
+        drop(many);
+        assert!(begin().file.is_none());
     }
 }
