@@ -14,7 +14,8 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [02](02-ownership-and-refs.md) | How a ref outlives its maker, with no central directory |
 | [03](03-holds.md) | Which timers a pause stops, and why that needs no acknowledgement |
 | [130](130-the-launch-waits.md) | How a retried parent gets its paused child back. [04](04-adoption.md) and [90](90-offers.md) are the two designs that it replaced |
-| [120](120-a-process-for-each-task.md) | Why a waiting task keeps a process, and what that costs |
+| [120](120-a-process-for-each-task.md), [270](270-a-home-core.md) | Why a waiting task keeps a process, what that costs, and how much was won back |
+| [200](200-what-faults-took.md) | How a race or a deadline is judged after a pause and a fault |
 | [128](128-fair-shares.md), [129](129-large-values.md) | Why a batch or a large table does not slow other clients |
 | [32](32-looking-without-touching.md) | Why nothing that is typed can change a job |
 | [09](09-pushing-or-stealing.md) | Pushing tasks or stealing them, with both built and timed |
@@ -27,6 +28,8 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 
 In the entries, a *twin* is a second copy of a paused task, a *stray* is a task whose parent has ended, and a *storm* is a simulation seed with many faults.
 [The architecture](../docs/architecture.md) defines the other terms.
+
+Some designs have been replaced: 07 by 201, 14 by 140, 24 and 25 by 120, 89 by 132, 92 and 105 by 135, and 138 by 200.
 
 ## Old and new names
 
@@ -200,3 +203,31 @@ The numbers have gaps, and are not in order of time.
 - 172 [The slowest machine](172-the-slowest-machine.md)
 - 173 [0.4.0 on 128 machines](173-0.4.0-on-128-machines.md)
 - 180 [Measuring 0.4.0](180-measuring-0.4.0.md)
+- 200 [What faults took](200-what-faults-took.md)
+- 201 [No step goes first](201-no-step-goes-first.md)
+- 202 [Deadlines that a pause decided with no fault](202-deadlines-with-no-fault.md)
+- 203 [Three false timeouts](203-three-false-timeouts.md)
+- 204 [Four panics](204-four-panics.md)
+- 205 [A hold with no gap](205-a-hold-with-no-gap.md)
+- 210 [One value for an id](210-one-value-for-an-id.md)
+- 211 [Three ways past the arbiter](211-first-readers.md)
+- 212 [The last odd seeds](212-the-last-odd-seeds.md)
+- 215 [A job that is submitted again](215-a-job-that-is-submitted-again.md)
+- 220 [The second to come gives way](220-the-second-to-come-gives-way.md)
+- 221 [A sibling needs evidence](221-a-sibling-needs-evidence.md)
+- 225 [225. The runtime's parts keep their own state](225-parts-of-the-runtime.md)
+- 226 [226. The agent is a crate](226-the-agent-as-a-crate.md)
+- 227 [227. Invariants, times, and failures by type](227-invariants-and-times.md)
+- 230 [One import for a node](230-one-import-for-a-node.md)
+- 231 [Short tasks beside long ones](231-short-tasks-beside-long-ones.md)
+- 232 [A long time slice did not help](232-a-long-slice.md)
+- 240 [Groups of neighbours](240-groups-of-neighbours.md)
+- 250 [A large marked job, and the node's thread](250-a-large-marked-job.md)
+- 251 [A marked chain's memory](251-a-marked-chain.md)
+- 252 [Values of 8 GiB, and code from node to node](252-values-of-8-gib.md)
+- 260 [A review of the checks that changed](260-review-of-changed-checks.md)
+- 261 [Old programs, new parsers, and the architecture page](261-upgrade-parsers-and-map.md)
+- 263 [What unmarked work remembers](263-what-unmarked-work-remembers.md)
+- 264 [Three gaps, each from one run](264-three-gaps-in-faults.md)
+- 270 [A home core, and winning back the cost of a process](270-a-home-core.md)
+- 271 [Values that arrive together](271-values-that-arrive-together.md)
