@@ -40,3 +40,6 @@ A first step onto such a node waits for the import.
 
 An import cannot simply be niced: the server's forks would inherit that, and only privilege undoes it. It could call `sched_yield` before each module instead. On one core, beside a process that spins, the
 import of pandas then left that process 66% of the core in place of 50%, and 74% with two calls. It took 3.0 and 4.5 s in place of 2.1. That trades first steps for production's p99, and was not tried in a cluster.
+
+Debug workers were not niced either. A marked task that got a fiftieth of a busy core would meet timeouts that it does not meet undebugged, and its steps would crawl.
+With a checkout each, [sessions cost no throughput that three pairs could show](../docs/benchmarks.md#what-sessions-cost), as undebugged jobs fork workers too.
