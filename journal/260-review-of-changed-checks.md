@@ -15,7 +15,7 @@ All four were narrowed in 683068a, which was then reviewed too.
 | A launch waits for an orphan's key (1b5907b) | A stopped timer long after the launch had started | It ends at that start |
 | A task waits behind a `submit` (2f06df7) | A timeout in a pause, on any node that ever had a submitter | Only while a `submit` is open there |
 
-## Narrower than a promise
+## Wider than a promise allows
 
 These stand, and a clean simulation run does not show that the promise holds there.
 
@@ -24,6 +24,7 @@ These stand, and a clean simulation run does not show that the promise holds the
 - Promise 3 lets other timeouts fire as usual. The oracle lets them stand still while a retry's launch waits for a task that is in a step, and
   for 2 s when a session ends as a machine is evicted (1b5907b, 70534cf). That time is the debugger's, which promise 4 takes out, so no answer changes.
 - A step may fail for a harmed machine that its job does not use (359cc73). The error is explicit, but the step did not depend on that machine.
+- A step may raise `MachineLost` when a raise, and no machine, has lost the work that it follows. That excuse is older, and is now counted (6a5acf1).
 
 ## Different only where a promise says so
 

@@ -32,7 +32,7 @@ They read the user's own text or the kernel's.
 
 ## The architecture page
 
-A reader new to the code followed its task, step and retry, opening the functions that it names. Each was there, and did what the page says.
+A reader new to the code followed its task, step and retry, opening most of the functions that it names. Each was there, and did what the page says.
 The trail broke between them. The page named messages, but not where they arrive, and the runtime calls the agent's functions by other names
 (`marker_arrived` is `mark_arrival`). `Move` does not arrive at the function that the page gave. The code also uses *blob*, *grant*, *passive* and `Pace` on those paths, with no word
 on the page. It now has a table of messages, which a test checks, and those four words.
