@@ -5,6 +5,9 @@ Test files have no package, so each needs a name that no other folder uses.
 
 import contextlib
 import importlib
+import os
+import subprocess
+import sys
 import textwrap
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -32,6 +35,21 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
         pytest.skip("this build has no debugger")
     if item.get_closest_marker("no_debugger") and HAS_DEBUGGER:
         pytest.skip("this build has the debugger")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "alone: runs in a process that has loaded no other test")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
+    """Every test module is part of this client's code, and some of them bar warm starts."""
+    if not pyfuncitem.get_closest_marker("alone") or "TEST_IS_ALONE" in os.environ:
+        return None
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", pyfuncitem.nodeid]
+    env = os.environ | {"TEST_IS_ALONE": "1"}
+    subprocess.run(command, cwd=pyfuncitem.config.rootpath, env=env, check=True)
+    return True
 
 
 @pytest.fixture(autouse=True)
