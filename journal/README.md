@@ -229,5 +229,6 @@ The numbers have gaps, and are not in order of time.
 - 261 [Old programs, new parsers, and the architecture page](261-upgrade-parsers-and-map.md)
 - 263 [What unmarked work remembers](263-what-unmarked-work-remembers.md)
 - 264 [Three gaps, each from one run](264-three-gaps-in-faults.md)
+- 265 [The second million](265-the-second-million.md)
 - 270 [A home core, and winning back the cost of a process](270-a-home-core.md)
 - 271 [Values that arrive together](271-values-that-arrive-together.md)
