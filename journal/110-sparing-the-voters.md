@@ -69,7 +69,7 @@ In the simulation's `fleet 800` a voter has no peers, and a task takes 3.09 mess
 
 At 7db76b5, 800 nodes ran on 60 one-core machines, where each voter had one to itself, with 3,200 tasks a second and 60 sessions. A voter's machine was 18 to 20% busy, and 29% through the four outages.
 The 800 machines' voters had been 50 to 70% busy, but at twelve times the task rate, so that is not a like comparison. Every check passed. At 545a640 on 120 machines, a voter stayed at
-15 to 21% while short tasks took the others from 44 to 98%. [The manual](../docs/scale.md#030-on-120-machines) has that run.
+15 to 21% while short tasks took the others from 44 to 98%. [Entry 242](242-figures-of-earlier-builds.md#030-on-120-machines) has that run.
 
 An earlier build, 8cd202b, had played the timetable on 62 machines with no voter spared. Sessions raised job p99 by 2, 1 and 12% there, and `into` had a p99 of 29, 33 and 73 ms.
 Against the debugger-free build, job p99 was 8% higher, 1% lower and 5% higher.
