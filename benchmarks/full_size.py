@@ -33,7 +33,7 @@ VOTERS = range(5, 10)
 LEAD_S, SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 9, 2, 8, 4
 PAUSE_S = 630
 """Ten minutes, and enough more to outlast the outages."""
-NEIGHBOURS = "--beside batch --beside checkouts --beside table --generators 1"
+TABLES = "--beside table --generators 1"
 """Each generator has a table of its own, so there are fewer of them."""
 
 
@@ -55,7 +55,10 @@ class Fault(NamedTuple):
 
 
 def phases(args: argparse.Namespace) -> Iterator[Phase]:
-    """The outages fall within the long pause. The drain follows it, as it would wait for it."""
+    """The outages fall within the long pause. The drain follows it, as it would wait for it.
+
+    What may leave a backlog comes last.
+    """
     story, debugged, alone = args.rate, f"--sessions {args.sessions}", "--sessions 0"
     yield Phase("first", 6, alone, story)
     # Each side leads in turn, as a phase leaves warm links to the next.
@@ -65,8 +68,6 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
             Phase(f"sessions-{turn}", 20, debugged, story),
         )[::order]
     yield Phase("cold-steps", 20, f"{debugged} --cold-steps", story)
-    yield Phase("neighbours", 20, f"{debugged} {NEIGHBOURS}", story, warm_up_s=50)
-    yield Phase("cold-checkouts", 20, f"{debugged} --cold-steps --beside checkouts", story)
     yield Phase("closed", 8, alone, warm_up_s=10)
     yield Phase("busy", 20, debugged, 0.7, warm_up_s=10)
     yield Phase("busy-cold-steps", 20, f"{debugged} --cold-steps", 0.7, warm_up_s=10)
@@ -74,10 +75,14 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
     yield Phase("twentieth", 20, f"{alone} --outside-faults", story)
     yield Phase("outages", 76, f"{debugged} --outside-faults", story)
     yield Phase("table", 50, "", warm_up_s=0)
+    yield Phase("cold-checkouts", 20, f"{debugged} --cold-steps --beside checkouts", story)
+    neighbours = f"{debugged} --beside batch --beside checkouts"
+    yield Phase("two-neighbours", 30, neighbours, story, warm_up_s=10)
     drain_s = DRAIN_EVERY_S * (args.drains + 1)
     yield Phase("drain", drain_s, f"{alone} --outside-faults", 0.7, warm_up_s=10)
     for rate in args.short:
         yield Phase(f"short-{rate}", 8, f"{alone} --size short", rate, warm_up_s=12)
+    yield Phase("three-neighbours", 20, f"{neighbours} {TABLES}", story, warm_up_s=50)
 
 
 def faults(phase: str, args: argparse.Namespace) -> list[Fault]:

@@ -9,7 +9,7 @@ It sent 0.67 packets a task, and under a tenth of those that it got were bare TC
 ## The designs
 
 Commit **05fd39b** has them behind switches. Each row is one run on 128 one-core machines, with 16 clients at 1,000 short tasks/s a machine, for 6 s after 12 s of warm-up.
-The machines' hosts got busier between the series, so compare only within one.
+The same design was slower in the second series, perhaps as the hosts were busier, so compare only within one.
 
 | series | design | job p50; p99, ms | busiest machine | workers on a node |
 |---|---|---|---|---|
@@ -30,7 +30,7 @@ The machines' hosts got busier between the series, so compare only within one.
 The first series' run of the old design lost one of its four load machines, so it is left out. The last row is within the noise, and was not taken.
 
 I expected groups to be the gain. **Alone they made p99 worse**, as a group cannot pass its load on, and a client that compares two nodes evens groups out too slowly.
-The gains are the shortcuts and the full comparison. Groups stay for what 128 machines cannot show: at 800 a client's work reaches under 150 nodes in place of all.
+The gains are the shortcuts and the full comparison. Groups stay for what 128 machines cannot show: among 800 ids a client's near neighbours, and theirs, are under 150 nodes in place of all.
 With typical tasks at 50 a second a node kept 6 or 7 workers in place of 28, and job p99 was 75 and 90 ms against 80. At 210 a second it was 210 against 265.
 
 Offered 1,400 a second, the chosen design did 1,230, and jobs waited 16 s.
