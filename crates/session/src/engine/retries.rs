@@ -131,7 +131,8 @@ impl Engine {
         }
         // A new owner has not heard of its predecessor's retries.
         if fate == Fate::Ownerless {
-            let chains = self.guarded_stops().flat_map(|stop| self.retries.fates.ancestry(stop.chain()));
+            let stops = self.guarded_stops().chain(self.retries.taken.iter());
+            let chains = stops.flat_map(|stop| self.retries.fates.ancestry(stop.chain()));
             let seen = chains.filter(|who| who.task == task).map(|who| who.attempt);
             let next = self.retries.fates.last_failed(task).map(|last| last.saturating_add(1));
             attempt = seen.chain(next).fold(attempt, u32::max);
