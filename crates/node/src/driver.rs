@@ -45,6 +45,7 @@ pub struct Driver {
     /// Kept between turns for its capacity.
     from_workers: Vec<(WorkerId, FromWorker)>,
     has_lease: bool,
+    homes: hopstep_ring::Homes,
     born: Instant,
     idle_watch: IdleWatch,
     drain: Option<Drain>,
@@ -71,6 +72,7 @@ impl Driver {
             born: Instant::now(),
             idle_watch: IdleWatch::new(Instant::now()),
             drain: None,
+            homes: Default::default(),
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
         }
     }
@@ -99,6 +101,8 @@ impl Driver {
         let cores = self.runtime.host.workers.doorbell().cores();
         cores.keep_time(now - self.born);
         cores.join(0);
+        let (is_busy, slots) = self.runtime.is_brisk();
+        self.homes.update(cores, now - self.born, is_busy, slots);
         let dozes = self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();
@@ -110,7 +114,7 @@ impl Driver {
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {
-            self.runtime.host.workers.doorbell().wait(DOZE);
+            self.runtime.host.workers.doorbell().wait(DOZE * hopstep_protocol::x!("XDOZE", 1) as u32);
         }
         Pending
     }

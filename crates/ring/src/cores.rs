@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use hopstep_protocol::x;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// A mark lasts for this epoch and the next.
@@ -21,6 +22,8 @@ const CORES: usize = 256;
 pub struct Cores {
     epoch: AtomicU32,
     is_crowded: AtomicU32,
+    home_count: AtomicU32,
+    homes: [std::sync::atomic::AtomicU8; CORES],
     /// For each core, the first epoch in which it is no longer marked.
     marked_until: [AtomicU32; CORES],
 }
@@ -53,7 +56,7 @@ impl Cores {
 
     /// Moves the calling thread to a marked core, unless it is on one. `choice` spreads the callers over them.
     pub fn join(&self, choice: usize) {
-        if self.is_crowded.load(Relaxed) == 0 || self.is_marked(sched_getcpu()) {
+        if x!("XHOME", 0) != 0 || x!("XNOJOIN", 0) != 0 || self.is_crowded.load(Relaxed) == 0 || self.is_marked(sched_getcpu()) {
             return;
         }
         let Ok(allowed) = sched_getaffinity(None) else { return };
@@ -73,4 +76,87 @@ fn lacks_idle_core() -> bool {
     let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
     let runnable = load.split([' ', '/']).nth(3).and_then(|count| count.parse::<u32>().ok());
     runnable.zip(sched_getaffinity(None).ok()).is_some_and(|(runnable, cores)| runnable > cores.count())
+}
+
+fn only(core: usize) -> CpuSet {
+    let mut only = CpuSet::new();
+    only.set(core);
+    only
+}
+
+fn set_batch(is_batch: bool) {
+    let policy = if is_batch { libc::SCHED_BATCH } else { libc::SCHED_OTHER };
+    // SAFETY: the pointer is to a live value.
+    unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
+}
+
+#[derive(Default)]
+pub struct Homes {
+    claims: Vec<std::os::unix::net::UnixDatagram>,
+    allowed: CpuSet,
+    is_busy: bool,
+    next: Duration,
+}
+
+impl Homes {
+    pub fn update(&mut self, cores: &Cores, now: Duration, is_busy: bool, slots: u32) {
+        use std::os::linux::net::SocketAddrExt;
+        if is_busy {
+            self.next = now + Duration::from_millis(200);
+        }
+        let is_busy = now < self.next;
+        if std::mem::replace(&mut self.is_busy, is_busy) == is_busy {
+            return;
+        }
+        if x!("XNODEBATCH", 0) != 0 {
+            set_batch(is_busy);
+        }
+        if !is_busy {
+            cores.home_count.store(0, Relaxed);
+            self.claims.clear();
+            let _ = sched_setaffinity(None, &self.allowed);
+            return;
+        }
+        self.allowed = sched_getaffinity(None).unwrap();
+        for core in (0..CORES).filter(|core| self.allowed.is_set(*core)) {
+            let name = std::os::unix::net::SocketAddr::from_abstract_name(format!("hopstep-core-{core}")).unwrap();
+            if self.claims.len() < slots as usize && let Ok(claim) = std::os::unix::net::UnixDatagram::bind_addr(&name) {
+                cores.homes[self.claims.len()].store(core as u8, Relaxed);
+                self.claims.push(claim);
+            }
+        }
+        cores.home_count.store(self.claims.len() as u32, Relaxed);
+        if x!("XNODETIE", 0) != 0 && self.claims.len() == 1 {
+            let _ = sched_setaffinity(None, &only(cores.homes[0].load(Relaxed).into()));
+        }
+    }
+}
+
+thread_local! {
+    static STATE: std::cell::Cell<(bool, Option<usize>)> = const { std::cell::Cell::new((false, None)) };
+    static ALLOWED: CpuSet = sched_getaffinity(None).unwrap();
+}
+
+impl Cores {
+    pub fn before_sleep(&self, place: usize, is_parent: bool) {
+        let (count, (was_batch, tie)) = (self.home_count.load(Relaxed) as usize, STATE.get());
+        let allowed = ALLOWED.with(|it| *it);
+        let is_batch = count > 0 && (x!("XBATCH", 0) == 1 || x!("XBATCH", 0) == 2 && is_parent);
+        if is_batch != was_batch {
+            set_batch(is_batch);
+        }
+        let ties = count > 0 && (x!("XHOME", 0) == 1 && (count == 1 || is_parent) || x!("XHOME", 0) == 2 && is_parent || x!("XHOME", 0) == 3);
+        let home = ties.then(|| usize::from(self.homes[place % count].load(Relaxed)));
+        if home != tie {
+            let _ = sched_setaffinity(None, &home.map_or(allowed, only));
+        }
+        STATE.set((is_batch, home));
+    }
+
+    pub fn after_sleep(&self) {
+        if let (is_batch, Some(_)) = STATE.get() && x!("XSTAY", 0) == 0 {
+            let _ = ALLOWED.with(|it| sched_setaffinity(None, it));
+            STATE.set((is_batch, None));
+        }
+    }
 }

@@ -20,7 +20,7 @@ mod segment;
 mod stream;
 mod worker_end;
 
-pub use cores::Cores;
+pub use cores::{Cores, Homes};
 pub use doorbell::{Doorbell, MAX_WORKERS, Urgency};
 pub use files::{FileName, Files, Moved};
 pub use fork_server::{ForkServer, Report};

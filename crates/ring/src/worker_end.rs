@@ -139,6 +139,14 @@ impl Signals {
         self.node_bell.cores().join(self.place);
     }
 
+    pub fn before_sleep(&self, is_parent: bool) {
+        self.node_bell.cores().before_sleep(self.place, is_parent);
+    }
+
+    pub fn after_sleep(&self) {
+        self.node_bell.cores().after_sleep();
+    }
+
     /// How often the ordinary doorbell has rung. Read it, then look for work, then pass it to `wait`.
     pub fn rings(&self) -> u32 {
         self.segment.header().ordinary.0.rings()

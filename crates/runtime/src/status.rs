@@ -70,6 +70,10 @@ impl<H: Host> Runtime<H> {
         executor::is_stocked(self)
     }
 
+    pub fn is_brisk(&self) -> (bool, u32) {
+        (self.arrival_rate.longest_run() == 8, self.slots)
+    }
+
     pub fn is_overloaded(&self) -> bool {
         room::is_overloaded(self)
     }

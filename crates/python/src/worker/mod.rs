@@ -49,6 +49,7 @@ const REPEAT_INTERRUPT: Duration = Duration::from_millis(50);
 /// After this many, the task may be waiting for a subprocess.
 const UNHEEDED_INTERRUPTS: u32 = 10;
 
+static IS_PARENT: AtomicBool = AtomicBool::new(false);
 static WORKER: OnceLock<Worker> = OnceLock::new();
 
 pub struct Worker {
@@ -194,6 +195,7 @@ impl Worker {
         slot: Slot,
     ) -> PyResult<Reply> {
         let me = Inbox::new();
+        IS_PARENT.store(true, Relaxed);
         attempt.check_alive(py)?;
         self.schedule.lock().await_reply(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
@@ -267,10 +269,14 @@ impl Worker {
                 self.main.iter().for_each(|_| self.signals.join_marked_core());
             }
             let mut is_signalled = false;
+            if watching && self.main.is_some() && self.signals.rings() == seen {
+                self.signals.before_sleep(IS_PARENT.load(Relaxed));
+            }
             me.core_pin.while_asleep(|| match watching {
                 true => is_signalled = !self.signals.wait(seen, None),
                 false => std::thread::park(),
             });
+            self.signals.after_sleep();
             let wake = me.take();
             if wake.is_some() || is_signalled && self.main.is_some() {
                 return wake;
@@ -317,6 +323,7 @@ impl Worker {
     /// Runs what the schedule gives this thread, until it is told to end.
     fn run_tasks(&'static self, py: Python<'_>, me: &Sleeper, mut started: Option<Box<task::Started>>) {
         loop {
+            IS_PARENT.store(false, Relaxed);
             let finished = started.take().map(|started| task::run(py, self, *started));
             self.schedule.lock().rest(finished, me);
             // A handler that a task has left behind has nobody to raise to.

@@ -54,7 +54,7 @@ impl ArrivalRate {
 
     /// Whether a packet saved is worth a short wait.
     pub fn is_batching(&self) -> bool {
-        self.run > 1 && !self.is_on_one_host
+        self.run > 1 && (!self.is_on_one_host || hopstep_protocol::x!("XLOCAL", 0) != 0)
     }
 }
 

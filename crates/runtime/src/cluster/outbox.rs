@@ -46,7 +46,7 @@ pub fn may_batch(rt: &Runtime<impl Host>, lane: LaneId) -> bool {
 pub fn send_for(rt: &mut Runtime<impl Host>, lane: Option<LaneId>, to: PeerId, message: Message) {
     let may_wait = to != rt.me && rt.outbox.held.len() < MOST_HELD;
     if may_wait && lane.is_some_and(|lane| may_batch(rt, lane)) && !rt.peers.is_gone(to) {
-        rt.timers.set(Alarm::Outbox, rt.now + LONGEST_WAIT);
+        rt.timers.set(Alarm::Outbox, rt.now + LONGEST_WAIT * hopstep_protocol::x!("XHOLD", 4) as u32 / 4);
         rt.outbox.held.push((to, message));
     } else {
         rt.send(to, message);
@@ -64,7 +64,7 @@ pub fn send_now(rt: &mut Runtime<impl Host>, to: PeerId, message: Message) {
 /// At the end of a turn. With a slot free, the node has CPU to spare for packets.
 pub fn release_outbox(rt: &mut Runtime<impl Host>) {
     let may_wait = rt.timers.is_set(Alarm::Outbox) && rt.outbox.held.len() < MOST_HELD;
-    if rt.outbox.is_empty() || may_wait && balance::is_saturated(rt) {
+    if rt.outbox.is_empty() || may_wait && balance::is_saturated(rt) && hopstep_protocol::x!("XHOLD", 4) > 0 {
         return;
     }
     rt.timers.cancel(Alarm::Outbox);

@@ -248,7 +248,7 @@ fn find_spot<H: Host>(
         share.must_yield && !share.is_light() || is_over_share && usage.lasting_milli_cpus > capacity;
     if !is_shared && history.is_brief() && milli_cpus <= 1000 && !must_shrink {
         let for_parents = idle.clone().find(|(_, worker)| worker.may_block);
-        if let Some((id, _)) = for_parents.filter(|_| usage.brief < BRIEF_PER_SLOT * rt.slots) {
+        if let Some((id, _)) = for_parents.filter(|_| usage.brief < hopstep_protocol::x!("XBRIEF", 8) as u32 * rt.slots) {
             return Some(Spot::Aside(id));
         }
     }
