@@ -111,7 +111,7 @@ impl Driver {
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {
-            self.runtime.host.workers.doorbell().wait(DOZE);
+            self.runtime.host.workers.doorbell().wait(DOZE * hopstep_protocol::x!("XDOZE", 1) as u32);
         }
         Pending
     }

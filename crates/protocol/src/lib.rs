@@ -27,3 +27,14 @@ pub use options::*;
 pub use origin::*;
 pub use task::*;
 pub use text::printable;
+
+/// A switch for one experiment, read from the environment.
+#[macro_export]
+macro_rules! x {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}

@@ -18,6 +18,7 @@ const LINGER: Duration = Duration::from_millis(200);
 
 thread_local! {
     /// Whether a `CoreClaim` has changed this thread's policy.
+    static ALLOWED: Cell<Option<CpuSet>> = const { Cell::new(None) };
     static IS_BATCH: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -28,6 +29,21 @@ pub struct HomeCore(AtomicU32);
 impl HomeCore {
     /// Runs `sleep` with the calling thread pinned to the home core, if there is one and it may use that.
     pub fn sleep_at_home<T>(&self, sleep: impl FnOnce() -> T) -> T {
+        thread_local!(static ONCE: Cell<(bool, u32)> = const { Cell::new((false, 0)) });
+        let now = self.0.load(Relaxed);
+        if hopstep_protocol::x!("XWB", 0) == 1 && now > 0 && !ONCE.get().0 {
+            change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH);
+            ONCE.set((true, ONCE.get().1));
+        }
+        if hopstep_protocol::x!("XSTAY", 0) == 1 && now > 0 {
+            if ONCE.get().1 != now {
+                let mut only = CpuSet::new();
+                only.set(now as usize - 1);
+                let _ = sched_setaffinity(None, &only);
+                ONCE.set((ONCE.get().0, now));
+            }
+            return sleep();
+        }
         let home = (self.0.load(Relaxed) as usize).checked_sub(1).filter(|core| *core < CpuSet::MAX_CPU);
         let Some((home, allowed)) = home.and_then(|home| Some((home, sched_getaffinity(None).ok()?))) else {
             return sleep();
@@ -58,11 +74,18 @@ impl CoreClaim {
         if is_busy && self.until.replace(now + LINGER).is_none() {
             let claimed = claim_a_core();
             home.0.store(claimed.as_ref().map_or(0, |(core, _)| *core as u32 + 1), Relaxed);
+            if let Some((core, _)) = claimed.as_ref().filter(|_| hopstep_protocol::x!("XNT", 0) == 1) {
+                let mut only = CpuSet::new();
+                only.set(*core);
+                ALLOWED.set(sched_getaffinity(None).ok());
+                let _ = sched_setaffinity(None, &only);
+            }
             self.name = claimed.map(|(_, name)| name);
             IS_BATCH.set(change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH));
         } else if self.until.is_some_and(|until| now >= until) {
             home.0.store(0, Relaxed);
             *self = Self::default();
+            ALLOWED.take().iter().for_each(|it| _ = sched_setaffinity(None, it));
             if IS_BATCH.take() {
                 change_policy(0, libc::SCHED_BATCH, libc::SCHED_OTHER);
             }
@@ -73,6 +96,7 @@ impl CoreClaim {
 /// For starting a process, which would inherit a busy node's policy.
 pub(crate) fn with_own_policy<T>(start: impl FnOnce() -> T) -> T {
     let was_batch = IS_BATCH.get() && change_policy(0, libc::SCHED_BATCH, libc::SCHED_OTHER);
+    ALLOWED.take().iter().for_each(|it| _ = sched_setaffinity(None, it));
     let started = start();
     if was_batch {
         change_policy(0, libc::SCHED_OTHER, libc::SCHED_BATCH);

@@ -51,7 +51,7 @@ fn is_under_way(rt: &Runtime<impl Host>, start: &Start) -> bool {
 
 /// Whether this client's next job has to wait.
 pub(super) fn has_jobs_enough(rt: &Runtime<impl Host>, client: u64) -> bool {
-    let (starts, most) = (&rt.executor.intake.0, JOBS_PER_SLOT * rt.slots as usize);
+    let (starts, most) = (&rt.executor.intake.0, hopstep_protocol::x!("XJOBS", 4) as usize * rt.slots as usize);
     let Some(last) = starts.last().filter(|_| starts.len() >= most) else { return false };
     let in_use: f32 = rt.lanes.active().map(|(_, usage)| usage.recent).sum();
     // Tasks that ask for less than a CPU fill no slot, however many of them run.

@@ -345,7 +345,7 @@ pub fn has_light_client(rt: &Runtime<impl Host>) -> bool {
 }
 
 pub(super) fn keep_ticking(rt: &mut Runtime<impl Host>) {
-    rt.timers.set(Alarm::Tick, rt.now + TICK);
+    rt.timers.set(Alarm::Tick, rt.now + TICK * hopstep_protocol::x!("XTICK", 1) as u32);
 }
 
 /// Sizes each worker's offers to its speed, and frees what is stuck behind a long task.

@@ -233,8 +233,8 @@ fn cheapest(
     let ranked = rt.peers.neighbours.iter().copied().enumerate();
     let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
     let cost = |rank, peer| match peer {
-        _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_COST,
-        _ if peer == rt.me && spread && rt.owner.home_share > MOST_AT_HOME => PACKET_COST + HOME_COST,
+        _ if parents.iter().filter(|it| **it == peer).count() >= hopstep_protocol::x!("XPT", 2) as usize => 2 * PACKET_COST,
+        _ if peer == rt.me && spread && rt.owner.home_share > hopstep_protocol::x!("XMOST", 40) as f32 / 100.0 => PACKET_COST + HOME_COST,
         _ if peer == rt.me => HOME_COST * u64::from(spread),
         _ if rt.outbox.is_holding_for(peer) => 0,
         _ if rank <= NEAR => PACKET_COST,
@@ -242,7 +242,7 @@ fn cheapest(
         _ => 2 * PACKET_COST + FAR_COST,
     };
     let open = in_turn.filter(|(_, peer)| balance::has_room(rt, *peer, client, depth));
-    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer))
+    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer) * hopstep_protocol::x!("XPC", 1))
         .map(|(_, peer)| peer)
 }
 
