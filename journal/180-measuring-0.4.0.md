@@ -142,3 +142,27 @@ depend on a core's speed, and were fewer with sessions in all nine rounds.
 
 These engineers run one version of the code, so they share debug workers. Sessions with different versions each fork their own, for about
 9 ms of CPU a worker ([journal](112-when-sessions-leave.md)).
+
+## What the debugger cost in 0.3.0 with no session
+
+From 144 rounds on 24 cores, at 545a640. The host's other 8 cores ran builds and simulations.
+
+| tasks | measure | without | cost | after a session | control | within 3% |
+|---|---|---|---|---|---|---|
+| short | tasks/s at saturation | 14,736 | +0.0% (-0.6 to +0.7) | -0.3% (-1.0 to +0.4) | -0.3% (-1.0 to +0.4) | yes |
+| short | p99 of a round, ms | 31.8 | +1.3% (-0.8 to +3.5) | +1.2% (-1.1 to +3.5) | +0.6% (-1.5 to +2.7) | unclear |
+| short | p99 of a slice, ms | 24.4 | +0.0% (-1.0 to +1.0) | +0.7% (-0.4 to +1.7) | +0.0% (-1.2 to +1.2) | yes |
+| short | p50, ms | 9.6 | +0.5% (-0.4 to +1.4) | +1.2% (+0.3 to +2.1) | +0.6% (-0.4 to +1.5) | yes |
+| empty | tasks/s at saturation | 119,921 | +1.0% (+0.3 to +1.8) | +1.7% (+1.0 to +2.4) | +0.0% (-0.9 to +0.9) | yes |
+| empty | p99 of a round, ms | 14.2 | +2.5% (-1.3 to +6.4) | +2.1% (-1.1 to +5.4) | -4.9% (-9.0 to -0.7) | too noisy |
+| empty | p99 of a slice, ms | 10.0 | +3.5% (+2.2 to +4.9) | +3.8% (+2.6 to +5.1) | -0.4% (-1.9 to +1.1) | unclear |
+| empty | p50, ms | 4.8 | +3.4% (+2.4 to +4.4) | +4.4% (+3.5 to +5.3) | +0.2% (-1.0 to +1.4) | **no** |
+
+Instructions for each empty task, under Callgrind. These are medians of three runs on a busy
+host, where the node's count varies with its timers. The cost **misses** the aim of 1%.
+
+| build | client | node | workers | total | cost, with its range |
+|---|---|---|---|---|---|
+| without the debugger | 2,987 | 19,321 | 17,867 | 40,175 | |
+| with it | 3,058 | 20,355 | 18,121 | 41,499 | 3.1% (2.8 to 4.9) |
+| after a session has come and gone | 3,145 | 20,149 | 18,119 | 41,457 | 3.5% (3.2 to 3.8) |

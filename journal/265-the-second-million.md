@@ -30,7 +30,7 @@ The oracle excuses three more kinds, and counts each time that it does:
 
 | run | what happened |
 |---|---|
-| 1700059627 | A task was caught in its second attempt, and lost with its owner. The ref's later owner knew only of the first attempt, and gave the retry number 2 again. So the session did not take that for the caught task's retry, and it ran untraced. Counting the catches' stops among the attempts that `on_retrying` has seen mends this run. |
+| 1700059627 | A task was caught in its second attempt, and lost with its owner. The ref's later owner knew only of the first attempt, and gave the retry number 2 again. So the session did not take that for the caught task's retry, and it ran untraced. Counting the catches' stops among the attempts that `on_retrying` has seen mends this run. That was committed after the count, and has no test of its own. |
 | 700976295 | A first attempt was sent just before its channel ended. It started on a node that had yet to hear of that, after the retry had paused. |
 | 1700009459 | A retry from before the attach ran on a muted node, which the sweep could not hear. |
 | 700458315, 700536939, 700986533, 1700277369 | By their text, a parentless stop was passed for a silent machine. That is the price of [the rule for an attach's gaps](264-three-gaps-in-faults.md#an-attach-that-stops-at-a-silent-peer), or of the older one for a sweep's. |

@@ -104,3 +104,14 @@ with over 300 processes taking turns, but these machines have no counters to sho
 ## A stale layout
 
 [The linker's list](100-code-layout.md) was still 0.3.0's, and most of its names were gone. It is renewed, from the build with the debugger alone. Its gain was not timed apart.
+
+## The result
+
+Tasks a second per core with 60 sessions, alternated, in the order of the pairs. The first three are at 751b502, and the rest at b24905e on another machine.
+
+| 0.3.0 | 3,011 | 3,911 | 4,014 | 2,929 | 2,790 | 3,298 | 4,189 | 3,922 | 3,521 |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 3,629 | 3,604 | 4,081 | 2,797 | 3,018 | 3,602 | 3,879 | 4,281 | 2,931 |
+
+I added the six because the first three had drifted too much to judge. So did the six. The share in task code is 55% in both releases, so I take them to be level, and 1.3 times is far off.
+It would need the overhead of 130 µs a task halved, and no part of that is over a tenth.

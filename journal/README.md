@@ -222,13 +222,17 @@ The numbers have gaps, and are not in order of time.
 - 231 [Short tasks beside long ones](231-short-tasks-beside-long-ones.md)
 - 232 [A long time slice did not help](232-a-long-slice.md)
 - 240 [Groups of neighbours](240-groups-of-neighbours.md)
+- 241 [Eight hundred machines again](241-eight-hundred-machines-again.md)
+- 242 [Figures of earlier builds](242-figures-of-earlier-builds.md)
 - 250 [A large marked job, and the node's thread](250-a-large-marked-job.md)
 - 251 [A marked chain's memory](251-a-marked-chain.md)
 - 252 [Values of 8 GiB, and code from node to node](252-values-of-8-gib.md)
 - 260 [A review of the checks that changed](260-review-of-changed-checks.md)
 - 261 [Old programs, new parsers, and the architecture page](261-upgrade-parsers-and-map.md)
+- 262 [The last check from outside](262-the-last-check.md)
 - 263 [What unmarked work remembers](263-what-unmarked-work-remembers.md)
 - 264 [Three gaps, each from one run](264-three-gaps-in-faults.md)
 - 265 [The second million](265-the-second-million.md)
+- 266 [Review of the last changed checks](266-review-of-the-last-changed-checks.md)
 - 270 [A home core, and winning back the cost of a process](270-a-home-core.md)
 - 271 [Values that arrive together](271-values-that-arrive-together.md)
