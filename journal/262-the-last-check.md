@@ -53,3 +53,8 @@ Seeds 105 to 107 ran on af8ca78, and the others on earlier commits.
 
 The figures of promises 1, 6 and 8: costs, fair shares, memory and the time of a step. Also release builds, Python 3.14, the build without the debugger, the terminal and editors,
 roles, steady loss or delay on every link, real power cuts, and a pause of an hour. The fault run's older excuses stand, such as 8 s for a step beside a flaky machine, where promise 2 says 5.
+
+## After the last fix
+
+Two more runs were made at b24905e, by an author of the product. Seed 301, with `--leader --crashes`, broke no rule in 330 pauses. Seed 302, with `--drains --flaky`, was stopped
+by a limit of 240 s on the command while its jobs were still under way. The judge flags the calls that this cut short, so it gives no verdict. It was not repeated.
