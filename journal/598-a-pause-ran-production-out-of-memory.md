@@ -11,5 +11,15 @@ The rules for stalls count the used part against production too.
 
 **Test.** `test_production_waits_for_memory_that_a_paused_task_uses`.
 
-**Still open.** The test failed once in a full run: production started, and was ended with 443 MiB. The likely cause, not confirmed, is a measure that was taken before the task filled its memory and arrived after it had paused.
-Counting only the second measure of a pause should mend that, and has not been tried. The test is an expected failure until then.
+**The first fix had two races,** and its test failed once in a full run. A measurement could begin before the task filled its memory and arrive after the stop. And the rules for stalls took a task that had not yet been measured in its pause to use nothing,
+so production that was already queued started within 40 ms of the stop. The guess that counting only a pause's second measurement would do was wrong on both counts: two can be under way, and the stall rule needs none.
+
+Now a measurement carries its age, and counts for a task only if it began after the task's wait. Until then the whole reservation is in use. The test's new form, with production queued before the stop, failed 6 of 6 runs on the first fix and 0 of 16 on this one.
+
+**Still open.** A task that is paused before it fills its reservation lends nearly all of it. If it resumes while the borrower runs, and both fill theirs, one is ended for memory (`test_a_resumed_task_has_the_memory_that_it_reserved`). None of these was built:
+
+| option | why not |
+|---|---|
+| Never lend | Production that has `memory=` then waits for every pause, which is the older bug and the commoner case |
+| The resume waits for the borrowers | A borrower may run for hours, or wait for the paused task. A detach must free a task at once, and the parents that lent theirs wake on other nodes |
+| End the borrower, and charge no retry | It would run twice, also with `max_retries=0` |

@@ -125,7 +125,10 @@ def test_a_node_whose_port_is_closed_later_is_evicted(make_links, leads):
     shut = next(name for name in machines.names if (name == leader) == leads)
     other = next(name for name in machines.names if name != shut)
     links.ports[shut].shutdown(socket.SHUT_RDWR)
+    began = time.monotonic()
     machines.hear(shut, f"declared {shut} lost")
+    # Its turn comes within four seconds, and then it is tried five times, a second apart.
+    assert time.monotonic() - began < 15
     states = {node["name"]: node["state"] for node in machines.status(other)["nodes"]}
     assert states == {name: "lost" if name == shut else "up" for name in machines.names}
 

@@ -11,8 +11,9 @@ from debugging import assert_no_stop, result
 import hopstep
 from hopstep.debug import Session
 from hopstep.exceptions import RefusedError
-from support import PATIENCE, eventually, stop_in
+from support import PATIENCE, eventually, launch, stop_in
 from support.processes import environment
+from traces import note, until
 
 
 @hopstep.remote(num_cpus=0)
@@ -120,13 +121,15 @@ def test_a_paused_task_keeps_no_reserved_memory_from_production(make_cluster):
         assert result(ref) == 2
 
 
-@pytest.mark.xfail(reason="a known issue, now and then: what it uses is lent too", strict=False)
-def test_production_waits_for_memory_that_a_paused_task_uses(make_cluster):
+@pytest.mark.parametrize("is_queued", [False, True], ids=["sent in the pause", "queued before it"])
+def test_production_waits_for_memory_that_a_paused_task_uses(make_cluster, tmp_path, is_queued):
     def filled():
         pass
 
     @hopstep.remote(memory=700 << 20, max_retries=0)
     def route():
+        note(tmp_path / "began")
+        until((tmp_path / "go").exists)
         table = bytearray(b"x") * (650 << 20)
         filled()
         time.sleep(0.5)
@@ -137,8 +140,17 @@ def test_production_waits_for_memory_that_a_paused_task_uses(make_cluster):
         lambda: is_refused(price.options(memory=1 << 50)), what="the node to know its memory"
     )
     with Session() as s:
-        ref, stop = stop_in(s, "filled", route)
-        production = route.remote()
+        s.break_at("filled", temporary=True)
+        ref = launch(s, route)
+        eventually((tmp_path / "began").exists, PATIENCE)
+        if is_queued:
+            production = route.remote()
+            # So the node counts as stalled from the moment of the stop.
+            assert not hopstep.wait([production], timeout=1.5)[0]
+        note(tmp_path / "go")
+        stop = s.wait(PATIENCE)
+        if not is_queued:
+            production = route.remote()
         # Long enough for the node to count as stalled.
         assert not hopstep.wait([production], timeout=5)[0]
         stop.resume()

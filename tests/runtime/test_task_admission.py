@@ -79,6 +79,18 @@ def test_a_job_that_takes_turns_with_itself_goes_on_beside_other_work(make_clust
     assert hopstep.get(run.remote(job), timeout=PATIENCE) == 42
 
 
+@hopstep.remote
+def count(depth):
+    return hopstep.get(count.remote(depth - 1)) + 1 if depth else 0
+
+
+def test_another_clients_memory_gets_no_small_job_refused(make_cluster, other_client):
+    neighbour = ONE_LONG_TASK.replace("SIZE", "1945").replace("sleep(600)", "sleep(6)")
+    other_client(make_cluster(1, 4, memory="2GiB"), neighbour)
+    time.sleep(2)
+    assert hopstep.get(count.remote(20), timeout=PATIENCE) == 20
+
+
 def test_a_large_reservation_starts_beside_a_stream_of_small_ones(make_cluster, other_client):
     stream = """
         import time, hopstep

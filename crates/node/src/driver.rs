@@ -21,6 +21,7 @@ use tracing::debug;
 use crate::drain::{self, Drain};
 use crate::host::NodeHost;
 use crate::idle_watch::IdleWatch;
+use crate::memory::Measurements;
 use crate::metrics::{self, Scrape};
 use crate::{Ending, admin};
 
@@ -42,7 +43,7 @@ pub struct Driver {
     name: String,
     control_events: control::Events,
     scrapes: mpsc::Receiver<Scrape>,
-    memory: mpsc::Receiver<MemoryUse>,
+    memory: Measurements,
     answers: JoinSet<Answer>,
     /// Kept between turns for its capacity.
     from_workers: Vec<(WorkerId, FromWorker)>,
@@ -60,7 +61,7 @@ impl Driver {
         name: String,
         control_events: control::Events,
         scrapes: mpsc::Receiver<Scrape>,
-        memory: mpsc::Receiver<MemoryUse>,
+        memory: Measurements,
     ) -> Self {
         Self {
             runtime,
@@ -213,12 +214,12 @@ impl Driver {
     }
 
     fn drain_workers(&mut self, context: &mut Context) {
-        while let Ready(Some(memory)) = self.memory.poll_recv(context) {
+        while let Ready(Some((began, memory))) = self.memory.poll_recv(context) {
             // Values get up to half of the memory, and never the last of it.
             let files = &mut self.runtime.host.files;
             files.budget = (memory.limit / 2).min(files.in_memory() + memory.left / 2);
             spool::set_room(&files.folder, memory.left / 2);
-            self.runtime.on_memory(memory);
+            self.runtime.on_memory(MemoryUse { age: began.elapsed(), ..memory });
             self.runtime.host.workers.look_at_all();
         }
         for moved in self.runtime.host.files.written(context.waker()) {

@@ -239,17 +239,10 @@ pub(super) fn note_memory(rt: &mut Runtime<impl Host>, memory: &MemoryUse) {
         let lately = earlier.get(&id).and_then(|it| it.by).filter(|(_, at)| rt.now < *at + FREED_WITHIN);
         (id, ProcessUse { bytes, by: running.or(lately) })
     };
-    let uses = memory.workers.iter().map(use_of).collect();
-    let mut paused_use = BTreeMap::new();
-    if !rt.agent.is_dormant() {
-        for &(id, bytes) in memory.workers.iter().filter(|(id, _)| rt.workers.contains_key(id)) {
-            let tickets = running::attempts_on(rt, id).into_iter();
-            let paused = tickets.filter(|it| rt.executor.attempts[it].debug.is_protected());
-            paused_use.extend(paused.map(|ticket| (ticket, bytes)));
-        }
-    }
-    let admission = &mut rt.executor.admission;
-    admission.reservations.paused_use = paused_use;
+    let uses: FxHashMap<_, _> = memory.workers.iter().map(use_of).collect();
+    let (admission, attempts) = (&mut rt.executor.admission, &rt.executor.attempts);
+    let used_by = |ticket| Some(uses.get(&attempts.get(&ticket)?.worker()?)?.bytes);
+    admission.reservations.note_measured(rt.now.saturating_sub(memory.age), used_by);
     (admission.uses, admission.sixteenths) = (uses, 16 * memory.used / (memory.used + memory.left).max(1));
     (admission.reservations.limit, admission.has_changed) = (Some(memory.limit), true);
 }

@@ -3,19 +3,27 @@
 //! Later attempts may pass the oldest that waits, but only with what leaves it room once the earlier ones have ended.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopstep_protocol::{JobId, Spec, Ticket};
+
+struct Held {
+    bytes: u64,
+    job: JobId,
+    /// Since when the attempt has been paused or blocked.
+    still_since: Option<Duration>,
+    /// What its process has been measured not to use, since then.
+    unused: u64,
+}
 
 #[derive(Default)]
 pub struct Reservations {
     /// Of the attempts that have a worker.
-    held: BTreeMap<Ticket, (u64, JobId)>,
+    held: BTreeMap<Ticket, Held>,
     /// Their sum. With no limit, nothing bounds it.
     total: u128,
     /// Of those that have been deferred for it, until they have it.
     wanted: BTreeMap<Ticket, u64>,
-    /// What the processes of paused attempts, and of those above them, used when last measured.
-    pub paused_use: BTreeMap<Ticket, u64>,
     /// The most that may be reserved. `None` until the node has measured.
     pub limit: Option<u64>,
 }
@@ -33,33 +41,37 @@ impl Reservations {
     pub fn has_room(&self, ticket: Ticket, spec: &Spec, lend: impl Fn(Ticket) -> bool) -> bool {
         let bytes = u128::from(bytes_of(spec));
         let Some(limit) = self.limit.filter(|_| bytes > 0).map(u128::from) else { return true };
-        let lent = self
-            .held
-            .iter()
-            .filter(|(ticket, _)| lend(**ticket))
-            .map(|(ticket, (bytes, _))| self.unused(*ticket, *bytes));
+        let lent = self.held.iter().filter(|(ticket, _)| lend(**ticket)).map(|(_, it)| u128::from(it.unused));
         let limit = limit + lent.sum::<u128>();
         let leaves_room = |(&first, &its): (&Ticket, &u64)| {
-            let later: u128 = self.held.range(first..).map(|(_, (bytes, _))| u128::from(*bytes)).sum();
+            let later: u128 = self.held.range(first..).map(|(_, it)| u128::from(it.bytes)).sum();
             // An earlier one may be waiting for it.
-            let is_of_earlier_job = || self.held.range(..first).any(|(_, (_, job))| *job == spec.job);
+            let is_of_earlier_job = || self.held.range(..first).any(|(_, it)| it.job == spec.job);
             ticket <= first || later + bytes + u128::from(its) <= limit || is_of_earlier_job()
         };
         self.total + bytes <= limit && self.wanted.first_key_value().is_none_or(leaves_room)
     }
 
-    /// None of it, until the attempt has been measured in its pause.
-    fn unused(&self, ticket: Ticket, reserved: u64) -> u128 {
-        self.paused_use.get(&ticket).map_or(0, |used| reserved.saturating_sub(*used).into())
+    /// The attempt has begun to wait, or with `None` goes on.
+    pub fn note_still(&mut self, ticket: Ticket, since: Option<Duration>) {
+        if let Some(held) = self.held.get_mut(&ticket) {
+            (held.still_since, held.unused) = (since, 0);
+        }
     }
 
-    /// Whether there would be room if only the reservations of these attempts counted, and what paused ones use of theirs.
-    pub fn has_room_beside(&self, spec: &Spec, minds_paused: bool, counts: impl Fn(Ticket) -> bool) -> bool {
-        let held = self.held.iter().map(|(ticket, &(bytes, _))| {
-            let used =
-                || self.paused_use.get(ticket).filter(|_| minds_paused).map_or(0, |used| bytes.min(*used));
-            u128::from(if counts(*ticket) { bytes } else { used() })
-        });
+    /// A measurement that began before an attempt's wait may lack what it filled last.
+    pub fn note_measured(&mut self, began: Duration, used_by: impl Fn(Ticket) -> Option<u64>) {
+        for (ticket, held) in &mut self.held {
+            if held.still_since.is_some_and(|since| since <= began) {
+                held.unused = used_by(*ticket).map_or(0, |used| held.bytes.saturating_sub(used));
+            }
+        }
+    }
+
+    /// Whether there would be room if only what these attempts have reserved and may be using counted.
+    pub fn has_room_beside(&self, spec: &Spec, counts: impl Fn(Ticket) -> bool) -> bool {
+        let held = self.held.iter().filter(|(ticket, _)| counts(**ticket));
+        let held = held.map(|(_, it)| u128::from(it.bytes - it.unused));
         let bytes = u128::from(bytes_of(spec));
         bytes == 0 || self.limit.is_none_or(|limit| held.sum::<u128>() + bytes <= limit.into())
     }
@@ -74,14 +86,14 @@ impl Reservations {
     pub fn reserve(&mut self, ticket: Ticket, spec: &Spec) {
         if let bytes @ 1.. = bytes_of(spec) {
             self.release(ticket);
-            self.held.insert(ticket, (bytes, spec.job));
+            self.held.insert(ticket, Held { bytes, job: spec.job, still_since: None, unused: 0 });
             self.total += u128::from(bytes);
         }
     }
 
     /// True if the attempt had a reservation, or was waiting for one.
     pub fn release(&mut self, ticket: Ticket) -> bool {
-        let held = self.held.remove(&ticket).inspect(|(bytes, _)| self.total -= u128::from(*bytes));
+        let held = self.held.remove(&ticket).inspect(|it| self.total -= u128::from(it.bytes));
         self.wanted.remove(&ticket).is_some() || held.is_some()
     }
 }

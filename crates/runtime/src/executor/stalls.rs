@@ -74,5 +74,6 @@ fn of_a_stalled_job(rt: &mut Runtime<impl Host>) -> Option<Ticket> {
 fn fits(rt: &Runtime<impl Host>, ticket: Ticket, counts: impl Fn(Ticket) -> bool) -> bool {
     let attempt = &rt.executor.attempts[&ticket];
     let is_production = attempt.debug.lane().is_none() && !attempt.debug.is_awaited();
-    rt.executor.admission.reservations.has_room_beside(&attempt.spec, is_production, counts)
+    let counts = |other| counts(other) || is_production && rt.executor.attempts[&other].debug.is_protected();
+    rt.executor.admission.reservations.has_room_beside(&attempt.spec, counts)
 }

@@ -1,0 +1,34 @@
+"""An open bug: the memory that a paused task has lent is not given back before it resumes."""
+
+import time
+
+import pytest
+from open_bugs import expect, known, new_session, outcome, result
+
+import hopstep
+from hopstep.exceptions import OutOfMemoryError
+from support import PATIENCE, eventually, stop_in
+from traces import lines, note
+
+
+@pytest.mark.debugger
+@known("a resume does not wait for the tasks that have borrowed the reservation")
+def test_a_resumed_task_has_the_memory_that_it_reserved(make_cluster, tmp_path):
+    def prepare():
+        pass
+
+    @hopstep.remote(memory=700 << 20, max_retries=0)
+    def route():
+        prepare()
+        table = bytearray(b"x") * (650 << 20)
+        note(tmp_path / "filled")
+        time.sleep(6)
+        return len(table) >> 20
+
+    make_cluster(1, 2, memory="1G")
+    with new_session() as session:
+        ref, stop = stop_in(session, "prepare", route)
+        production = route.remote()
+        eventually(lambda: lines(tmp_path / "filled"), PATIENCE)
+        stop.resume()
+        expect(outcome(lambda: result([ref, production]), OutOfMemoryError), [650, 650])
