@@ -140,7 +140,7 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
         known = _state.settings if name in _state.imported else None
         for change in _state.early.get(name, ()):
             _change_early(*change)
-        with _variables.noting_reads(), _settings.in_folder_of(known, name):
+        with _variables.noting_reads(), _settings.of_import(known, name):
             yield
         _core.note_made(name, module)
         _compare_islands(name)

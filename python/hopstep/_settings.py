@@ -11,7 +11,7 @@ import warnings
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from hopstep import _caches, _core, _logging, _variables
+from hopstep import _caches, _core, _locales, _logging, _options, _variables
 
 _DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
 _DEFAULT_TRAPS = ["DivisionByZero", "InvalidOperation", "Overflow"]
@@ -51,6 +51,7 @@ _this_thread = threading.local()
 
 
 def note_import(name: str) -> None:
+    _locales.note_import(name)
     if (folder := _folder()) != _first_folder:
         _folders[name] = folder
 
@@ -69,6 +70,8 @@ class Settings(NamedTuple):
     decimal: tuple[Any, ...] | None
     numpy_errors: dict[str, str] | None
     loggers: _logging.Settings | None
+    locales: dict[str, _locales.Locale] | None = None
+    options: dict[_options.Key, bytes] | None = None
 
 
 def stores() -> list[object]:
@@ -79,7 +82,8 @@ def stores() -> list[object]:
 def glance() -> tuple[object, ...]:
     """It differs after a change to any of the rest."""
     limit, registrations = sys.getrecursionlimit(), (abc.get_cache_token(), _caches.changes())
-    return _folder(), limit, registrations, warnings.filters[:], _decimal(), _numpy_errors()
+    of_libraries = _decimal(), _numpy_errors(), _locales.glance(), _options.glance()
+    return _folder(), limit, registrations, warnings.filters[:], of_libraries
 
 
 def _decimal() -> tuple[Any, ...] | None:
@@ -118,6 +122,8 @@ def describe() -> Settings | None:
         decimal if decimal != (_DEFAULT_DECIMAL, _DEFAULT_TRAPS) else None,
         errors if errors != _DEFAULT_NUMPY else None,
         _logging.describe(),
+        _locales.describe(),
+        _options.describe(),
     )
     return settings if any(settings) else None
 
@@ -136,6 +142,10 @@ def apply_to_process(settings: Settings) -> None:
         _go_to(settings.folder)
     if settings.loggers:
         _logging.apply(settings.loggers, contextlib.ExitStack())
+    if settings.locales:
+        _locales.apply(settings.locales[""])
+    if settings.options:
+        _options.install(settings.options)
 
 
 def _set_variables(variables: dict[bytes, bytes | None]) -> None:
@@ -157,11 +167,18 @@ def _go_to(folder: str | None) -> None:
 
 
 @contextlib.contextmanager
-def in_folder_of(settings: Settings | None, module: str) -> Iterator[None]:
-    """A module is imported where the client imported it."""
-    if not (settings and _home):
+def of_import(settings: Settings | None, module: str) -> Iterator[None]:
+    """A module is imported in the folder and the locale in which the client imported it."""
+    with contextlib.ExitStack() as stack:
+        if settings and _home:
+            stack.enter_context(_in_folder_of(settings, module))
+        if settings and settings.locales:
+            stack.enter_context(_locales.of_import(settings.locales, module))
         yield
-        return
+
+
+@contextlib.contextmanager
+def _in_folder_of(settings: Settings, module: str) -> Iterator[None]:
     before = _folder()
     _go_to(settings.folders.get(module))
     during = _folder()
@@ -183,11 +200,15 @@ def kept(settings: Settings | None) -> Iterator[None]:
     given, now = getattr(_this_thread, "given", {}), _of_thread()
     # The task has set these itself.
     its_own: dict[str, Any] = {name: None for name, it in now.items() if given.get(name) != it}
+    locale, options = _locales.now(), _options.now()
     try:
         yield
     finally:
         if not _variables.imports_differ():
             _set_variables(variables)
+            _options.put_back(options)
+            if settings.locales:
+                _locales.choose(locale)
         if _home:
             _go_to(folder)
         if given:
@@ -220,6 +241,8 @@ def apply_to_thread(settings: Settings) -> None:
             import numpy
 
             numpy.seterr(**settings.numpy_errors)  # type: ignore[arg-type]
+    if settings.options:
+        _options.apply()
     # Last, as an import may add filters.
     if settings.warning_filters:
         warnings.resetwarnings()

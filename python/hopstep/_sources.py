@@ -9,7 +9,7 @@ import re
 import warnings
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from hopstep import _core
 
@@ -21,20 +21,89 @@ _REMOVING = ("os.remove", "os.unlink", "os.rmdir", "shutil.rmtree", "rmtree")
 _OPENS_OUTPUT = re.compile(
     r"""^(?!def |class )\S.*(?:open|File\w*)\(.*["']w[bt+]*["']""", re.MULTILINE
 )
+_SCRIPT = "__main__"
 _VARIABLE = re.compile(r"[A-Za-z_]\w*")
+
+
+def texts() -> dict[str, str]:
+    """By module. A notebook's cells count as the script's."""
+    cached = [it for it in list(linecache.cache.values()) if len(it) == 4]
+    cells = {f"{_SCRIPT} {it[3]}": "".join(it[2]) for it in cached if it[1] is None}
+    return _core.imported_texts() | cells
 
 
 def assigned_below(name: str) -> list[str]:
     """The attributes that it assigns in anything of this name: `echo`, for `ENGINE.echo = True`."""
-    cached = [it for it in list(linecache.cache.values()) if len(it) == 4]
-    cells = ["".join(it[2]) for it in cached if it[1] is None]
-    texts = [*_core.imported_texts().values(), *cells]
-    return sorted({it for text in texts if f"{name}." in text for it in _assigned(text, name)})
+    naming = [it for it in texts().values() if f"{name}." in it]
+    return sorted({it for text in naming for it in _assigned(text, name)})
 
 
 @functools.lru_cache(1024)
 def _assigned(text: str, name: str) -> list[str]:
     return re.findall(rf"\b{re.escape(name)}\.([\w.]+) *[-+*/|]?=(?!=)", text)
+
+
+def assigned_in_imported(texts: dict[str, str]) -> set[tuple[str, ...]]:
+    """What it assigns below an imported name, as steps from a top-level module. `[` marks a key.
+
+    A module's top level does not count, as a worker runs that itself.
+    """
+    scripts = [text for name, text in texts.items() if name.startswith(_SCRIPT)]
+    shared = {name: it for text in scripts for name, it in _assignments(text)[0].items()}
+    found = set()
+    for module, text in texts.items():
+        if not module.startswith(_SCRIPT) and not _may_assign(text):
+            continue
+        imports, in_functions, at_top = _assignments(text)
+        if module.startswith(_SCRIPT):
+            imports, in_functions = shared | imports, in_functions | at_top
+        found |= {(*imports[it[0]], *it[1:]) for it in in_functions if it[0] in imports}
+    return found
+
+
+@functools.lru_cache(4096)
+def _may_assign(text: str) -> bool:
+    """It saves parsing most modules."""
+    before = " ".join(re.findall(r"^[^=\n]*=", text, re.MULTILINE))
+    return not _imported(text).isdisjoint(
+        re.findall(r"(?<![\w.])(\w+)[.[][^ (]* ?[-+*/|,=]", before)
+    )
+
+
+@functools.lru_cache(4096)
+def _assignments(text: str) -> tuple[dict[str, list[str]], set[Any], set[Any]]:
+    """What each imported name stands for, and the targets in its functions and outside them."""
+    imports, targets = dict[str, list[str]](), (set[Any](), set[Any]())
+    stack: list[tuple[ast.AST, bool]] = [(_tree(text), True)]
+    while stack:
+        node, is_top = stack.pop()
+        if isinstance(node, ast.Import):
+            for it in node.names:
+                steps = it.name.split(".")
+                imports[it.asname or steps[0]] = steps if it.asname else steps[:1]
+        elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+            imports |= {
+                it.asname or it.name: [*node.module.split("."), it.name] for it in node.names
+            }
+        elif isinstance(node, ast.Assign | ast.AugAssign):
+            left = node.targets if isinstance(node, ast.Assign) else [node.target]
+            paths = [_steps(it) for each in left for it in getattr(each, "elts", [each])]
+            targets[is_top].update(it for it in paths if len(it) > 1)
+        is_top &= not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)
+        stack += [(it, is_top) for it in ast.iter_child_nodes(node) if not isinstance(it, ast.expr)]
+    return imports, *targets
+
+
+def _steps(node: ast.AST) -> tuple[str, ...]:
+    """Empty if it is more than a name with attributes and constant keys."""
+    match node:
+        case ast.Name(id=name):
+            return (name,)
+        case ast.Attribute(value=holder, attr=name) if before := _steps(holder):
+            return *before, name
+        case ast.Subscript(holder, ast.Constant(str(key))) if before := _steps(holder):
+            return *before, f"[{key}"
+    return ()
 
 
 class _Statement(NamedTuple):

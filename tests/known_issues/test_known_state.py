@@ -56,9 +56,9 @@ PROGRAMS = [
     ),
     known(
         "library's own state",
-        "only a fixed list of settings, and what the program puts in a library's module, travel",
-        "import json\njson.JSONEncoder.item_separator = ';'\n"
-        "print(call(lambda: json.JSONEncoder().encode([1, 2])))",
+        "of what a library's functions set, only a fixed list of settings travels",
+        "import mimetypes\nmimetypes.add_type('text/rate', '.rate')\n"
+        "print(call(lambda: mimetypes.guess_type('a.rate')))",
         "",
     ),
     known(
