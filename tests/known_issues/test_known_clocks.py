@@ -100,11 +100,8 @@ def test_a_parent_that_works_beside_a_paused_child_times_out(cluster, pause):
 
 
 @known("a client that uses Session has no clock of its own, so it sees the pause")
-@pytest.mark.parametrize(
-    ("form", "right"),
-    [("as_completed", "fast"), ("wait_for", "fast"), ("gets_in_turn", "GetTimeoutError")],
-)
-def test_a_clients_races_and_deadlines_leave_out_a_pause(cluster, form, right):
+@pytest.mark.parametrize("form", ["as_completed", "wait_for"])
+def test_a_clients_races_and_deadlines_leave_out_a_pause(cluster, form):
     @hopstep.remote
     def fast():
         return "fast"
@@ -118,15 +115,12 @@ def test_a_clients_races_and_deadlines_leave_out_a_pause(cluster, form, right):
         if form == "as_completed":
             futures = first.future(), second.future()
             return next(concurrent.futures.as_completed(futures, PATIENCE)).result()
-        if form == "wait_for":
-            return asyncio.run(asyncio.wait_for(first, 2))
-        result(first)
-        return hopstep.get(second, timeout=0.5)
+        return asyncio.run(asyncio.wait_for(first, 2))
 
     with pausing("fast", 4) as s:
         refs = launch(s, fast), launch(s, slow)
-        got = outcome(lambda: read(*refs), GetTimeoutError, TimeoutError)
-    expect(got, right)
+        got = outcome(lambda: read(*refs), TimeoutError)
+    expect(got, "fast")
 
 
 @known("loops that poll, compiled waits and other threads than the task's own run in real time")

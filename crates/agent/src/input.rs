@@ -141,6 +141,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::SawId { ticket, object } => renaming::note_seen_id(rt, ticket, object),
         FromTracer::MakesFuture(ticket) => race::expect_future(rt, ticket),
         FromTracer::LooksAtFuture(ticket) => race::await_futures(rt, ticket),
+        FromTracer::WaitsAgain(request) => race::expect_turn(rt, request),
         FromTracer::Blocks(ticket) => race::note_blocks(rt, ticket),
         FromTracer::Wakes { ticket, has_timed_out } => race::note_wakes(rt, ticket, has_timed_out),
         FromTracer::Free { ticket, chosen } => halt::free_launches(rt, ticket, chosen),

@@ -11,6 +11,7 @@ mod jobs;
 mod replay;
 mod stalls;
 mod timelines;
+mod turns;
 mod uncharged;
 
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub(crate) use self::jobs::{
 pub(crate) use self::replay::bound_replay;
 pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_work_on, stall_just_ended};
 pub(crate) use self::timelines::{arrival_for, reader, renew, take_renewed};
+use self::turns::{begin_turn, finish_turn, take_turn};
+pub(crate) use self::turns::{end_turns, expect_turn};
 use self::uncharged::charge_wait;
 use crate::credit::Arrival;
 use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
@@ -84,6 +87,9 @@ fn order_of(request: &Request) -> Option<Order> {
 /// Orders a new request if its asker has a clock.
 #[cold]
 pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Option<Duration>) {
+    if let Some(lag) = take_turn(rt, key) {
+        return order_request(rt, key, (lag, Some(lag)), timeout);
+    }
     let request = &rt.requests[&key];
     let Some(state) = attempt_state(rt, request.by) else { return };
     let lag = if state.ordered {
@@ -98,7 +104,7 @@ pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Opt
     if request.blocks {
         note_request(rt, key);
     }
-    order_request(rt, key, lag, timeout);
+    order_request(rt, key, (lag, None), timeout);
 }
 
 /// Orders a request that has met a late result. If it is a task's, the task has a clock from now on.
@@ -135,16 +141,21 @@ pub(crate) fn begin_keeping_order(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 
 fn order_running_request(rt: &mut Runtime<impl Host>, key: u64) {
     let due = rt.timers.due(crate::runtime::Alarm::Request(key));
-    order_request(rt, key, ZERO, due.map(|due| due.saturating_sub(rt.now)));
+    order_request(rt, key, (ZERO, None), due.map(|due| due.saturating_sub(rt.now)));
     on_waiting(rt, key);
 }
 
-fn order_request(rt: &mut Runtime<impl Host>, key: u64, lag: Time, timeout: Option<Duration>) {
+fn order_request(
+    rt: &mut Runtime<impl Host>,
+    key: u64,
+    (lag, sure_lag): (Time, Option<Time>),
+    timeout: Option<Duration>,
+) {
     let Some(request) = rt.requests.debug_mut(key).filter(|request| request.blocks) else { return };
     let mut order = Order {
         asked_at: time(rt.now),
         lag,
-        sure_lag: None,
+        sure_lag,
         lost: ZERO,
         uncharged: ZERO,
         timeout: timeout.map(time),
@@ -160,6 +171,7 @@ fn order_request(rt: &mut Runtime<impl Host>, key: u64, lag: Time, timeout: Opti
         state.time.requests.insert(key);
     }
     request.debug.record.get_or_insert_default().order = Some(order);
+    begin_turn(rt, key);
 }
 
 /// The thread that drives a session must not wait out a pause that only it can end.
@@ -231,8 +243,13 @@ pub(crate) fn catch_up(rt: &mut Runtime<impl Host>, key: u64, request: &Request)
         }
         forget_future(rt, request.by, key, order);
         end_request_at(rt, request.by, key, (ended, lost), is_future(request), order.is_beside_a_hold);
-    } else if holds_out(rt, request) {
-        let lag = Some(time(rt.now) - ended).filter(|lag| *lag > NEGLIGIBLE).unwrap_or_default();
+        return;
+    }
+    let lag = Some(time(rt.now) - ended).filter(|lag| *lag > NEGLIGIBLE).unwrap_or_default();
+    if !is_future(request) && (has_timed_out || arrivals.len() >= needed.min(objects.len())) {
+        finish_turn(rt, request.by, key, lag);
+    }
+    if holds_out(rt, request) {
         for id in &request.objects {
             if let Some(watch) = existing_watch(rt, *id) {
                 watch.time.waiters_lag = lag;

@@ -66,6 +66,8 @@ fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult
         #[cfg(feature = "debugger")]
         marking,
     };
+    #[cfg(feature = "debugger")]
+    crate::debug::note_waiter(refs[0].py(), &caller.link, waiting.request);
     Ok((caller, waiting, slot))
 }
 

@@ -29,7 +29,7 @@ impl<A: Records> Requests<A> {
 pub struct Request<A: Records> {
     pub worker: WorkerId,
     pub by: Ticket,
-    id: RequestId,
+    pub id: RequestId,
     pub objects: Vec<ObjectId>,
     pub goal: Goal,
     pub aside: bool,

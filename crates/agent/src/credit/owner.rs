@@ -51,6 +51,7 @@ impl ResultTime {
 
 /// A launch after a pause is late by as much, even if the session has detached since.
 pub(crate) fn inherit_lag(rt: &mut Runtime<impl Host>, launcher: Ticket, task: TaskId) {
+    race::end_turns(rt, launcher);
     race::bound_replay(rt, launcher);
     let (now, reader) = (rt.now, race::reader(rt, launcher));
     let lag = race::clock_of(rt, launcher).map(|clock| clock.lag(now));

@@ -14,6 +14,7 @@ use super::futures::Futures;
 use super::guesses::Guesses;
 use super::jobs::Submitted;
 use super::replay::follow_replay;
+use super::turns::Turns;
 use super::uncharged::Uncharged;
 use super::{begin_keeping_order, reader, release_futures, renew};
 use crate::credit;
@@ -72,6 +73,7 @@ pub struct AttemptTime {
     /// Its futures whose results are here, by when they would have come.
     pub(super) ready: BTreeSet<(Time, u64)>,
     pub(super) futures: Futures,
+    pub(super) turns: Turns,
 }
 
 impl AttemptTime {

@@ -32,6 +32,7 @@ pub struct Submitted {
 
 #[cold]
 pub(crate) fn on_begins_submit(rt: &mut Runtime<impl Host>, by: Ticket) {
+    super::end_turns(rt, by);
     super::await_futures(rt, by);
     super::bound_replay(rt, by);
     if let Some(state) = rt.executor.debug_mut(by).and_then(|it| it.debug.record.as_mut()) {

@@ -117,6 +117,8 @@ pub enum FromTracer {
     MakesFuture(Ticket),
     /// It now waits for a future, or may do so in a way that the runtime cannot see.
     LooksAtFuture(Ticket),
+    /// From a client that marks work: this request comes from the thread that made the last.
+    WaitsAgain(crate::worker::RequestId),
     /// Its own thread waits for other threads, or for its event loop's next event.
     Blocks(Ticket),
     Wakes {

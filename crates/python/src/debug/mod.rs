@@ -5,10 +5,10 @@ pub mod names;
 pub mod script;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
-use hopstep_protocol::worker::{FromWorker, Offer};
+use hopstep_protocol::worker::{FromWorker, Offer, RequestId};
 use hopstep_protocol::{ObjectId, PeerId, Ticket};
 use hopstep_tracer::{self as tracer, ThreadHandle};
 use pyo3::intern;
@@ -62,6 +62,19 @@ fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
     let peers: Option<(u64, u64)> =
         variable.call_method1(py, intern!(py, "get"), (py.None(),))?.extract(py)?;
     Ok(peers.map(|(session, via)| SessionRoute { session: PeerId(session), via: PeerId(via) }))
+}
+
+/// Only a wait that follows on the same thread is as late as a pause has made the last.
+#[inline]
+pub fn note_waiter(py: Python<'_>, link: &Link, request: RequestId) {
+    static LAST: AtomicI32 = AtomicI32::new(0);
+    if MARKING.get(py).is_some() && matches!(link.port, Port::Client(_)) {
+        // SAFETY: it takes nothing.
+        let thread = unsafe { libc::gettid() };
+        if LAST.swap(thread, Ordering::Relaxed) == thread {
+            link.send(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
+        }
+    }
 }
 
 /// In a forked child, whose work goes to a client that the parent's sessions do not know.

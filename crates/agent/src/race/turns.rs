@@ -1,0 +1,54 @@
+//! A pause in one of a client's waits must not let the next meet a deadline.
+//!
+//! A client has no clock, as its threads may serve unrelated callers. But while one thread makes one wait after
+//! another, and the client does nothing else, each begins when the last would have ended.
+
+use hopstep_protocol::Ticket;
+use hopstep_protocol::worker::RequestId;
+use hopstep_runtime::Runtime;
+
+use super::{arrival_for, reader};
+use crate::pace::{Time, ZERO};
+use crate::runtime::Host;
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// The client's only request, unless it has done anything since.
+    sole: Option<u64>,
+    /// How late that ended.
+    lag: Time,
+    /// A request that is to come from the same thread.
+    next: Option<RequestId>,
+}
+
+fn turns(rt: &mut Runtime<impl Host>, by: Ticket) -> Option<&mut Turns> {
+    let state = rt.executor.debug_mut(by).filter(|_| by == Ticket::CLIENT)?.debug.record.as_mut()?;
+    (!state.ordered).then_some(&mut state.time.turns)
+}
+
+pub(crate) fn expect_turn(rt: &mut Runtime<impl Host>, request: RequestId) {
+    turns(rt, Ticket::CLIENT).into_iter().for_each(|it| it.next = Some(request));
+}
+
+/// What it launches or submits goes by the real time.
+pub(crate) fn end_turns(rt: &mut Runtime<impl Host>, by: Ticket) {
+    turns(rt, by).into_iter().for_each(|it| *it = Turns::default());
+}
+
+/// How late a new request begins, if it has the next turn. A result that nobody timed may have taken all of that.
+pub(super) fn take_turn(rt: &mut Runtime<impl Host>, key: u64) -> Option<Time> {
+    let Turns { lag, next, .. } = std::mem::take(turns(rt, rt.requests[&key].by)?);
+    let (request, reader) = (&rt.requests[&key], reader(rt, Ticket::CLIENT));
+    let is_next = lag > ZERO && next == Some(request.id) && !request.aside;
+    (is_next && request.objects.iter().all(|id| arrival_for(rt, reader, *id).is_known)).then_some(lag)
+}
+
+/// For a request that has just been ordered.
+pub(super) fn begin_turn(rt: &mut Runtime<impl Host>, key: u64) {
+    let sole = (rt.requests.len() == 1).then_some(key);
+    turns(rt, rt.requests[&key].by).into_iter().for_each(|it| *it = Turns { sole, ..Turns::default() });
+}
+
+pub(super) fn finish_turn(rt: &mut Runtime<impl Host>, by: Ticket, key: u64, lag: Time) {
+    turns(rt, by).filter(|it| it.sole == Some(key)).into_iter().for_each(|it| it.lag = lag);
+}
