@@ -56,6 +56,11 @@ def starts_and_leaves(gate, log):
 @pytest.mark.parametrize("how", ["returns", "drops"])
 @pytest.mark.parametrize("marked", [False, True])
 def test_a_task_whose_parent_has_ended_stops_and_holds_its_ancestors(s, gate, log, how, marked):
+    # Four processes start in turn, which on a busy machine would use up the timeout.
+    rehearsal = outlives_its_child.options(node="n0").remote(
+        how, gate.parent, log.with_name("first")
+    )
+    result(rehearsal)
     top = outlives_its_child.options(node="n0", timeout=4, max_retries=0)
     ref = launch(s, top, how, gate, log) if marked else top.remote(how, gate, log)
     eventually(lambda: set(notes(log)) == {"began", "returned"})
