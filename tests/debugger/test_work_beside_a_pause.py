@@ -70,7 +70,24 @@ def after_a_callback(ref):
     future.result()
 
 
+def in_a_pool(*calls):
+    pool = concurrent.futures.ThreadPoolExecutor()
+    for future in [pool.submit(*call) for call in calls]:
+        future.result()
+
+
+def beside_a_pool(ref):
+    future = concurrent.futures.ThreadPoolExecutor().submit(hopstep.get, ref)
+    time.sleep(4)
+    future.result()
+
+
 READS = {
+    "pool": lambda ref: in_a_pool((hopstep.get, ref)),
+    "to_thread": lambda ref: asyncio.Runner().run(asyncio.to_thread(hopstep.get, ref)),
+    "work beside a pool": beside_a_pool,
+    "work in the pool": lambda ref: in_a_pool((hopstep.get, ref), (time.sleep, 4)),
+    "work of a task": lambda ref: in_a_pool((hopstep.get, ref), (hopstep.get, nap.remote(4))),
     "future": lambda ref: ref.future().result(),
     "await": lambda ref: asyncio.run(asyncio.wait_for(awaited(ref), 60)),
     "as_completed": lambda ref: next(concurrent.futures.as_completed([ref.future()])),

@@ -1,5 +1,6 @@
 """Open bugs: work that no session had marked is not timed, and not fenced."""
 
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -54,22 +55,47 @@ def test_work_after_giving_a_held_future_a_callback_counts_in_a_race(cluster):
     expect(got, "quick")
 
 
-@known("lag from another thread's wait is a guess, which makes no result too late", always=False)
-def test_a_deadline_after_a_pool_threads_get_leaves_out_the_pause(cluster):
+@known(
+    "lag from a wait beside another thread is a guess, which makes no result too late", always=False
+)
+def test_a_deadline_after_two_threads_gets_leaves_out_the_pause(cluster):
+    @hopstep.remote(num_cpus=0)
+    def child():
+        pass
+
+    @hopstep.remote(num_cpus=0)
+    def nap(seconds):
+        time.sleep(seconds)
+
+    @hopstep.remote(num_cpus=0)
+    def reader():
+        sibling = nap.remote(3)
+        list(ThreadPoolExecutor(2).map(hopstep.get, [child.remote(), nap.remote(0.5)]))
+        return outcome(lambda: hopstep.get(sibling, timeout=1), GetTimeoutError)
+
+    with pausing("child", 4) as s:
+        got = result(launch(s, reader))
+    expect(got, "GetTimeoutError")
+
+
+@known("outside work that ends during a pause seems to have taken no time", always=False)
+def test_a_wait_for_a_subprocess_counts_before_the_next_deadline(cluster):
     @hopstep.remote(num_cpus=0)
     def child():
         pass
 
     @hopstep.remote(num_cpus=0)
     def slow():
-        time.sleep(3)
+        time.sleep(2)
+        return "in time"
 
     @hopstep.remote(num_cpus=0)
     def reader():
         sibling = slow.remote()
-        ThreadPoolExecutor(1).submit(hopstep.get, child.remote()).result()
+        with subprocess.Popen(["sleep", "3"]):
+            hopstep.get(child.remote())
         return outcome(lambda: hopstep.get(sibling, timeout=1), GetTimeoutError)
 
     with pausing("child", 4) as s:
         got = result(launch(s, reader))
-    expect(got, "GetTimeoutError")
+    expect(got, "in time")

@@ -143,7 +143,9 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::LooksAtFuture(ticket) => race::await_futures(rt, ticket),
         FromTracer::WaitsAgain(request) => race::expect_turn(rt, request),
         FromTracer::Blocks(ticket) => race::note_blocks(rt, ticket),
-        FromTracer::Wakes { ticket, has_timed_out } => race::note_wakes(rt, ticket, has_timed_out),
+        FromTracer::Wakes { ticket, has_timed_out, had_one_thread } => {
+            race::note_wakes(rt, ticket, has_timed_out, had_one_thread)
+        }
         FromTracer::Free { ticket, chosen } => halt::free_launches(rt, ticket, chosen),
         FromTracer::StopChild { ticket, step, child } => halt::stop_child(rt, ticket, step, child),
         FromTracer::Follow { ticket, step, object } => follow::follow(rt, ticket, step, object),

@@ -217,9 +217,7 @@ pub(super) fn end_request_at(
     };
     let it = &mut state.time;
     it.requests.remove(&key);
-    if is_future {
-        it.guesses.note_answer(rt.now);
-    }
+    it.guesses.note_answer(is_future, rt.now);
     it.set_back_by = Trail::default();
     // A thread that runs on through a pause would drag the clock along with it.
     if is_beside_a_hold && !is_future || it.is_working_beside_futures() {

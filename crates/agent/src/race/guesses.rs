@@ -8,10 +8,10 @@ use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::Pace;
 use hopstep_runtime::Runtime;
 
-use crate::pace::{Clock, Time, ZERO};
+use crate::pace::{Clock, TOLERANCE, Time, ZERO, time};
 use crate::runtime::Host;
 
-/// A thread that wakes this soon after a future's answer was waiting for it.
+/// A thread that wakes this soon after an answer was waiting for it.
 const WAKES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -20,9 +20,11 @@ pub(super) struct Guesses {
     clock: Clock,
     /// How much of that the own thread is known to have spent blocked, with nothing else to wake it.
     confirmed: Time,
-    /// That clock's lag as the thread blocked.
-    blocked_at: Option<Time>,
+    /// When the thread blocked, and that clock's lag then.
+    blocked: Option<(Duration, Time)>,
+    /// When a future was last answered, and when another thread's wait was.
     answered_at: Option<Duration>,
+    thread_answered_at: Option<Duration>,
 }
 
 impl Guesses {
@@ -34,8 +36,8 @@ impl Guesses {
         self.clock.set_pace(pace, now);
     }
 
-    pub fn note_answer(&mut self, now: Duration) {
-        self.answered_at = Some(now);
+    pub fn note_answer(&mut self, is_future: bool, now: Duration) {
+        *(if is_future { &mut self.answered_at } else { &mut self.thread_answered_at }) = Some(now);
     }
 }
 
@@ -45,13 +47,22 @@ fn guesses(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Option<&mut Guesses> 
 
 pub(crate) fn note_blocks(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let (now, Some(it)) = (rt.now, guesses(rt, ticket)) else { return };
-    (it.blocked_at, it.answered_at) = (Some(it.clock.lag(now)), None);
+    (it.blocked, it.answered_at, it.thread_answered_at) = (Some((now, it.clock.lag(now))), None, None);
 }
 
-pub(crate) fn note_wakes(rt: &mut Runtime<impl Host>, ticket: Ticket, has_timed_out: bool) {
+pub(crate) fn note_wakes(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    has_timed_out: bool,
+    had_one_thread: bool,
+) {
     let (now, Some(it)) = (rt.now, guesses(rt, ticket)) else { return };
-    let Some(blocked_at) = it.blocked_at.take() else { return };
-    // Anything else that it waited for went on in real time, and may have all along.
-    let is_confirmed = has_timed_out || it.answered_at.is_some_and(|at| now <= at + WAKES_WITHIN);
-    it.confirmed = if is_confirmed { it.confirmed + it.clock.lag(now) - blocked_at } else { ZERO };
+    let Some((blocked_at, lag_then)) = it.blocked.take() else { return };
+    let answered_at = it.answered_at.max(it.thread_answered_at.filter(|_| had_one_thread));
+    if has_timed_out || answered_at.is_some_and(|at| now <= at + WAKES_WITHIN) {
+        it.confirmed += it.clock.lag(now) - lag_then;
+    } else if time(now - blocked_at) > TOLERANCE {
+        // What it waited for went on in real time, and may have all along. A loop that shuts down is quicker.
+        it.confirmed = ZERO;
+    }
 }

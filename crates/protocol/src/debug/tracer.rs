@@ -124,6 +124,8 @@ pub enum FromTracer {
     Wakes {
         ticket: Ticket,
         has_timed_out: bool,
+        /// No two of its other threads ran together meanwhile, so none worked on beside one that was held.
+        had_one_thread: bool,
     },
     /// Lets the attempt's held launches start. The chosen one stops for the step.
     Free {

@@ -68,8 +68,13 @@ fn note_blocked(is_blocked: bool, has_timed_out: bool) {
     let ticket = attempts::of_this_thread().map_or(Ticket::CLIENT, |it| it.ticket);
     let is_timed = hopstep_tracer::is_active() || CLOCKS.lock().iter().any(|clock| clock.ticket == ticket);
     if let Some(link) = Link::current().filter(|_| is_timed && is_own_thread()) {
-        let message =
-            if is_blocked { FromTracer::Blocks(ticket) } else { FromTracer::Wakes { ticket, has_timed_out } };
+        let had_one_thread =
+            attempts::of_this_thread().is_some_and(|it| it.threads.lock().take_most_at_once() <= 1);
+        let message = if is_blocked {
+            FromTracer::Blocks(ticket)
+        } else {
+            FromTracer::Wakes { ticket, has_timed_out, had_one_thread }
+        };
         link.send(FromWorker::Debug(Box::new(message)));
     }
 }

@@ -140,12 +140,20 @@ impl Threads {
         let others = self.rare.iter().flat_map(|rare| &rare.side_threads).filter(|_| self.own.is_some());
         self.own.iter().chain(others).copied().collect()
     }
+
+    /// The most side threads that have run together since the last call.
+    fn take_most_at_once(&mut self) -> usize {
+        self.rare
+            .as_mut()
+            .map_or(0, |rare| std::mem::replace(&mut rare.most_at_once, rare.side_threads.len()))
+    }
 }
 
 /// What most attempts never have, and so need not make or drop.
 #[derive(Default)]
 struct Rare {
     side_threads: Vec<ThreadHandle>,
+    most_at_once: usize,
     /// What came for it after its offer cell was won, and before its function and arguments were loaded.
     /// A stop must not land in a module that is being imported.
     early: Vec<ToTracer>,
@@ -225,7 +233,9 @@ impl<'a, 'py> SideThread<'a, 'py> {
         if threads.own.is_none() || threads.running().contains(&thread) {
             return None;
         }
-        threads.rare.get_or_insert_default().side_threads.push(thread);
+        let rare = threads.rare.get_or_insert_default();
+        rare.side_threads.push(thread);
+        rare.most_at_once = rare.most_at_once.max(rare.side_threads.len());
         drop(threads);
         tracer::thread_started(py, attempt.ticket, serves);
         Some(Self(py, attempt))
