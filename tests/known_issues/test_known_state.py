@@ -24,9 +24,9 @@ def known(name, reason, script, module, **more):
 PROGRAMS = [
     known(
         "reset with no trace",
-        "clearing what is empty in the client is no change, so the worker keeps its own",
-        "for _ in range(2):\n    m.SEEN.clear()\n    print(call(m.f))",
-        "SEEN = []\ndef f():\n    SEEN.append(1)\n    return len(SEEN)",
+        "assigning the object that is there is no change, so the worker keeps its own",
+        "for _ in range(2):\n    m.SEEN = None\n    print(call(m.f))",
+        "SEEN = None\ndef f():\n    global SEEN\n    SEEN = (SEEN or 0) + 1\n    return SEEN",
     ),
     known(
         "inside a library's object",

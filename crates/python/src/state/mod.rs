@@ -3,6 +3,7 @@
 //! It travels at the end of the code bundle. So a worker process serves one state, as it runs one code, and a task's
 //! children get the same. See journal/345-a-process-serves-one-state.md.
 
+mod clears;
 mod code;
 mod counters;
 mod digest;
@@ -104,13 +105,20 @@ pub fn invalidate() {
 #[pyfunction]
 fn note_reset(object: &Bound<'_, PyAny>) {
     if origins::origin_of(object).is_some() {
-        GENERATION.fetch_add(1, Relaxed);
-        invalidate();
+        reset();
     }
+}
+
+fn reset() {
+    GENERATION.fetch_add(1, Relaxed);
+    invalidate();
 }
 
 /// The code and the state for a client's launch, and its counters' values. Given a scope, it may be out of date in what that cannot reach.
 pub fn code(py: Python<'_>, scope: Option<&Scope>) -> PyResult<(Arc<Code>, Option<Arc<stored::State>>)> {
+    if clears::take() {
+        reset();
+    }
     let settings = imported!(py, "hopstep._settings", "glance")?.call0()?;
     let bundle = bundle::current(py)?.id;
     let latest = LATEST.lock().clone();
@@ -147,6 +155,7 @@ pub fn code(py: Python<'_>, scope: Option<&Scope>) -> PyResult<(Arc<Code>, Optio
                 }
                 None => Code { blob: bundle.clone(), captured: Vec::new() },
             });
+            clears::watch(py, reached.watched())?;
             let watches = reached.into_watches();
             let (bundle, settings) = (bundle.id, settings.unbind());
             let latest = Latest { epoch, bundle, settings, watches, counters, code: code.clone() };

@@ -281,6 +281,12 @@ impl<'py> Reached<'py> {
         }
     }
 
+    /// The addresses of the objects that can change.
+    pub fn watched(&self) -> FxHashSet<usize> {
+        let watched = self.objects.iter().filter(|(_, copies)| !copies.is_empty());
+        watched.map(|(object, _)| object.as_ptr().addr()).collect()
+    }
+
     pub fn into_watches(self) -> Watches {
         let objects = self.objects.into_iter().flat_map(|(object, copies)| {
             let address = object.as_ptr().addr();
