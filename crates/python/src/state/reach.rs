@@ -93,6 +93,16 @@ impl Reach {
             && (self.names.contains(name) || self.open.contains(module) || name == "__getattr__")
     }
 
+    /// Goes down as far as the code names the way. A folder with no `__init__.py` has no globals that lead there.
+    fn descend_to(&mut self, module: &str) {
+        for (dot, _) in module.match_indices('.') {
+            let (package, last) = (&module[..dot], bundle::top_level(&module[dot + 1..]));
+            if self.modules.contains(package) && self.has(package, last) {
+                self.modules.insert(format!("{package}.{last}"));
+            }
+        }
+    }
+
     fn add_function(&mut self, function: &Bound<'_, PyAny>, home: &str) -> PyResult<Arc<Mentions>> {
         let mentions = Mentions::of(function)?;
         let (globals, mut imported) = (globals_of(function)?, Vec::new());
@@ -327,6 +337,7 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
     loop {
         let before = found.reach.size();
         let mut stack = Vec::new();
+        by_name.keys().for_each(|name| found.reach.descend_to(name));
         for name in found.reach.modules.iter().cloned().chain([BUILTINS.to_owned()]).collect::<Vec<_>>() {
             match by_name.get(&name) {
                 Some(module) => {
