@@ -139,6 +139,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_code(value)
         if kind is CACHED and value.__module__ == "__main__":
             return _reduce_cached(value)
+        # A decorator's wrapper goes by its name, as a function does.
+        is_wrapper = callable(value) and kind is not _core.RemoteFunction
+        if is_wrapper and "__qualname__" in _core.variables_of(value):
+            _core.note_pickled(value)
         if issubclass(kind, self._generators):
             is_held = id(value) in self._held_by_functions or id(value) in self._attributes
             return _generators.reduce(value, is_held or self._is_of_function or self.is_of_module)
