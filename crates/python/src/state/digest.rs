@@ -184,6 +184,10 @@ impl Reading {
             }
             is_flat &= object.is(root) || is_immutable(&object);
             if let Ok(dict) = object.cast::<PyDict>() {
+                // pydantic keeps a module's globals, to look names up. They are no part of its objects.
+                if !object.is(root) && is_namespace(dict) {
+                    continue;
+                }
                 stack.extend(dict.iter().flat_map(<[_; 2]>::from));
                 // It keeps its order apart from the dict's.
                 if class.is_subclass(ordered)? {
@@ -227,6 +231,11 @@ impl Reading {
         };
         Ok(Self { value: hasher.finish(), code, proof, shared, entered })
     }
+}
+
+fn is_namespace(dict: &Bound<'_, PyDict>) -> bool {
+    dict.iter().next().is_some_and(|(key, _)| key.is(intern!(dict.py(), "__name__")))
+        && dict.contains(intern!(dict.py(), "__builtins__")).unwrap_or(false)
 }
 
 fn native_reader<'py>(class: &Bound<'py, PyType>) -> Option<Bound<'py, PyAny>> {
