@@ -45,6 +45,8 @@ def _read_inherited() -> dict[bytes, bytes]:
 _inherited = _read_inherited()
 _first_folder = _folder()
 _folders: dict[str, str | None] = {}
+# By module: the variables that the program had set as its import began.
+_set_before: dict[str, dict[bytes, bytes]] = {}
 # In a worker: where it would be but for the client's `chdir`, and what each thread has been given.
 _home: str | None = None
 _this_thread = threading.local()
@@ -52,6 +54,7 @@ _this_thread = threading.local()
 
 def note_import(name: str) -> None:
     _locales.note_import(name)
+    _set_before[name] = {k: it for k, it in _store.copy().items() if it is not _inherited.get(k)}
     if (folder := _folder()) != _first_folder:
         _folders[name] = folder
 
@@ -72,6 +75,8 @@ class Settings(NamedTuple):
     loggers: _logging.Settings | None
     locales: dict[str, _locales.Locale] | None = None
     options: dict[_options.Key, bytes] | None = None
+    # By module: what its import found in the variables that the program has since set again.
+    earlier_variables: dict[str, dict[bytes, bytes | None]] | None = None
 
 
 def stores() -> list[object]:
@@ -124,8 +129,14 @@ def describe() -> Settings | None:
         _logging.describe(),
         _locales.describe(),
         _options.describe(),
+        {module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))},
     )
     return settings if any(settings) else None
+
+
+def _since(before: dict[bytes, bytes], now: dict[bytes, bytes]) -> dict[bytes, bytes | None]:
+    changed = {name: it for name, it in before.items() if now.get(name) != it}
+    return {name: it for name, it in changed.items() if not name.startswith(b"HOPSTEP_")}
 
 
 def _each(category: Any) -> tuple[type, ...]:
@@ -168,13 +179,26 @@ def _go_to(folder: str | None) -> None:
 
 @contextlib.contextmanager
 def of_import(settings: Settings | None, module: str) -> Iterator[None]:
-    """A module is imported in the folder and the locale in which the client imported it."""
+    """A module is imported in the folder, the locale and the variables that the client's had."""
     with contextlib.ExitStack() as stack:
         if settings and _home:
             stack.enter_context(_in_folder_of(settings, module))
         if settings and settings.locales:
             stack.enter_context(_locales.of_import(settings.locales, module))
+        if settings and (variables := (settings.earlier_variables or {}).get(module)):
+            stack.enter_context(_with_variables(variables))
         yield
+
+
+@contextlib.contextmanager
+def _with_variables(variables: dict[bytes, bytes | None]) -> Iterator[None]:
+    before = {it: _store.get(it) for it in variables}
+    _set_variables(variables)
+    try:
+        yield
+    finally:
+        # The module that imports it goes on with those that it has set.
+        _set_variables({k: it for k, it in before.items() if _store.get(k) == variables[k]})
 
 
 @contextlib.contextmanager
