@@ -2,11 +2,19 @@
 
 import contextlib
 import logging
+import pickle
+import re
 import sys
+from types import FunctionType
 from typing import Any
 
-# A handler's level, whether it writes to stdout, and its format, date format and style.
-Handler = tuple[int, bool, str | None, str | None, Any]
+import cloudpickle
+
+from hopstep import _core
+
+# A handler's level, whether it writes to stdout, and its format, date format and style. If the
+# format has fields of the program's, a pickle of the filters and the defaults that may give them.
+Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
 
@@ -18,6 +26,17 @@ def watched() -> tuple[dict[str, bool], list[logging.Handler]]:
     cache: dict[str, bool] = vars(logging.root)["_cache"]
     cache["hopstep"] = True
     return cache, logging.root.handlers
+
+
+def callbacks() -> list[object]:
+    """The code of its modules' own filters and formatters, which any task that logs may run."""
+    named = logging.root.manager.loggerDict.copy().values()
+    loggers = [logging.root, *(it for it in named if isinstance(it, logging.Logger))]
+    handlers = [it for logger in loggers for it in logger.handlers]
+    found: list[Any] = [it for each in loggers + handlers for it in each.filters]
+    found += [logging.getLogRecordFactory(), *(it.formatter for it in handlers)]
+    code = [it if isinstance(it, type | FunctionType) else type(it) for it in found]
+    return [it for it in code if _core.origin_of(it)]
 
 
 def describe() -> Settings | None:

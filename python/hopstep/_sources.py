@@ -74,7 +74,7 @@ def _may_assign(text: str) -> bool:
 def _assignments(text: str) -> tuple[dict[str, list[str]], set[Any], set[Any]]:
     """What each imported name stands for, and the targets in its functions and outside them."""
     imports, targets = dict[str, list[str]](), (set[Any](), set[Any]())
-    stack: list[tuple[ast.AST, bool]] = [(_tree(text), True)]
+    stack: list[tuple[ast.AST, bool]] = [(tree(text), True)]
     while stack:
         node, is_top = stack.pop()
         if isinstance(node, ast.Import):
@@ -143,7 +143,7 @@ def buffers() -> set[str]:
 
 @functools.lru_cache(4096)
 def _buffers(text: str) -> set[str]:
-    functions = [it for it in ast.walk(_tree(text)) if isinstance(it, ast.FunctionDef | ast.Lambda)]
+    functions = [it for it in ast.walk(tree(text)) if isinstance(it, ast.FunctionDef | ast.Lambda)]
     return {name for it in functions for name in _finished_by(it)}
 
 
@@ -240,7 +240,7 @@ def _imported(text: str, indent: str = r"[ \t]*") -> set[str]:
 def runs_own_code(text: str, own: frozenset[str]) -> bool:
     """Whether its import calls, derives from or changes anything of the program's."""
     others, defined, used = set(vars(builtins)), set[str](), list[ast.AST]()
-    stack: list[ast.AST] = list(_tree(text).body)
+    stack: list[ast.AST] = list(tree(text).body)
     while stack:
         node = stack.pop()
         if isinstance(node, ast.Import | ast.ImportFrom):
@@ -256,13 +256,64 @@ def runs_own_code(text: str, own: frozenset[str]) -> bool:
         used += [node.target] if isinstance(node, ast.AugAssign) else []
         if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
             stack += ast.iter_child_nodes(node)
-    return not {it for it in map(_root, used) if it} <= others - defined
+    return not {it for it in map(root, used) if it} <= others - defined
 
 
-def _root(node: object) -> str | None:
+def root(node: object) -> str | None:
     while isinstance(node, ast.Expr | ast.Attribute | ast.Subscript | ast.Call):
         node = node.func if isinstance(node, ast.Call) else node.value
     return node.id if isinstance(node, ast.Name) else None
+
+
+def definition(function: FunctionType) -> ast.AST:
+    """An empty one if the text does not have it."""
+    text, code = _core.imported_texts().get(function.__module__, ""), function.__code__
+    return _definitions(text).get((code.co_name, code.co_firstlineno), ast.Pass())
+
+
+@functools.lru_cache(256)
+def _definitions(text: str) -> dict[tuple[str, int], ast.AST]:
+    functions = [it for it in ast.walk(tree(text)) if isinstance(it, ast.FunctionDef)]
+    return {
+        (it.name, min([it.lineno, *(each.lineno for each in it.decorator_list)])): it
+        for it in functions
+    }
+
+
+def callers_with_arguments(name: str, function: FunctionType) -> set[tuple[str, str]]:
+    """The modules and functions that give it others than its defaults. A top level has none."""
+    parameters = getattr(definition(function), "args", None)
+    defaults = [*parameters.defaults, *filter(None, parameters.kw_defaults)] if parameters else []
+    usual = set(map(_gist, defaults))
+    return {
+        (module, caller)
+        for module, text in texts().items()
+        for caller, arguments in (_calls_of(text, name) if f"{name}(" in text else ())
+        if not arguments <= usual
+    }
+
+
+@functools.lru_cache(1024)
+def _calls_of(text: str, name: str) -> list[tuple[str, set[str]]]:
+    calls, stack = [], [(it, "") for it in list[ast.AST](tree(text).body)]
+    while stack:
+        node, caller = stack.pop()
+        if isinstance(node, ast.Call) and _last_name(node.func) == name and not _is_librarys(node):
+            calls.append((caller, set(map(_gist, node.args + [it.value for it in node.keywords]))))
+        if not caller and isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
+            caller = getattr(node, "name", "<lambda>")
+        stack += [(it, caller) for it in ast.iter_child_nodes(node)]
+    return calls
+
+
+def _is_librarys(call: ast.Call) -> bool:
+    """As `sqlite3.connect` is, beside the program's own `connect`."""
+    first = root(call) if isinstance(call.func, ast.Attribute) else None
+    return bool(first and first in sys.modules and _core.is_library(first))
+
+
+def _gist(node: ast.expr) -> str:
+    return _last_name(node) or ast.unparse(node)
 
 
 def hash_calls(module: str) -> list[str]:
@@ -271,7 +322,7 @@ def hash_calls(module: str) -> list[str]:
 
 @functools.lru_cache(1024)
 def _hash_calls(text: str) -> list[str]:
-    calls = [it for it in ast.walk(_tree(text)) if isinstance(it, ast.Call)]
+    calls = [it for it in ast.walk(tree(text)) if isinstance(it, ast.Call)]
     return [ast.unparse(it) for it in calls if getattr(it.func, "id", None) == "hash"]
 
 
@@ -292,7 +343,7 @@ def _behind(module: str, name: str) -> Iterator[_Statement]:
 @functools.lru_cache(1024)
 def _parse(text: str) -> list[_Statement]:
     statements = []
-    for node in _tree(text).body:
+    for node in tree(text).body:
         # Each of a class's settings stands alone.
         if isinstance(node, ast.ClassDef):
             starts = _read(node).variables if "BaseSettings" in _read(node).mentions else set()
@@ -305,7 +356,7 @@ def _parse(text: str) -> list[_Statement]:
     return statements
 
 
-def _tree(text: str) -> ast.Module:
+def tree(text: str) -> ast.Module:
     # Its import has given any warning.
     with warnings.catch_warnings(action="ignore"), contextlib.suppress(SyntaxError, RecursionError):
         return ast.parse(text.removeprefix("\ufeff"))
@@ -338,7 +389,7 @@ def _bound(node: ast.AST) -> Iterator[str]:
         yield node.asname or node.name
     elif isinstance(node, ast.Expr) or isinstance(getattr(node, "ctx", None), ast.Store):
         names = [it.id for it in ast.walk(node) if isinstance(it, ast.Name)]
-        yield from [root] if (root := _root(node)) else names
+        yield from [first] if (first := root(node)) else names
     else:
         for child in ast.iter_child_nodes(node):
             yield from _bound(child)

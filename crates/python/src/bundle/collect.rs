@@ -114,6 +114,13 @@ pub fn imported_texts() -> BTreeMap<String, String> {
     texts.map(|(name, text)| (name.clone(), String::from_utf8_lossy(text).into_owned())).collect()
 }
 
+/// One of those.
+pub fn imported_text(name: &str) -> String {
+    let collector = COLLECTOR.lock();
+    let text = collector.imported.get(name).and_then(|it| it.text.as_deref());
+    String::from_utf8_lossy(text.unwrap_or_default()).into_owned()
+}
+
 /// Notes what a script's function imports or uses, as a cell or a prompt has no file to search.
 pub fn name_imports(names: &[String]) {
     let mut collector = COLLECTOR.lock();

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 pub use collect::{
-    configure, current, imported_texts, is_installed, is_library, is_shipped, name_imports,
+    configure, current, imported_text, imported_texts, is_installed, is_library, is_shipped, name_imports,
     notice_definition, notice_replaced, read_ahead, words_of,
 };
 pub use hooks::watch_imports;

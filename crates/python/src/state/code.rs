@@ -11,6 +11,7 @@ use pyo3::types::{PyBytes, PyFrozenSet, PyModule, PyString, PyTuple, PyType};
 use crate::bundle::MAIN;
 use crate::imported;
 
+const IMPORTERS: [&str; 4] = ["import_module", "__import__", "resolve_name", "import_string"];
 const MAX_REMEMBERED: usize = 1024;
 
 /// By the address of the code, which each entry keeps alive. A function that is an argument is pickled at every launch.
@@ -28,6 +29,8 @@ pub struct Mentions {
     pub words: Vec<String>,
     /// The modules in its imports, without leading dots.
     pub imports: Vec<String>,
+    /// It gives one of the `IMPORTERS` something other than a module's name as a constant.
+    pub computes_import: bool,
 }
 
 impl Mentions {
@@ -105,6 +108,10 @@ impl Mentions {
             if pair[0] != extension {
                 argument = 0;
             }
+        }
+        if names.iter().any(|it| IMPORTERS.contains(&it.as_str())) {
+            let computes = imported!(py, "hopstep._callbacks", "computes_import")?;
+            self.computes_import |= computes.call1((code, IMPORTERS))?.is_truthy()?;
         }
         self.names.extend(names);
         Ok(())

@@ -53,7 +53,8 @@ impl Scope {
         let reach = GATHERED.replace(outer).unwrap_or_default();
         let hash = |seed| move |name: &String| xxhash_rust::xxh3::xxh3_128_with_seed(name.as_bytes(), seed);
         let hashes = reach.names.iter().map(hash(0)).chain(reach.modules.iter().map(hash(1)));
-        let id = hashes.chain(reach.open.iter().map(hash(2))).fold(0, u128::wrapping_add);
+        let id =
+            hashes.chain(reach.open.iter().map(hash(2))).fold(reach.imports_any.into(), u128::wrapping_add);
         (pickled, Self { reach, id })
     }
 
@@ -72,11 +73,13 @@ struct Reach {
     modules: BTreeSet<String>,
     /// Modules whose globals some code looks up by a computed name.
     open: FxHashSet<String>,
+    /// Some code imports a module by a computed name.
+    imports_any: bool,
 }
 
 impl Reach {
     fn size(&self) -> usize {
-        self.names.len() + self.modules.len() + self.open.len()
+        self.names.len() + self.modules.len() + self.open.len() + usize::from(self.imports_any)
     }
 
     /// Says whether it has grown.
@@ -85,6 +88,7 @@ impl Reach {
         self.names.extend(more.names.iter().cloned());
         self.modules.extend(more.modules.iter().cloned());
         self.open.extend(more.open.iter().cloned());
+        self.imports_any |= more.imports_any;
         self.size() > before
     }
 
@@ -125,6 +129,7 @@ impl Reach {
         if mentions.has_any(&["globals", "eval", "exec", "modules"]) {
             self.open.insert(home.to_owned());
         }
+        self.imports_any |= mentions.computes_import;
         self.modules.extend(imported);
         self.names.extend(mentions.names.iter().chain(&mentions.words).cloned());
         Ok(mentions)
@@ -333,14 +338,28 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
     let mut found = Reached { reach, imported, globals, objects, libraries, settings, unreached };
     let (mut seen, mut read, mut has_subclasses) =
         (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
-    let mut graphs = Graphs::default();
+    let (mut graphs, mut asked, mut has_changed_globals) = (Graphs::default(), FxHashSet::default(), false);
+    let mut callbacks: Vec<Bound<'_, PyAny>> =
+        imported!(py, "hopstep._logging", "callbacks")?.call0()?.extract()?;
     loop {
         let before = found.reach.size();
-        let mut stack = Vec::new();
+        let mut stack: Vec<_> = callbacks.drain(..).map(|it| (it, true)).collect();
+        if found.reach.imports_any && !std::mem::replace(&mut has_changed_globals, true) {
+            for (name, module) in &found.imported {
+                let (changed, _) = unreached::sort(module, |_| false)?;
+                found.reach.modules.extend((!changed.is_empty()).then(|| name.clone()));
+                found.reach.names.extend(changed);
+            }
+        }
         by_name.keys().for_each(|name| found.reach.descend_to(name));
         for name in found.reach.modules.iter().cloned().chain([BUILTINS.to_owned()]).collect::<Vec<_>>() {
             match by_name.get(&name) {
                 Some(module) => {
+                    if asked.insert(name.clone()) {
+                        let names = imported!(py, "hopstep._callbacks", "handed_over")?
+                            .call1((module, bundle::imported_text(&name)))?;
+                        found.reach.names.extend(names.extract::<Vec<String>>()?);
+                    }
                     let globals = Part::globals(&module.dict(), |global| found.reach.has(&name, global));
                     stack.extend(globals.values.iter().map(|value| (value.bind(py).clone(), true)));
                     found.globals.insert(name, globals);

@@ -1,0 +1,24 @@
+# Code that no task names read the import's globals
+
+**Found by** a model, testing from outside; 0.4.0 has it too. A logging filter, a pandas accessor and a SQLite function read a global's default. So did `import_module(name).charge()`, with the name an argument.
+
+**Cause.** Only globals that code in reach mentions travel. A library held the first three, and nothing named the module of the last.
+
+**Fix.** These are now in reach too:
+
+- the program's own filters, formatters and record factory in `logging`;
+- the code that a reached module's import hands to a library, in a call that is a statement, or by a decorator that registers;
+- all globals that the client has changed, if code in reach imports by a computed name.
+
+| option | verdict |
+|---|---|
+| Put an error in the module's dict for each changed global that stayed at home | An exit handler, a writer's thread or a filter that only counts would raise in programs that work |
+| Send all changed globals that any function reads | A password that only the client uses would leave, and each row that it logs would cost a process |
+| Count handlers, threads and exit handlers as handed over | They gather the client's own work, which changes at each launch ([361](361-a-worker-finished-the-clients-work.md)) |
+| Refuse a module that a task imports by a computed name, if the client has changed it | It refuses dispatch by name, which is ordinary |
+
+**Cost.** A program that imports by a computed name sends more, and needs a new process after any change to any of its modules. Each reached module's text is parsed once.
+
+**What is left.** Code that comes in by `pickle.loads`, or that a library finds by a name from a file.
+
+**Tests.** From "module that" to "filter of a logger", in `tests/runtime/test_task_state_reach.py`. The two tests of the error for a computed name used `__import__`, which now gives the right value and is tested for that. They use `pydoc.locate`.

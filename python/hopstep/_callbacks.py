@@ -1,0 +1,88 @@
+"""Code that a task can run though no task's code names it."""
+
+import ast
+import dis
+import functools
+import itertools
+from collections.abc import Iterator
+from types import CodeType, ModuleType
+
+from hopstep import _core, _sources
+from hopstep._core import Shape
+
+# What these are given runs apart from any task, or gathers what the client itself does.
+_APART = {"atexit", "signal", "Thread", "Timer", "finalize", "addHandler", "submit"}
+_REGISTERING = ("register", "listens_for", "receiver")
+# Importers whose argument goes on beyond the module.
+_OF_OBJECTS = ("resolve_name", "import_string")
+_STEPS_IN_A_CALL = ("PUSH_NULL", "EXTENDED_ARG")
+
+
+def handed_over(module: ModuleType, text: str) -> list[str]:
+    """The names of the code that its import has given to a library, as to `create_function`."""
+    variables = vars(module).copy()
+    found = set[str]()
+    for callee, given, in_lambdas in _calls(text):
+        if not _is_own(variables.get(callee)) and type(variables.get(callee)) not in (dict, list):
+            found |= in_lambdas | {it for it in given if _is_own(variables.get(it))}
+    return sorted(found)
+
+
+def _is_own(value: object) -> bool:
+    is_code = _core.shape_of(value) in (Shape.FUNCTION, Shape.CLASS)
+    return bool(_core.origin_of(value if is_code else type(value))) and (
+        not is_code or not _core.is_library(value.__module__)
+    )
+
+
+@functools.lru_cache(4096)
+def _calls(text: str) -> list[tuple[str, set[str], set[str]]]:
+    """For each that is made for its effect: its first name, and the names in its arguments."""
+    calls = []
+    for node in _run_by_import(_sources.tree(text)):
+        for decorator in getattr(node, "decorator_list", ()):
+            words = _names(decorator)
+            if words.isdisjoint(_APART) and any(it.startswith(_REGISTERING) for it in words):
+                calls.append((_sources.root(decorator) or "", {node.name}, set[str]()))  # type: ignore[attr-defined]
+        match node:
+            case ast.Expr(ast.Call(ast.Attribute()) as call) if _names(call).isdisjoint(_APART):
+                given = [*call.args, *call.keywords]
+                lambdas = [it for it in ast.walk(call) if isinstance(it, ast.Lambda)]
+                calls.append((_sources.root(call) or "", _names(*given), _names(*lambdas)))
+    return calls
+
+
+def _run_by_import(tree: ast.Module) -> Iterator[ast.AST]:
+    """Its top level, and the functions that this calls as statements."""
+    functions = {it.name: it.body for it in tree.body if isinstance(it, ast.FunctionDef)}
+    stack = list(tree.body)
+    while stack:
+        yield (node := stack.pop())
+        match node:
+            case ast.If(test=ast.Compare(left=ast.Name(id="__name__"))):
+                pass
+            case ast.If() | ast.For() | ast.Try() | ast.With():
+                stack += node.body + getattr(node, "orelse", [])
+            case ast.Expr(ast.Call(ast.Name(id=name))):
+                stack += functions.pop(name, [])
+
+
+def _names(*roots: ast.AST) -> set[str]:
+    nodes = [it for root in roots for it in ast.walk(root)]
+    return {it.id for it in nodes if isinstance(it, ast.Name)} | {
+        it.attr for it in nodes if isinstance(it, ast.Attribute)
+    }
+
+
+def computes_import(code: CodeType, importers: list[str]) -> bool:
+    """Whether it calls one of these with anything but a module's name as a constant."""
+    steps = [it for it in dis.get_instructions(code) if it.opname not in _STEPS_IN_A_CALL]
+    triples = zip(steps, steps[1:], itertools.islice(steps, 2, None), strict=False)
+    return any(
+        it.opname.startswith("LOAD_")
+        and it.argval in importers
+        and (
+            it.argval in _OF_OBJECTS or first.opname != "LOAD_CONST" or "CALL" not in second.opname
+        )
+        for it, first, second in triples
+    )
