@@ -18,6 +18,7 @@ Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
 
+_FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None, None))}
 _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
 
 
@@ -67,20 +68,43 @@ def _handler(handler: logging.Handler) -> Handler:
     if formatter is None or type(formatter) is not logging.Formatter:
         return handler.level, to_stdout, None, None, "%"
     style = _STYLES.get(type(formatter._style), "%")
-    return handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
+    described = handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
+    if _own_fields(formatter._fmt):
+        with contextlib.suppress(Exception):
+            defaults = getattr(formatter._style, "_defaults", None) or {}
+            return *described, cloudpickle.dumps((handler.filters, defaults))
+    return described
+
+
+def _own_fields(text: str | None) -> set[str]:
+    return set(re.findall(r"(?:%\(|\{|\$)(\w+)", text or "")) - _FIELDS
 
 
 class _StandIn(logging.StreamHandler[Any]):
     """It is silent once the logger has another handler, which a shipped module's import may add."""
 
     def __init__(self, logger: logging.Logger, described: Handler) -> None:
-        level, to_stdout, *formatting = described
+        level, to_stdout, text, date_format, style, *pickles = described
         super().__init__(sys.stdout if to_stdout else sys.stderr)
         self.setLevel(level)
-        self.setFormatter(logging.Formatter(*formatting, validate=False))  # type: ignore[arg-type, misc]
+        self._theirs = logging.Filterer()
+        self._pickles, self._defaults = pickles, dict.fromkeys(_own_fields(text), "-")
+        self.setFormatter(
+            logging.Formatter(text, date_format, style, validate=False, defaults=self._defaults)
+        )
         self.addFilter(
             lambda _: not any(type(it) is logging.StreamHandler for it in logger.handlers)
         )
+
+    def handle(self, record: logging.LogRecord) -> Any:
+        # Loading imports the program's modules. A filter may need the client's web request.
+        with contextlib.suppress(Exception):
+            if self._pickles:
+                self._theirs.filters, defaults = pickle.loads(self._pickles.pop())
+                self._defaults |= defaults
+            if not self._theirs.filter(record):
+                return False
+        return super().handle(record)
 
 
 def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
