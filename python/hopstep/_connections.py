@@ -84,12 +84,18 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
     if isinstance(value, _WEAK) and origin.path[-1] != ".cell_contents":
         items = list(value if isinstance(value, weakref.WeakSet) else value.items())
         items = items if screen(None, "", items) is items else None
-    is_database = isinstance(value, getattr(sys.modules.get("sqlite3"), "Connection", ()))
-    database = _in_memory(value) if is_database and origin.changes(value) else None
+    database = in_memory(value) if _is_a_database(value) and origin.changes(value) else None
     return Changes(settings, attributes, items, database)
 
 
-def _in_memory(connection: Any) -> bytes | None:
+def _is_a_database(value: object) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Connection", ()))
+
+
+def in_memory(connection: Any) -> bytes | None:
+    """Its pages, if it is a SQLite database that has no file."""
+    if not _is_a_database(connection):
+        return None
     sqlite3 = sys.modules["sqlite3"]
     # It may be closed, empty or another thread's.
     with contextlib.suppress(sqlite3.Error):
@@ -119,6 +125,17 @@ def apply(ours: Any, changes: Changes) -> None:
         ours.update(changes.items)
     if changes.database:
         _fill_database(ours, changes.database)
+
+
+def open_database(pages: bytes, getter: Callable[..., object], *args: object) -> None:
+    """By the program's own code, which may also give it functions and settings."""
+    try:
+        ours = getter(*args)
+    # So it will in the tasks that call it.
+    except Exception:
+        return
+    if _is_a_database(ours):
+        _fill_database(ours, pages)
 
 
 def _fill_database(ours: Any, pages: bytes) -> None:

@@ -7,6 +7,7 @@ from types import CodeType
 from typing import TYPE_CHECKING, Any
 
 from hopstep import (
+    _connections,
     _core,
     _restore,
     _sources,
@@ -86,6 +87,8 @@ class Screen:
                 lazy = {name}
             elif was_empty or isinstance(holder, threading.local):
                 lazy = self.code.set_on_first_use(holder, name)
+            if lazy and (pages := _connections.in_memory(value)):
+                self._snapshot.note_database(self.code.getter_of(holder, name), pages)
             stand_in = Unshipped(_unshipped.problem([*path, f".{name}"], error))
             if name in ("__defaults__", "__kwdefaults__", "__annotations__") and not lazy:
                 attributes[name] = self._with_stand_ins(value, stand_in)

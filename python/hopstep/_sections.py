@@ -301,6 +301,9 @@ class Section(_Pickler):
 
     def close(self) -> None:
         self.finish()
+        while self.snapshot.databases:
+            self.dump(self.snapshot.databases.pop())
+            self.finish()
         self.dump(Call(_leaving.note, self.snapshot.buffers, self.snapshot.copies))
         self.snapshot.buffers, self.snapshot.copies = [], []
         counters = dict([*enumerate(self.snapshot.counters)][self._first_counter :])

@@ -22,6 +22,7 @@ from typing import Any
 
 from hopstep import (
     _caches,
+    _connections,
     _contents,
     _core,
     _counters,
@@ -90,6 +91,8 @@ class Snapshot:
         # These are since the last section. A worker's exit handlers must not finish them.
         self.buffers: list[object] = []
         self.copies: list[object] = []
+        # Each opens one in memory, once its module has its contents.
+        self.databases: list[Call] = []
         self.counters: list[_counters.Slot] = []
         # These are by id.
         self.island_of: dict[int, Island] = {}
@@ -225,6 +228,10 @@ class Snapshot:
         self._note_buffers(variables)
         self.screen.attributes(module, variables, [module.__name__], changes)
         return variables, list(changes), self._subclasses(module)
+
+    def note_database(self, getter: tuple[object, ...] | None, pages: bytes | None) -> None:
+        if getter and pages:
+            self.databases.append(Call(_connections.open_database, pages, *getter))
 
     def note_counter(self, holder: object, path: list[str], name: str | None = None) -> None:
         if _counters.has_moved(path, slot := _counters.Slot(holder, name)):

@@ -6,9 +6,11 @@ import contextlib
 import functools
 import linecache
 import re
+import sys
 import warnings
 from collections import defaultdict
 from collections.abc import Iterator
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from hopstep import _core

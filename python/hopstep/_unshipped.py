@@ -12,7 +12,7 @@ from collections import defaultdict
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import NoReturn
 
-from hopstep import _core
+from hopstep import _core, _sources
 
 _APPENDING = ("append", "appendleft", "extend", "add", "put", "put_nowait")
 _FILLING = {*_APPENDING, "setdefault"} - {"extend"}
@@ -73,7 +73,7 @@ class Code:
         for function in (it for it in self._functions if name in it.__code__.co_names):
             is_home = is_module and function.__globals__ is vars(holder)
             stored, loaded = _stored_and_loaded(function, "GLOBAL" if is_home else "ATTR")
-            if name in stored:
+            if name in stored and not self._is_told_more_by_client(function):
                 flags = {it for it in stored if _core.variables_of(holder).get(it) is True}
                 found |= {name} | (stored & loaded) | (flags & _set_to_true(function))
         is_cached = hasattr(getattr(kind, name, None), "attrname")
@@ -81,6 +81,38 @@ class Code:
         is_librarys = name.startswith("_") and _core.is_library(kind.__module__) and not is_module
         is_librarys &= not isinstance(holder, type | threading.local)
         return found or ({name} if is_cached or is_librarys else set())
+
+    def _is_told_more_by_client(self, opener: FunctionType) -> bool:
+        """Whether only the client gives it arguments, so that a task would open something else."""
+        *holders, name = opener.__code__.co_qualname.split(".")
+        called = holders[-1] if holders and name in ("__new__", "__init__") else name
+        if opener.__code__.co_argcount + opener.__code__.co_kwonlyargcount <= bool(holders):
+            return False
+        callers = _sources.callers_with_arguments(called, opener)
+        of_tasks = {(it.__module__, it.__name__) for it in self._functions}
+        # One of the script's that calls it may be a task's.
+        is_scripts = called in self._read_by_script
+        return bool(callers) and not any(
+            (home, it) in of_tasks or (is_scripts and it and home.startswith("__main__"))
+            for home, it in callers
+        )
+
+    def getter_of(self, holder: object, name: str) -> tuple[object, ...] | None:
+        """One that sets it and gives it back, with all its arguments."""
+        is_module = isinstance(holder, ModuleType)
+        for function in (it for it in self._functions if name in it.__code__.co_names):
+            stored, _ = _stored_and_loaded(function, "GLOBAL" if is_module else "ATTR")
+            steps = itertools.pairwise(dis.get_instructions(function))
+            given = {it.argval for it, then in steps if then.opname == "RETURN_VALUE"}
+            needed = function.__code__.co_argcount - len(function.__defaults__ or ())
+            member = vars(type(holder)).get(function.__name__)
+            if name not in stored or given != {name}:
+                continue
+            if not needed and (not is_module or function.__globals__ is vars(holder)):
+                return (function,)
+            if needed == 1 and function in (member, getattr(member, "fget", None)):
+                return function, holder
+        return None
 
     def set_beside(self, holder: object, name: str) -> set[str]:
         """What those that use this attribute set."""

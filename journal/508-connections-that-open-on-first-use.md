@@ -1,0 +1,20 @@
+# A connection that opens on first use led elsewhere
+
+**Found by** a model, testing from outside; 0.4.0 has it too. The client called `connect(LIVE)`, and tasks called `connect()`, which opened the default database. And a database in memory that a getter opens had none of the client's rows.
+
+**Cause.** Any function in reach that stores the name was taken to open the same thing in a worker.
+
+**Fix.** One is not, if only the client's code gives it other arguments than its defaults. The task then raises, and the error names the global.
+For a SQLite database in memory, the worker calls the getter once its module is filled, and copies the client's pages in.
+
+| option | verdict |
+|---|---|
+| Call the opener with the client's arguments | They are gone by the launch, and noting them means wrapping the program's functions |
+| Open a plain connection for the pages | It would lack the functions, converters and pragmas that the getter sets |
+| Call any function that stores the name | That may be a task itself. Only one that returns it, and needs no argument, is called |
+
+**Cost.** A program whose client passes arguments that make no difference now raises. It can pass them in its tasks too.
+
+**What is left.** A database in memory that SQLAlchemy holds, or that no such getter opens.
+
+**Tests.** "database in memory that" and "connection that is opened with", in `tests/runtime/test_task_state_modules.py`; the error in `test_task_state_kinds.py`.
