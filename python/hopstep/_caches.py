@@ -64,11 +64,6 @@ def _is_data(value: object, depth: int = _DEEPEST) -> bool:
     return len(held) <= 1000 and all(_is_data(it, depth - 1) for it in held)
 
 
-def is_set_up(value: object) -> bool:
-    """Whether it only says that the function has run, which it must in each process."""
-    return value is None or value is True
-
-
 def changeable(cached: object) -> list[object]:
     values = (_entries(cached) or {}).values()
     return [it for it in values if _core.shape_of(it) != Shape.VALUE and _is_data(it)]
@@ -121,11 +116,7 @@ def describe(cached: object) -> list[tuple[Arguments, object]] | None:
         return None
     watches.append(_Watch(cached, table[0]))
     entries = (_entries(cached) or {}).items()
-    return [
-        (key, it if _is_data(it) and not is_set_up(it) else Left)
-        for key, it in entries
-        if _is_fixed(key)
-    ]
+    return [(key, it if _is_data(it) else Left) for key, it in entries if _is_fixed(key)]
 
 
 def fill(cached: Any, entries: list[tuple[Arguments, object]]) -> None:

@@ -29,6 +29,7 @@ from hopstep import (
     _early,
     _hashes,
     _restore,
+    _set_ups,
     _settings,
     _sources,
     _unshipped,
@@ -341,10 +342,19 @@ class Snapshot:
         """Its entries, less any connection. `None` if the worker's own stand."""
         # A getter's value travels whatever it is.
         if (items := _core.hidden_items(wrapper)) is not None:
-            is_own = any(map(_caches.is_set_up, items)) or self.screen.error_of(items)
+            is_own = self._is_set_up(wrapper, items) or self.screen.error_of(items)
+            for item in items:
+                self.note_database((wrapper,), _connections.in_memory(item))
             return None if is_own else [(((), ()), it) for it in items]
         entries = _caches.describe(wrapper)
+        if entries and self._is_set_up(wrapper, [it for _, it in entries]):
+            entries = [(key, Left if _set_ups.may_be_one(it) else it) for key, it in entries]
         return entries and [it for it in entries if not self.screen.error_of(it)]
+
+    def _is_set_up(self, wrapper: Any, values: list[object]) -> bool:
+        return any(map(_set_ups.may_be_one, values)) and _set_ups.must_run_again(
+            wrapper.__wrapped__, self.screen.error_of
+        )
 
 
 def _is_entity(value: object) -> bool:

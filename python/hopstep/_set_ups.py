@@ -1,0 +1,117 @@
+"""Whether a cached function that gave `None` or `True` must run again in each worker.
+
+What it did to a library stays with the client. What it did to the program's modules travels, and
+must not be done twice.
+"""
+
+import ast
+from collections.abc import Callable
+from types import FunctionType, ModuleType
+from typing import Any
+
+from hopstep import _connections, _contents, _core, _sources
+from hopstep._core import Shape
+
+# Doing these again changes nothing.
+_REPEATABLE = {"add", "clear", "setdefault", "update"}
+_REPORTING = {"print", "debug", "info", "warning", "error", "exception"}
+
+
+class _Effects:
+    """Those of a function, and of the program's others that it calls."""
+
+    def __init__(self, function: FunctionType) -> None:
+        self.changed: list[object] = []
+        self.is_repeatable, self.is_on_libraries, self.has_answer = True, False, False
+        self._stack, self._seen = [function], {function}
+        while self._stack:
+            self._read(it := self._stack.pop(), it is function)
+
+    def _read(self, function: FunctionType, is_first: bool) -> None:
+        nodes = list(ast.walk(_sources.definition(function)))
+        self._globals = function.__globals__
+        self._locals = {*function.__code__.co_varnames, *function.__code__.co_cellvars}
+        self._has_database = any(map(_connections.in_memory, map(self._find, nodes)))
+        for node in nodes:
+            match node:
+                case ast.Call(called) if _is_own_function(found := self._find(called)):
+                    self._stack += {found} - self._seen
+                    self._seen.add(found)
+                case ast.Expr(ast.Call(called)):
+                    self._note_call(called)
+                case ast.Global(names):
+                    self.changed += map(self._globals.get, names)
+                case ast.Attribute(it, ctx=ast.Store()) | ast.Subscript(it, ctx=ast.Store()):
+                    self._note_change(it, node)
+                case ast.AugAssign(target) if _sources.root(target) not in self._locals:
+                    self.is_repeatable = False
+                case ast.Return(ast.Call() as call) if self._is_librarys(call):
+                    self.is_on_libraries = True
+                case ast.Return(value) if is_first and value is not None:
+                    self.has_answer |= ast.unparse(value) not in ("None", "True")
+
+    def _find(self, node: ast.AST) -> Any:
+        """What a global's name stands for, by way of any modules."""
+        match node:
+            case ast.Name(name) if name not in self._locals:
+                return self._globals.get(name)
+            case ast.Attribute(holder, name) if issubclass(
+                type(it := self._find(holder)), ModuleType
+            ):
+                return vars(it).get(name)
+        return None
+
+    def _holder(self, node: ast.AST) -> object:
+        """The last global on the way to this."""
+        while (found := self._find(node)) is None and isinstance(
+            node, ast.Attribute | ast.Subscript
+        ):
+            node = node.value
+        return found
+
+    def _is_librarys(self, call: ast.Call) -> bool:
+        holder, text = self._holder(call.func), ast.unparse(call)
+        is_code = callable(holder) or issubclass(type(holder), ModuleType)
+        return is_code and not _is_own_function(holder) and "env" not in text
+
+    def _note_call(self, called: ast.expr) -> None:
+        name = getattr(called, "attr", None) or getattr(called, "id", "")
+        if name in _REPORTING or _is_own_function(self._find(called)):
+            return
+        if self._has_database and name.startswith("execute"):
+            self.changed.append(None)
+            self.is_repeatable = False
+        elif self._note_change(called, called):
+            self.is_repeatable &= name in _REPEATABLE
+
+    def _note_change(self, holder: ast.expr, target: ast.expr) -> bool:
+        """Whether it is to something of the program's."""
+        found = self._holder(holder)
+        is_own_module = issubclass(type(found), ModuleType) and _core.origin_of(found)
+        if is_own_module or _core.shape_of(found) == Shape.CLASS:
+            self.changed.append(_core.variables_of(found).get(getattr(target, "attr", "")))
+        elif _core.shape_of(found) == Shape.RECORD and not _core.is_untouched(found):
+            self.changed.append(_contents.read(found))
+        else:
+            self.is_on_libraries = True
+            return False
+        return True
+
+
+def _is_own_function(value: object) -> bool:
+    return type(value) is FunctionType and not _core.is_library(value.__module__ or "")
+
+
+def may_be_one(value: object) -> bool:
+    return value is None or value is True
+
+
+def must_run_again(function: object, error_of: Callable[[object], object]) -> bool:
+    if type(function) is not FunctionType:
+        return True
+    effects = _Effects(function)
+    # A connection that it opened stays at home.
+    if any(map(error_of, effects.changed)):
+        return True
+    is_seen = effects.changed or effects.has_answer
+    return effects.is_repeatable and (effects.is_on_libraries or not is_seen)
