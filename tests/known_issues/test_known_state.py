@@ -142,3 +142,16 @@ def test_an_unrelated_variable_refuses_no_connection(make_cluster, write_script)
     script = write_script(HEAD + "print(call(lambda: m.DB.execute('select 1').fetchone()))")
     cluster = make_cluster(1, 1, connect=False)
     assert run_script(script, cluster=cluster, env={"RATE": "7"}, check=False).stdout == "(1,)\n"
+
+
+@pytest.mark.xfail(strict=True, reason="whatever is given a module may read any of its globals")
+def test_a_module_that_is_used_as_a_value_leaves_unread_globals_at_home(make_cluster, write_script):
+    write_script("RATE, PASSWORD = 1, None\ndef fee(): return RATE", "m.py")
+    script = """
+from operator import attrgetter
+m.RATE, m.PASSWORD = 2, "made up"
+look = hopstep.remote(lambda name: (m.fee(), attrgetter("__dict__")(m)[name]))
+print(hopstep.get(look.remote("PASSWORD")))
+"""
+    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
+    assert done.stdout == "(2, None)\n"

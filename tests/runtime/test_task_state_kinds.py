@@ -301,14 +301,14 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
     ("script", "module", "error"),
     [
         pytest.param(
-            "import m\nf = lambda name, home='m': getattr(__import__(home), name)\n"
+            "import m, pydoc\nf = lambda name, home='m': getattr(pydoc.locate(home), name)\n"
             "call(f, 'RATE')\nm.RATE = 9\ncall(f, 'RATE')",
             "RATE = 1",
             "the client has changed m.RATE, which was not sent",
             id="computed name",
         ),
         pytest.param(
-            "import m\nf = lambda name, home='m': getattr(__import__(home), name)\n"
+            "import m, pydoc\nf = lambda name, home='m': getattr(pydoc.locate(home), name)\n"
             "call(f, 'RATES')\nm.RATES['a'] = 9\ncall(f, 'RATES')",
             "RATES = {'a': 1}",
             "the client has changed m.RATES, which was not sent",
@@ -320,6 +320,14 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
             "DB = sqlite3.connect(f'file:{RATE}?mode=memory', uri=True)",
             "m.DB was made from the environment variable RATE, which is not the client's",
             id="connection from an inherited variable",
+        ),
+        pytest.param(
+            "import m\nm.db(':memory:')\ncall(m.f)",
+            "import sqlite3\n_db = None\ndef db(path=''):\n    global _db\n"
+            "    if _db is None:\n        _db = sqlite3.connect(path)\n    return _db\n"
+            "def f(): return db().total_changes",
+            "the client has changed m._db",
+            id="connection that the client opened with an argument",
         ),
         pytest.param(
             "import m\nnext(m.IDS)\ncall(lambda: next(m.IDS))",

@@ -261,6 +261,86 @@ SAME = [
         "def add(end): mimetypes.add_type('text/rate', end)\n"
         "def f(): return add('.rate'), mimetypes.guess_type('a.rate')",
     ),
+    *(
+        program(
+            f"cached set-up that {name}",
+            "import m\nm.f()\nm.ALL['mode'] = 'live'\nprint(call(m.f))",
+            m="import functools, mimetypes, sqlite3\nRULES, ALL, it = [], {}, None\n"
+            "DB = sqlite3.connect(':memory:')\ndef add(): RULES.append(1)\n"
+            f"@functools.cache\ndef set_up(): {body}\n"
+            f"def f(): return set_up(), RULES, ALL, {look}",
+        )
+        for name, body, look in [
+            ("adds to a list", "add(); print(end='')", "0"),
+            ("sets defaults", "ALL.update(mode='test'); return True", "0"),
+            (
+                "makes a table",
+                "DB.executescript('create table t (x); insert into t select 1')",
+                "0",
+            ),
+            ("connects", "global it; it = sqlite3.connect(''); RULES.clear()", "it.total_changes"),
+            (
+                "also sets a library",
+                "ALL['done'] = 1; mimetypes.add_type('text/rate', '.rate')",
+                "mimetypes.guess_type('a.rate')",
+            ),
+        ]
+    ),
+    program(
+        "cached predicate",
+        "import m\nm.is_live(), m.has('RATE')\nprint(call(lambda: (m.is_live(), m.has('RATE'))))",
+        m="import functools, os\n@functools.cache\ndef is_live(): return os.getenv('RATE') == '7'\n"
+        "@functools.cache\ndef has(name): return name in os.environ",
+    ),
+    program(
+        "function that pydantic checks, after a change",
+        "import m\nm.RATE = 5\nprint(call(m.price, '4'))",
+        m="import pydantic\nRATE = 1\n@pydantic.validate_call\n"
+        "def price(km: int): return RATE * km",
+    ),
+    *(
+        program(
+            f"database in memory that {name} opens",
+            "import m\nfor _ in range(2):\n    m.db().execute('insert into t values (2)')\n"
+            "    print(call(m.f))",
+            m="import functools, sqlite3\ndef new():\n    it = sqlite3.connect(':memory:')\n"
+            "    it.create_function('one', 0, lambda: 1)\n    it.execute('create table t (x)')\n"
+            f"    return it\n{opener}\n"
+            "def f(): return db().execute('select sum(x), one() from t').fetchone()",
+        )
+        for name, opener in [
+            (
+                "a function",
+                "_db = None\ndef db():\n    global _db\n    _db = _db or new()\n    return _db",
+            ),
+            ("a cached function", "@functools.cache\ndef db(): return new()"),
+            (
+                "a method",
+                "class S:\n    def db(self):\n        if not hasattr(self, 'it'):\n"
+                "            self.it = new()\n        return self.it\nONE = S()\n"
+                "def db(): return ONE.db()",
+            ),
+        ]
+    ),
+    *(
+        program(
+            f"connection that is opened with {argument}",
+            f"import m\nm.db({argument})\nprint(call(m.f))",
+            m="import sqlite3\nPATH, _db = '', None\ndef db(path=PATH):\n    global _db\n"
+            "    _db = _db or sqlite3.connect(path)\n    return _db\n"
+            f"def f(): return db({in_task}).execute('select 1').fetchone()",
+        )
+        for argument, in_task in [("m.PATH", ""), ("str()", "''")]
+    ),
+    program(
+        "variable that is set again after an import",
+        "os.environ['TABLE'] = 'north'\nimport m\nos.environ['TABLE'] = 'south'\nprint(call(m.f))\n"
+        "del os.environ['TABLE']\nprint(call(m.f))",
+        m="import os, sqlite3\nDB = sqlite3.connect('')\n"
+        "DB.execute(f'create table {os.environ[\"TABLE\"]} (x)')\n"
+        "def f(): return DB.execute('select name from sqlite_master').fetchall(), "
+        "os.getenv('TABLE')",
+    ),
     program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",

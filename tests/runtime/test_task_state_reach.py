@@ -19,6 +19,56 @@ SAME = [
         "def f():\n    from app import fees\n    return fees.rate()\nprint(call(f))",
         **{"app/fees": RATE},
     ),
+    *(
+        program(
+            f"module that {look} finds",
+            "import importlib, m, operator, pkgutil\nfor m.RATE in 5, 6:\n"
+            f"    print(call(lambda name: {look}, 'm'))",
+            m=RATE,
+        )
+        for look in (
+            "importlib.import_module(name).rate()",
+            "getattr(__import__(name), 'rate'.upper())",
+            "pkgutil.resolve_name('m:rate')()",
+            "operator.attrgetter('rate'.upper())(m)",
+        )
+    ),
+    program(
+        "cached function that is imported by its name",
+        "import m\nfrom m import price\nm.RATE = 5\nprint(call(lambda: price(2)))",
+        m="import functools\nRATE = 1\n@functools.cache\ndef price(km): return km * RATE",
+    ),
+    program(
+        "function that a library holds",
+        "import m\nm.RATE, m.FEE = 5, 6\nprint(call(m.f))",
+        m=f"import sqlite3\n{RATE}\nFEE, DB = 1, sqlite3.connect('')\n"
+        "DB.create_function('rate', 0, rate)\n"
+        "def more(): DB.create_function('fee', 0, lambda: FEE)\n"
+        "more()\ndef f(): return DB.execute('select rate(), fee()').fetchone()",
+    ),
+    program(
+        "accessor that pandas holds",
+        "import m\nm.RATE = 5\nprint(call(m.f))",
+        m="import pandas\nRATE = 1\n@pandas.api.extensions.register_series_accessor('cost')\n"
+        "class Cost:\n    def __init__(self, _): self.rate = RATE\n"
+        "def f(): return pandas.Series().cost.rate",
+    ),
+    program(
+        "filter of a logger",
+        "import logs, m\nlogs.RUN = 'second'\nprint(call(m.f))",
+        logs="import logging\nRUN = 'first'\ndef add(record):\n    record.run = RUN\n"
+        "    return True\n"
+        "logging.getLogger('m').addFilter(add)",
+        m="import logging, logs\ndef f():\n    record = logging.makeLogRecord({})\n"
+        "    logging.getLogger('m').filter(record)\n    return record.run",
+    ),
+    program(
+        "filter that gives a format its field",
+        "import logging\nhandler = logging.StreamHandler(sys.stdout)\n"
+        "handler.addFilter(lambda it: vars(it).update(run='first') or True)\n"
+        "logging.basicConfig(level='INFO', handlers=[handler], format='%(run)s %(message)s')\n"
+        "call(lambda: logging.info('priced'))",
+    ),
 ]
 
 
