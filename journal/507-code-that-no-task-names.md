@@ -8,16 +8,19 @@
 
 - the program's own filters, formatters and record factory in `logging`;
 - the code that a reached module's import hands to a library, in a call that is a statement, or by a decorator that registers;
-- all globals that the client has changed, if code in reach imports by a computed name.
+- every module, if code in reach imports by a computed name; and all changed globals, if that code also looks names up.
+
+None of these makes a worker import a module early.
 
 | option | verdict |
 |---|---|
 | Put an error in the module's dict for each changed global that stayed at home | An exit handler, a writer's thread or a filter that only counts would raise in programs that work |
 | Send all changed globals that any function reads | A password that only the client uses would leave, and each row that it logs would cost a process |
 | Count handlers, threads and exit handlers as handed over | They gather the client's own work, which changes at each launch ([361](361-a-worker-finished-the-clients-work.md)) |
+| All changed globals, for any computed import | Built first. A dispatcher beside a client's list of rows took 20 processes for 20 launches |
 | Refuse a module that a task imports by a computed name, if the client has changed it | It refuses dispatch by name, which is ordinary |
 
-**Cost.** A program that imports by a computed name sends more, and needs a new process after any change to any of its modules. Each reached module's text is parsed once.
+**Cost.** A program that computes both a module's name and a global's sends more, and needs a new process after any change to any of its modules. Each reached module's text is parsed once.
 
 **What is left.** Code that comes in by `pickle.loads`, or that a library finds by a name from a file.
 

@@ -374,10 +374,12 @@ def pack(
     patches: list[Patch],
     objects: list[object],
     names: set[str],
+    named: set[str],
     generation: int,
 ) -> tuple[Call | None, _counters.Moving]:
     """`modules` are all that the client has imported. `objects` are in reach, and its code mentions
-    `names`. `patches` are what the program has put in libraries, under names that are in reach."""
+    `names`, and leads by name to the modules `named`.
+    `patches` are what the program has put in libraries, under names that are in reach."""
     snapshot, sections = None, list[Section]()
     is_deep, failures = False, dict[tuple[str, str], Exception]()
     while patches or any(it[2] is not None for it in modules):
@@ -398,7 +400,9 @@ def pack(
         return None, moving
     order, reached = [it[0] for it in modules], [it[0] for it in modules if it[2] is not None]
     declarers = (
-        _sources.declarers(snapshot.altered, reached, order, _early.launching(order))
+        _sources.declarers(
+            snapshot.altered, sorted(named & {*reached}), order, _early.launching(order)
+        )
         if snapshot
         else {}
     )

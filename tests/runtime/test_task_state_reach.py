@@ -77,3 +77,16 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
     plain = run(script, before, modules, "plain")
     assert plain
     assert run(script, before, modules) == plain
+
+
+def test_dispatch_by_name_costs_no_process_for_what_only_the_client_uses(run):
+    script = "import importlib, m, report\nlook = lambda name: importlib.import_module(name).f()\n"
+    script += "print(len({report.ROWS.append(1) or call(look, 'm') for _ in range(40)}))"
+    modules = {"m": "import os\ndef f(): return os.getpid()", "report": "ROWS = []"}
+    assert int(run(script, "", modules)) < 20
+
+
+def test_dispatch_by_name_imports_no_other_module_in_a_worker(run):
+    script = "import importlib, m, report\nm.RATE = 5\n"
+    script += "print(call(lambda name: importlib.import_module(name).rate(), 'm'))"
+    assert run(script, "", {"m": RATE, "report": "import m\nprint(m.rate())"}) == "1\n5\n"

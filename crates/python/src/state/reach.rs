@@ -53,8 +53,7 @@ impl Scope {
         let reach = GATHERED.replace(outer).unwrap_or_default();
         let hash = |seed| move |name: &String| xxhash_rust::xxh3::xxh3_128_with_seed(name.as_bytes(), seed);
         let hashes = reach.names.iter().map(hash(0)).chain(reach.modules.iter().map(hash(1)));
-        let id =
-            hashes.chain(reach.open.iter().map(hash(2))).fold(reach.imports_any.into(), u128::wrapping_add);
+        let id = hashes.chain(reach.open.iter().map(hash(2))).fold(reach.imports as u128, u128::wrapping_add);
         (pickled, Self { reach, id })
     }
 
@@ -73,13 +72,21 @@ struct Reach {
     modules: BTreeSet<String>,
     /// Modules whose globals some code looks up by a computed name.
     open: FxHashSet<String>,
-    /// Some code imports a module by a computed name.
-    imports_any: bool,
+    imports: Imports,
+}
+
+/// What some code may come to by a computed name.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Imports {
+    #[default]
+    Nothing,
+    AnyModule,
+    AnyGlobal,
 }
 
 impl Reach {
     fn size(&self) -> usize {
-        self.names.len() + self.modules.len() + self.open.len() + usize::from(self.imports_any)
+        self.names.len() + self.modules.len() + self.open.len() + self.imports as usize
     }
 
     /// Says whether it has grown.
@@ -88,7 +95,7 @@ impl Reach {
         self.names.extend(more.names.iter().cloned());
         self.modules.extend(more.modules.iter().cloned());
         self.open.extend(more.open.iter().cloned());
-        self.imports_any |= more.imports_any;
+        self.imports = self.imports.max(more.imports);
         self.size() > before
     }
 
@@ -129,7 +136,10 @@ impl Reach {
         if mentions.has_any(&["globals", "eval", "exec", "modules"]) {
             self.open.insert(home.to_owned());
         }
-        self.imports_any |= mentions.computes_import;
+        if mentions.computes_import {
+            let goes_on = mentions.has_any(&["getattr", "resolve_name", "import_string"]);
+            self.imports = self.imports.max(if goes_on { Imports::AnyGlobal } else { Imports::AnyModule });
+        }
         self.modules.extend(imported);
         self.names.extend(mentions.names.iter().chain(&mentions.words).cloned());
         Ok(mentions)
@@ -235,6 +245,8 @@ fn refuse_endless_import(object: &Bound<'_, PyAny>) -> PyResult<()> {
 /// Copies of all that is in reach, as it is now.
 pub struct Reached<'py> {
     reach: Reach,
+    /// The modules that tasks' code leads to by name. Tasks only may need the others.
+    named: Option<BTreeSet<String>>,
     /// All the client's own, in the order of their imports.
     imported: Vec<(String, Bound<'py, PyModule>)>,
     /// Those of each module's globals that are in reach.
@@ -283,7 +295,7 @@ impl<'py> Reached<'py> {
                 .filter(|(name, it)| is_patch(module, name.bind(py), it.bind(py)));
             patches.extend(patched.map(|(name, value)| (module, name, value)));
         }
-        (modules, patches, objects, &self.reach.names, generation).into_pyobject(py)
+        (modules, patches, objects, &self.reach.names, &self.named, generation).into_pyobject(py)
     }
 
     /// Stops watching a number of this name in `holder`, or with `None` for a name, `holder` itself.
@@ -335,22 +347,14 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
     let imported = origins::modules(py);
     let by_name: FxHashMap<_, _> = imported.iter().cloned().collect();
     let (globals, objects, libraries, settings, unreached) = Default::default();
-    let mut found = Reached { reach, imported, globals, objects, libraries, settings, unreached };
+    let mut found =
+        Reached { reach, named: None, imported, globals, objects, libraries, settings, unreached };
     let (mut seen, mut read, mut has_subclasses) =
         (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
-    let (mut graphs, mut asked, mut has_changed_globals) = (Graphs::default(), FxHashSet::default(), false);
-    let mut callbacks: Vec<Bound<'_, PyAny>> =
-        imported!(py, "hopstep._logging", "callbacks")?.call0()?.extract()?;
+    let (mut graphs, mut asked, mut callbacks) = (Graphs::default(), FxHashSet::default(), Vec::new());
     loop {
         let before = found.reach.size();
-        let mut stack: Vec<_> = callbacks.drain(..).map(|it| (it, true)).collect();
-        if found.reach.imports_any && !std::mem::replace(&mut has_changed_globals, true) {
-            for (name, module) in &found.imported {
-                let (changed, _) = unreached::sort(module, |_| false)?;
-                found.reach.modules.extend((!changed.is_empty()).then(|| name.clone()));
-                found.reach.names.extend(changed);
-            }
-        }
+        let mut stack = std::mem::take(&mut callbacks);
         by_name.keys().for_each(|name| found.reach.descend_to(name));
         for name in found.reach.modules.iter().cloned().chain([BUILTINS.to_owned()]).collect::<Vec<_>>() {
             match by_name.get(&name) {
@@ -429,7 +433,22 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
             }
             found.objects.push((object, if is_watched { copies } else { Vec::new() }));
         }
-        if is_done && found.reach.size() == before {
+        if !is_done || found.reach.size() > before {
+            continue;
+        }
+        if found.named.is_some() {
+            return Ok(found);
+        }
+        found.named = Some(found.reach.modules.clone());
+        let of_logging = imported!(py, "hopstep._logging", "callbacks")?.call0()?;
+        callbacks = of_logging.try_iter()?.flatten().map(|it| (it, true)).collect();
+        for (name, module) in found.imported.iter().filter(|_| found.reach.imports >= Imports::AnyModule) {
+            found.reach.modules.insert(name.clone());
+            if found.reach.imports == Imports::AnyGlobal {
+                found.reach.names.extend(unreached::sort(module, |_| false)?.0);
+            }
+        }
+        if callbacks.is_empty() && found.reach.size() == before {
             return Ok(found);
         }
     }
