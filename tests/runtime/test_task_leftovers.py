@@ -12,7 +12,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError, TaskTimeoutError
-from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep
+from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, run_script
 from support.by_hand import NodesByHand
 
 
@@ -96,6 +96,32 @@ def test_a_timeout_ends_a_task_whose_argument_never_loads(cluster):
     ref = hopstep.remote(timeout=0.1, max_retries=0)(repr).remote(Hangs())
     with pytest.raises(TaskTimeoutError, match="loaded"):
         hopstep.get(ref, timeout=PATIENCE)
+
+
+def test_a_timeout_leaves_out_the_import_that_an_argument_needs(make_cluster, write_script):
+    source = """
+        import os, time
+        if os.environ.get("IS_WORKER"):
+            time.sleep(18)
+        class Model:
+            pass
+    """
+    write_script(source, "heavy.py")
+    write_script("def hang():\n    __import__('time').sleep(3600)", "light.py")
+    script = write_script("""
+        import hopstep, heavy, light
+        class Hangs:
+            def __reduce__(self):
+                return light.hang, ()
+        hopstep.init(runtime_env={"env_vars": {"IS_WORKER": "1"}})
+        name = hopstep.remote(timeout=1, max_retries=0)(lambda model: type(model).__name__)
+        for ref in [name.remote(heavy.Model()), name.remote(Hangs())]:
+            try:
+                print(hopstep.get(ref))
+            except hopstep.exceptions.TaskTimeoutError:
+                print("timed out")
+    """)
+    assert run_script(script, cluster=make_cluster(1, connect=False)).stdout == "Model\ntimed out\n"
 
 
 def test_an_argument_that_fits_in_memory_needs_no_disk(tmp_path):

@@ -8,7 +8,7 @@ use hopstep_protocol::worker::{FromWorker, Readiness};
 use pyo3::intern;
 use pyo3::prelude::*;
 
-use super::Worker;
+use super::{Worker, loading};
 use crate::{bundle, imported};
 
 /// Imports that take less than this together are worth no message.
@@ -70,6 +70,9 @@ impl Worker {
         let import = if is_root { describe(spec, module)? } else { None };
         IMPORTS.with_borrow_mut(|imports| {
             imports.report(self);
+            if imports.under_way.is_empty() {
+                loading::note_importing(self, true);
+            }
             imports.under_way.push(is_library);
             imports.unreported.extend(import);
         });
@@ -82,7 +85,9 @@ impl Worker {
         }
         IMPORTS.with_borrow_mut(|imports| {
             imports.report(self);
-            imports.under_way.pop();
+            if imports.under_way.pop().is_some() && imports.under_way.is_empty() {
+                loading::note_importing(self, false);
+            }
             if imports.under_way.is_empty() {
                 imports.outermost_began = None;
                 if std::mem::take(&mut imports.is_slow) {

@@ -10,6 +10,7 @@ pub mod core_pin;
 mod ending;
 mod imports;
 mod interpreter;
+mod loading;
 pub mod output;
 mod pace;
 #[cfg(feature = "debugger")]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::worker::{Ending, FromWorker, Offer};
@@ -16,13 +16,9 @@ use smallvec::SmallVec;
 use super::attempts::Working;
 use super::context::Context;
 use super::stats::FunctionStats;
-use super::{Attempt, Worker, die, output};
+use super::{Attempt, Worker, die, loading, output};
 use crate::pickling::{self, Pickled, Received};
 use crate::{classes, group, imported};
-
-/// How much longer than its timeout a task may take to load its function, and then its arguments.
-const IMPORT_GRACE: Duration = Duration::from_secs(300);
-const ARGUMENTS_GRACE: Duration = Duration::from_secs(15);
 
 /// A group of functions, unpickled by the first task that needs it.
 pub struct Functions {
@@ -165,11 +161,12 @@ impl<'py> Task<'py> {
         }
         let functions = self.started.functions.as_ref().ok_or_else(unknown_function)?;
         let is_timed = offer.spec.call.options.timeout.is_some();
-        let allow = |grace| is_timed.then(|| worker.send(&FromWorker::Loading(offer.ticket, grace)));
-        allow(IMPORT_GRACE);
+        if is_timed {
+            loading::limit_function(worker, offer.ticket);
+        }
         let function = functions.get(py, worker, offer.spec.call.function.index)?;
         self.is_watched = functions.group.captured.get().is_some_and(|it| it.watch(py, &function));
-        allow(ARGUMENTS_GRACE);
+        let _limit = is_timed.then(|| loading::Arguments::limit(worker, offer.ticket));
         let (mut args, kwargs, places): (Bound<PyTuple>, Bound<PyDict>, Bound<PyTuple>) =
             classes::in_arguments(py, || self.inputs[0].load(py))?.extract()?;
         if !places.is_empty() {
