@@ -149,3 +149,25 @@ def test_what_only_unfinished_tasks_keep_counts_as_their_arguments(write_script,
     assert done.returncode == 0, done.stderr
     blocked_at, ended = map(int, done.stdout.split())
     assert 32 <= blocked_at <= 40 and ended == 48
+
+
+def test_a_task_that_launches_large_closures_blocks(make_cluster, tmp_path):
+    def closed_over(count):
+        table = bytes([count]) * (8 << 20)
+        return lambda _: table[0]
+
+    @hopstep.remote
+    def flood(boxed):
+        refs = []
+        for count in range(1, 73):
+            refs.append(hopstep.remote(closed_over(count)).remote(boxed[0]))
+            (tmp_path / str(count)).touch()
+        return hopstep.get(refs)
+
+    make_cluster(1, 2)
+    flooding = flood.remote([gated.remote(tmp_path / "gate")])
+    # 64 of them reach the limit of 512 MiB.
+    eventually((tmp_path / "64").exists, 60)
+    assert not hopstep.wait([flooding], timeout=3)[0] and not (tmp_path / "68").exists()
+    (tmp_path / "gate").touch()
+    assert hopstep.get(flooding, timeout=60) == [*range(1, 73)]

@@ -136,7 +136,7 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     let result = state.reported.of_result().max(state.arguments.slowest()).max(gate.into());
     let hold = Hold::new(gate.max(state.reported.below), result);
     let old = std::mem::replace(&mut state.hold, hold);
-    state.share = stands_still(hold.result).then(|| rt.room.hold(owned.spec.call.args.bytes.len()));
+    state.share = stands_still(hold.result).then(|| rt.room.hold(owned.bytes));
     let (launcher, results) = (owned.launcher, owned.spec.call.results());
     shift_child(rt, launcher, old.below, hold.below);
     parentless::hold_ancestors(rt, task);

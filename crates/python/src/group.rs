@@ -129,6 +129,11 @@ impl Shipped {
         &self.group.pickle.captured
     }
 
+    /// What `define` is going to add to the runtime's memory.
+    pub fn undefined_bytes(&self) -> usize {
+        if self.group.defined.get().is_some() { 0 } else { self.group.blob.bytes.len() }
+    }
+
     /// What a call names it by.
     pub fn define(&self) -> Function {
         let Group { link, blob, defined, .. } = &*self.group;

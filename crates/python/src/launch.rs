@@ -55,7 +55,11 @@ pub struct Ration {
 impl Ration {
     fn spend(&self, launch: &Launch) {
         self.launches.store(self.launches.load(Relaxed) + 1, Relaxed);
-        self.bytes.store(self.bytes.load(Relaxed) + launch.call.args.bytes.len(), Relaxed);
+        self.spend_bytes(launch.call.args.bytes.len());
+    }
+
+    fn spend_bytes(&self, bytes: usize) {
+        self.bytes.store(self.bytes.load(Relaxed) + bytes, Relaxed);
     }
 
     fn is_spent(&self) -> bool {
@@ -135,6 +139,7 @@ impl Invocation<'_, '_> {
             matches!(&caller.link.port, Port::Client(client) if client.has_low_priority.load(Relaxed));
         options.tenant.is_engineer =
             matches!(&caller.link.port, Port::Client(client) if client.identity().role == Role::Engineer);
+        caller.attempt.iter().for_each(|attempt| attempt.ration.spend_bytes(shipped.undefined_bytes()));
         let call = Call { task, code, function: shipped.define(), args, deps, options };
         #[cfg(feature = "debugger")]
         if let marking = crate::debug::marking(py)?

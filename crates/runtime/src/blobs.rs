@@ -16,6 +16,8 @@ const BLOB_OVERHEAD_BYTES: usize = 4096;
 pub struct Blobs {
     stored: FxHashMap<BlobId, Blob>,
     awaited: FxHashMap<BlobId, Awaited>,
+    /// Those that a task has made, and that no launch has named yet.
+    uncharged: FxHashSet<BlobId>,
     bytes_since_sweep: usize,
     /// The size of those that only unfinished tasks kept, at the last sweep.
     bytes_of_tasks: usize,
@@ -42,6 +44,12 @@ impl Blobs {
         self.bytes_of_tasks
     }
 
+    /// The size of a closure that a task has made, for the first launch that names it.
+    pub fn charge(&mut self, id: BlobId) -> usize {
+        let is_first = !self.uncharged.is_empty() && self.uncharged.remove(&id);
+        if is_first { self.get(id).map_or(0, |blob| blob.bytes.len()) } else { 0 }
+    }
+
     pub fn is_awaited_from(&self, id: BlobId, peer: PeerId) -> bool {
         self.awaited.get(&id).is_some_and(|awaited| awaited.asked == peer)
     }
@@ -59,6 +67,9 @@ impl Blobs {
 
 pub(crate) fn define_blob(rt: &mut Runtime<impl Host>, worker: WorkerId, blob: Blob) {
     rt.workers.note_defined(worker, blob.id);
+    if worker != WorkerId::CLIENT && !rt.blobs.stored.contains_key(&blob.id) {
+        rt.blobs.uncharged.insert(blob.id);
+    }
     store_blob(rt, blob);
 }
 
@@ -155,6 +166,7 @@ fn sweep(rt: &mut Runtime<impl Host>) {
     let of_tasks = calls.flat_map(|call| [call.code, call.function.group]).filter(|id| used.insert(*id));
     rt.blobs.bytes_of_tasks = of_tasks.filter_map(|id| rt.blobs.get(id)).map(|blob| blob.bytes.len()).sum();
     for (id, _) in rt.blobs.stored.extract_if(|id, _| !used.contains(id)).collect::<Vec<_>>() {
+        rt.blobs.uncharged.remove(&id);
         objects::drop_copy_of_code(rt, id);
     }
 }

@@ -21,7 +21,7 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, executor, requests};
 
 /// A runtime is overloaded past this many unfinished tasks, or this many bytes of their arguments. In a client,
-/// the module states and closures that only they keep count as arguments.
+/// the module states and closures that only they keep count as arguments. On a node, a closure counts for its first call.
 const MAX_OWNED_TASKS: usize = 200_000;
 const MAX_OWNED_BYTES: usize = 512 << 20;
 /// Blocked launchers are polled, so that a task's end costs nothing for their sake.
@@ -124,7 +124,7 @@ fn blocked_by(rt: &Runtime<impl Host>, by: Ticket) -> Option<Children> {
         let mut bytes = 0;
         is_too_large(rt, children_kind)
             && (1..).zip(among).any(|(count, child)| {
-                bytes += child.spec.call.args.bytes.len();
+                bytes += child.bytes;
                 count >= LAUNCH_RATION || bytes >= LAUNCH_RATION_BYTES
             })
     })

@@ -5,7 +5,7 @@ use crate::{Host, Runtime};
 
 pub fn assert_invariants(rt: &Runtime<impl Host>) {
     let owner = &rt.owner;
-    let bytes: usize = owner.tasks.values().map(|owned| owned.spec.call.args.bytes.len()).sum();
+    let bytes: usize = owner.tasks.values().map(|owned| owned.bytes).sum();
     assert_eq!(bytes, owner.argument_bytes, "the bytes of arguments are counted");
     for owned in owner.tasks.values() {
         let call = &owned.spec.call;

@@ -34,7 +34,7 @@ use crate::agent::Records;
 pub struct Owner<A: Records> {
     /// A task is here from its launch until its results are resolved.
     tasks: FxHashMap<TaskId, Box<Owned<A>>>,
-    /// The sum of their arguments' sizes.
+    /// The sum of their `bytes`.
     argument_bytes: usize,
     /// Those that have just become free to go.
     unblocked: VecDeque<TaskId>,

@@ -24,6 +24,8 @@ pub struct Owned<A: Records> {
     pub launcher: Option<Ticket>,
     /// The process that launched it, which may keep its refs for later tasks.
     pub(super) launched_in: Option<WorkerId>,
+    /// Its arguments' size, and its closure's if a task has made that for it.
+    pub bytes: usize,
     pub state: OwnedState,
     /// Its known owners, from the one that runs it to the latest. Empty while this peer is the only one.
     pub owners: Vec<PeerId>,
@@ -50,6 +52,7 @@ pub struct OwnedMut<'a, A: Records> {
     pub debug: &'a mut A::Task,
     pub spec: &'a Arc<Spec>,
     pub launcher: Option<Ticket>,
+    pub bytes: usize,
     pub state: OwnedState,
     pub attempt: u32,
 }
@@ -61,6 +64,7 @@ impl<A: Records> Owned<A> {
             debug: &mut self.debug,
             spec: &self.spec,
             launcher: self.launcher,
+            bytes: self.bytes,
             state: self.state,
             attempt: self.attempt,
         }
@@ -100,6 +104,7 @@ pub enum AttemptEnd {
 impl<A: Records> Owned<A> {
     pub(super) fn new(spec: Arc<Spec>, launcher: Option<Ticket>) -> Self {
         Self {
+            bytes: spec.call.args.bytes.len(),
             spec,
             launcher,
             launched_in: None,
@@ -183,10 +188,12 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
         objects::grant(rt, worker, id);
     }
     let launched_in = Some(worker).filter(|worker| *worker != WorkerId::CLIENT);
+    let bytes = launch.call.args.bytes.len() + rt.blobs.charge(launch.call.function.group);
     own(
         rt,
         Owned {
             debug,
+            bytes,
             launched_in,
             ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers }), Some(by))
         },
@@ -206,14 +213,14 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
 pub(super) fn own<H: Host>(rt: &mut Runtime<H>, owned: Owned<H::Agent>) {
     let (task, launcher) = (owned.spec.call.task, owned.launcher);
     owned.spec.call.refs().for_each(|id| objects::retain(rt, id));
-    rt.owner.argument_bytes += owned.spec.call.args.bytes.len();
+    rt.owner.argument_bytes += owned.bytes;
     rt.owner.tasks.entry(task).insert_entry(Box::new(owned)).into_mut().debug.note_launch(rt.now);
     executor::add_child(rt, launcher, task);
 }
 
 pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<Owned<H::Agent>>> {
     let owned = rt.owner.tasks.remove(&task)?;
-    rt.owner.argument_bytes -= owned.spec.call.args.bytes.len();
+    rt.owner.argument_bytes -= owned.bytes;
     // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
     objects::release_all(rt, owned.spec.call.refs());
     inherited::release_results(rt, &owned.early);
