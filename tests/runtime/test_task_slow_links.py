@@ -1,9 +1,11 @@
 """A client's slow link costs time, and nothing else."""
 
 import os
+import subprocess
+import sys
 
 import hopstep
-from support import PATIENCE
+from support import PATIENCE, environment, eventually
 from support.relayed import RelayedNodes
 
 
@@ -32,3 +34,31 @@ def test_a_client_that_fills_its_link_sends_its_arguments_once(tmp_path):
         refs = [size.options(node=f"n{it % 5}").remote(os.urandom(50_000)) for it in range(300)]
         assert hopstep.get(refs, timeout=60) == [50_000] * len(refs)
         assert upload.carried <= 1.2 * 50_000 * len(refs)
+
+
+def test_a_fast_client_does_not_wait_for_a_slow_ones_upload_of_the_same_code(
+    tmp_path, write_script
+):
+    source = """
+        import sys
+        import hopstep
+
+        hopstep.init(runtime_env={"py_modules": [sys.argv[1]]})
+        ref = hopstep.remote(lambda: 1).remote()
+        print("launched", flush=True)
+        print("ended" if hopstep.wait([ref], timeout=float(sys.argv[2]))[0] else "still waiting")
+    """
+    app = write_script("", "code/app/__init__.py").parent
+    (app / "rates.bin").write_bytes(os.urandom(5_000_000))
+    command = [sys.executable, write_script(source, "code/main.py"), app]
+    with RelayedNodes(tmp_path, 1) as nodes:
+        options = {"env": environment(nodes.file), "stdout": subprocess.PIPE, "text": True}
+        with subprocess.Popen([*command, "100"], **options) as slow:
+            try:
+                upload, _ = nodes.limit("slow", mbit=0.5, pid=slow.pid)
+                eventually(lambda: upload.carried > 200_000, PATIENCE, "the upload to begin")
+                fast = subprocess.run([*command, "30"], check=True, timeout=60, **options)
+            finally:
+                slow.kill()
+        assert fast.stdout.splitlines()[-1] == "ended"
+        assert upload.carried < 4_000_000, "the slow upload was far from over"

@@ -1,16 +1,21 @@
 //! Code bundles and pickled functions. A node asks for each once, at the owner of the first task to need it.
-//! A large one then comes from node to node, as a large value does.
+//! A large one then comes from node to node, as a large value does. If that is slow, other clients that wait for the same are asked too.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::{Blob, BlobId, Call, Failure, PeerId, Ticket, WorkerId, wire};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::timers::Alarm;
 use crate::{Host, Runtime, executor, objects, room};
 
 /// Unused blobs are dropped each time that this much more has been stored.
 const SWEEP_BYTES: usize = 16 << 20;
 const BLOB_OVERHEAD_BYTES: usize = 4096;
+/// One more owner is asked each time that this passes, so that an overloaded node is not flooded.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Blobs {
@@ -24,8 +29,15 @@ pub struct Blobs {
 }
 
 struct Awaited {
-    asked: PeerId,
+    /// Each with the client whose task it owns.
+    asked: Vec<(PeerId, u64)>,
     by: Vec<Ticket>,
+}
+
+impl Awaited {
+    fn has_asked(&self, peer: PeerId) -> bool {
+        self.asked.iter().any(|(asked, _)| *asked == peer)
+    }
 }
 
 impl Blobs {
@@ -51,7 +63,7 @@ impl Blobs {
     }
 
     pub fn is_awaited_from(&self, id: BlobId, peer: PeerId) -> bool {
-        self.awaited.get(&id).is_some_and(|awaited| awaited.asked == peer)
+        self.awaited.get(&id).is_some_and(|awaited| awaited.has_asked(peer))
     }
 
     pub fn function_names(&self) -> impl Iterator<Item = &String> {
@@ -86,17 +98,49 @@ pub(crate) fn store_blob(rt: &mut Runtime<impl Host>, blob: Blob) {
 }
 
 /// Registers the attempt and returns true, unless the blob is here.
-pub(crate) fn await_blob(rt: &mut Runtime<impl Host>, id: BlobId, owner: PeerId, ticket: Ticket) -> bool {
+pub(crate) fn await_blob(
+    rt: &mut Runtime<impl Host>,
+    id: BlobId,
+    owner: PeerId,
+    client: u64,
+    ticket: Ticket,
+) -> bool {
     if rt.blobs.stored.contains_key(&id) {
         return false;
     }
-    let awaited = rt.blobs.awaited.entry(id).or_insert(Awaited { asked: owner, by: Vec::new() });
+    let awaited = rt.blobs.awaited.entry(id).or_insert(Awaited { asked: Vec::new(), by: Vec::new() });
     awaited.by.push(ticket);
-    if awaited.by.len() == 1 || rt.peers.is_gone(awaited.asked) {
-        awaited.asked = owner;
-        rt.send(owner, Message::NeedBlob(id));
+    awaited.asked.retain(|(asked, _)| !rt.peers.is_gone(*asked));
+    if awaited.asked.is_empty() {
+        ask(rt, id, owner, client);
+    } else if awaited.asked.iter().all(|(_, asked_for)| *asked_for != client) {
+        rt.timers.set(Alarm::Blob(id), rt.now + PATIENCE);
     }
     true
+}
+
+fn ask(rt: &mut Runtime<impl Host>, id: BlobId, owner: PeerId, client: u64) {
+    rt.blobs.awaited.entry(id).and_modify(|awaited| awaited.asked.push((owner, client)));
+    rt.send(owner, Message::NeedBlob(id));
+}
+
+/// The owners of the attempts that wait for the blob, each with the attempt's client.
+fn owners_waiting<H: Host>(rt: &Runtime<H>, awaited: &Awaited) -> impl Iterator<Item = (PeerId, u64)> {
+    let attempts = awaited.by.iter().filter_map(|ticket| rt.executor.get(ticket));
+    attempts.map(|attempt| (attempt.owner, attempt.spec.call.options.tenant.client))
+}
+
+/// No client is to wait for another's slow link. Each sends no more than if its code were its own.
+pub(crate) fn ask_another_client(rt: &mut Runtime<impl Host>, id: BlobId) {
+    let Some(awaited) = rt.blobs.awaited.get(&id) else { return };
+    let is_new = |(owner, client): &(PeerId, u64)| {
+        !rt.peers.is_gone(*owner) && awaited.asked.iter().all(|asked| asked.0 != *owner && asked.1 != *client)
+    };
+    // The latest, as the others may be slow too.
+    if let Some((owner, client)) = owners_waiting(rt, awaited).filter(is_new).last() {
+        ask(rt, id, owner, client);
+        rt.timers.set(Alarm::Blob(id), rt.now + PATIENCE);
+    }
 }
 
 pub(crate) fn serve_blob(rt: &mut Runtime<impl Host>, to: PeerId, id: BlobId) {
@@ -119,7 +163,7 @@ pub(crate) fn take_no_blob(rt: &mut Runtime<impl Host>, from: PeerId, id: BlobId
             );
         }
     }
-    ask_elsewhere(rt, id);
+    ask_elsewhere(rt, id, from);
 }
 
 /// This node has no room for the blob.
@@ -130,22 +174,25 @@ pub(crate) fn decline_attempts_of(rt: &mut Runtime<impl Host>, id: BlobId, why: 
 }
 
 /// The peer that was asked cannot help, so the owner of another waiting attempt is.
-fn ask_elsewhere(rt: &mut Runtime<impl Host>, id: BlobId) {
+fn ask_elsewhere(rt: &mut Runtime<impl Host>, id: BlobId, peer: PeerId) {
     let Some(mut awaited) = rt.blobs.awaited.remove(&id) else { return };
     awaited.by.retain(|ticket| rt.executor.contains_key(ticket));
+    awaited.asked.retain(|(asked, _)| *asked != peer);
     // An orphan that waits to be adopted has nobody to ask.
-    let owners = awaited.by.iter().map(|ticket| rt.executor[ticket].owner);
-    if let Some(owner) = owners.max_by_key(|owner| !rt.peers.is_gone(*owner)) {
-        awaited.asked = owner;
-        rt.send(awaited.asked, Message::NeedBlob(id));
-        rt.blobs.awaited.insert(id, awaited);
+    let next = owners_waiting(rt, &awaited).max_by_key(|(owner, _)| !rt.peers.is_gone(*owner));
+    let Some((owner, client)) = next else { return };
+    let is_unasked = awaited.asked.is_empty();
+    rt.blobs.awaited.insert(id, awaited);
+    if is_unasked {
+        ask(rt, id, owner, client);
     }
+    rt.timers.set(Alarm::Blob(id), rt.now + PATIENCE);
 }
 
 pub(crate) fn blobs_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    let unanswered = rt.blobs.awaited.iter().filter(|(_, awaited)| awaited.asked == peer);
+    let unanswered = rt.blobs.awaited.iter().filter(|(_, awaited)| awaited.has_asked(peer));
     for id in unanswered.map(|(id, _)| *id).collect::<Vec<_>>() {
-        ask_elsewhere(rt, id);
+        ask_elsewhere(rt, id, peer);
     }
 }
 

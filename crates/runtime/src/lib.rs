@@ -221,6 +221,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Arguments => owner::send_arguments(self),
             Alarm::Pieces => objects::send_pieces(self),
             Alarm::Copies => objects::check_copies(self),
+            Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),
             Alarm::Release(object) => objects::release(self, object),
             Alarm::Unclaimed(later_owner) => objects::release_returned_refs_of(self, later_owner),

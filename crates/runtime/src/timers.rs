@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::time::Duration;
 
-use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 /// A timeout that is later than this has met a stall of this process, and is put off once by as much again.
@@ -24,6 +24,7 @@ pub enum Alarm<A> {
     Fence,
     Trails,
     Copies,
+    Blob(BlobId),
     /// More pieces of large values may be sent.
     Pieces,
     Arguments,

@@ -181,7 +181,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     }
     let mut missing = 1 + u32::from(awaits_start) + u32::from(!has_arguments);
     for blob in [call.code, call.function.group] {
-        missing += u32::from(blobs::await_blob(rt, blob, owner, ticket));
+        missing += u32::from(blobs::await_blob(rt, blob, owner, call.options.tenant.client, ticket));
     }
     let mut deps = Vec::with_capacity(run.deps.len());
     for (&id, dep) in call.deps.iter().zip(run.deps) {

@@ -49,7 +49,6 @@ struct Copy {
 }
 
 struct Incoming {
-    source: PeerId,
     bytes: Spool,
     total: u64,
     /// Each with how much it has been sent.
@@ -76,7 +75,8 @@ struct Label {
 #[derive(Default)]
 pub struct Copies {
     whole: FxHashMap<CopyId, Copy>,
-    incoming: FxHashMap<CopyId, Incoming>,
+    /// By source too, as code can be on its way from several.
+    incoming: FxHashMap<(CopyId, PeerId), Incoming>,
     outgoing: Vec<Outgoing>,
 }
 
@@ -222,15 +222,15 @@ fn awaits(rt: &Runtime<impl Host>, id: CopyId, source: PeerId) -> bool {
 
 /// `None` unless the value is on its way from this source, or is wanted from it.
 fn incoming_from(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId) -> Option<&mut Incoming> {
-    if awaits(rt, id, source) && rt.objects.copies.incoming.get(&id).is_none_or(|it| it.source != source) {
+    if awaits(rt, id, source) && !rt.objects.copies.incoming.contains_key(&(id, source)) {
         let (bytes, children) = Default::default();
         rt.objects
             .copies
             .incoming
-            .insert(id, Incoming { source, bytes, total: 0, children, heard_at: Some(rt.now) });
+            .insert((id, source), Incoming { bytes, total: 0, children, heard_at: Some(rt.now) });
         rt.timers.set(Alarm::Copies, rt.now + CHECK_EVERY);
     }
-    rt.objects.copies.incoming.get_mut(&id).filter(|incoming| incoming.source == source)
+    rt.objects.copies.incoming.get_mut(&(id, source))
 }
 
 pub fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyMessage) {
@@ -301,7 +301,7 @@ fn forward(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, to: PeerId) 
     if send_whole(rt, to, id, source) {
         return;
     }
-    match rt.objects.copies.incoming.get_mut(&id).filter(|it| it.source == source) {
+    match rt.objects.copies.incoming.get_mut(&(id, source)) {
         Some(incoming) if incoming.children.iter().any(|(child, _)| *child == to) => {}
         Some(incoming) => incoming.children.push((to, 0)),
         None => tell_holder(rt, source, CopyMessage::Stalled { id, node: to }),
@@ -326,9 +326,9 @@ fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u
         }
         Err(error) => return refuse(rt, label, &error),
     }
-    let is_whole = rt.objects.copies.incoming[&id].bytes.len() as u64 == total;
+    let is_whole = rt.objects.copies.incoming[&(id, source)].bytes.len() as u64 == total;
     let Some(Incoming { bytes, children, .. }) =
-        is_whole.then(|| rt.objects.copies.incoming.remove(&id)).flatten()
+        is_whole.then(|| rt.objects.copies.incoming.remove(&(id, source))).flatten()
     else {
         return;
     };
@@ -358,7 +358,7 @@ impl Incoming {
 
 /// Its children stall, and turn to the source.
 fn refuse(rt: &mut Runtime<impl Host>, Label { id, source, total }: Label, error: &io::Error) {
-    rt.objects.copies.incoming.remove(&id);
+    rt.objects.copies.incoming.remove(&(id, source));
     if !awaits(rt, id, source) {
         return;
     }
@@ -441,7 +441,7 @@ fn drop_unused_values(rt: &mut Runtime<impl Host>) {
 
 pub fn copies_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     drop_copies(rt, |copy| copy.source == Some(peer));
-    rt.objects.copies.incoming.retain(|_, incoming| incoming.source != peer);
+    rt.objects.copies.incoming.retain(|(_, source), _| *source != peer);
     rt.objects.copies.outgoing.retain(|outgoing| outgoing.to != peer);
     // Pieces may have been lost with the channel, so its child must stall.
     for incoming in rt.objects.copies.incoming.values_mut() {
@@ -464,16 +464,16 @@ fn is_here(rt: &Runtime<impl Host>, id: CopyId) -> bool {
 pub fn check_copies(rt: &mut Runtime<impl Host>) {
     let now = rt.now;
     drop_copies(rt, |copy| now >= copy.used_at + UNUSED_LIFE);
-    for id in rt.objects.copies.incoming.keys().copied().collect::<Vec<_>>() {
-        let &Incoming { source, total, ref children, heard_at, .. } = &rt.objects.copies.incoming[&id];
+    for key @ (id, source) in rt.objects.copies.incoming.keys().copied().collect::<Vec<_>>() {
+        let &Incoming { total, ref children, heard_at, .. } = &rt.objects.copies.incoming[&key];
         let is_stalled = heard_at.is_some_and(|at| now >= at + PATIENCE);
         for (child, _) in children.clone() {
             send_piece(rt, child, Label { id, source, total }, 0, Bytes::new());
         }
         if !awaits(rt, id, source) && (is_stalled || is_here(rt, id)) {
-            rt.objects.copies.incoming.remove(&id);
+            rt.objects.copies.incoming.remove(&key);
         } else if is_stalled {
-            rt.objects.copies.incoming.entry(id).and_modify(|incoming| incoming.heard_at = None);
+            rt.objects.copies.incoming.entry(key).and_modify(|incoming| incoming.heard_at = None);
             tell_holder(rt, source, CopyMessage::Stalled { id, node: rt.me });
         }
     }
