@@ -2,13 +2,10 @@
 
 import time
 
-from open_bugs import expect, first_line, known, outcome, result
+from open_bugs import expect, first_line, known, result
 
 import hopstep
-from hopstep.exceptions import WorkerCrashedError
 from support import PATIENCE, run_hopstep
-from support.by_hand import NodesByHand
-from support.machines import connected
 from traces import lines, note, until
 
 
@@ -57,26 +54,3 @@ def test_tasks_that_work_beside_a_future_keep_to_the_slots(make_cluster, tmp_pat
     note(tmp_path / "stop")
     result(refs)
     expect(is_over_limit, False)
-
-
-@known("a result goes as one message, and one that finds no room ends the whole channel")
-def test_a_result_too_large_for_its_callers_node_harms_no_other_task(tmp_path):
-    @hopstep.remote(node="n1", max_retries=0)
-    def bystander():
-        note(tmp_path / "began")
-        until((tmp_path / "go").exists)
-        return "unharmed"
-
-    @hopstep.remote(node="n0")
-    def parent():
-        running = bystander.remote()
-        first_line(tmp_path / "began")
-        hopstep.wait([hopstep.remote(node="n1", max_retries=0)(lambda: bytes(300 << 20)).remote()])
-        note(tmp_path / "go")
-        return outcome(lambda: result(running), WorkerCrashedError)
-
-    with NodesByHand(tmp_path, "n0", "n1") as nodes:
-        nodes.start("n0", "--workers", 1, "--memory", "256MiB", disk="16m")
-        nodes.start("n1", "--workers", 2)
-        with connected(nodes.file):
-            expect(result(parent.remote()), "unharmed")

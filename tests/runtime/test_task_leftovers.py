@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 import hopstep
-from hopstep.exceptions import TaskCancelledError, TaskTimeoutError
+from hopstep.exceptions import OutOfMemoryError, TaskCancelledError, TaskTimeoutError
 from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, run_script
 from support.by_hand import NodesByHand
 
@@ -133,6 +133,30 @@ def test_an_argument_that_fits_in_memory_needs_no_disk(tmp_path):
             assert hopstep.get(hopstep.remote(len).remote(bytes(300 << 20))) == 300 << 20
             (tmp_path / "gate").touch()
             assert hopstep.get(bystander) == 1
+
+
+@pytest.mark.parametrize("wrap", [bytes, hopstep.put])
+def test_a_result_too_large_for_its_callers_node_harms_no_other_task(tmp_path, wrap):
+    @hopstep.remote(node="b", max_retries=0)
+    def make(size):
+        return hopstep.put(b"small"), wrap(b"x" * size)
+
+    @hopstep.remote(node="a")
+    def parent():
+        bystander = gated.options(node="b", max_retries=0).remote(tmp_path / "gate")
+        eventually((tmp_path / "gate.began").exists, PATIENCE)
+        with pytest.raises(OutOfMemoryError, match="a has no room for the result"):
+            hopstep.get(make.remote(300 << 20))
+        (tmp_path / "gate").touch()
+        small, large = hopstep.get(make.remote(6 << 20))
+        large = large if wrap is bytes else hopstep.get(large)
+        return hopstep.get(bystander), hopstep.get(small), large == b"x" * (6 << 20)
+
+    with NodesByHand(tmp_path, "a", "b") as nodes:
+        nodes.start("a", "--workers=1", "--memory=256MiB", disk="16m")
+        nodes.start("b", "--workers=2")
+        with hopstep.init(nodes.file):
+            assert hopstep.get(parent.remote(), timeout=60) == (1, b"small", True)
 
 
 def below(cluster):

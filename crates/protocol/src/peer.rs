@@ -46,6 +46,14 @@ pub enum Message {
         verdict: Verdict,
         transfer: Transfer,
     },
+    /// A `Done` of `total` bytes follows at once, in pieces. It lends these refs.
+    LargeDone {
+        task: TaskId,
+        attempt: u32,
+        total: u64,
+        lent: Vec<ObjectId>,
+    },
+    DonePiece(Payload),
     /// Ahead of a `Done` that declines a task: this life ended lately, and is worth waiting for this much longer.
     Absent(PeerId, Duration),
     /// How busy the sender is. It rides at the end of batches.
@@ -262,6 +270,13 @@ pub struct Transfer {
     pub returned_refs: Vec<ReturnedRef>,
     /// The code of pending returned refs.
     pub blobs: Vec<Blob>,
+}
+
+impl Transfer {
+    /// What the receiver must repay.
+    pub fn lent(&self) -> impl Iterator<Item = ObjectId> {
+        self.loans.iter().map(|loan| loan.object).chain(self.returned_refs.iter().map(|it| it.object))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -30,6 +30,8 @@ impl<H: Host> Runtime<H> {
             Message::Done { task, attempt, verdict, transfer } => {
                 owner::take_verdict(self, from, task, attempt, verdict, transfer)
             }
+            Message::LargeDone { task, attempt, total, lent } => owner::expect_verdict(self, from, task, attempt, total, lent),
+ Message::DonePiece(piece) => owner::take_verdict_piece(self, from, &piece.bytes),
             Message::Arrived(task, attempt) => owner::allow_start(self, from, task, attempt),
             Message::Start(task, attempt) => executor::take_start(self, from, task, attempt),
             Message::AskInTouch => self.send(from, Message::InTouch),
@@ -147,6 +149,7 @@ impl<H: Host> Runtime<H> {
         executor::abandon_attempts_of(self, peer);
         executor::fence_lost_peer(self, peer);
         executor::trails_lost_peer(self, peer);
+        owner::drop_download_from(self, peer);
         owner::backups_lost_peer(self, peer);
         owner::retry_tasks_on(self, peer);
         objects::keep_returned_refs_of(self, peer);

@@ -14,7 +14,7 @@ use hopstep_protocol::{
 };
 
 use super::admission::{Footprint, Need};
-use super::{drain, running, slots, trails};
+use super::{drain, large_results, running, slots, trails};
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
 use crate::lanes::LaneId;
@@ -355,7 +355,10 @@ pub fn send_verdict(
     // Its process may have kept the lost ref, and would give it to every retry.
     let spoilt = rt.executor.attempts.get(&by).filter(|_| matches!(verdict, Verdict::LostRef));
     spoilt.and_then(|attempt| attempt.worker()).into_iter().for_each(|id| workers::drain(rt, id));
-    outbox::send_for(rt, lane, owner, Message::Done { task, attempt, verdict, transfer });
+    let done = Message::Done { task, attempt, verdict, transfer };
+ if !large_results::send_in_pieces(rt, owner, &done) {
+ outbox::send_for(rt, lane, owner, done);
+}
 }
 
 pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {

@@ -8,6 +8,7 @@ mod fence;
 mod intake;
 mod invariants;
 mod large_arguments;
+mod large_results;
 mod memory;
 mod reservations;
 mod running;

@@ -255,8 +255,5 @@ fn fill_returned_ref(
 
 /// Repays a transfer that came too late to be of use.
 pub fn decline_transfer(rt: &mut Runtime<impl Host>, from: PeerId, transfer: Transfer) {
-    let lent = transfer.loans.iter().map(|loan| loan.object);
-    for id in lent.chain(transfer.returned_refs.iter().map(|returned_ref| returned_ref.object)) {
-        rt.send(from, Message::Repay(id));
-    }
+    transfer.lent().for_each(|id| rt.send(from, Message::Repay(id)));
 }

@@ -12,7 +12,7 @@ use crate::objects::{BACKLOG_BYTES, PIECE_BYTES, SEND_EVERY};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
-pub(super) const LARGE_BYTES: usize = 4 << 20;
+pub const LARGE_BYTES: usize = 4 << 20;
 
 pub(super) struct Upload {
     to: PeerId,

@@ -6,6 +6,7 @@ mod choice;
 mod inherited;
 mod invariants;
 mod large_arguments;
+mod large_results;
 mod placement;
 mod tasks;
 
@@ -21,7 +22,8 @@ pub use self::inherited::{
     extend_owners, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
 };
 pub use self::invariants::assert_invariants;
-pub use self::large_arguments::send_arguments;
+pub use self::large_arguments::{LARGE_BYTES, send_arguments};
+pub use self::large_results::{drop_download_from, expect_verdict, take_verdict_piece};
 pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, abort_unless_kept,
@@ -42,6 +44,7 @@ pub struct Owner<A: Records> {
     backlog: backlog::Backlog,
     backups: backups::Backups,
     uploads: Vec<large_arguments::Upload>,
+    downloads: FxHashMap<PeerId, large_results::Download>,
     /// Goes round the neighbours.
     turn: usize,
     /// The share of the tasks to be spread that have lately stayed here.
