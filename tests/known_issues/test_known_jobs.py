@@ -1,40 +1,11 @@
-"""Open bugs of cancels and limits."""
+"""An open bug in the limit on running tasks."""
 
 import time
 
 from open_bugs import expect, first_line, known, result
 
 import hopstep
-from support import PATIENCE, run_hopstep
 from traces import lines, note, until
-
-
-@known("the trail to a task whose parent has ended goes with the node that kept it")
-def test_a_cancel_reaches_below_a_node_that_has_left(make_cluster, tmp_path):
-    @hopstep.remote(node="n0")
-    def book():
-        try:
-            note(tmp_path / "began")
-            time.sleep(PATIENCE)
-        finally:
-            note(tmp_path / "ended")
-
-    @hopstep.remote
-    def pass_on(child):
-        child.remote()
-
-    @hopstep.remote(node="n0")
-    def order():
-        plan = hopstep.remote(node="n1")(lambda: book.remote() and None)
-        hopstep.get(pass_on.options(node="n3").remote(plan))
-        time.sleep(PATIENCE)
-
-    cluster = make_cluster(4, 3, node="n0")
-    ref = order.remote()
-    first_line(tmp_path / "began")
-    run_hopstep("drain", "n3", cluster=cluster)
-    hopstep.cancel(ref)
-    expect(until((tmp_path / "ended").exists, 3), True)
 
 
 @known("a task that holds an unfinished future counts as waiting")

@@ -79,6 +79,29 @@ def test_a_tasks_cancel_does_too_and_ends_no_other(make_cluster, tmp_path, gener
     eventually((tmp_path / "other.ended").exists, PATIENCE)
 
 
+@pytest.mark.parametrize("way", [["n3", "n1"], ["n3", "n3", "n0"], ["n1", "n3", "n2"]])
+def test_a_cancel_reaches_below_a_node_that_has_left(make_cluster, tmp_path, way):
+    @hopstep.remote
+    def pass_on(way):
+        if way:
+            pass_on.options(node=way[0]).remote(way[1:])
+        else:
+            gated.options(node="n0").remote(tmp_path / "gate")
+
+    @hopstep.remote(node="n0")
+    def order():
+        hopstep.get(pass_on.remote(way))
+        time.sleep(3600)
+
+    cluster = make_cluster(4, 3, node="n0")
+    ref = order.remote()
+    eventually((tmp_path / "gate.began").exists, PATIENCE)
+    run_hopstep("drain", "n3", cluster=cluster)
+    eventually(lambda: count_running(cluster) == 2, PATIENCE)
+    hopstep.cancel(ref)
+    eventually(lambda: count_running(cluster) == 0, PATIENCE)
+
+
 def test_a_cancel_that_is_not_recursive_leaves_such_a_descendant(make_cluster, tmp_path):
     cluster = make_cluster(3, 5)
     cancel_order(tmp_path / "gate", 1, recursive=False)

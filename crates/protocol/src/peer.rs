@@ -216,6 +216,10 @@ pub enum TrailMessage {
     /// Executor to owner: they have all ended.
     Cleared(Ticket),
     Cancel(Ticket, CancelMode),
+    /// Executor to owner: this other node's trail is below mine, in case I am lost.
+    Beyond(Ticket, PeerId, Ticket),
+    /// The node that knew of the trail is lost, and the sender takes its place.
+    TakeOver(Ticket),
 }
 
 /// The keywords of `cancel`.

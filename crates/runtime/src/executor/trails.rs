@@ -2,6 +2,8 @@
 //!
 //! An attempt that ends before its descendants leaves a trail here, and tells its owner. That adds it to the trail of
 //! the attempt's parent. A trail is cleared once all below it has ended.
+//!
+//! An owner also knows the next trails on other nodes, so it can go round a node that is lost or has left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,6 +37,8 @@ pub struct Trails {
     all: BTreeMap<Ticket, Trail>,
     /// For each trail that is below one here.
     parents: BTreeMap<Place, Ticket>,
+    /// For those too, the nearest trails below them on other nodes. Some may have been cleared.
+    beyond: BTreeMap<Place, BTreeSet<Place>>,
 }
 
 impl Trails {
@@ -60,7 +64,40 @@ pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool
     let trail = rt.executor.trails.all.entry(ticket).or_default();
     (trail.owner, trail.children) = (owner, children);
     owner.into_iter().for_each(|owner| rt.send(owner, Message::Trail(TrailMessage::Laid(task, ticket))));
+    tell_all_beyond(rt, ticket);
     rt.timers.set(Alarm::Trails, rt.now + LOOK_EVERY);
+}
+
+fn tell_beyond(rt: &mut Runtime<impl Host>, ticket: Ticket, (node, below): Place) {
+    let owner = rt.executor.trails.all.get(&ticket).and_then(|trail| trail.owner);
+    if let Some(owner) = owner.filter(|_| node != rt.me) {
+        rt.send(owner, Message::Trail(TrailMessage::Beyond(ticket, node, below)));
+    }
+}
+
+fn tell_all_beyond(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let trails = &rt.executor.trails;
+    let below = &trails.all[&ticket].below;
+    let through_here = below.iter().filter(|(node, _)| *node == rt.me).filter_map(|it| trails.beyond.get(it));
+    let places: Vec<_> = below.iter().chain(through_here.flatten()).copied().collect();
+    places.into_iter().for_each(|place| tell_beyond(rt, ticket, place));
+}
+
+fn note_beyond(rt: &mut Runtime<impl Host>, place: Place, beyond: Place) {
+    let Some(&parent) = rt.executor.trails.parents.get(&place) else { return };
+    if rt.executor.trails.beyond.entry(place).or_default().insert(beyond) && place.0 == rt.me {
+        tell_beyond(rt, parent, beyond);
+    }
+}
+
+fn change_owner(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId) {
+    let cleared = Message::Trail(TrailMessage::Cleared(ticket));
+    let Some(trail) = rt.executor.trails.all.get_mut(&ticket) else { return rt.send(owner, cleared) };
+    // It may have lost only a channel.
+    if let Some(old) = trail.owner.replace(owner).filter(|old| *old != owner) {
+        rt.send(old, cleared);
+    }
+    tell_all_beyond(rt, ticket);
 }
 
 /// Cancels all that an ended attempt has launched.
@@ -89,23 +126,30 @@ pub fn on_trail_message(rt: &mut Runtime<impl Host>, from: PeerId, message: Trai
         TrailMessage::Laid(task, ticket) => join(rt, task, (from, ticket)),
         TrailMessage::Cleared(ticket) => forget(rt, (from, ticket)),
         TrailMessage::Cancel(ticket, mode) => cancel(rt, ticket, mode),
+ TrailMessage::Beyond(ticket, node, below) => note_beyond(rt, (from, ticket), (node, below)),
+ TrailMessage::TakeOver(ticket) => change_owner(rt, ticket, from),
     }
 }
 
 fn join(rt: &mut Runtime<impl Host>, task: TaskId, place: Place) {
     let can_be_cancelled =
         |it: &Ticket| rt.executor.is_working(*it) || rt.executor.trails.all.contains_key(it);
-    let Some(parent) = rt.owner.get(&task).and_then(|it| it.launcher).filter(can_be_cancelled) else {
-        return;
-    };
-    let trails = &mut rt.executor.trails;
-    let trail = trails.all.entry(*trails.parents.entry(place).or_insert(parent)).or_default();
+    if let Some(parent) = rt.owner.get(&task).and_then(|it| it.launcher).filter(can_be_cancelled) {
+        add_below(rt, parent, place);
+    }
+}
+
+fn add_below(rt: &mut Runtime<impl Host>, parent: Ticket, place: Place) {
+    let parent = *rt.executor.trails.parents.entry(place).or_insert(parent);
+    let trail = rt.executor.trails.all.entry(parent).or_default();
     trail.below.insert(place);
     trail.cancelled.into_iter().for_each(|mode| cancel_at(rt, place, mode));
+    tell_beyond(rt, parent, place);
 }
 
 fn forget(rt: &mut Runtime<impl Host>, place: Place) {
     let Some(parent) = rt.executor.trails.parents.remove(&place) else { return };
+    rt.executor.trails.beyond.remove(&place);
     rt.executor.trails.all.entry(parent).and_modify(|trail| _ = trail.below.remove(&place));
     clear_if_over(rt, parent);
 }
@@ -130,6 +174,14 @@ pub fn clear_trails(rt: &mut Runtime<impl Host>) {
 }
 
 pub fn trails_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    let there = rt.executor.trails.parents.keys().filter(|(node, _)| *node == peer);
-    there.copied().collect::<Vec<_>>().into_iter().for_each(|place| forget(rt, place));
+    let there = rt.executor.trails.parents.iter().filter(|((node, _), _)| *node == peer);
+    for (place, parent) in there.map(|(place, parent)| (*place, *parent)).collect::<Vec<_>>() {
+        for (node, ticket) in rt.executor.trails.beyond.remove(&place).unwrap_or_default() {
+            if rt.peers.live.contains_key(&node) {
+                add_below(rt, parent, (node, ticket));
+                rt.send(node, Message::Trail(TrailMessage::TakeOver(ticket)));
+            }
+        }
+        forget(rt, place);
+    }
 }
