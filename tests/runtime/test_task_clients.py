@@ -176,6 +176,9 @@ SLEEPER = """
     ref = hopstep.get(begin.remote())
     print("ready", flush=True)
     print(hopstep.get(ref))
+    # Its end would end `record`.
+    while not ((folder / "read").exists() and (folder / "read").read_text()):
+        time.sleep(0.01)
 """
 
 
@@ -195,7 +198,7 @@ def test_a_returned_ref_keeps_its_value_through_a_lost_channel(cluster, write_sc
             time.sleep(1)
             assert not written(tmp_path / "read"), "the client could yet come to make another value"
             client.send_signal(signal.SIGCONT)
-            assert client.communicate(timeout=60)[0] == f"{drawn}\n"
+            assert (client.communicate(timeout=60)[0], client.returncode) == (f"{drawn}\n", 0)
             assert eventually(lambda: written(tmp_path / "read")) == drawn
         finally:
             client.kill()

@@ -102,6 +102,27 @@ def test_a_cancel_reaches_below_a_node_that_has_left(make_cluster, tmp_path, way
     eventually(lambda: count_running(cluster) == 0, PATIENCE)
 
 
+def test_shutdown_ends_tasks_whose_parents_have_returned_and_no_saved_job(make_cluster, tmp_path):
+    cluster = make_cluster(3, 5)
+    hopstep.get(
+        [launch_and_end.remote(tmp_path / "child", 0), launch_and_end.remote(tmp_path / "deep", 4)]
+    )
+    returned = hopstep.get(hopstep.remote(lambda: gated.remote(tmp_path / "returned")).remote())
+    live = order.remote(tmp_path / "below_live", 2)
+    job = hopstep.submit(
+        lambda: launch_and_end.remote(tmp_path / "saved", 1) and gated.remote(tmp_path / "result")
+    )
+    eventually(lambda: len(list(tmp_path.glob("*.began"))) == 6, PATIENCE)
+    assert not hopstep.wait([returned, live], timeout=0)[0]
+    hopstep.shutdown()
+    eventually(lambda: count_running(cluster) == 2, PATIENCE)
+    (tmp_path / "saved").touch()
+    eventually((tmp_path / "saved.ended").exists, PATIENCE)
+    (tmp_path / "result").touch()
+    hopstep.init(cluster.file)
+    assert hopstep.get(hopstep.job(job.id).result(timeout=PATIENCE)) == 1
+
+
 def test_a_cancel_that_is_not_recursive_leaves_such_a_descendant(make_cluster, tmp_path):
     cluster = make_cluster(3, 5)
     cancel_order(tmp_path / "gate", 1, recursive=False)

@@ -30,8 +30,10 @@ impl<H: Host> Runtime<H> {
             Message::Done { task, attempt, verdict, transfer } => {
                 owner::take_verdict(self, from, task, attempt, verdict, transfer)
             }
-            Message::LargeDone { task, attempt, total, lent } => owner::expect_verdict(self, from, task, attempt, total, lent),
- Message::DonePiece(piece) => owner::take_verdict_piece(self, from, &piece.bytes),
+            Message::LargeDone { task, attempt, total, lent } => {
+                owner::expect_verdict(self, from, task, attempt, total, lent)
+            }
+            Message::DonePiece(piece) => owner::take_verdict_piece(self, from, &piece.bytes),
             Message::Arrived(task, attempt) => owner::allow_start(self, from, task, attempt),
             Message::Start(task, attempt) => executor::take_start(self, from, task, attempt),
             Message::AskInTouch => self.send(from, Message::InTouch),
@@ -65,6 +67,7 @@ impl<H: Host> Runtime<H> {
                 owner::pass_cancel_mode_on(self, from, object, cancel_mode)
             }
             Message::Trail(message) => executor::on_trail_message(self, from, message),
+            Message::Departed(jobs) => executor::take_departure(self, from, jobs),
             Message::Output { job, below, printed } => output::pass_output_up(self, job, below, printed),
             Message::JobRequest(request) => saved::relay_job_request(self, from, request),
             Message::WatchJob(job) => saved::watch_job(self, from, job),
@@ -121,9 +124,13 @@ impl<H: Host> Runtime<H> {
             FromWorker::Abandon | FromWorker::Leave if worker != WorkerId::CLIENT => {}
             FromWorker::Abandon => {
                 saved::withdraw_submits(self, None);
+                executor::announce_departure(self);
                 owner::abandon_owned(self);
             }
-            FromWorker::Leave => objects::report_what_is_left(self),
+            FromWorker::Leave => {
+                executor::announce_departure(self);
+                objects::report_what_is_left(self);
+            }
             FromWorker::Loading(ticket, grace) => executor::limit_loading(self, ticket, grace),
             FromWorker::Started(ticket) => executor::start_clock(self, ticket),
             FromWorker::Finished { ticket, ending, micros } => executor::finish(self, ticket, ending, micros),

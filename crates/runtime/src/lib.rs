@@ -218,6 +218,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Admission => executor::admit_if_stalled(self),
             Alarm::Fence => executor::look_for_lease(self),
             Alarm::Trails => executor::clear_trails(self),
+            Alarm::Departures => executor::end_departed_work(self),
             Alarm::Arguments => owner::send_arguments(self),
             Alarm::Pieces => objects::send_pieces(self),
             Alarm::Copies => objects::check_copies(self),

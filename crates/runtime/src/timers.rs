@@ -23,6 +23,7 @@ pub enum Alarm<A> {
     Admission,
     Fence,
     Trails,
+    Departures,
     Copies,
     Blob(BlobId),
     /// More pieces of large values may be sent.

@@ -356,9 +356,9 @@ pub fn send_verdict(
     let spoilt = rt.executor.attempts.get(&by).filter(|_| matches!(verdict, Verdict::LostRef));
     spoilt.and_then(|attempt| attempt.worker()).into_iter().for_each(|id| workers::drain(rt, id));
     let done = Message::Done { task, attempt, verdict, transfer };
- if !large_results::send_in_pieces(rt, owner, &done) {
- outbox::send_for(rt, lane, owner, done);
-}
+    if !large_results::send_in_pieces(rt, owner, &done) {
+        outbox::send_for(rt, lane, owner, done);
+    }
 }
 
 pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {

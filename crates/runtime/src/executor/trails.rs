@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Abort, CancelMode, Message, TrailMessage};
-use hopstep_protocol::{PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use crate::timers::Alarm;
 use crate::{Host, Runtime, owner};
@@ -35,8 +35,8 @@ struct Trail {
 #[derive(Default)]
 pub struct Trails {
     all: BTreeMap<Ticket, Trail>,
-    /// For each trail that is below one here.
-    parents: BTreeMap<Place, Ticket>,
+    /// For each trail that is below one here: that one, and their job.
+    parents: BTreeMap<Place, (Ticket, JobId)>,
     /// For those too, the nearest trails below them on other nodes. Some may have been cleared.
     beyond: BTreeMap<Place, BTreeSet<Place>>,
 }
@@ -59,8 +59,8 @@ pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool
     if children.is_empty() && !rt.executor.trails.all.contains_key(&ticket) {
         return;
     }
-    let (owner, task) =
-        ((has_verdict && attempt.spec.depth > 0).then_some(attempt.owner), attempt.known_as.0);
+    let has_caller = attempt.spec.depth > 0 || attempt.owner.is_guest();
+    let (owner, task) = ((has_verdict && has_caller).then_some(attempt.owner), attempt.known_as.0);
     let trail = rt.executor.trails.all.entry(ticket).or_default();
     (trail.owner, trail.children) = (owner, children);
     owner.into_iter().for_each(|owner| rt.send(owner, Message::Trail(TrailMessage::Laid(task, ticket))));
@@ -70,7 +70,7 @@ pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool
 
 fn tell_beyond(rt: &mut Runtime<impl Host>, ticket: Ticket, (node, below): Place) {
     let owner = rt.executor.trails.all.get(&ticket).and_then(|trail| trail.owner);
-    if let Some(owner) = owner.filter(|_| node != rt.me) {
+    if let Some(owner) = owner.filter(|owner| node != rt.me && !owner.is_guest()) {
         rt.send(owner, Message::Trail(TrailMessage::Beyond(ticket, node, below)));
     }
 }
@@ -84,7 +84,7 @@ fn tell_all_beyond(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 }
 
 fn note_beyond(rt: &mut Runtime<impl Host>, place: Place, beyond: Place) {
-    let Some(&parent) = rt.executor.trails.parents.get(&place) else { return };
+    let Some(&(parent, _)) = rt.executor.trails.parents.get(&place) else { return };
     if rt.executor.trails.beyond.entry(place).or_default().insert(beyond) && place.0 == rt.me {
         tell_beyond(rt, parent, beyond);
     }
@@ -126,21 +126,23 @@ pub fn on_trail_message(rt: &mut Runtime<impl Host>, from: PeerId, message: Trai
         TrailMessage::Laid(task, ticket) => join(rt, task, (from, ticket)),
         TrailMessage::Cleared(ticket) => forget(rt, (from, ticket)),
         TrailMessage::Cancel(ticket, mode) => cancel(rt, ticket, mode),
- TrailMessage::Beyond(ticket, node, below) => note_beyond(rt, (from, ticket), (node, below)),
- TrailMessage::TakeOver(ticket) => change_owner(rt, ticket, from),
+        TrailMessage::Beyond(ticket, node, below) => note_beyond(rt, (from, ticket), (node, below)),
+        TrailMessage::TakeOver(ticket) => change_owner(rt, ticket, from),
     }
 }
 
 fn join(rt: &mut Runtime<impl Host>, task: TaskId, place: Place) {
     let can_be_cancelled =
         |it: &Ticket| rt.executor.is_working(*it) || rt.executor.trails.all.contains_key(it);
-    if let Some(parent) = rt.owner.get(&task).and_then(|it| it.launcher).filter(can_be_cancelled) {
+    let parent =
+        rt.owner.get(&task).and_then(|it| Some((it.launcher.filter(can_be_cancelled)?, it.spec.job)));
+    if let Some(parent) = parent {
         add_below(rt, parent, place);
     }
 }
 
-fn add_below(rt: &mut Runtime<impl Host>, parent: Ticket, place: Place) {
-    let parent = *rt.executor.trails.parents.entry(place).or_insert(parent);
+fn add_below(rt: &mut Runtime<impl Host>, parent: (Ticket, JobId), place: Place) {
+    let (parent, _) = *rt.executor.trails.parents.entry(place).or_insert(parent);
     let trail = rt.executor.trails.all.entry(parent).or_default();
     trail.below.insert(place);
     trail.cancelled.into_iter().for_each(|mode| cancel_at(rt, place, mode));
@@ -148,7 +150,7 @@ fn add_below(rt: &mut Runtime<impl Host>, parent: Ticket, place: Place) {
 }
 
 fn forget(rt: &mut Runtime<impl Host>, place: Place) {
-    let Some(parent) = rt.executor.trails.parents.remove(&place) else { return };
+    let Some((parent, _)) = rt.executor.trails.parents.remove(&place) else { return };
     rt.executor.trails.beyond.remove(&place);
     rt.executor.trails.all.entry(parent).and_modify(|trail| _ = trail.below.remove(&place));
     clear_if_over(rt, parent);
@@ -164,6 +166,10 @@ fn clear_if_over(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
+pub(super) fn nodes_below<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = (PeerId, JobId)> {
+    rt.executor.trails.parents.iter().map(|((node, _), (_, job))| (*node, *job))
+}
+
 pub fn clear_trails(rt: &mut Runtime<impl Host>) {
     for ticket in rt.executor.trails.all.keys().copied().collect::<Vec<_>>() {
         clear_if_over(rt, ticket);
@@ -174,6 +180,9 @@ pub fn clear_trails(rt: &mut Runtime<impl Host>) {
 }
 
 pub fn trails_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    if peer.is_guest() {
+        rt.executor.trails.all.values_mut().for_each(|trail| _ = trail.owner.take_if(|it| *it == peer));
+    }
     let there = rt.executor.trails.parents.iter().filter(|((node, _), _)| *node == peer);
     for (place, parent) in there.map(|(place, parent)| (*place, *parent)).collect::<Vec<_>>() {
         for (node, ticket) in rt.executor.trails.beyond.remove(&place).unwrap_or_default() {
