@@ -35,7 +35,7 @@ class RelayedNodes:
         self._machines = Machines(folder, count)
         self.file = self._machines.file
         self._island, self._is_whole = set(), threading.Event()
-        self._wires, self._sockets, self._clients = {}, [], {"client": os.getpid()}
+        self._wires, self._sockets, self._clients = {}, [], {}
         self._arrivals, self._dialled, self._looking = set(), {}, threading.Lock()
         self._cleanup = contextlib.ExitStack()
 
@@ -80,6 +80,8 @@ class RelayedNodes:
         """
         if pid:
             self._clients[name] = pid
+        # Now, or the first look would hold up every link at once.
+        self._look(name)
         wires = Wire(mbit * 125_000), Wire(mbit * 125_000)
         self._wires["from", name], self._wires["to", name] = wires
         return wires
@@ -104,11 +106,16 @@ class RelayedNodes:
             if (name, address) not in self._dialled:
                 with self._looking:
                     if (name, address) not in self._dialled:
-                        arrivals, ends = list(self._arrivals), self._ends(name)
-                        self._dialled |= {(name, each): each in ends for each in arrivals}
+                        self._look(name)
         return next((name for name in names if self._dialled[name, address]), None)
 
+    def _look(self, name):
+        arrivals, ends = list(self._arrivals), self._ends(name)
+        self._dialled |= {(name, each): each in ends for each in arrivals}
+
     def _ends(self, name):
+        if name == "client":
+            return set(_own_ends())
         pid = self._clients.get(name) or self._machines.processes[name].pid
         try:
             return {each.laddr for each in psutil.Process(pid).net_connections("tcp4")}
@@ -139,6 +146,17 @@ class RelayedNodes:
         for way in ("from", sender), ("to", receiver):
             if wire := self._wires.get(way):
                 wire.carry(size)
+
+
+def _own_ends():
+    """psutil reads every socket of the machine, which takes seconds on a busy one."""
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            end = socket.socket(fileno=int(number))
+            try:
+                yield end.getsockname()
+            finally:
+                end.detach()
 
 
 def _split(address):
