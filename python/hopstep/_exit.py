@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
-from hopstep import _importer, _restore
+from hopstep import _importer, _leaving, _restore
 
 # Freeing one would finalise it again.
 _finalised: list[object] = []
@@ -49,7 +49,7 @@ def _finalise() -> None:
     for value in _held_last(sorted(due, key=lambda it: not _is_file(it))):
         if id(value) in ids:
             with contextlib.suppress(Exception):
-                type(value).__del__(value)
+                _leaving.finalise(value)
     _finalised.extend(due)
 
 

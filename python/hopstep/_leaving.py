@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-from hopstep import _contents, _core
+from hopstep import _contents, _core, _removals
 from hopstep._core import Shape
 
 # The client's paths, each with the one that this worker's import made in its place.
@@ -18,6 +18,8 @@ _owners: list[tuple[object, dict[str, tuple[object, object]]]] = []
 # Each with what the client had in it.
 _buffers: list[tuple[Any, _contents.Contents]] = []
 _copies: list[tuple[object, list[list[object]]]] = []
+# By a copy's id.
+_files: dict[int, _removals.ClientsFiles] = {}
 
 
 def has_finaliser(value: object) -> bool:
@@ -42,6 +44,14 @@ def note_owner(ours: object, theirs: dict[str, object], changes: list[str]) -> N
 def note(buffers: list[Any], copies: list[object]) -> None:
     _buffers.extend((it, _contents.read(it)) for it in buffers)
     _copies.extend((it, _held(it)) for it in copies)
+    _files.update((id(it), _removals.ClientsFiles(type(it), it)) for it in copies)
+
+
+def finalise(value: Any) -> None:
+    if files := _files.get(id(value)):
+        files.finalise(type(value).__del__, value)
+    else:
+        type(value).__del__(value)
 
 
 def _held(copy: object) -> list[list[object]]:

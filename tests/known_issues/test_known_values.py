@@ -109,28 +109,6 @@ def test_workers_draw_different_numbers_from_a_generator_older_than_the_import(r
     """)
 
 
-@pytest.mark.xfail(strict=True, reason="a finaliser cannot be run for the task's changes alone")
-def test_a_copy_that_a_task_has_changed_leaves_the_clients_file(run):
-    run("""
-        import pathlib, hopstep
-
-        class Export:
-            path = pathlib.Path(__file__).with_name("export.csv")
-
-            def __del__(self):
-                self.path.unlink(missing_ok=True)
-
-        @hopstep.remote
-        def count(refs):
-            hopstep.get(refs[0]).rows = 1
-
-        export = Export()
-        export.path.touch()
-        hopstep.get(count.remote([hopstep.put(export)]))
-        assert export.path.exists()
-    """)
-
-
 @pytest.mark.xfail(strict=True, reason="a method's globals travel with it, and are the task's")
 def test_a_result_leaves_out_a_model_that_its_task_has_loaded(run):
     run("""
@@ -157,4 +135,26 @@ def test_a_result_leaves_out_a_model_that_its_task_has_loaded(run):
             return Model.copies
 
         assert hopstep.get(price.remote(Order())) == 0
+    """)
+
+
+@pytest.mark.xfail(strict=True, reason="a finaliser cannot be run for the task's changes alone")
+def test_a_copy_that_a_task_has_changed_leaves_the_clients_lease(run):
+    run("""
+        import pathlib, hopstep
+
+        class Lease:
+            path = pathlib.Path(__file__).with_name("lease")
+
+            def __del__(self):
+                self.path.write_text("free")
+
+        @hopstep.remote
+        def count(refs):
+            hopstep.get(refs[0]).rows = 1
+
+        lease = Lease()
+        lease.path.write_text("held")
+        hopstep.get(count.remote([hopstep.put(lease)]))
+        assert lease.path.read_text() == "held"
     """)

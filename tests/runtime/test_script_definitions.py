@@ -472,3 +472,69 @@ def test_a_hook_that_needs_the_whole_class_is_left_out(run, write_script, head):
     assert hopstep.get(hopstep.remote(look).remote(Fuel())) == look(Fuel())
     """
     run(head + script)
+
+
+SCRATCH = """
+    import os, pathlib, shutil, tempfile
+    from os import remove
+
+    HERE = pathlib.Path(__file__).parent
+
+    class Scratch:
+        lock = HERE / "lock"
+
+        def __init__(self):
+            self.folder, self.rows, self.own = str(HERE / "scratch"), [], None
+
+        def __del__(self):
+            self.lock.unlink(missing_ok=True)
+            remove(f"{self.folder}.pid")
+            shutil.rmtree(self.folder)
+            if self.own:
+                os.remove(self.own)
+            (HERE / "rows").write_text(str(self.rows))
+
+    def use(scratch):
+        scratch.rows.append(1)
+        scratch.own = tempfile.mkstemp(".own", dir=HERE)[1]
+        scratch.lock.write_text("written to")
+        pathlib.Path(scratch.folder, "new").touch()
+        return os.getpid()
+"""
+
+
+SETS_STATE = "    Scratch.__setstate__ = lambda self, state: vars(self).update(state)\n"
+IMPORTED = "    from scratch import *\n"
+AS_ARGUMENT = "remote(use).remote(scratch.KEPT)"
+
+
+@pytest.mark.parametrize(
+    ("head", "launch"),
+    [
+        (SCRATCH, AS_ARGUMENT),
+        (SCRATCH + SETS_STATE, AS_ARGUMENT),
+        (IMPORTED, "remote(lambda it: use(hopstep.get(*it))).remote([hopstep.put(scratch.KEPT)])"),
+        (IMPORTED, "remote(lambda it=scratch.KEPT: use(it)).remote()"),
+        (IMPORTED, "remote(lambda: use(scratch.KEPT)).remote()"),
+    ],
+    ids=["argument", "setstate", "put", "default", "module's"],
+)
+def test_a_copy_that_a_task_has_changed_leaves_the_clients_files(run, write_script, head, launch):
+    write_script(SCRATCH, "scratch.py")
+    script = f"""
+    import time, psutil, hopstep, scratch
+
+    FILES = [HERE / it for it in ("lock", "scratch/old", "scratch.pid")]
+    (HERE / "scratch").mkdir()
+    for file in FILES:
+        file.touch()
+    # A file that the copy does not name is known by its date, which moves in ticks.
+    time.sleep(0.05)
+    scratch.KEPT, remote = Scratch(), hopstep.remote(max_calls=1)
+    pid = hopstep.get({launch})
+    while psutil.pid_exists(pid):
+        time.sleep(0.01)
+    assert [it.exists() for it in FILES] == [True] * 3
+    assert (HERE / "rows").read_text() == "[1]" and not list(HERE.glob("*.own"))
+    """
+    run(head + script)
