@@ -125,12 +125,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._is_clients = not _core.installed_bundle()
         # Only a ref's value has buffers beside it.
         self._is_stored = buffers is not None
-        self._file, self._editions = file, list[int]()
+        self._file, self._editions = file, list[_editions.Edition]()
 
     def dump(self, value: object) -> None:
         self._is_of_function = type(value) is _core.RemoteFunction
         super().dump(value)
-        if self._is_clients and self._is_of_function and type(self) is Pickler:
+        if self._is_of_function and type(self) in (Pickler, Careful):
             _editions.append(self._file, [*_editions.of_remote(value), *self._editions])
 
     def reducer_override(self, value: Any) -> object:
@@ -185,7 +185,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             used |= {
                 k: _Global(*name) for k, v in used.items() if (name := _core.name_of_global(v))
             }
-        if self._is_clients and self._is_of_function:
+        if self._is_of_function:
             self._editions += _editions.of_function(value, cells)
         if self.is_of_module or value.__globals__ is not _script_globals.of_this_process():
             return reduced

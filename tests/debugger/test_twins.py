@@ -78,6 +78,25 @@ def test_a_call_that_only_looks_equal_is_not_adopted(s, cluster, parent, child, 
     assert "adopted" not in kinds(s)
 
 
+def test_a_new_closure_with_equal_variables_is_adopted(s, cluster):
+    """Each attempt gives it another number. So large a pickle is compared by its bytes."""
+
+    @hopstep.remote(node="n1")
+    def parent():
+        seen, table = [], bytes(300_000)
+
+        def measure():
+            return len(seen) + len(table)
+
+        return hopstep.get(hopstep.remote(node="n2")(measure).remote())
+
+    ref, stop = stop_in(s, "measure", parent)
+    cluster.kill("n1")
+    assert event(s, "adopted").task_id == stop.task_id
+    stop.resume()
+    assert result(ref) == 300_000
+
+
 NOISE = {
     "none": lambda: 1,
     "time": time.time,

@@ -49,23 +49,6 @@ def test_a_task_and_the_method_of_anothers_result_share_the_scripts_globals(run)
     """)
 
 
-@pytest.mark.xfail(strict=True, reason="a retry must make the same pickles, so they are unnumbered")
-def test_two_equal_closures_that_a_task_makes_share_nothing(make_cluster, write_script):
-    script = write_script("""
-        import hopstep
-
-        @hopstep.remote
-        def parent():
-            def make():
-                seen = []
-                return lambda: seen.append(1) or len(seen)
-            return [hopstep.get(hopstep.remote(make()).remote()) for _ in range(4)]
-
-        assert hopstep.get(parent.remote()) == [1] * 4
-    """)
-    run_script(script, cluster=make_cluster(1, 1, connect=False))
-
-
 @pytest.mark.xfail(strict=True, reason="a copy of the class is made, which runs the hook again")
 def test_a_hook_acts_once_for_a_scripts_class(run, write_script):
     write_script(
@@ -158,3 +141,21 @@ def test_a_copy_that_a_task_has_changed_leaves_the_clients_lease(run):
         hopstep.get(count.remote([hopstep.put(lease)]))
         assert lease.path.read_text() == "held"
     """)
+
+
+@pytest.mark.xfail(strict=True, reason="to number it would upload the table for each launch")
+def test_two_large_equal_closures_share_nothing(make_cluster, write_script):
+    script = write_script("""
+        import hopstep
+
+        def make():
+            table = [0.0] * 200_000
+
+            def add():
+                table[0] += 1
+                return table[0]
+            return add
+
+        assert [hopstep.get(hopstep.remote(make()).remote()) for _ in range(2)] == [1, 1]
+    """)
+    run_script(script, cluster=make_cluster(1, 1, connect=False))

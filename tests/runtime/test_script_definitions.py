@@ -538,3 +538,20 @@ def test_a_copy_that_a_task_has_changed_leaves_the_clients_files(run, write_scri
     assert (HERE / "rows").read_text() == "[1]" and not list(HERE.glob("*.own"))
     """
     run(head + script)
+
+
+@pytest.mark.parametrize("size", [1, 2 << 20], ids=["small", "large"])
+def test_equal_closures_share_nothing_wherever_they_are_made(run, size):
+    run(f"""
+        import hopstep
+
+        def make():
+            seen, table = [], bytes({size})
+            return lambda: seen.append(table[0]) or len(seen)
+
+        def count():
+            return [hopstep.get(hopstep.remote(make()).remote()) for _ in range(3)]
+
+        parent = hopstep.remote(count)
+        assert [count(), hopstep.get(parent.remote()), hopstep.get(parent.remote())] == [[1] * 3] * 3
+    """)
