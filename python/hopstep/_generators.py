@@ -3,8 +3,10 @@
 Copies of one would give every worker the same numbers, where the program expects different ones.
 """
 
+import collections
 import functools
 import gc
+import pickle
 import pkgutil
 import random
 import sys
@@ -19,13 +21,19 @@ _UNDRAWN = 624
 _SYSTEM_SEEDS = range(1 << 64, 1 << 128)
 # About half of the draws that are searched for a generator's place.
 _MOST_DRAWS = 1 << 21
+_MOST_GIVEN = 1024
 
 # By id. Nothing in their state tells them from seeded ones.
 _unseeded: weakref.WeakValueDictionary[int, random.Random] = weakref.WeakValueDictionary()
 _seeded: weakref.WeakValueDictionary[int, random.Random] = weakref.WeakValueDictionary()
+# By id: the latest that launches were given, each with a hash of its state then.
+_given: collections.OrderedDict[int, tuple[object, int]] = collections.OrderedDict()
 
 
 def watch_seeds() -> None:
+    for it in list(vars(sys.modules.get("__main__", sys)).values()):
+        if issubclass(type(it), random.Random) and _has_long_seed(it):
+            _note(it, False)
     seed, setstate = random.Random.seed, random.Random.setstate
 
     @functools.wraps(seed)
@@ -40,6 +48,23 @@ def watch_seeds() -> None:
 
     random.Random.seed = note_seed  # type: ignore[method-assign]
     random.Random.setstate = note_state  # type: ignore[method-assign]
+
+
+def _has_long_seed(generator: random.Random) -> bool:
+    """For one that has not been drawn from. It undoes the seeding, in which a short seed repeats."""
+    *words, position = random.Random.getstate(generator)[1]
+    if position != _UNDRAWN or words[0] != 1 << 31:
+        return False
+
+    def mix(word: int, factor: int) -> int:
+        return (word ^ word >> 30) * factor
+
+    start, first, seed = [19650218], [0] * _UNDRAWN, []
+    for at in range(1, _UNDRAWN):
+        start.append(mix(start[-1], 1812433253) + at & 0xFFFFFFFF)
+        first[at] = (words[at] + at ^ mix(words[at - 1], 1566083941)) & 0xFFFFFFFF
+        seed.append(first[at] - (start[at] ^ mix(first[at - 1], 1664525)) & 0xFFFFFFFF)
+    return seed[-1] not in seed[:-1]
 
 
 def _note(generator: random.Random, is_seeded: bool) -> None:
@@ -65,16 +90,30 @@ def kinds() -> tuple[type, ...]:
     )
 
 
-def reduce(generator: Any, is_held_by_code: bool) -> object:
-    """A library's is each process's own. One that code holds, with no seed, is seeded anew."""
+def reduce(generator: Any, is_held_by_code: bool, is_argument: bool) -> object:
+    """A library's is each process's own. One with no seed is seeded anew if it has many copies."""
     for module, name in ("random", "_inst"), ("numpy.random.mtrand", "_rand"):
         if generator is getattr(sys.modules.get(module), name, None):
             return pkgutil.resolve_name, (f"{module}:{name}",)
-    if not is_held_by_code or not is_unseeded(generator):
+    has_copies = is_held_by_code or (is_argument and _was_given(generator))
+    if not has_copies or not is_unseeded(generator):
         return NotImplemented
     if isinstance(generator, random.Random):
         return type(generator), ()
     return _new_of_numpy, (type(generator), type(generator._bit_generator))
+
+
+def _was_given(generator: Any) -> bool:
+    """Whether an earlier launch had it in this state, which a plain call would have moved on."""
+    if type(generator) not in kinds():
+        return False
+    is_numpys = type(generator) is not random.Random
+    state = hash(pickle.dumps(generator._bit_generator.state) if is_numpys else generator.getstate())
+    _, before = _given.pop(id(generator), (None, None))
+    _given[id(generator)] = generator, state
+    if len(_given) > _MOST_GIVEN:
+        _given.popitem(last=False)
+    return state == before
 
 
 def _new_of_numpy(kind: type, bits: type) -> object:

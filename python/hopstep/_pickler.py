@@ -145,7 +145,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             _core.note_pickled(value)
         if issubclass(kind, self._generators):
             is_held = id(value) in self._held_by_functions or id(value) in self._attributes
-            return _generators.reduce(value, is_held or self._is_of_function or self.is_of_module)
+            is_held = is_held or self._is_of_function or self.is_of_module
+            return _generators.reduce(value, is_held, not self._is_stored and type(self) is Pickler)
         if issubclass(kind, BaseException):
             return _exception_parts.reduce(value)
         if kind is object:

@@ -80,18 +80,6 @@ def test_a_task_agrees_with_its_client_on_a_strings_hash(shared_cluster, write_s
     run_script(script, cluster=shared_cluster, env={"PYTHONHASHSEED": "random"})
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from one that was given a seed")
-def test_workers_draw_different_numbers_from_a_generator_older_than_the_import(run):
-    run("""
-        import random
-        RNG = random.Random()
-        import hopstep
-
-        draw = hopstep.remote(max_calls=1)(lambda: RNG.random())
-        assert hopstep.get(draw.remote()) != hopstep.get(draw.remote())
-    """)
-
-
 @pytest.mark.xfail(strict=True, reason="a method's globals travel with it, and are the task's")
 def test_a_result_leaves_out_a_model_that_its_task_has_loaded(run):
     run("""
@@ -159,3 +147,14 @@ def test_two_large_equal_closures_share_nothing(make_cluster, write_script):
         assert [hopstep.get(hopstep.remote(make()).remote()) for _ in range(2)] == [1, 1]
     """)
     run_script(script, cluster=make_cluster(1, 1, connect=False))
+
+
+@pytest.mark.xfail(strict=True, reason="a value is a copy, and a seed promises its numbers")
+@pytest.mark.parametrize("given", ["random.Random(1)", "hopstep.put(random.Random())"])
+def test_tasks_draw_different_numbers_from_a_seeded_or_stored_generator(run, given):
+    run(f"""
+        import random, hopstep
+
+        rng, draw = {given}, hopstep.remote(lambda rng: rng.random())
+        assert hopstep.get(draw.remote(rng)) != hopstep.get(draw.remote(rng))
+    """)

@@ -88,6 +88,46 @@ def test_workers_draw_different_numbers_unless_the_program_chose_a_seed(run):
     """)
 
 
+def test_workers_draw_different_numbers_from_a_generator_older_than_the_import(run):
+    run("""
+        import random
+        RNG, ZERO, TEXT, LONG = (random.Random(it) for it in (None, 0, "north", 3**5000))
+        DRAWN = random.Random(1)
+        DRAWN.random()
+        import hopstep
+
+        def draw():
+            return [it.random() for it in (RNG, ZERO, TEXT, LONG, DRAWN)]
+
+        one, other = hopstep.get([hopstep.remote(max_calls=1)(draw).remote() for _ in range(2)])
+        assert one[0] != other[0] and one[1:] == other[1:] == draw()[1:]
+    """)
+
+
+def test_tasks_draw_different_numbers_from_an_unseeded_argument(run):
+    run("""
+        import copy, random, types, hopstep
+        from numpy.random import default_rng, RandomState
+
+        draw = hopstep.remote(lambda model: model.rng.random())
+
+        def draws(rng, count=3):
+            return hopstep.get([draw.remote(types.SimpleNamespace(rng=rng)) for _ in range(count)])
+
+        for make in random.Random, default_rng, RandomState:
+            got = draws(rng := make())
+            assert len(set(got)) == 3 and got[0] == rng.random()
+            assert len(set(hopstep.get(hopstep.remote(lambda: draws(make())).remote()))) == 3
+            assert draws(make(7)) == [make(7).random()] * 3
+            twins = copy.deepcopy(rng), copy.deepcopy(rng)
+            assert draws(twins[0], 1) == draws(twins[1], 1) == [rng.random()]
+
+        # A seed that is computed looks like the system's.
+        made = lambda: default_rng(int("8C3C010CB4754C905776BDAC5EE7501", 16))
+        assert [draws(made(), 1) for _ in range(3)] == [[made().random()]] * 3
+    """)
+
+
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
 def test_a_pools_process_has_one_script(run, method):
     script = """
