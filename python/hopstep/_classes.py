@@ -37,6 +37,7 @@ _CONSTANTS = (str, int, float, bool, bytes, type(None))
 
 class _Copy:
     turn = -1
+    is_clients = False
     # Who gave it the attributes that it has.
     holder: "weakref.ref[Held] | None" = None
 
@@ -96,8 +97,9 @@ def reduce(cls: type) -> tuple[Any, ...]:
     if type(cls) in (type, abc.ABCMeta) and not issubclass(cls, tuple):
         # For a base's `__init_subclass__`, which runs before the rest can be set.
         body |= {k: v for k, v in vars(cls).items() if type(v) in _CONSTANTS and k[:2] != "__"}
+    is_clients = not _core.installed_bundle() or _copies.get(cls, _Copy).is_clients
     # Nodes show the second argument as its name.
-    args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body
+    args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body, is_clients
     return _find, args, _contents(cls), None, None, _fill_from_task if _turns.count else _fill
 
 
@@ -147,13 +149,17 @@ def _find(
     make: Callable[..., dict[str, Any]],
     bases: tuple[object, ...],
     body: dict[str, Any],
+    is_clients: bool = False,
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
     if found is None:
-        made = _hooks.new_class(metaclass, name, bases, make(body))
+        is_entered = is_clients and _core.installed_bundle()
+        new = _hooks.copy_clients_class if is_entered else _hooks.new_class
+        made = new(metaclass, name, bases, make(body))
         type.__setattr__(made, "__qualname__", qualname)
         _copies[made] = _Copy()
+        _copies[made].is_clients = is_clients
         found = cloudpickle._lookup_class_or_track(identity, made)
     return found
 

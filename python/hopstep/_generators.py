@@ -51,7 +51,7 @@ def watch_seeds() -> None:
 
 
 def _has_long_seed(generator: random.Random) -> bool:
-    """For one that has not been drawn from. It undoes the seeding, in which a short seed repeats."""
+    """For one that has not been drawn from. It undoes the seeding, where a short seed repeats."""
     *words, position = random.Random.getstate(generator)[1]
     if position != _UNDRAWN or words[0] != 1 << 31:
         return False
@@ -108,7 +108,9 @@ def _was_given(generator: Any) -> bool:
     if type(generator) not in kinds():
         return False
     is_numpys = type(generator) is not random.Random
-    state = hash(pickle.dumps(generator._bit_generator.state) if is_numpys else generator.getstate())
+    state = hash(
+        pickle.dumps(generator._bit_generator.state) if is_numpys else generator.getstate()
+    )
     _, before = _given.pop(id(generator), (None, None))
     _given[id(generator)] = generator, state
     if len(_given) > _MOST_GIVEN:

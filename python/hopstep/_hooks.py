@@ -13,10 +13,20 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from hopstep import _core
+from hopstep import _core, _registries
 
 _HOOK = "__init_subclass__"
 _lock = threading.RLock()
+
+
+def copy_clients_class(
+    metaclass: Any, name: str, bases: tuple[object, ...], body: dict[str, Any]
+) -> type:
+    ancestors = {it for base in (metaclass, *types.resolve_bases(bases)) for it in base.__mro__}
+    registries = _registries.Registries(set(filter(_is_programs, ancestors)))
+    made = new_class(metaclass, name, bases, body)
+    registries.restore(made)
+    return made
 
 
 def new_class(metaclass: Any, name: str, bases: tuple[object, ...], body: dict[str, Any]) -> type:

@@ -49,28 +49,6 @@ def test_a_task_and_the_method_of_anothers_result_share_the_scripts_globals(run)
     """)
 
 
-@pytest.mark.xfail(strict=True, reason="a copy of the class is made, which runs the hook again")
-def test_a_hook_acts_once_for_a_scripts_class(run, write_script):
-    write_script(
-        """
-        NAMES = []
-
-        class Rule:
-            def __init_subclass__(cls):
-                NAMES.append(cls.__name__)
-        """,
-        "rules.py",
-    )
-    run("""
-        import hopstep, rules
-
-        class Fuel(rules.Rule):
-            pass
-
-        assert hopstep.get(hopstep.remote(lambda _: rules.NAMES).remote(Fuel())) == ["Fuel"]
-    """)
-
-
 @pytest.mark.xfail(strict=True, reason="a random hash secret has no seed that a worker could take")
 def test_a_task_agrees_with_its_client_on_a_strings_hash(shared_cluster, write_script):
     script = write_script("""

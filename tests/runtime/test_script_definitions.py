@@ -553,5 +553,67 @@ def test_equal_closures_share_nothing_wherever_they_are_made(run, size):
             return [hopstep.get(hopstep.remote(make()).remote()) for _ in range(3)]
 
         parent = hopstep.remote(count)
-        assert [count(), hopstep.get(parent.remote()), hopstep.get(parent.remote())] == [[1] * 3] * 3
+        assert count() == hopstep.get(parent.remote()) == hopstep.get(parent.remote()) == [1] * 3
     """)
+
+
+REGISTRIES = """
+    import collections, types
+
+    STATS = types.SimpleNamespace(rules=0, names=[])
+    NAMES, CLASSES, LABELS, BY_KIND = [], [], {}, collections.defaultdict(list)
+    MADE = 0
+
+    def enter(cls, kind):
+        BY_KIND[kind].append(cls.__name__)
+
+    class Kind(type):
+        def __init__(cls, *args, **keywords):
+            global MADE
+            MADE += 1
+
+    class Rule(metaclass=Kind):
+        count, seen = 0, set()
+
+        def __init_subclass__(cls, kind="plain"):
+            NAMES.append(cls.__name__), CLASSES.append(cls), cls.seen.add(kind), enter(cls, kind)
+            LABELS[kind] = cls.__name__
+            Rule.count += 1
+            STATS.rules += 1
+            STATS.names.append(kind)
+
+    def names(*_):
+        return NAMES, MADE, Rule.count, Rule.seen, LABELS, BY_KIND, STATS
+
+    def classes(*_):
+        return [it.__name__ for it in CLASSES]
+"""
+
+
+@pytest.mark.parametrize("head", [REGISTRIES, "    from rules import *"], ids=["script", "module"])
+@pytest.mark.parametrize("look", ["names", "classes"])
+def test_a_hook_acts_once_for_a_scripts_class(run, write_script, head, look):
+    write_script(REGISTRIES, "rules.py")
+    script = f"""
+    import hopstep
+
+    class Fuel(Rule, kind="cost"):
+        pass
+
+    for _ in range(2):
+        class Toll(Rule, kind="fee"):
+            pass
+
+        got = hopstep.get(hopstep.remote({look}).remote(Fuel(), Toll()))
+        assert got == {look}(), got
+
+    @hopstep.remote
+    def define():
+        class Rush(Rule):
+            pass
+        return Rush()
+
+    hopstep.get(define.remote())
+    assert NAMES == ["Fuel", "Toll", "Toll", "Rush"]
+    """
+    run(head + script)

@@ -112,7 +112,8 @@ impl Inputs {
     pub fn key(&self, digests: &mut Digests) -> CallKey {
         let call = &self.spec.call;
         // Numbers follow the pickle's `STOP`, and differ in each attempt. See `hopstep._editions`.
-        let end = self.function.iter().rposition(|byte| *byte == b'.').map_or(self.function.len(), |at| at + 1);
+        let end =
+            self.function.iter().rposition(|byte| *byte == b'.').map_or(self.function.len(), |at| at + 1);
         let function = digest(&self.function[..end], &call.args.refs);
         let arguments = || [&call.args].into_iter().chain(&self.deps);
         let mut hasher = blake3::Hasher::new();
