@@ -1,5 +1,6 @@
 """Looking at a task costs it no signal, no cancel, no timeout and no more than a moment."""
 
+import contextlib
 import functools
 import os
 import pickle
@@ -13,7 +14,7 @@ from tracing import place, stop_at
 
 import hopstep
 from hopstep.debug import EvaluationError, Session
-from support import PATIENCE, eventually, launch, run_script, stop_in
+from support import PATIENCE, eventually, launch, location_of, run_script, stop_in
 
 
 @hopstep.remote
@@ -244,3 +245,31 @@ def keys_around_a_launch():
 def test_marking_does_not_change_the_pickle_of_a_variable(session):
     before, after = hopstep.get(launch(session, keys_around_a_launch))
     assert after == before
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["__import__('os') and 1 + 1", "km", "km / 2", "legs", "f'{km}'", "km > 1", "price"],
+)
+def test_an_expression_runs_no_handler_of_a_paused_task(make_cluster, tmp_path, expression):
+    @hopstep.remote
+    def beats():
+        signal.signal(signal.SIGALRM, lambda *_: (tmp_path / "beat").touch())
+        (tmp_path / "pid").write_text(str(os.getpid()))
+        km, legs = 21, {"north": [1.5, None, b"x"]}
+        price = km * len(legs)  # @beats
+        return price
+
+    make_cluster(1)
+    with Session() as s:
+        s.break_at(location_of(__file__, "beats"))
+        ref = launch(s, beats)
+        stop = s.wait(PATIENCE)
+        os.kill(int((tmp_path / "pid").read_text()), signal.SIGALRM)
+        time.sleep(0.2)
+        with contextlib.suppress(EvaluationError):
+            stop.eval(expression)
+        assert not (tmp_path / "beat").exists()
+        stop.resume()
+        assert hopstep.get(ref, timeout=PATIENCE) == 21
+        assert (tmp_path / "beat").exists()
