@@ -14,6 +14,8 @@ import types
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from hopstep import _patches
+
 T = TypeVar("T")
 
 # A clock that stands still would otherwise have a short wait spin.
@@ -39,9 +41,7 @@ def install(
         vars(concurrent.futures._base).update(time=types.SimpleNamespace(monotonic=clock))
         threading.Thread.join = _paced_join  # type: ignore[method-assign]
         selectors.EpollSelector.select = _noted_select  # type: ignore[assignment]
-    loop = getattr(sys.modules.get("uvloop"), "Loop", None)
-    if loop and "call_at" not in vars(loop):
-        _pace_uvloop(loop, loops_clock)
+    _patches.after_import("uvloop", lambda uvloop: _pace_uvloop(uvloop, loops_clock))
 
 
 def _blocked(wait: Callable[[], T]) -> T:
@@ -97,7 +97,10 @@ class _Lock:
         return _blocked(lambda: _wait(lambda timeout: self._acquire(True, timeout), timeout))
 
 
-def _pace_uvloop(kind: Any, clock: Callable[[], float]) -> None:
+def _pace_uvloop(uvloop: object, clock: Callable[[], float]) -> None:
+    kind: Any = getattr(uvloop, "Loop", None)
+    if not kind or "call_at" in vars(kind):
+        return
     call_later = kind.call_later
 
     class Timer:

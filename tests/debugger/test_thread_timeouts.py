@@ -11,7 +11,7 @@ import pytest
 from debuggees import await_file
 
 import hopstep
-from support import PATIENCE, eventually, launch
+from support import PATIENCE, eventually, launch, run_script
 
 uvloop = pytest.importorskip("uvloop")
 
@@ -75,6 +75,36 @@ def test_each_timeout_ends_as_it_would_with_no_pause(s):
     got = [hopstep.get(each, timeout=PATIENCE) for each in refs]
     hopstep.cancel(children[1])
     assert got == [["live"] * len(forms), ["late"] * len(forms)]
+
+
+def test_a_uvloop_that_the_task_imports_as_it_runs_leaves_out_a_pause(make_cluster, write_script):
+    script = write_script(f"""
+        import asyncio, sys, time, hopstep
+        from hopstep.debug import Session
+
+        @hopstep.remote
+        def child():
+            return "live"
+
+        @hopstep.remote
+        def quote():
+            assert "uvloop" not in sys.modules
+            import uvloop
+
+            async def read():
+                return await asyncio.wait_for(child.remote(), {TIMEOUT})
+
+            return uvloop.run(read())
+
+        with Session() as session, session.marking():
+            session.break_at("child")
+            ref = quote.remote()
+            stop = session.wait({PATIENCE})
+            time.sleep({PAUSE})
+            stop.resume()
+            assert hopstep.get(ref) == "live"
+    """)
+    run_script(script, cluster=make_cluster(1, connect=False))
 
 
 def test_a_heartbeat_goes_on_through_a_pause(s, log):
