@@ -136,3 +136,27 @@ def test_tasks_draw_different_numbers_from_a_seeded_or_stored_generator(run, giv
         rng, draw = {given}, hopstep.remote(lambda rng: rng.random())
         assert hopstep.get(draw.remote(rng)) != hopstep.get(draw.remote(rng))
     """)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows whether a task has kept it")
+def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
+    script = write_script("""
+        import datetime, gc, glob, os, sys, time, hopstep
+
+        class Zone(datetime.tzinfo):
+            pass
+
+        def size():
+            when = datetime.time(tzinfo=Zone())
+            when.tzinfo.ref = hopstep.put(bytes(300_000))
+            return hopstep.get(hopstep.remote(lambda: len(hopstep.get(when.tzinfo.ref))).remote())
+
+        def is_held():
+            links = glob.glob(f"/proc/{sys.argv[1]}/fd/*")
+            return any("hopstep-value" in os.path.realpath(it) for it in links)
+
+        size(), gc.collect(), time.sleep(3)
+        assert not is_held()
+    """)
+    cluster = make_cluster(1, 1, connect=False)
+    run_script(script, str(cluster.pid("n0")), cluster=cluster)

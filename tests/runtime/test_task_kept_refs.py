@@ -6,6 +6,7 @@ import os
 import time
 from pathlib import Path
 
+import numpy
 import pytest
 from runtime_tasks import announce, block_until, gated
 
@@ -180,6 +181,39 @@ def test_a_captured_ref_is_freed_after_a_method_or_overlapping_calls(make_cluste
     assert hopstep.get([task.remote() for _ in range(4)], timeout=PATIENCE) == [300_000] * 4
     del ref, task
     eventually(lambda: gc.collect() >= 0 and count_values() == 0, 10, "the value to go")
+
+
+@pytest.mark.parametrize("way", ["in_an_array", "returned_by_overlapping_calls"])
+def test_a_captured_ref_is_freed_from_an_array_or_after_it_is_returned(make_cluster, tmp_path, way):
+    cluster = make_cluster(1, 1)
+    (folder := tmp_path / "began").mkdir()
+
+    def count_values():
+        links = Path(f"/proc/{cluster.pid('n0')}/fd").iterdir()
+        return sum("hopstep-value" in os.path.realpath(link) for link in links)
+
+    ref = hopstep.put(bytes(300_000))
+    if way == "in_an_array":
+        task = in_an_array(ref, lambda refs: hopstep.get(refs[0]) and [refs[0]])
+    else:
+        task = overlapping(ref, lambda _, ref: hopstep.get(ref) and [ref], folder)
+    boxes = hopstep.get([task.remote() for _ in range(4)], timeout=PATIENCE)
+    assert [len(hopstep.get(*it)) for it in boxes] == [300_000] * 4
+    del ref, task, boxes
+    eventually(lambda: gc.collect() >= 0 and count_values() == 0, 10, "the value to go")
+
+
+def in_an_array(ref, use):
+    refs = numpy.array([ref], dtype=object)
+    return hopstep.remote(lambda: use(refs))
+
+
+def test_a_captured_ref_that_is_kept_from_an_array_can_be_read_by_the_next_task(make_cluster):
+    make_cluster(1, 1)
+    hopstep.put((price, keep_alone))
+    hopstep.get(in_an_array(hopstep.put(120), lambda refs: keep_alone(refs[0])).remote())
+    gc.collect()
+    assert hopstep.get(price.remote(10), timeout=PATIENCE) == 1200
 
 
 def test_a_captured_ref_that_a_method_keeps_can_be_read_by_the_next_task(make_cluster):

@@ -99,11 +99,17 @@ fn parents_of_all<'py>(
     let globals =
         modules.iter().filter_map(|it| Some(it.cast_into::<PyModule>().ok()?.dict().as_ptr().addr()));
     let globals: FxHashSet<_> = globals.collect();
+    let array = imported!(py, "sys", "modules")?.get_item("numpy").and_then(|it| it.getattr("ndarray")).ok();
+    // The collector cannot look into these.
+    let is_array = |it: &Bound<'py, PyAny>| {
+        array.as_ref().is_some_and(|array| it.get_type().is_subclass(array).unwrap_or(false))
+    };
     let leads_on = |it: &Bound<'py, PyAny>| {
         // SAFETY: Python's lock is held, and so is the object.
         let has_referents = unsafe { pyo3::ffi::PyType_IS_GC(it.get_type_ptr()) } != 0;
         let is_shared = it.is_instance_of::<PyModule>() || !enters_classes && it.is_instance_of::<PyType>();
         it.is_instance_of::<ObjectRef>()
+            || is_array(it)
             || has_referents && !is_shared && !globals.contains(&it.as_ptr().addr())
     };
     let mut parents: Parents = unvisited.iter().map(|it| (it.as_ptr().addr(), Vec::new())).collect();
@@ -111,6 +117,9 @@ fn parents_of_all<'py>(
     let mut visited = Vec::new();
     while let Some(object) = unvisited.pop() {
         let referents = imported!(py, "gc", "get_referents")?.call1((&object,))?.cast_into::<PyList>()?;
+        if let Some(array) = array.as_ref().filter(|_| is_array(&object)) {
+            referents.call_method1("extend", (held_by_array(array, &object)?,))?;
+        }
         for child in referents.iter().filter(leads_on) {
             let its = parents.entry(child.as_ptr().addr()).or_insert_with(|| {
                 unvisited.push(child);
@@ -121,4 +130,14 @@ fn parents_of_all<'py>(
         visited.push(object);
     }
     Ok(parents)
+}
+
+/// A view holds its base, which holds the items.
+fn held_by_array<'py>(class: &Bound<'py, PyAny>, array: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    let field = |name| class.getattr(name)?.call_method1("__get__", (array,));
+    match field("base")? {
+        _ if field("dtype")?.getattr("kind")?.ne("O")? => Ok(PyList::empty(class.py()).into_any()),
+        base if base.is_none() => field("flat"),
+        base => Ok(PyList::new(class.py(), [base])?.into_any()),
+    }
 }

@@ -1,0 +1,13 @@
+# A captured ref in an array of objects was never freed
+
+**Found by** a model, reading what [597](597-captured-refs-were-never-freed.md) left, and then shown by a loop: each round put a value, and ran a function that held its ref in a numpy array. After 100 rounds the node held all 100 values.
+
+**Cause.** The collector cannot look into an array, so the worker could not watch the ref, and kept it.
+
+**Fix.** The walk enters arrays of objects, and a view leads to its base.
+
+**What is left.** Any other native object that hides its contents, such as a `datetime.time` with a ref in its zone. Nothing shows whether a task has kept that, and to free the value could lose it.
+
+**A wrong first test** passed on the old code. Its tasks returned the ref and never read it, so the node had no copy to keep.
+
+**Tests.** `test_a_captured_ref_is_freed_from_an_array_or_after_it_is_returned` and `test_a_captured_ref_that_is_kept_from_an_array_can_be_read_by_the_next_task`.
