@@ -6,6 +6,7 @@ A task passes its function on as it came, so the arguments that it gives a child
 """
 
 import abc
+import contextlib
 import copyreg
 import enum
 import threading
@@ -99,8 +100,29 @@ def reduce(cls: type) -> tuple[Any, ...]:
         body |= {k: v for k, v in vars(cls).items() if type(v) in _CONSTANTS and k[:2] != "__"}
     is_clients = not _core.installed_bundle() or _copies.get(cls, _Copy).is_clients
     # Nodes show the second argument as its name.
-    args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body, is_clients
-    return _find, args, _contents(cls), None, None, _fill_from_task if _turns.count else _fill
+    args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body
+    fill = _fill_from_task if _turns.count else _fill
+    return _find, (*args, is_clients, _subscript(cls)), _contents(cls), None, None, fill
+
+
+def _subscript(cls: type) -> tuple[Any, ...]:
+    """The class that pydantic makes for `Page[int]` has no name. A process must have only one."""
+    generic = vars(cls).get("__pydantic_generic_metadata__")
+    return (generic["origin"], *generic["args"]) if generic and generic["origin"] else ()
+
+
+def _subscribe(origin: Any, *args: object) -> Any:
+    """`None` in a cycle, where a class is still empty."""
+    if not _are_filled((origin, *args)):
+        return None
+    with contextlib.suppress(Exception):
+        return origin[args]
+
+
+def _are_filled(kinds: tuple[Any, ...]) -> bool:
+    copies = (_copies.get(it) for it in kinds if isinstance(it, type))
+    is_filled = all(it is None or it.turn >= 0 for it in copies)
+    return is_filled and all(_are_filled(typing.get_args(it)) for it in kinds)
 
 
 def note(cls: type) -> None:
@@ -150,9 +172,12 @@ def _find(
     bases: tuple[object, ...],
     body: dict[str, Any],
     is_clients: bool = False,
+    subscript: tuple[Any, ...] = (),
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
+    if found is None and subscript:
+        found = _subscribe(*subscript)
     if found is None:
         is_entered = is_clients and _core.installed_bundle()
         new = _hooks.copy_clients_class if is_entered else _hooks.new_class

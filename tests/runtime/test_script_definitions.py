@@ -617,3 +617,53 @@ def test_a_hook_acts_once_for_a_scripts_class(run, write_script, head, look):
     assert NAMES == ["Fuel", "Toll", "Toll", "Rush"]
     """
     run(head + script)
+
+
+PAGES = """
+    import pydantic, typing
+
+    T = typing.TypeVar("T")
+
+    class Page(pydantic.BaseModel, typing.Generic[T]):
+        item: T
+
+    def is_page_of(kind, page):
+        return isinstance(page, Page[kind]) and page == Page[kind](item=page.item)
+"""
+
+
+@pytest.mark.parametrize("head", [PAGES, "    from pages import *"], ids=["script", "module"])
+def test_a_generic_model_is_one_class_for_its_parameters(run, write_script, head):
+    write_script(PAGES, "pages.py")
+    script = """
+    import hopstep, pydantic
+
+    def call(function, *args):
+        return hopstep.get(hopstep.remote(function).remote(*args))
+
+    class Leg(pydantic.BaseModel):
+        km: int
+
+    class Route(pydantic.BaseModel):
+        legs: Page[list[Leg]]
+
+    class Stop(pydantic.BaseModel):
+        def page(self):
+            return STOPS(item=self)
+
+    def main():
+        global STOPS
+        STOPS = Page[Stop]
+        assert call(is_page_of, int, Page[int](item=1))
+        assert not call(is_page_of, str, Page[int](item=1))
+        assert call(is_page_of, Leg, Page[Leg](item={"km": 1}))
+        route = Route(legs={"item": [{"km": 1}]})
+        assert call(lambda it: is_page_of(list[Leg], it.legs), route)
+        assert is_page_of(float, call(lambda: Page[float](item=1)))
+        assert call(lambda it: it.page(), Stop()) == Stop().page()
+        assert call(lambda it: it.item.page() == it, Stop().page())
+
+    main()
+    assert call(is_page_of, bytes, Page[bytes](item=b""))
+    """
+    run(head + script)

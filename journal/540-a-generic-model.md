@@ -1,0 +1,13 @@
+# `Page[int]` was another class in a task
+
+**Found by** a model, trying ordinary programs on 0.5.0. 0.4.0 has it. For a generic pydantic model, `isinstance(page, Page[int])` was false for an argument.
+
+**Cause.** pydantic makes a class for each subscript and keeps it in a cache. That class has no name to import, so it went by value, and the copy was not in the worker's cache.
+
+**Fix.** Its pickle also has the origin and the parameters, and the reader subscribes its own `Page`. If one of them is still empty, as in a cycle, or that raises, the class is copied as before.
+
+To pickle only the subscript would be shorter, but the pickler cannot tell which classes the reader will have filled by then. To enter the copy in the cache needs pydantic's private names.
+
+**What is left.** In a cycle, such as a parameter whose method names a global `Page[Stop]`, the copy still differs from a new subscript. An attribute that the client sets on `Page[int]` itself does not travel.
+
+**Test.** `test_a_generic_model_is_one_class_for_its_parameters`.
