@@ -190,3 +190,21 @@ def test_a_twin_that_began_before_the_stop_does_not_repeat_the_paused_task(
     assert notes(log)[2:] == ["ship-1", "ship-2"]
     stop.resume()
     assert result(ref) == 2
+
+
+def test_an_earlier_attempts_job_does_not_repeat_the_paused_task_either(s, log, fails, tmp_path):
+    ref = books_a_tour.remote(log, fails, tmp_path)
+    eventually(lambda: notes(log) == ["tour-1"])
+    fails.touch()
+    eventually(lambda: notes(log) == ["tour-1", "tour-2"] and len(notes(tmp_path / "jobs")) == 2)
+    earlier, later = notes(tmp_path / "jobs")
+    s.attach(later)
+    s.break_at(at("leg", __file__))
+    (tmp_path / "2").touch()
+    stop = s.wait(PATIENCE)
+    (tmp_path / "1").touch()
+    assert event(s, "relaunched").task_id == stop.task_id
+    assert_no_stop(s, 3)
+    assert notes(log)[2:] == ["ship-2", "ship-1"]
+    stop.resume()
+    assert (result(ref), hopstep.job(earlier).result(timeout=PATIENCE)) == (2, 1)

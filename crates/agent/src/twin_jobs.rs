@@ -153,8 +153,7 @@ fn consider_job(
     let Some(origin) = spec.call.options.origin.as_deref().and_then(Origin::of_job) else { return false };
     let is_concerned = |key: &&(PeerId, JobId)| {
         let guarded = &rt.agent.guards.0[*key].guard.origin;
-        (origin.may_repeat(guarded) || !has_started && origin.is_repeated_by(guarded))
-            && listing::may_see(rt, key.0, spec)
+        (origin.may_repeat(guarded) || origin.is_repeated_by(guarded)) && listing::may_see(rt, key.0, spec)
     };
     let concerned: Vec<_> = guards.iter().filter(is_concerned).collect();
     let leaves = concerned.first().and_then(|_| leaves_of(rt, spec.job.0));
