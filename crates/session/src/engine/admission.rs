@@ -175,9 +175,19 @@ impl Engine {
     fn show_unless_repeated(&mut self, key: StopKey, landing: Option<Landing>) {
         let Some(stop) = self.stops.held.get(&key).map(|it| it.stop.clone()) else { return };
         if !is_unconfirmed(&self.retries.fates.chain(stop.chain())) {
-            return self.show_when_guarded(key, landing);
+            return self.show_when_originals_are_stopped(&stop, landing);
         }
         self.after_sweep(stop.job, move |engine| engine.show_unless_doubted(stop, landing));
+    }
+
+    /// A catch can take a backup's work. The original is on a silent node, which starts tasks until its lease ends.
+    fn show_when_originals_are_stopped(&mut self, stop: &Stop, landing: Option<Landing>) {
+        let key = stop.key;
+        if stop.reason != Reason::Caught || stop.chain().all(|who| who.attempt == 1) {
+            return self.show_when_guarded(key, landing);
+        }
+        let nodes: Vec<_> = self.peers.live_nodes().collect();
+        self.probe(nodes, move |engine, _| engine.show_when_guarded(key, landing));
     }
 
     fn show_unless_doubted(&mut self, stop: Arc<Stop>, landing: Option<Landing>) {

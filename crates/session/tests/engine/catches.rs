@@ -223,3 +223,22 @@ fn a_match_that_a_step_comes_to_during_the_sweep_stays_paused() {
     assert!(bench.reply(call).is_some());
     assert!(!bench.sent().iter().any(|sent| matches!(sent, (N1, Command::Move { .. }))));
 }
+
+#[test]
+fn a_caught_backup_is_shown_once_the_originals_node_has_answered_or_is_evicted() {
+    for is_evicted in [false, true] {
+        let mut bench = matched_on(&[N1]);
+        attach_reaches(&mut bench, N1);
+        bench.sent();
+        bench.tell(N1, paused(&[Who { attempt: 2, ..who(1, N1) }], 1, Reason::Caught, None));
+        bench.acknowledge(&[N1, N2]);
+        bench.pass(2 * SECOND);
+        assert!(bench.collect().is_none());
+        if is_evicted {
+            bench.engine.on_member(&member(N3, false))
+        } else {
+            bench.acknowledge(&[N3])
+        }
+        assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(_)))));
+    }
+}
