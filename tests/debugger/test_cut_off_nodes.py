@@ -86,3 +86,26 @@ def test_a_replaced_attempt_does_not_move_for_a_session_that_is_cut_off_with_it(
         until(lambda: len(lines(tmp_path / "booked")) > 1, 3)
         nodes.mend()
         assert lines(tmp_path / "booked") == ["2"]
+
+
+def test_an_evicted_node_starts_no_saved_job_of_its_own_beside_the_caught_retry(tmp_path):
+    @hopstep.remote(node="n3")
+    def book():
+        note(tmp_path / "began", hopstep.current().attempt)
+
+    @hopstep.remote(node="n3", max_retries=0)
+    def busy():
+        # Its node becomes the job's owner, and has no slot for it.
+        hopstep.submit(book, key="order-17")
+        note(tmp_path / "busy")
+        until((tmp_path / "free").exists)
+
+    with RelayedNodes(tmp_path, 4) as nodes, Session(node="n0") as s:
+        s.catch("book")
+        blocker = busy.remote()
+        eventually((tmp_path / "busy").exists)
+        nodes.cut_off("n3")
+        assert s.wait(PATIENCE).attempt == 2
+        note(tmp_path / "free")
+        until(lambda: lines(tmp_path / "began"), 8)
+        assert lines(tmp_path / "began") == []

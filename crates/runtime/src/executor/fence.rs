@@ -1,6 +1,7 @@
 //! A node with no lease may have been evicted, and its queued tasks retried elsewhere.
 //!
 //! Or the voters are down, and tasks must run on. So it starts a task only while the peer that would retry it answers.
+//! For a saved job that is the voters, whose answer is the lease.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,11 +29,11 @@ struct Witness {
 /// True takes the attempt out of its queue.
 #[cold]
 pub(super) fn defers_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let (clock, Some(peer)) = (rt.host.clock(), nearest_other_owner(rt, ticket)) else { return false };
+    let (clock, Some(peer)) = (rt.host.clock(), witness_of(rt, ticket)) else { return false };
     let witness = rt.executor.fence.0.entry(peer).or_default();
     let (waits, is_due) = (clock >= witness.sure_until, clock + ASSURANCE / 2 >= witness.sure_until);
     witness.waiting.extend(waits.then_some(ticket));
-    if is_due && !std::mem::replace(&mut witness.is_asked, true) {
+    if is_due && peer != rt.me && !std::mem::replace(&mut witness.is_asked, true) {
         rt.send(peer, Message::AskInTouch);
     }
     if waits {
@@ -41,6 +42,12 @@ pub(super) fn defers_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool 
         rt.timers.set(Alarm::Fence, rt.now + LOOK_AGAIN);
     }
     waits
+}
+
+/// This node itself if only a lease will do.
+fn witness_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<PeerId> {
+    let spec = &rt.executor.attempts[&ticket].spec;
+    if spec.depth == 0 && spec.job.client().is_none() { Some(rt.me) } else { nearest_other_owner(rt, ticket) }
 }
 
 /// The owner of the attempt, or of its nearest ancestor that came from elsewhere.
