@@ -254,6 +254,10 @@ impl Engine {
     fn decide(&self, launch: &Launch, in_hand: &InHand, only_in_place: bool) -> Decision {
         match self.judge(&launch.question.chain) {
             Disposition::Counts => {}
+            // Its owner lost touch with the attempt, and so did not hear that it has been adopted.
+            Disposition::LeftRunning if self.retries.orphans.taken_from.contains(&launch.task) => {
+                return Decision::Abandon;
+            }
             Disposition::LeftRunning => {
                 let successor = self.paused_successor(&launch.question);
                 return successor.map_or(Decision::Run, |(stop, until)| Decision::Relative(stop, until));

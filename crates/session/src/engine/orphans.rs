@@ -22,6 +22,8 @@ pub(super) struct Orphans {
     pub all: BTreeMap<AttemptAt, Orphan>,
     /// They never enter the table again.
     closed: BTreeSet<AttemptAt>,
+    /// The tasks that have lost an attempt to another task's launch.
+    pub taken_from: BTreeSet<TaskId>,
 }
 
 impl Orphans {
@@ -176,8 +178,11 @@ impl Engine {
             return;
         };
         let kept: BTreeSet<_> = fates.chain(&chain).iter().map(|who| who.at).collect();
-        let above = orphans.all[&at].chain(at, fates).into_iter().map(|who| who.at);
-        let above: Vec<_> = above.filter(|at| !kept.contains(at)).collect();
+        let old = orphans.all[&at].chain(at, fates);
+        let above: Vec<_> = old.iter().map(|who| who.at).filter(|at| !kept.contains(at)).collect();
+        let robbed =
+            old.last().map(|who| who.task).filter(|it| chain.last().is_some_and(|new| new.task != *it));
+        orphans.taken_from.extend(robbed);
         let (mut inside, mut shown) = (Vec::new(), Vec::new());
         for (&own, orphan) in &orphans.all {
             let mut between = orphan.chain(own, fates).into_iter().skip_while(|who| who.at != at);

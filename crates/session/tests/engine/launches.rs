@@ -329,3 +329,23 @@ fn a_parentless_task_does_not_stop_while_a_silent_node_hides_part_of_its_job() {
         assert_eq!(is_shown(&mut bench, &[own]), stops, "{then}");
     }
 }
+
+#[test]
+fn a_leftovers_retry_of_a_task_that_has_been_adopted_never_runs() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    bench.tell(N2, failed(&chain[0], Fate::Raised));
+    [&chain[1], &chain[2]].into_iter().for_each(|orphan| send_key(&mut bench, orphan, key(&[])));
+    let adopter = ask(&mut bench, &chain[..2], at_turn(1), key(&[]));
+    assert_eq!(cleared(&mut bench), [(adopter, Some(chain[1].at))]);
+    tell(&mut bench, &chain[1], LaunchNotice::Adopted(chain[1].at.ticket));
+
+    let retry = Who { attempt: 2, at: AttemptAt { peer: N1, ticket: Ticket::NONE }, ..chain[1].clone() };
+    let question =
+        Question { job: JOB, chain: vec![chain[0].clone(), retry.clone()], submitters: Default::default() };
+    tell(&mut bench, &retry, LaunchNotice::Asks(question));
+    bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+    bench.pass(6 * SECOND);
+    let is_abandoned = |(_, command): &(_, Command)| matches!(command, Command::Launch(it) if matches!(**it, LaunchCommand::Clear(_, Clearance::Abandon)));
+    assert!(bench.sent().iter().any(is_abandoned));
+}
