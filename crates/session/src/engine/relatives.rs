@@ -57,11 +57,14 @@ impl Engine {
             return is_in_hand && !has_ended && !is_candidate && !self.retries.siblings.are_apart(&old, &new);
         }
         // Of two copies, the later is below a retry, and nothing can have confirmed the earlier.
-        let may_be_earlier =
-            |chain: &[&Who], other: &Who| is_unconfirmed(chain) && other.retry_above.is_some();
+        // An adopted task was launched below none, and only its present ancestors say so.
+        let is_below_retry = |chain: &[&Who], who: &Who| {
+            who.retry_above.is_some() || chain.iter().any(|it| it.depth < who.depth && it.attempt > 1)
+        };
         own.task != launch.task
             && own.retry_above != launch.retry_above
-            && (may_be_earlier(&old, launch) || may_be_earlier(&new, own))
+            && (is_unconfirmed(&old) && is_below_retry(&new, launch)
+                || is_unconfirmed(&new) && is_below_retry(&old, own))
     }
 
     /// The stop is in a saved job that an earlier attempt submitted, and the launch's job may be that one over again.

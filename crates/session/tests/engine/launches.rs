@@ -349,3 +349,19 @@ fn a_leftovers_retry_of_a_task_that_has_been_adopted_never_runs() {
     let is_abandoned = |(_, command): &(_, Command)| matches!(command, Command::Launch(it) if matches!(**it, LaunchCommand::Clear(_, Clearance::Abandon)));
     assert!(bench.sent().iter().any(is_abandoned));
 }
+
+#[test]
+fn a_parentless_retry_launches_no_copy_of_a_task_that_was_adopted_before_the_attach() {
+    let (mut bench, mut chain) = (Bench::new(), family());
+    chain[0].attempt = 2;
+    bench.stop_at(&chain);
+    let parent = Who { task: who(7, N1).task, at: who(7, N1).at, attempt: 2, ..chain[1].clone() };
+    let (task, at) = (who(8, N1).task, who(8, N1).at);
+    let copy = Who { task, at, retry_above: Some(parent.at), ..chain[2].clone() };
+    let question = Question { job: JOB, chain: vec![parent, copy.clone()], submitters: Default::default() };
+    tell(&mut bench, &copy, LaunchNotice::Asks(question));
+    assert_eq!(cleared(&mut bench), []);
+    bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+    bench.pass(6 * SECOND);
+    assert_eq!(cleared(&mut bench), [(task, None)]);
+}
