@@ -43,8 +43,8 @@ def test_an_adopted_task_has_the_ids_that_its_new_parent_has(make_cluster, tmp_p
     expect(result(ref), {"same id": True, "same order": True})
 
 
-@known("printing a ref shows its id, which a retry changes, so the task is not adopted")
-def test_a_paused_task_that_printed_a_ref_runs_once(make_cluster, tmp_path):
+@known("a ref's text has its id, which a retry changes, so a task that keeps it is not adopted")
+def test_a_paused_task_that_kept_a_refs_text_runs_once(make_cluster, tmp_path):
     @hopstep.remote
     def leg():
         return 21
@@ -54,7 +54,8 @@ def test_a_paused_task_that_printed_a_ref_runs_once(make_cluster, tmp_path):
 
     @hopstep.remote
     def child(refs):
-        print("pricing", refs)
+        message = f"pricing {refs}"
+        print(message)
         book()
         return 2 * hopstep.get(refs[0])
 

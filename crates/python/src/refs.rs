@@ -52,6 +52,13 @@ impl ObjectRef {
         self.link.note(FromWorker::Debug(Box::new(FromTracer::SawId { ticket, object })));
         object
     }
+
+    /// Text that goes straight to the task's output decides nothing, so it may name the ref as it was.
+    fn shown_id(&self, py: Python<'_>) -> PyResult<ObjectId> {
+        let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return Ok(self.id) };
+        let is_output = imported!(py, "hopstep._printing", "is_only_output")?.call0()?.is_truthy()?;
+        Ok(if is_output { names::present(ticket, self.id) } else { self.seen_id() })
+    }
 }
 
 #[cfg(not(feature = "debugger"))]
@@ -62,6 +69,10 @@ impl ObjectRef {
 
     fn seen_id(&self) -> ObjectId {
         self.id
+    }
+
+    fn shown_id(&self, _: Python<'_>) -> PyResult<ObjectId> {
+        Ok(self.id)
     }
 }
 
@@ -115,8 +126,8 @@ impl ObjectRef {
             ));
         }
         Err(PyRuntimeError::new_err(format!(
-            "{} belongs to a client that has shut down, or to the process that this one was forked from",
-            self.__repr__()
+            "ObjectRef({}) belongs to a client that has shut down, or to the process that this one was forked from",
+            self.seen_id()
         )))
     }
 }
@@ -160,8 +171,8 @@ impl ObjectRef {
         imported!(slf.py(), "hopstep._futures", "value_of")?.call1((slf,))?.call_method0("__await__")
     }
 
-    fn __repr__(&self) -> String {
-        format!("ObjectRef({})", self.seen_id())
+    fn __repr__(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(format!("ObjectRef({})", self.shown_id(py)?))
     }
 
     fn __copy__(slf: Py<Self>) -> Py<Self> {
