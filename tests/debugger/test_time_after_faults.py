@@ -289,3 +289,61 @@ def test_it_brings_along_no_timeout_that_a_stall_caused(make_cluster, tmp_path):
         eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
         stop.resume()
         assert hopstep.get(ref) == "in time"
+
+
+@pytest.mark.parametrize(("timeout", "answer"), [(1.5, "late"), (PATIENCE, "in time")])
+def test_it_brings_along_a_timeout_that_its_child_had_in_a_wait(s, tmp_path, timeout, answer):
+    @hopstep.remote(num_cpus=0)
+    def hangs():
+        time.sleep(PATIENCE)
+
+    @hopstep.remote(num_cpus=0, timeout=3, max_retries=1)
+    def lookup():
+        if hopstep.current().attempt == 1:
+            hopstep.get(hangs.remote())
+
+    @hopstep.remote(num_cpus=0)
+    def route():
+        hopstep.get(lookup.remote())
+        breakpoint()
+        return "in time"
+
+    @hopstep.remote(num_cpus=0)
+    def quote():
+        sign_in(tmp_path, "top")
+        return or_late(route.remote(), None if hopstep.current().attempt == 1 else timeout)
+
+    ref = launch(s, quote)
+    stop = s.wait(PATIENCE)
+    kill(tmp_path, "top")
+    eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
+    stop.resume()
+    assert hopstep.get(ref) == answer
+
+
+@pytest.mark.parametrize(("takes", "answer"), [(0, "priced"), (SLOW + 1, "late")])
+def test_an_adopted_task_whose_ref_was_dropped_keeps_its_adopters_time(s, tmp_path, takes, answer):
+    @hopstep.remote(num_cpus=0)
+    def price():
+        time.sleep(takes)
+        return "priced"
+
+    @hopstep.remote(num_cpus=0)
+    def notify(refs):
+        breakpoint()
+        (tmp_path / "draft").write_text(or_late(refs[0], 2))
+        (tmp_path / "draft").rename(tmp_path / "answer")
+
+    @hopstep.remote(num_cpus=0)
+    def quote():
+        notify.remote([price.remote()])
+        sign_in(tmp_path, "top")
+        until((tmp_path / "answer").exists)
+
+    ref = launch(s, quote)
+    stop = s.wait(PATIENCE)
+    kill(tmp_path, "top", after=SLOW)
+    eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
+    stop.resume()
+    hopstep.get(ref)
+    assert (tmp_path / "answer").read_text() == answer

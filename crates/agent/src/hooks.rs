@@ -59,6 +59,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn peer_lost(rt: &mut Runtime<H>, peer: PeerId) {
+        rt.agent.stalls.note_silence(peer, false, rt.now);
         input::on_lost_peer(rt, peer)
     }
 
@@ -69,6 +70,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn peer_quiet(rt: &mut Runtime<H>, peer: PeerId, is_quiet: bool) {
+        rt.agent.stalls.note_silence(peer, is_quiet, rt.now);
         leases::on_found_quiet(rt, peer, is_quiet)
     }
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::Ticket;
+use hopstep_protocol::{PeerId, Ticket};
 use hopstep_runtime::Runtime;
 
 use super::{clock_of, set_clock};
@@ -31,6 +31,20 @@ pub struct Stalls {
     next_beat: Option<Duration>,
     /// When the last stall ended, and how long it was.
     last: (Duration, Time),
+    /// The peers that do not answer, and when one last fell silent, answered again or was lost.
+    silent: BTreeSet<PeerId>,
+    last_silence: Duration,
+}
+
+impl Stalls {
+    pub(crate) fn note_silence(&mut self, peer: PeerId, goes_on: bool, now: Duration) {
+        if goes_on {
+            self.silent.insert(peer)
+        } else {
+            self.silent.remove(&peer)
+        };
+        self.last_silence = now;
+    }
 }
 
 pub(crate) fn note_work_on(rt: &mut Runtime<impl Host>, ticket: Ticket, is_worked_on: bool) {
@@ -56,14 +70,18 @@ pub(crate) fn stall_just_ended(rt: &mut Runtime<impl Host>) -> Time {
     if time(rt.now - ended) <= TOLERANCE { length } else { ZERO }
 }
 
-/// Whether the attempt is in its own code, and no fault has cost it any time.
+/// Whether no fault is known to have cost the attempt any time. Any peer's silence may have held up a wait.
 pub(crate) fn is_undisturbed(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     beat_if_due(rt);
     let Some((attempt, state)) = rt.executor.get(&ticket).zip(attempt_state(rt, ticket)) else {
         return false;
     };
-    attempt.waits == 0
-        && rt.agent.stalls.last.0 <= attempt.arrived
+    let stalls = &rt.agent.stalls;
+    let have_all_answered = stalls.silent.is_empty() && stalls.last_silence <= attempt.arrived;
+    // With no lease, it may have been in a `submit` that nobody could save.
+    (attempt.waits == 0 || have_all_answered)
+        && rt.host.has_lease()
+        && stalls.last.0 <= attempt.arrived
         && state.time.timeline.lost - state.time.lost_at_start <= TOLERANCE
 }
 
