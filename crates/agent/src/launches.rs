@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{
     Adoption, AgentMessage, AttemptAt, Clearance, Hold, LaunchCommand, LaunchNotice, Marker, Notice, Pace,
-    Question, Who,
+    Question, Start, Who,
 };
 use hopstep_protocol::peer::Abort;
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
@@ -19,7 +19,7 @@ use crate::pace::{Clock, Time, ZERO, stands_still};
 use crate::runtime::{Host, Owned};
 use crate::send::{notify, set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt, change_task, tasks_where};
-use crate::{Alarm, adoption, credit, halt, keys, marking, orphans};
+use crate::{Alarm, adoption, credit, halt, keys, marking, orphans, race};
 
 /// A retry can launch thousands of candidates at once, and other work must get its turns between their keys.
 const KEY_BYTES_PER_TURN: usize = 256 << 10;
@@ -191,8 +191,20 @@ fn clear(rt: &mut Runtime<impl Host>, task: TaskId, clearance: Clearance) {
             tell_agent(rt, at.peer, AgentMessage::Adopt(Box::new(adoption)));
             marking::marked_task_sent(rt, task, at.peer);
             credit::on_dispatched(rt, task, at.peer);
+            time_unread_adoption(rt, task, at.peer);
         }
         Clearance::Abandon => owner::abort_task(rt, task, Abort::Abandoned),
+    }
+}
+
+/// A task whose refs were all dropped has no result to keep its time. The orphan must still go by its adopter's.
+fn time_unread_adoption(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {
+    let owned = &rt.owner[&task];
+    if owned.spec.call.results().all(|id| credit::result_time(rt, id).is_none()) {
+        let lag = owned.launcher.and_then(|by| race::clock_of(rt, by)).map_or(ZERO, |it| it.lag(rt.now));
+        let timeline = owned.launcher.map(|by| race::reader(rt, by).timeline).unwrap_or_default();
+        let start = Start { lag, timeline, lasts: race::AFTERMATH };
+        tell_agent(rt, executor, AgentMessage::KeepTime { task, attempt: owned.attempt, start });
     }
 }
 
