@@ -8,12 +8,12 @@ use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::owner::OwnedState;
 
-use super::{arrival_of_own_job, spend_timeout, wait_from_behind};
+use super::{arrival_of_own_job, set_clock, spend_timeout, wait_from_behind};
 use crate::credit;
 use crate::credit::{Arrival, saved_job_of};
 use crate::holds::Timed;
 use crate::pace::{LONG_AGO, Time, ZERO, time};
-use crate::runtime::Host;
+use crate::runtime::{Alarm, Host};
 use crate::send::tell_agent;
 use crate::state::{attempt_state, tasks_where};
 
@@ -52,6 +52,7 @@ pub(crate) fn arrival_for(rt: &Runtime<impl Host>, reader: Reader, id: ObjectId)
 
 /// The attempt, or an ancestor, has been adopted by a launch that comes later `by` this much.
 pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
+    begin_lost_waits_anew(rt, ticket);
     let Some(state) = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()) else {
         return;
     };
@@ -82,6 +83,25 @@ pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
     for key in requests {
         wait_from_behind(rt, key, None);
         rt.agent.unsettled.push_back(Timed::Request(key));
+    }
+}
+
+/// A wait that has come to a lost ref was for a peer that had failed. With no debugger, a retry would ask afresh.
+fn begin_lost_waits_anew(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let mut keys = Vec::from_iter(attempt_state(rt, ticket).iter().flat_map(|it| &it.time.requests).copied());
+    keys.sort_unstable();
+    for key in keys {
+        let request = rt.requests.debug_mut(key).filter(|request| !request.aside);
+        let Some(state) = request.and_then(|it| it.debug.record.as_mut()).filter(|it| it.put_off) else {
+            continue;
+        };
+        let Some(order) = state.order.as_mut().filter(|order| !order.is_beside_a_hold) else { continue };
+        let (began, waited) = (order.began(), time(rt.now) - order.asked_at);
+        (order.asked_at, order.lag) = (time(rt.now), order.lag + waited);
+        if let Some(timeout) = order.timeout {
+            state.timer.set_left(timeout, Alarm::Request(key), &mut rt.timers, rt.now);
+        }
+        set_clock(rt, ticket, began);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Rare orders of events that a seed once found, played to one runtime by hand, as seeds drift with the code.
 
+mod adoptions;
 mod attaching;
 mod backups;
 mod batches;
