@@ -24,7 +24,12 @@ impl Engine {
         stopped.paused.step.take_if(|step| !self.steps.contains_key(step));
         let known = self.stops.held().find(|stop| stop.raw.paused.stop == id && stop.at().peer == from);
         let known = known.map(|stop| stop.key);
-        if known.is_some() || self.stops.leaving.contains(&(from, id)) {
+        // Each step that has come to a stale pause fails with the first.
+        let is_stale = || {
+            let chain = stopped.lineage.iter().map(|hop| &hop.who).chain([&stopped.who]);
+            stopped.paused.step.is_some() && self.judge(chain) != Disposition::Counts
+        };
+        if known.is_some() || self.stops.leaving.contains(&(from, id)) && !is_stale() {
             return self.land_on_known(known, &stopped);
         }
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {

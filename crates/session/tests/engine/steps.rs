@@ -311,3 +311,16 @@ fn a_pause_fails_with_its_tasks_machine_while_the_attach_still_waits() {
     bench.quiet(N2, true);
     assert!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))));
 }
+
+#[test]
+fn two_steps_that_come_to_one_stale_pause_both_fail() {
+    let mut bench = Bench::new();
+    let [first, second] = [4, 5].map(|number| bench.stop_at(&[who(number, N1)]));
+    let steps = [first, second].map(|stop| bench.step(&stop, Motion::Follow(None)));
+    let stale = [who(1, N1), who(2, N2)];
+    bench.tell(N1, crate::retries::failed(&stale[0], Fate::Raised));
+    for (call, step) in steps {
+        bench.tell(N2, paused(&stale, 1, Reason::Follow, Some(step)));
+        assert!(matches!(bench.reply(call), Some(Err(Error::TaskFinished(_)))));
+    }
+}
