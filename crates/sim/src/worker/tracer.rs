@@ -227,7 +227,8 @@ impl Turn<'_> {
     fn halt(&mut self, step: StepId, reason: Reason) {
         self.cx.oracle.note_step_through(step, self.thread.run);
         if let Some(stop) = self.thread.trace.stop.clone() {
-            self.cx.oracle.note_landing(self.thread.run, step, &reason, false);
+            let is_at_entry = (stop.frames[0].line, self.thread.begun) == (0, Some(0));
+            self.cx.oracle.note_landing(self.thread.run, step, &reason, is_at_entry);
             return self.process.report(FromTracer::Paused(Paused { reason, step: Some(step), ..stop }));
         }
         self.abandon_step(Some(step), StepError::Invalid);
