@@ -143,6 +143,9 @@ class _Pickler(_pickler.Pickler):
             return Call(_restore.ref, self.snapshot.number_of_ref(value))
         shape, origin = _core.shape_of(value), _core.origin_of(value)
         if shape == Shape.VALUE:
+            # It is a module's, as `exec` leaves the built-ins' in the dict that it is given.
+            if type(value) is dict:
+                return Call(vars, sys.modules[value["__name__"]])
             if type(value) is ModuleType and sys.modules.get(value.__name__) is value:
                 _core.note_pickled(value)
                 return Call(_restore.module, value.__name__)

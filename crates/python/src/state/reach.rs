@@ -20,7 +20,7 @@ use super::graphs::Graphs;
 use super::origins;
 use super::part::{Kind, Part, hidden_items, is_program_global, parts};
 use super::scope::Objects;
-use super::shape::{Shape, is_constant, is_own, shape_of};
+use super::shape::{Shape, is_constant, is_own, owner_of_globals, shape_of};
 use super::unreached::{self, Unchanged};
 use super::watch::Watch;
 use crate::bundle::{self, MAIN};
@@ -403,6 +403,10 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
                 continue;
             }
             found.reach.modules.extend(module_name(&object));
+            if let Some(name) = owner_of_globals(&object).filter(|it| by_name.contains_key(it)) {
+                found.reach.modules.insert(name.clone());
+                found.reach.open.insert(name);
+            }
             let has_code = is_function(&object) || object.is_instance_of::<PyType>();
             let is_watched = is_watched || has_code;
             if is_function(&object)

@@ -24,7 +24,7 @@ const OPEN: [&str; 7] = ["object", "dict", "list", "set", "deque", "SimpleNamesp
 #[pyclass(eq, eq_int, frozen, module = "hopstep._core", rename_all = "UPPERCASE")]
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Shape {
-    /// A copy or a name is as good as the object: a number, a date, a module, a library's class.
+    /// A copy or a name is as good as the object: a number, a date, a module or its dict, a library's class.
     Value,
     /// It holds others for good, as a tuple or a bound method does, and is made again from them.
     Fixed,
@@ -54,55 +54,65 @@ pub enum Shape {
 pub fn shape_of(object: &Bound<'_, PyAny>) -> PyResult<Shape> {
     let (py, class) = (object.py(), object.get_type());
     let is_a = |other: &Bound<'_, PyAny>| class.is_subclass(other).unwrap_or(false);
-    Ok(
-        if object.is_exact_instance_of::<PyDict>()
-            || object.is_exact_instance_of::<PyList>()
-            || object.is_exact_instance_of::<PySet>()
-        {
-            Shape::Record
-        } else if is_constant(object)
-            || object.is_instance_of::<PyModule>()
-            || object.is_exact_instance_of::<ObjectRef>()
-            || is_code(object)
-        {
-            Shape::Value
-        } else if is_function(object) {
-            Shape::Function
-        } else if object.is_instance_of::<PyType>() {
-            if is_own(object) { Shape::Class } else { Shape::Value }
-        } else if is_a(imported!(py, "enum", "Enum")?) {
-            if is_own(&class) { Shape::Member } else { Shape::Value }
-        } else if object.is_instance_of::<PyTuple>()
-            || object.is_exact_instance_of::<PyFrozenSet>()
-            || !fixed_fields(object)?.is_empty()
-            || class.is(imported!(py, "types", "MappingProxyType")?)
-        {
-            Shape::Fixed
-        } else if class.is(imported!(py, "types", "CellType")?) {
-            Shape::Cell
-        } else if object.is_instance_of::<RemoteFunction>()
-            || class.is(imported!(py, "functools", "_lru_cache_wrapper")?)
-        {
-            Shape::Wrapper
-        } else if is_value_class(&class) && object.hash().is_ok() {
-            Shape::Value
-        } else if is_a(imported!(py, "_thread", "_local")?) {
-            Shape::Local
-        } else if is_a(imported!(py, "_queue", "SimpleQueue")?) {
-            Shape::Queue
-        } else if class.is(imported!(py, "_contextvars", "ContextVar")?) {
-            Shape::Variable
-        } else if is_event(&class) {
-            Shape::Event
-        } else if (is_own(&class) || home(&class).is_some_and(|home| HOLDERS.contains(&&*home)))
-            && is_open(&class)
-            && !is_a(imported!(py, "threading", "Thread")?)
-        {
-            Shape::Record
-        } else {
-            Shape::Opaque
-        },
-    )
+    Ok(if owner_of_globals(object).is_some() {
+        Shape::Value
+    } else if object.is_exact_instance_of::<PyDict>()
+        || object.is_exact_instance_of::<PyList>()
+        || object.is_exact_instance_of::<PySet>()
+    {
+        Shape::Record
+    } else if is_constant(object)
+        || object.is_instance_of::<PyModule>()
+        || object.is_exact_instance_of::<ObjectRef>()
+        || is_code(object)
+    {
+        Shape::Value
+    } else if is_function(object) {
+        Shape::Function
+    } else if object.is_instance_of::<PyType>() {
+        if is_own(object) { Shape::Class } else { Shape::Value }
+    } else if is_a(imported!(py, "enum", "Enum")?) {
+        if is_own(&class) { Shape::Member } else { Shape::Value }
+    } else if object.is_instance_of::<PyTuple>()
+        || object.is_exact_instance_of::<PyFrozenSet>()
+        || !fixed_fields(object)?.is_empty()
+        || class.is(imported!(py, "types", "MappingProxyType")?)
+    {
+        Shape::Fixed
+    } else if class.is(imported!(py, "types", "CellType")?) {
+        Shape::Cell
+    } else if object.is_instance_of::<RemoteFunction>()
+        || class.is(imported!(py, "functools", "_lru_cache_wrapper")?)
+    {
+        Shape::Wrapper
+    } else if is_value_class(&class) && object.hash().is_ok() {
+        Shape::Value
+    } else if is_a(imported!(py, "_thread", "_local")?) {
+        Shape::Local
+    } else if is_a(imported!(py, "_queue", "SimpleQueue")?) {
+        Shape::Queue
+    } else if class.is(imported!(py, "_contextvars", "ContextVar")?) {
+        Shape::Variable
+    } else if is_event(&class) {
+        Shape::Event
+    } else if (is_own(&class) || home(&class).is_some_and(|home| HOLDERS.contains(&&*home)))
+        && is_open(&class)
+        && !is_a(imported!(py, "threading", "Thread")?)
+    {
+        Shape::Record
+    } else {
+        Shape::Opaque
+    })
+}
+
+/// The name of the module whose `__dict__` this is, unless that is the script.
+pub fn owner_of_globals(object: &Bound<'_, PyAny>) -> Option<String> {
+    let py = object.py();
+    let first = object.cast_exact::<PyDict>().ok()?.iter().next();
+    let (_, name) = first.filter(|(key, name)| key.is(intern!(py, "__name__")) && is_constant(name))?;
+    let module = imported!(py, "sys", "modules").ok()?.cast::<PyDict>().ok()?.get_item(&name).ok()??;
+    module.cast::<PyModule>().ok().filter(|it| it.dict().is(object))?;
+    name.extract().ok().filter(|it: &String| it != MAIN)
 }
 
 /// The attributes in which a method, or the like, holds others.
