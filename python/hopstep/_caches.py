@@ -58,7 +58,7 @@ def _is_data(value: object, depth: int = _DEEPEST) -> bool:
     shape = _core.shape_of(value)
     if shape == Shape.VALUE or _core.origin_of(value):
         return True
-    if not depth or not (shape == Shape.RECORD or isinstance(value, tuple | frozenset)):
+    if not depth or not (shape == Shape.RECORD or issubclass(type(value), tuple | frozenset)):
         return False
     held = gc.get_referents(value)
     return len(held) <= 1000 and all(_is_data(it, depth - 1) for it in held)
@@ -92,7 +92,7 @@ class _Watch:
 
 
 def _is_fixed(value: Any) -> bool:
-    if isinstance(value, tuple | frozenset):
+    if issubclass(type(value), tuple | frozenset):
         return all(map(_is_fixed, value))
     return _core.shape_of(value) == Shape.VALUE or bool(_core.origin_of(value))
 

@@ -81,8 +81,8 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
             attributes[dotted] = _summary(now), screen(holder, f".{name}", now)
     items = None
     # A closure's is a library's cache, as in `singledispatch`.
-    if isinstance(value, _WEAK) and origin.path[-1] != ".cell_contents":
-        items = list(value if isinstance(value, weakref.WeakSet) else value.items())
+    if issubclass(type(value), _WEAK) and origin.path[-1] != ".cell_contents":
+        items = list(value if issubclass(type(value), weakref.WeakSet) else value.items())
         items = items if screen(None, "", items) is items else None
     database = in_memory(value) if _is_a_database(value) and origin.changes(value) else None
     return Changes(settings, attributes, items, database)
@@ -141,7 +141,7 @@ def open_database(pages: bytes, getter: Callable[..., object], *args: object) ->
 def _fill_database(ours: Any, pages: bytes) -> None:
     """By a backup, as `deserialize` frees the pages under any statement that is under way."""
     sqlite3 = sys.modules["sqlite3"]
-    for cursor in [it for it in gc.get_referrers(ours) if isinstance(it, sqlite3.Cursor)]:
+    for cursor in [it for it in gc.get_referrers(ours) if issubclass(type(it), sqlite3.Cursor)]:
         # This ends its statement. It may be closed.
         with contextlib.suppress(sqlite3.Error):
             cursor.execute("")

@@ -64,7 +64,7 @@ def write(holder: Any, contents: Contents) -> None:
         write_items(holder, keys, items)
     now = _variables(holder, _core.shape_of(holder))
     set_variables(holder, dict.fromkeys(now, Unset) | variables)
-    if not isinstance(holder, type | ModuleType) and list(now) != list(variables):
+    if not issubclass(type(holder), type | ModuleType) and list(now) != list(variables):
         _reorder(_dict_of(holder), list(variables))
     for name, value in fields.items():
         ours = _field(holder, name)
@@ -81,12 +81,20 @@ def set_variables(holder: Any, variables: dict[str, Any]) -> None:
     for name, value in variables.items():
         if value is Left or value is ours.get(name, Unset):
             continue
-        if not isinstance(holder, type):
+        if not issubclass(type(holder), type):
             dict.__delitem__(ours, name) if value is Unset else dict.__setitem__(ours, name, value)
+        elif _is_hidden(holder, name):
+            pass
         elif value is Unset:
             type.__delattr__(holder, name)
         else:
             type.__setattr__(holder, name, value)
+
+
+def _is_hidden(cls: type, name: str) -> bool:
+    """Whether its metaclass takes assignments to that name, so that the client made none either."""
+    found = next((vars(it)[name] for it in type.mro(type(cls)) if name in vars(it)), None)
+    return hasattr(type(found), "__set__") and name not in ("__doc__", "__abstractmethods__")
 
 
 def _reorder(entries: dict[str, Any], names: list[str]) -> None:
@@ -114,7 +122,7 @@ def write_items(holder: Any, keys: list[Any] | None, items: list[Any]) -> None:
 
 
 def _dict_of(holder: Any) -> Any:
-    if isinstance(holder, type):
+    if issubclass(type(holder), type):
         return vars(holder)
     if _core.shape_of(holder) == Shape.LOCAL:
         return holder.__dict__
@@ -123,10 +131,12 @@ def _dict_of(holder: Any) -> Any:
 
 def _variables(holder: Any, shape: Shape) -> dict[str, Any]:
     ours = _dict_of(holder)
-    everything = dict(list(ours.items()) if isinstance(holder, type) else list(dict.items(ours)))
+    everything = dict(
+        list(ours.items()) if issubclass(type(holder), type) else list(dict.items(ours))
+    )
     if shape == Shape.EVENT:
         return {name: everything[name] for name in ("_flag", "_value") if name in everything}
-    if isinstance(holder, type | ModuleType):
+    if issubclass(type(holder), type | ModuleType):
         return {
             name: value
             for name, value in everything.items()

@@ -60,7 +60,7 @@ def _changes(holder: Any, is_module: bool) -> Iterator[Change]:
     for name, value in _contents.read(holder).variables.items():
         if f".{name}" in changes:
             if is_small_data(value) or (
-                isinstance(value, os.PathLike) and _core.shape_of(value) == Shape.VALUE
+                issubclass(type(value), os.PathLike) and _core.shape_of(value) == Shape.VALUE
             ):
                 yield origin.path, name, pickle.dumps(value)
         elif type(value) is dict or (

@@ -6,7 +6,7 @@ import pickle
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from hopstep import _pickler
+from hopstep import _core, _pickler
 
 _PLAIN = {str, int, float, bool, bytes, complex, type(None), tuple}
 _CONTAINERS = {dict, list, set, frozenset}
@@ -46,6 +46,8 @@ class _Pickler(_pickler.Pickler):
             return value.__name__
         if issubclass(kind, type):
             return value.__qualname__
+        if is_an_unused_proxy(value):
+            return kind.__qualname__
         if seen := self._seen.get(id(value)):
             return seen[0]
         self._seen[id(value)] = len(self._seen), value
@@ -57,6 +59,14 @@ class _Pickler(_pickler.Pickler):
         if kind in (set, frozenset) and set(map(type, value)) <= _PLAIN:
             return kind.__name__, *sorted(map(repr, value))
         return None
+
+
+def is_an_unused_proxy(value: object) -> bool:
+    """Whether it is a library's lazy object, as its import left it. A pickle would load it."""
+    if not (origin := _core.origin_of(value)) or _core.shape_of(value) != _core.Shape.OPAQUE:
+        return False
+    is_proxy = any("__class__" in vars(it) for it in type(value).__mro__[:-1])
+    return is_proxy and not origin.changes(value)
 
 
 def is_small_data(value: Any, depth: int = 4) -> bool:

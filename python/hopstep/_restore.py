@@ -230,10 +230,10 @@ def _guarded() -> Iterator[None]:
         if array.flags.writeable and array.nbytes == len(data) and array.tobytes() != data:
             array.flat = sys.modules["numpy"].frombuffer(data, array.dtype)
     for holder, contents in before:
-        if isinstance(holder, ModuleType):
+        if issubclass(type(holder), ModuleType):
             names = _state.globals[id(holder)]
             _contents.set_variables(holder, {it: contents.variables.get(it, Unset) for it in names})
-        elif isinstance(holder, type):
+        elif issubclass(type(holder), type):
             # What it has gained is a library's, such as an ORM's reverse relation.
             _contents.set_variables(holder, contents.variables)
         elif not _is_same(contents, _contents.read(holder)):
@@ -538,7 +538,7 @@ def own_class(path: Path, home: str, name: str, parents: list[str], _own: object
     """`parents` are its metaclass and its bases."""
 
     def fits(ours: Any) -> bool:
-        return isinstance(ours, type) and ours.__qualname__ == name
+        return issubclass(type(ours), type) and ours.__qualname__ == name
 
     ours = _find(path)
     if not fits(ours):
@@ -566,7 +566,11 @@ def _only_changed(holder: object, keys: Any, items: Any, changes: set[str]) -> t
         return None, None
     ours = _contents.read(holder)
     if keys is None:
-        own = ours.items if ours.items and isinstance(holder, list) and "" not in changes else []
+        own = (
+            ours.items
+            if ours.items and issubclass(type(holder), list) and "" not in changes
+            else []
+        )
         is_kept = [at < len(own) and f"[{at}]" not in changes for at in range(len(items))]
         return None, [own[at] if is_kept[at] else it for at, it in enumerate(items)]
     merged = dict(zip(keys, items, strict=True))
@@ -590,7 +594,9 @@ def fill(holder: Any, filling: tuple[Any, ...]) -> None:
     if type(holder) is Unshipped:
         return
     (keys, items), variables, fields, changes = filling
-    if _variables.imports_differ() and (id(holder) in _state.taken or isinstance(holder, type)):
+    if _variables.imports_differ() and (
+        id(holder) in _state.taken or issubclass(type(holder), type)
+    ):
         variables, fields = _less_unchanged(variables, changes), _less_unchanged(fields, changes)
         keys, items = _only_changed(holder, keys, items, set(changes))
     if keys and items and OwnElse in set(map(type, items)):
@@ -601,7 +607,7 @@ def fill(holder: Any, filling: tuple[Any, ...]) -> None:
         _leaving.note_owner(holder, variables | fields, changes)
     formulas = _hashes.take(variables) | _hashes.take(fields)
     contents = Contents(keys, items, variables, fields)
-    if set(map(type, keys or (isinstance(holder, set) and items) or ())) <= _SIMPLY_HASHED:
+    if set(map(type, keys or (issubclass(type(holder), set) and items) or ())) <= _SIMPLY_HASHED:
         _contents.write(holder, contents)
     else:
         # A key that leads back here has yet to get its contents, and so its hash.

@@ -85,7 +85,7 @@ class Screen:
                 and _core.shape_of(value) == Shape.FIXED
             ):
                 lazy = {name}
-            elif was_empty or isinstance(holder, threading.local):
+            elif was_empty or issubclass(type(holder), threading.local):
                 lazy = self.code.set_on_first_use(holder, name)
             if lazy and (pages := _connections.in_memory(value)):
                 self._snapshot.note_database(self.code.getter_of(holder, name), pages)

@@ -32,7 +32,7 @@ from hopstep import (
     _variables,
 )
 from hopstep._core import Shape
-from hopstep._fingerprint import fingerprint
+from hopstep._fingerprint import fingerprint, is_an_unused_proxy
 from hopstep._unshipped import Unshipped
 
 if TYPE_CHECKING:
@@ -462,6 +462,7 @@ def stays(value: object, origin: _core.Origin) -> bool:
     """Whether a copy would be wrong, though one could be made."""
     return (
         is_descriptor(value)
+        or is_an_unused_proxy(value)
         or issubclass(type(value), weakref.WeakSet)
         or _core.is_mapped(value)
         or (

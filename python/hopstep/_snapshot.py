@@ -17,7 +17,7 @@ import queue
 import sys
 from collections import deque
 from contextvars import ContextVar
-from types import FunctionType, ModuleType
+from types import CellType, FunctionType, ModuleType
 from typing import Any
 
 from hopstep import (
@@ -200,7 +200,7 @@ class Snapshot:
             names = value.__name__, value.__qualname__, value.__module__, value.__doc__
             made_from = value.__code__, module_of(value), value.__closure__
             return Call(_restore.function, number, path, names, *made_from)
-        length = value.maxlen if isinstance(value, deque) else None
+        length = value.maxlen if issubclass(type(value), deque) else None
         return Call(_restore.node, number, path, type(value), length)
 
     def globals(
@@ -303,7 +303,7 @@ class Snapshot:
         keys, items, variables, fields = _contents.read(holder)
         origin = _core.origin_of(holder)
         changes = origin.changes(holder) if origin else {}
-        path = origin.path if origin else [getattr(holder, "__qualname__", "a closure's variable")]
+        path = origin.path if origin else [_name_of(holder)]
         # Nobody saw the end of an import that came before hopstep's.
         if origin and (changes or path[0] not in _early.before):
             self.altered.add(path[0])
@@ -317,7 +317,7 @@ class Snapshot:
             variables["unfinished_tasks"] = len(variables.get("queue", ()))
         if type(holder) is FunctionType and not origin:
             fields["__annotations__"] = _annotations(holder)
-        if isinstance(holder, type):
+        if issubclass(type(holder), type):
             # An ORM adds these as its classes are first used, and so will the worker's.
             added = [name for name in variables if changes.get(f".{name}")]
             variables |= {name: Left for name in added if is_a_relation(variables[name])}
@@ -355,6 +355,14 @@ class Snapshot:
         return any(map(_set_ups.may_be_one, values)) and _set_ups.must_run_again(
             wrapper.__wrapped__, self.screen.error_of
         )
+
+
+def _name_of(holder: Any) -> str:
+    """An object's own `__getattr__` may raise, or add a key."""
+    if type(holder) is CellType:
+        return "a closure's variable"
+    is_code = issubclass(type(holder), type | FunctionType)
+    return holder.__qualname__ if is_code else f"a {type(holder).__name__}"
 
 
 def _is_entity(value: object) -> bool:

@@ -68,7 +68,7 @@ class Code:
         """`name` and the flags that go with it, if one of them sets it."""
         if type(holder) is CellType:
             return {name} if any(_sets_cell(it, holder) for it in self._functions) else set()
-        is_module, kind = isinstance(holder, ModuleType), type(holder)
+        is_module, kind = issubclass(type(holder), ModuleType), type(holder)
         found: set[str] = set()
         for function in (it for it in self._functions if name in it.__code__.co_names):
             is_home = is_module and function.__globals__ is vars(holder)
@@ -79,7 +79,7 @@ class Code:
         is_cached = hasattr(getattr(kind, name, None), "attrname")
         # As a queue's event loop is.
         is_librarys = name.startswith("_") and _core.is_library(kind.__module__) and not is_module
-        is_librarys &= not isinstance(holder, type | threading.local)
+        is_librarys &= not issubclass(type(holder), type | threading.local)
         return found or ({name} if is_cached or is_librarys else set())
 
     def _is_told_more_by_client(self, opener: FunctionType) -> bool:
@@ -99,7 +99,7 @@ class Code:
 
     def getter_of(self, holder: object, name: str) -> tuple[object, ...] | None:
         """One that sets it and gives it back, with all its arguments."""
-        is_module = isinstance(holder, ModuleType)
+        is_module = issubclass(type(holder), ModuleType)
         for function in (it for it in self._functions if name in it.__code__.co_names):
             stored, _ = _stored_and_loaded(function, "GLOBAL" if is_module else "ATTR")
             steps = itertools.pairwise(dis.get_instructions(function))
@@ -116,7 +116,7 @@ class Code:
 
     def set_beside(self, holder: object, name: str) -> set[str]:
         """What those that use this attribute set."""
-        kind = "GLOBAL" if isinstance(holder, ModuleType) else "ATTR"
+        kind = "GLOBAL" if issubclass(type(holder), ModuleType) else "ATTR"
         users = [it for it in self._functions if name in it.__code__.co_names]
         return {stored for it in users for stored in _stored_and_loaded(it, kind)[0]}
 

@@ -18,6 +18,32 @@ SAME = [
         m="import c, json\nALL = [vars(c), vars(json)]\n"
         "def f(name): return ALL[0][name.upper()], ALL[1]['dumps'](1)",
     ),
+    program(
+        "dict that makes its keys",
+        "import m\nm.ALL.db.host = 'live'\nprint(call(lambda: m.ALL['db']['host']), m.ALL)",
+        m="class Tree(dict):\n"
+        "    def __getattr__(self, name): return self.setdefault(name, Tree())\n"
+        "    __setattr__ = dict.__setitem__\nALL = Tree()",
+    ),
+    program(
+        "dict with dots",
+        "import m\nm.ALL = m.Dots(north=m.Dots(rate=3))\nprint(call(lambda: m.ALL.north.rate))",
+        m="class Dots(dict):\n    __getattr__ = dict.__getitem__\nALL = None",
+    ),
+    program(
+        "proxy of the program's",
+        "import m\nprint(call(lambda: m.ONE.rate), m.ASKED)",
+        m="ASKED = []\nclass Proxy:\n    def __init__(self): self.rate = 3\n    @property\n"
+        "    def __class__(self): return ASKED.append(1) or int\nONE = Proxy()",
+    ),
+    program(
+        "proxy of a library's",
+        "import m\nprint(call(lambda: m.ALL['one'] is m.ONE), m.ASKED)",
+        m="import logging\nASKED = []\nclass Lazy:\n    __module__ = 'logging'\n"
+        "    __class__ = property(lambda _: ASKED.append(1) or int)\n"
+        "    def __reduce__(self): return ASKED.append(1) or (int, ())\n"
+        "logging.Lazy, ONE = Lazy, Lazy()\nALL = {'one': ONE}",
+    ),
 ]
 
 
