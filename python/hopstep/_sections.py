@@ -146,9 +146,8 @@ class _Pickler(_pickler.Pickler):
             # It is a module's, as `exec` leaves the built-ins' in the dict that it is given.
             if type(value) is dict:
                 return Call(vars, sys.modules[value["__name__"]])
-            if type(value) is ModuleType and sys.modules.get(value.__name__) is value:
-                _core.note_pickled(value)
-                return Call(_restore.module, value.__name__)
+            if issubclass(type(value), ModuleType):
+                return self._module(value)
             if origin and isinstance(value, type):
                 return self.generated(value, origin)
             return self.local(value, origin) if origin else None
@@ -166,6 +165,13 @@ class _Pickler(_pickler.Pickler):
         if shape == Shape.WRAPPER and origin:
             return self.wrapper(value, origin)
         return self.made(value, origin) if origin else self.other(value, shape)
+
+    def _module(self, value: object) -> Call | None:
+        name = _core.variables_of(value).get("__name__", "")
+        if sys.modules.get(name) is not value:
+            return None
+        _core.note_pickled(value)
+        return Call(_restore.module, name)
 
     def local(self, value: object, origin: _core.Origin) -> Call | None:
         return None

@@ -211,7 +211,11 @@ class Snapshot:
         gone = [it[1:] for it in changes if it[1:] in self._names and it[1:] not in now]
         variables = dict.fromkeys(gone, Unset) | {name: now[name] for name in names if name in now}
         for name, value in list(variables.items()):
-            if type(value) is ModuleType and value.__name__ == f"{module.__name__}.{name}":
+            is_module = issubclass(type(value), ModuleType)
+            if (
+                is_module
+                and _core.variables_of(value).get("__name__") == f"{module.__name__}.{name}"
+            ):
                 del variables[name]
             if f".{name}" not in changes:
                 self._note_if_large(value, [module.__name__, f".{name}"])

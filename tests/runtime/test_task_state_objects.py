@@ -44,6 +44,13 @@ SAME = [
         "    def __reduce__(self): return ASKED.append(1) or (int, ())\n"
         "logging.Lazy, ONE = Lazy, Lazy()\nALL = {'one': ONE}",
     ),
+    program(
+        "modules with classes of their own",
+        "import c, m\nc.RATE = 5\nprint(call(m.f))",
+        c="import sys\nclass Own(type(sys)): pass\nsys.modules[__name__].__class__, RATE = Own, 1",
+        m="import c\nfrom pygments import lexers\n"
+        "def f(): return c.RATE, lexers.get_lexer_by_name('python').name",
+    ),
 ]
 
 
