@@ -2,8 +2,10 @@
 
 import ast
 import contextlib
+import copyreg
 import itertools
 import sys
+from types import ModuleType
 from typing import Any
 
 from hopstep import _contents, _core
@@ -23,7 +25,25 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
         return _reduce_immutable(value)
     if issubclass(kind, getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())):
         return _reduce_mock(value)
+    if hasattr(kind, "__getattr__") and not issubclass(kind, type | ModuleType):
+        return _reduce_delegating(value)
     return None
+
+
+def _reduce_delegating(value: Any) -> tuple[Any, ...] | None:
+    """A plain load asks it for `__setstate__` while it is empty, and its `__getattr__` recurses."""
+    names = {name for it in type(value).__mro__[:-1] for name in vars(it)}
+    hooks = {"__reduce__", "__reduce_ex__", "__setstate__", "__class__"}
+    if "__getattr__" not in names or names & hooks or type(value) in copyreg.dispatch_table:
+        return None
+    return *object.__reduce_ex__(value, 5), _set_state
+
+
+def _set_state(value: object, state: Any) -> None:
+    variables, fields = state if type(state) is tuple else (state, {})
+    _contents.set_variables(value, variables or {})
+    for name, it in fields.items():
+        object.__setattr__(value, name, it)
 
 
 def _reduce_immutable(value: Any) -> tuple[Any, ...] | None:

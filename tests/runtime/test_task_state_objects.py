@@ -51,6 +51,17 @@ SAME = [
         m="import c\nfrom pygments import lexers\n"
         "def f(): return c.RATE, lexers.get_lexer_by_name('python').name",
     ),
+    program(
+        "settings that delegate",
+        "import m\nm.ALL = m.Config({'rate': 3})\nprint(call(lambda: m.ALL.rate))",
+        m="class Config:\n    def __init__(self, data): self._data = data\n"
+        "    def __getattr__(self, name): return self._data[name]\nALL = None",
+    ),
+    program(
+        "state of a FastAPI application",
+        "import m\nm.app.state.rate = 4\nprint(call(lambda: m.app.state.rate))",
+        m="import fastapi\napp = fastapi.FastAPI()",
+    ),
 ]
 
 
