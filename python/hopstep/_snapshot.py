@@ -392,6 +392,7 @@ def pack(
     """`modules` are all that the client has imported. `objects` are in reach, and its code mentions
     `names`, and leads by name to the modules `named`.
     `patches` are what the program has put in libraries, under names that are in reach."""
+    _sources.read_again()
     snapshot, sections = None, list[Section]()
     is_deep, failures = False, dict[tuple[str, str], Exception]()
     while patches or any(it[2] is not None for it in modules):

@@ -9,7 +9,7 @@ import re
 import sys
 import warnings
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -119,17 +119,17 @@ class _Statement(NamedTuple):
 
 def variables_behind(module: str, name: str) -> set[str]:
     """The environment variables that may have gone into a global, by way of any others."""
-    return {it for statement in _behind(module, name) for it in statement.variables}
+    return _program.variables_behind((module, name))
 
 
 def may_differ(module: str, name: str) -> bool:
     """Whether another process's import is likely to give a global another value or order."""
-    return any(it.mentions & _BY_CHANCE for it in _behind(module, name))
+    return _program.leads_to(_BY_CHANCE, (module, name))
 
 
 def is_temporary(module: str, name: str) -> bool:
     """Whether a global may hold a path that each process makes for itself."""
-    return any(it.mentions & _TEMPORARY for it in _behind(module, name))
+    return _program.leads_to(_TEMPORARY, (module, name))
 
 
 def buffers() -> set[str]:
@@ -328,18 +328,68 @@ def _hash_calls(text: str) -> list[str]:
     return [ast.unparse(it) for it in calls if getattr(it.func, "id", None) == "hash"]
 
 
-def _behind(module: str, name: str) -> Iterator[_Statement]:
-    texts = _core.imported_texts()
-    stack, seen = [(module, name)], {(module, name)}
-    while stack:
-        module, name = stack.pop()
-        statements, imported = _parse(text := texts.get(module, "")), _imported(text)
-        homes = [module, *(it for it in texts if it.rpartition(".")[2] in imported)]
-        for statement in (it for it in statements if name in it.binds):
-            yield statement
-            more = {(home, it) for home in homes for it in statement.mentions} - seen
-            stack += more
-            seen |= more
+Global = tuple[str, str]
+
+
+class _Program:
+    """Which globals are made from which. A large program asks for each of thousands."""
+
+    def __init__(self, texts: dict[str, str]) -> None:
+        self.texts, self._by_last = texts, defaultdict[str, list[str]](list)
+        for name in texts:
+            self._by_last[name.rpartition(".")[2]].append(name)
+        self._binders = functools.cache(self._find_binders)
+        self._sources = functools.cache(self._find_sources)
+        self.variables_behind = functools.cache(self._find_variables)
+        self._verdicts = defaultdict[frozenset[str], dict[Global, bool]](dict)
+
+    def _find_binders(self, module: str) -> dict[str, list[_Statement]]:
+        binders = defaultdict(list)
+        for statement in _parse(self.texts.get(module, "")):
+            for name in statement.binds:
+                binders[name].append(statement)
+        return binders
+
+    def _statements(self, it: Global) -> list[_Statement]:
+        return self._binders(it[0]).get(it[1], [])
+
+    def _find_sources(self, it: Global) -> set[Global]:
+        imported = _imported(self.texts.get(it[0], ""))
+        homes = {it[0], *(home for word in imported for home in self._by_last.get(word, ()))}
+        names = {name for statement in self._statements(it) for name in statement.mentions}
+        return {(home, name) for home in homes for name in self._binders(home).keys() & names}
+
+    def _behind(self, first: Global, goes_on: Callable[[Global], bool]) -> Iterator[Global]:
+        stack, seen = [first], {first}
+        while stack:
+            yield (it := stack.pop())
+            if goes_on(it):
+                stack += (more := self._sources(it) - seen)
+                seen |= more
+
+    def _find_variables(self, first: Global) -> set[str]:
+        behind = self._behind(first, lambda _: True)
+        return {name for it in behind for each in self._statements(it) for name in each.variables}
+
+    def leads_to(self, words: set[str], first: Global) -> bool:
+        verdicts, seen = self._verdicts[frozenset(words)], []
+        for it in self._behind(first, lambda it: it not in verdicts):
+            if verdicts.get(it) or any(each.mentions & words for each in self._statements(it)):
+                verdicts[first] = True
+                return True
+            seen.append(it)
+        verdicts |= dict.fromkeys(seen, False)
+        return False
+
+
+_program = _Program({})
+
+
+def read_again() -> None:
+    """Before each state."""
+    global _program
+    if (texts := _core.imported_texts()) != _program.texts:
+        _program = _Program(texts)
 
 
 @functools.lru_cache(1024)

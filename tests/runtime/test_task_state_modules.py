@@ -470,3 +470,18 @@ def test_a_cached_helper_that_fills_needs_no_new_process(run):
     module += "def f(): return info and os.getpid()"
     script = "import m\nprint(len({call(m.f) for km in range(60) if m.info(km)}))"
     assert int(run(script, "", {"m": module})) < 30
+
+
+def test_paths_in_a_large_program_do_not_slow_each_state(run):
+    def seconds(start):
+        modules = {
+            f"m{at}": f"import m{max(at - 4, 0)} as a, m{max(at - 1, 0)} as b\n"
+            f"class R:\n    path = '{start}v{at}'\n    def get(self): return a.R, b.R"
+            for at in range(150)
+        }
+        script = "import time\nfor at in range(150):\n    m = __import__(f'm{at}')\n"
+        script += "for m.RATE in 1, 2:\n    began = time.thread_time()\n"
+        script += "    call(lambda: m.R and m.RATE)\nprint(time.thread_time() - began)"
+        return float(run(script, "", modules))
+
+    assert seconds("/") < 5 * seconds("")
