@@ -12,7 +12,7 @@ import os
 import pickle
 import sys
 import threading
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextvars import ContextVar
 from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
@@ -66,6 +66,8 @@ class _State:
     def __init__(self) -> None:
         self.sections: dict[str, bytes] = {}
         self.islands: list[Island] = []
+        # By index: those that share something with each.
+        self.ties = defaultdict[int, set[int]](set)
         self.refs: list[object] = []
         self.imported: set[str] = set()
         # The globals of each module that the client has changed, and has not sent.
@@ -109,6 +111,10 @@ def install(
     _state.sections, _state.islands, _state.refs = sections, islands, refs
     _state.imported, _state.at_home, _state.settings = set(imported), at_home, settings
     _state.early, _state.declarers = early, declarers
+    for index, island in enumerate(islands):
+        for other in island.neighbours:
+            _state.ties[index].add(other)
+            _state.ties[other].add(index)
 
 
 def _prepare() -> None:
@@ -631,16 +637,9 @@ def part(island: int, index: int, *_nodes: object) -> object:
 
 def _tied_to(first: int) -> list[int]:
     """It and all that share something with it. They are all the worker's own, or all copies."""
-    tied = {first}
-    while (
-        more := {
-            other
-            for index, island in enumerate(_state.islands)
-            if island.neighbours and tied & {index, *island.neighbours}
-            for other in (index, *island.neighbours)
-        }
-        - tied
-    ):
+    tied, stack = {first}, [first]
+    while stack:
+        stack += (more := _state.ties[stack.pop()] - tied)
         tied |= more
     return sorted(tied)
 

@@ -70,3 +70,19 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
     plain = run(script, before, modules, "plain")
     assert plain
     assert run(script, before, modules) == plain
+
+
+def test_many_objects_of_a_library_cost_a_worker_no_more_each(run):
+    def seconds(count):
+        module = (
+            f"import ipaddress\nALL = [[*map(ipaddress.ip_address, range({count}))] for _ in 'ab']"
+        )
+        return float(
+            run(
+                "import m, time\nprint(call(lambda: m.ALL and time.process_time()))",
+                "",
+                {"m": module},
+            )
+        )
+
+    assert seconds(10_000) < 20 * seconds(1000)
