@@ -14,6 +14,7 @@ import pytest
 import hopstep
 from support import HOPSTEP, PATIENCE, environment, eventually, is_running, run_hopstep, stop_in
 from support.by_hand import NodesByHand
+from traces import until
 
 
 def note(log, word):
@@ -284,6 +285,38 @@ def test_tasks_that_overlap_do_not_keep_a_node_for_their_clients_ref(make_cluste
             command.kill()
     (tmp_path / "second may end").touch()
     assert hopstep.get([first, second], timeout=PATIENCE) == ["rates"] * 2
+
+
+@pytest.mark.parametrize("caller", [None, "n0"])
+def test_nor_do_they_for_the_refs_inside_its_value(make_cluster, tmp_path, caller):
+    @hopstep.remote(node="n2", num_cpus=0, max_retries=0)
+    def price(box, turn):
+        """It ends only once a later one holds the table."""
+        shard = hopstep.get(hopstep.get(box[0])["eu"])[0]
+        note(tmp_path / str(turn), "began")
+        until(lambda: (tmp_path / str(turn + 1)).exists() or (tmp_path / "over").exists())
+        return hopstep.get(shard)
+
+    def launch(node, turn):
+        relay = hopstep.remote(node=node)(lambda box: hopstep.get(price.remote(box, turn)))
+        refs.append(relay.remote(box) if node else price.remote(box, turn))
+        eventually((tmp_path / str(turn)).exists, PATIENCE)
+
+    def has_drained():
+        launch(caller, len(refs))
+        return command.poll() is not None
+
+    cluster, refs = make_cluster(nodes=3, node="n0"), []
+    box = [hopstep.put({"eu": hopstep.put([hopstep.put("rates")])})]
+    launch("n1", 0)
+    with begin_drain(cluster, "n1") as command:
+        try:
+            eventually(has_drained, PATIENCE)
+        finally:
+            (tmp_path / "over").touch()
+            command.kill()
+    assert command.returncode == 0
+    assert hopstep.get(refs, timeout=PATIENCE) == ["rates"] * len(refs)
 
 
 def test_sigterm_with_no_leader_drains_once_there_is_one(tmp_path):

@@ -83,6 +83,13 @@ pub enum Message {
     /// To a ref's owner: count me as a borrower.
     Borrow(ObjectId),
     Lent(ObjectId),
+    /// To the owner of values that hold these refs: a draining node has lent them, so lend them in its place.
+    AskOffers {
+        holders: Vec<ObjectId>,
+        wanted: Vec<ObjectId>,
+    },
+    /// A loan, in the sender's own name.
+    Offer(ObjectId),
     /// To a lender: the ref's error has been read, so nobody need report it.
     ReadError(ObjectId),
     /// Repays one loan.

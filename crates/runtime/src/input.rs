@@ -55,6 +55,8 @@ impl<H: Host> Runtime<H> {
             }
             Message::Borrow(object) => objects::lend_directly(self, from, object),
             Message::Lent(object) => objects::switch_lender(self, from, object),
+            Message::AskOffers { holders, wanted } => objects::offer_loans(self, from, holders, wanted),
+            Message::Offer(object) => objects::take_offer(self, from, object),
             Message::ReadError(object) => objects::note_read(self, object),
             Message::Repay(object) => objects::take_repayment(self, from, object),
             #[cfg(feature = "debugger")]

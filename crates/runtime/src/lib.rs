@@ -212,7 +212,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Attempt(ticket) => executor::attempt_timed_out(self, ticket),
             Alarm::Tick => executor::tick(self),
             // The end of the turn finds it no longer set.
-            Alarm::Outbox => {}
+            Alarm::Outbox | Alarm::Contents(_) => {}
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Stuck(worker) => workers::check_stuck(self, worker),
             Alarm::Admission => executor::admit_if_stalled(self),

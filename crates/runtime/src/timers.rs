@@ -32,6 +32,8 @@ pub enum Alarm<A> {
     Reap,
     /// Ends the hold on a large value or a polled result, which was kept in case it is wanted again.
     Release(ObjectId),
+    /// Until then, nobody is asked again for the refs inside this value.
+    Contents(ObjectId),
     Unclaimed(PeerId),
     Unplaceable(TaskId),
     Executors,

@@ -11,7 +11,7 @@ use hopstep_protocol::peer::{Loan, Message, Provenance};
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
-use super::{Object, is_lost, lost, transfer, values};
+use super::{Object, contents, is_lost, lost, transfer, values};
 use crate::counts::count_down;
 use crate::{Host, Runtime};
 
@@ -179,9 +179,13 @@ pub fn turn_from_draining(rt: &mut Runtime<impl Host>, node: PeerId) {
 pub fn prefer_to_draining(rt: &mut Runtime<impl Host>, loan: Loan) {
     let is_draining = |peer: &PeerId| rt.peers.live.get(peer).is_some_and(|node| node.is_draining);
     let owner = rt.objects.table.get(&loan.object).map(|it| it.owner);
-    let is_better = |node: &PeerId| !is_draining(&loan.owner) && is_of_use(rt, &loan, *node);
+    let can_serve = !is_draining(&loan.owner) && is_of_use(rt, &loan, rt.me);
+    let is_better = |node: &PeerId| can_serve && loan.owner != *node;
     if let Some(node) = owner.filter(|it| is_draining(it) && *it != rt.me && is_better(it)) {
         turn(rt, loan.object, node, loan.owner);
+    }
+    if can_serve {
+        contents::ask_for_contents(rt, loan.object, loan.owner);
     }
 }
 

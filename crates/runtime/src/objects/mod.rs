@@ -1,5 +1,6 @@
 //! The objects: what each ref resolves to, who holds it and waits for it, and how it passes between peers.
 
+mod contents;
 mod copies;
 mod invariants;
 mod loans;
@@ -12,6 +13,7 @@ mod values;
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
+pub use self::contents::{offer_loans, take_offer};
 pub use self::copies::{
     BACKLOG_BYTES, PIECE_BYTES, SEND_EVERY, check_copies, copies_lost_peer, drop_copy_of_code,
     on_copy_message, on_value_moved, send_pieces, serve_code,
