@@ -1,10 +1,11 @@
-"""An open bug in the limit on running tasks."""
+"""Open bugs of cancels and limits."""
 
 import time
 
-from open_bugs import expect, first_line, known, result
+from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
+from hopstep.exceptions import TaskCancelledError
 from traces import lines, note, until
 
 
@@ -25,3 +26,36 @@ def test_tasks_that_work_beside_a_future_keep_to_the_slots(make_cluster, tmp_pat
     note(tmp_path / "stop")
     result(refs)
     expect(is_over_limit, False)
+
+
+@known("only the lost node knew the way from the cancelled task to those below its ended children")
+def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path):
+    @hopstep.remote(node="n2")
+    def leaf():
+        try:
+            note(tmp_path / "began")
+            time.sleep(60)
+        finally:
+            note(tmp_path / "ended")
+
+    @hopstep.remote(node="n3")
+    def order():
+        hopstep.get(hopstep.remote(node="n1")(lambda: leaf.remote() and None).remote())
+        note(tmp_path / "returned")
+        time.sleep(60)
+
+    @hopstep.remote(node="n0")
+    def customer():
+        ref = order.remote()
+        until((tmp_path / "frozen").exists)
+        hopstep.cancel(ref)
+        return outcome(lambda: result(ref), TaskCancelledError)
+
+    cluster = make_cluster(4, 2, node="n0")
+    ref = customer.remote()
+    first_line(tmp_path / "began")
+    first_line(tmp_path / "returned")
+    cluster.freeze("n3")
+    note(tmp_path / "frozen")
+    assert result(ref) == "TaskCancelledError"
+    expect(until((tmp_path / "ended").exists, 3), True)

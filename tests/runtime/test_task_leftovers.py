@@ -102,6 +102,25 @@ def test_a_cancel_reaches_below_a_node_that_has_left(make_cluster, tmp_path, way
     eventually(lambda: count_running(cluster) == 0, PATIENCE)
 
 
+@pytest.mark.parametrize("recursive", [True, False])
+def test_a_jobs_cancel_is_not_lost_with_its_node(make_cluster, tmp_path, recursive):
+    cluster, gate = make_cluster(4, 3, node="n0"), tmp_path / "gate"
+    mid = hopstep.remote(node="n1")(lambda: gated.options(node="n2").remote(gate))
+    ref = hopstep.remote(node="n3")(lambda: hopstep.get(hopstep.get(mid.remote()))).remote()
+    eventually((tmp_path / "gate.began").exists, PATIENCE)
+    eventually(lambda: count_running(cluster) == 1, PATIENCE)
+    cluster.freeze("n3")
+    hopstep.cancel(ref, recursive=recursive)
+    with pytest.raises(TaskCancelledError):
+        hopstep.get(ref, timeout=PATIENCE)
+    if recursive:
+        eventually(lambda: count_running(cluster) == 0, PATIENCE)
+    else:
+        time.sleep(1)  # Nothing tells that it was spared, but it would have ended by now.
+        gate.touch()
+        eventually((tmp_path / "gate.ended").exists, PATIENCE)
+
+
 def test_shutdown_ends_tasks_whose_parents_have_returned_and_no_saved_job(make_cluster, tmp_path):
     cluster = make_cluster(3, 5)
     hopstep.get(

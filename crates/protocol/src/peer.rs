@@ -105,7 +105,7 @@ pub enum Message {
     /// Takes the way of the `Cancel` or `Abort` that follows it, if that has other keywords than the defaults.
     CancelMode(ObjectId, CancelMode),
     Trail(TrailMessage),
-    /// These jobs' client has shut down. It goes down from owner to executor, and along trails.
+    /// These jobs' client has shut down, or has cancelled them. It goes down from owner to executor, and along trails.
     Departed(Vec<JobId>),
     /// Climbs from owner to owner, so it reaches the client before the result does.
     Output {

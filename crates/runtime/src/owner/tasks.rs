@@ -42,6 +42,8 @@ pub struct Owned<A: Records> {
     /// A process has been lost under it, so from now on it runs in one of its own.
     pub solo: bool,
     pub cancelled: bool,
+    /// The cancel is not recursive.
+    pub(super) keeps_children: bool,
     /// A live task other than its parent waits for it.
     pub is_needed: bool,
     pub debug: A::Task,
@@ -118,6 +120,7 @@ impl<A: Records> Owned<A> {
             paid_outage: 0,
             solo: false,
             cancelled: false,
+            keeps_children: false,
             is_needed: false,
             debug: Default::default(),
         }
@@ -398,6 +401,11 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
     lost.sort_unstable();
     lost.retain(|task| inherited::source_of(rt, *task).is_none());
+    // The cancel may have been lost too, and with it the way to the job's tasks whose parents have ended.
+    let cancelled =
+        lost.iter().map(|task| &rt.owner.tasks[task]).filter(|it| it.cancelled && !it.keeps_children);
+    let jobs = cancelled.filter(|it| it.spec.depth == 0).map(|it| it.spec.job).collect();
+    executor::end_everywhere(rt, jobs);
     for task in lost {
         if rt.owner.tasks.get_mut(&task).is_some_and(|owned| owned.goes_again_free(peer)) {
             await_arguments(rt, task);
@@ -484,6 +492,7 @@ pub fn pass_cancel_mode_on(rt: &mut Runtime<impl Host>, from: PeerId, id: Object
     }
     let object = rt.objects.get(&id);
     let task = object.and_then(|object| object.task).unwrap_or(id.0);
+    rt.owner.tasks.entry(task).and_modify(|owned| owned.keeps_children = cancel_mode.keeps_children);
     let next = match rt.owner.tasks.get(&task).map(|owned| owned.state) {
         Some(OwnedState::Sent(executor)) => Some((executor, task.result(0))),
         Some(OwnedState::Inherited(maker)) => Some((maker, id)),
