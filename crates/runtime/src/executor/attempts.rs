@@ -261,11 +261,13 @@ pub fn limit_loading(rt: &mut Runtime<impl Host>, ticket: Ticket, grace: Duratio
     }
 }
 
-/// The debugger may have taken the attempt since, and stopped it in an import.
-pub fn loading_timed_out(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+/// A debugged attempt that has ever stopped or waited may have spent its time in a pause.
+pub fn loading_timed_out<H: Host>(rt: &mut Runtime<H>, ticket: Ticket) {
     let attempt = rt.executor.attempts.get(&ticket);
-    let attempt =
-        attempt.filter(|it| it.worker().is_some() && it.debug.lane().is_none() && !it.debug.is_protected());
+    let is_excused = |it: &Attempt<H::Agent>| {
+        it.debug.is_protected() || it.debug.lane().is_some() && it.footprint.is_some()
+    };
+    let attempt = attempt.filter(|it| it.worker().is_some() && !is_excused(it));
     let Some(call) = attempt.map(|attempt| &attempt.spec.call) else { return };
     let (function, node) = (rt.blobs.function_name(call), &rt.name);
     let why = format!(

@@ -1,0 +1,9 @@
+# A marked task that hung in loading never timed out
+
+**Found by** a model, testing the fix of [337](337-a-timeout-that-never-began.md). A task with `timeout=1` hung as its argument was unpickled. Unmarked, it timed out after 16 s. Marked, it never did.
+
+**Cause.** Every marked attempt was excused from the limits on loading, in case it had been stopped there.
+
+**Fix.** Only one that has stopped or waited is excused. One that does so and then hangs in its loading still has no limit.
+
+**Test.** `tests/debugger/test_loading_limits.py`.
