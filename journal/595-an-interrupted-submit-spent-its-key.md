@@ -6,4 +6,4 @@
 
 **Fix.** It closes that too, and so does the client's abandoning of its work. A job that already has its arguments is on its way to the store, and may still be saved.
 
-**Test.** `test_a_submit_that_was_interrupted_leaves_its_key_free` in `tests/control/test_keys.py`.
+**Tests.** `test_a_submit_that_was_interrupted_leaves_its_key_free` and `test_a_submit_that_a_shutdown_cuts_short_saves_no_job` in `tests/control/test_keys.py`.

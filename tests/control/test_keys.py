@@ -266,3 +266,36 @@ def test_a_submit_that_was_interrupted_leaves_its_key_free(cluster, tmp_path):
     hopstep.cancel(quote)
     hopstep.wait([quote])
     assert hopstep.submit(format, 120, key=key).result(PATIENCE) == "120"
+
+
+def test_a_submit_that_a_shutdown_cuts_short_saves_no_job(write_script, tmp_path):
+    source = """
+        import pathlib, sys, threading, time, hopstep
+
+        folder, is_sent = pathlib.Path(sys.argv[1]), threading.Event()
+
+        def until(path):
+            while not path.exists():
+                time.sleep(0.01)
+
+        def book():
+            try:
+                is_sent.set()
+                hopstep.submit(lambda _: (folder / "booked").touch(), quote)
+            except hopstep.exceptions.RefusedError as error:
+                print(error)
+            finally:
+                (folder / "answered").touch()
+
+        hopstep.init(num_cpus=2)
+        # The embedded cluster stays for this one.
+        hopstep.submit(until, folder / "answered")
+        quote = hopstep.remote(time.sleep).remote(600)
+        threading.Thread(target=book).start()
+        is_sent.wait()
+        time.sleep(2)
+        hopstep.shutdown()
+    """
+    said = run_script(write_script(source), tmp_path).stdout
+    assert said == "the client shut down before the job had its arguments\n"
+    assert not (tmp_path / "booked").exists()
