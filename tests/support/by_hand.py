@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
@@ -43,14 +44,24 @@ class NodesByHand:
         for port in self._ports:
             port.close()
 
-    def start(self, name: str, *options: object, disk: str | None = None, **env: str) -> None:
-        """Returns once it serves. `disk`, such as "64m", gives it a disk of that size."""
+    def start(
+        self,
+        name: str,
+        *options: object,
+        disk: str | None = None,
+        under: Sequence[str] = (),
+        **env: str,
+    ) -> None:
+        """Returns once it serves. `disk`, such as "64m", gives it a disk of that size.
+
+        `under` is a command that runs the node's.
+        """
         # With itself for a join list, the founder does not wait for the others.
         data, found = (
             self.dir / name,
             [] if self.running else ["--found", "--join", self._addresses[name]],
         )
-        command = [*HOPSTEP, "node", "--name", name, "--data-dir", data, *found, *options]
+        command = [*under, *HOPSTEP, "node", "--name", name, "--data-dir", data, *found, *options]
         if disk:
             data.mkdir()
             mount = f'mount -t tmpfs -o size={disk} none "$0" && exec "$@"'

@@ -101,7 +101,9 @@ fn say(line: impl std::fmt::Display) {
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // The thread that looks names up is kept, as a node's tasks may leave it no other.
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.thread_keep_alive(std::time::Duration::MAX).enable_all().build()?;
     let outcome = runtime.block_on(command);
     // A name look-up that is still under way must not hold the exit.
     runtime.shutdown_background();

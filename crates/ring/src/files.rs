@@ -214,15 +214,23 @@ impl Files {
         if let Some(job) = file.map(|file| (id, value.clone(), file, stored))
             && !has_own_thread(job.clone())
         {
-            let writer = self.writer.get_or_insert_with(|| {
-                let (writer, values) =
-                    mpsc::sync_channel(if self.has_workers { NODE_QUEUE } else { CLIENT_QUEUE });
-                thread::spawn(move || values.into_iter().for_each(write));
-                writer
-            });
-            writer.send(job).expect("the thread outlives its sender");
+            match self.writer() {
+                Some(writer) => writer.send(job).expect("the thread outlives its sender"),
+                None => write(job),
+            }
         }
         value
+    }
+
+    /// `None` while tasks have taken every thread that the system allows.
+    fn writer(&mut self) -> Option<&mpsc::SyncSender<Unwritten>> {
+        if self.writer.is_none() {
+            let (writer, values) =
+                mpsc::sync_channel(if self.has_workers { NODE_QUEUE } else { CLIENT_QUEUE });
+            thread::Builder::new().spawn(move || values.into_iter().for_each(write)).ok()?;
+            self.writer = Some(writer);
+        }
+        self.writer.as_ref()
     }
 
     fn keep_small(&mut self, value: Bytes) -> Bytes {
