@@ -72,3 +72,12 @@ def test_a_subprocesss_output_is_in_the_log_of_a_node_that_was_started_by_hand(t
             line = "echo solver-$((6 * 7)); echo warning-$((6 * 7)) >&2"
             hopstep.get(hopstep.remote(lambda: os.system(line)).remote(), timeout=PATIENCE)
     assert "solver-42\nwarning-42" in (tmp_path / "n0/node.log").read_text()
+
+
+def test_a_shells_redirection_to_standard_error_leaves_the_log_whole(make_cluster):
+    log = make_cluster(nodes=1).data_dir("n0") / "node.log"
+    before = log.read_text()
+    line = "echo careful-$((6 * 7)) > /dev/stderr && echo done-$((6 * 7)) > /dev/stdout"
+    assert hopstep.get(hopstep.remote(lambda: os.system(line)).remote(), timeout=PATIENCE) == 0
+    eventually(lambda: "done-42" in log.read_text())
+    assert before and log.read_text().startswith(before) and "careful-42" in log.read_text()

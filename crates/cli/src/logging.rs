@@ -1,7 +1,8 @@
 //! A node's logs, in its data folder: `node.log`, and `audit.log` for who did what.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -51,12 +52,29 @@ pub fn start(data_dir: &Path, echo: bool) -> Result<File> {
     Ok(file)
 }
 
+/// A pipe into the log, for workers. Given the file, a `> /dev/stderr` would open it afresh and empty it.
+pub fn pipe_to(mut log: File) -> io::Result<File> {
+    let (mut reader, writer) = io::pipe()?;
+    thread::Builder::new().name("output".into()).spawn(move || {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            match reader.read(&mut buffer) {
+                Ok(0) => return,
+                Ok(length) => drop(log.write_all(&buffer[..length])),
+                // Only a signal interrupts the read of a pipe.
+                Err(_) => {}
+            }
+        }
+    })?;
+    Ok(OwnedFd::from(writer).into())
+}
+
 fn open(path: &Path) -> Result<File> {
     let file = File::options().create(true).append(true).open(path);
     file.with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Copies and truncates, as workers and their subprocesses have the file open too.
+/// Copies and truncates, as the file is open in several places.
 fn rotate(log: &File, path: &Path) -> io::Result<()> {
     let Some(excess) = log.metadata()?.len().checked_sub(SET_ASIDE_BYTES) else { return Ok(()) };
     let copy = || {
