@@ -122,7 +122,7 @@ def test_a_jobs_cancel_is_not_lost_with_its_node(make_cluster, tmp_path, recursi
 
 
 def test_shutdown_ends_tasks_whose_parents_have_returned_and_no_saved_job(make_cluster, tmp_path):
-    cluster = make_cluster(3, 5)
+    cluster = make_cluster(3, 8)
     hopstep.get(
         [launch_and_end.remote(tmp_path / "child", 0), launch_and_end.remote(tmp_path / "deep", 4)]
     )
