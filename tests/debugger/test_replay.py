@@ -161,6 +161,28 @@ def test_a_whole_job_replays_with_a_table_that_only_its_failed_child_had_read(ma
         assert stop.eval("order", frame=1) == "'A7'"
 
 
+def test_a_replay_has_a_ref_that_a_module_kept(make_cluster, write_script):
+    cluster = make_cluster(1, 1, connect=False)
+    source = """
+        import hopstep
+        TABLE = None
+        def price(lane):
+            table = hopstep.get(TABLE)
+            return table[lane]
+    """
+    write_script(source, "rates.py")
+    script = write_script("""
+        import hopstep, rates
+        rates.TABLE = hopstep.put({"A": 1})
+        assert hopstep.remote(rates.price).remote("B").future().exception()
+    """)
+    run_script(script, cluster=cluster)
+    (row,) = failures(cluster)
+    with Session(cluster.file) as s:
+        s.replay(row["task_id"])
+        assert s.wait(PATIENCE).eval("table") == "{'A': 1}"
+
+
 def test_stepping_off_the_end_of_a_replay_is_no_error(failed):
     cluster, task_id = failed
     done = run_hopstep("debug", "--replay", task_id, cluster=cluster, input="follow\n")

@@ -72,11 +72,13 @@ impl Replay {
             (*new, value)
         });
         let objects = objects.collect();
-        // The call lists the refs that its function has captured.
-        if let Some(group) = blobs.iter_mut().find(|blob| blob.id == call.function.group) {
-            names.rename(&mut group.bytes, &mut call.args.refs.clone());
-            group.id = BlobId::of(&group.bytes);
-            call.function.group = group.id;
+        // The call lists the refs that its function and its modules' state have captured.
+        for id in [&mut call.function.group, &mut call.code] {
+            if let Some(blob) = blobs.iter_mut().find(|blob| blob.id == *id) {
+                names.rename(&mut blob.bytes, &mut call.args.refs.clone());
+                blob.id = BlobId::of(&blob.bytes);
+                *id = blob.id;
+            }
         }
         names.rename(&mut call.args.bytes, &mut call.args.refs);
         call.deps.iter_mut().for_each(|id| *id = names.new_ids[id]);
