@@ -5,6 +5,7 @@ import functools
 import os
 import pickle
 import signal
+import sys
 import time
 from multiprocessing import shared_memory
 
@@ -273,3 +274,18 @@ def test_an_expression_runs_no_handler_of_a_paused_task(make_cluster, tmp_path, 
         stop.resume()
         assert hopstep.get(ref, timeout=PATIENCE) == 21
         assert (tmp_path / "beat").exists()
+
+
+def test_a_marked_task_runs_none_of_hopsteps_python_as_its_clock_is_set(session):
+    """A signal's handler could run there, and its exception would be dropped."""
+
+    @hopstep.remote
+    def launches():
+        seen = []
+        sys.setprofile(lambda frame, *_: seen.append(frame.f_code.co_filename))
+        for _ in range(200):
+            hopstep.get(nothing.remote())
+        sys.setprofile(None)
+        return [it for it in seen if it.endswith("_paced.py")]
+
+    assert hopstep.get(launch(session, launches), timeout=PATIENCE) == []

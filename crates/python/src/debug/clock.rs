@@ -97,10 +97,17 @@ fn read(py: Python<'_>, reading: impl FnOnce(&mut Clock, f64) -> f64) -> PyResul
 /// Before a debugged task starts, as a wait that has begun in real time ends so. Only a worker and a debugged
 /// script have the module: a session's client must be able to wait out its own pauses.
 pub fn pace_waits(py: Python<'_>) -> PyResult<()> {
+    // Only once, as a signal's handler can run in any Python code, and its exception would be lost here.
+    static IS_DONE: AtomicBool = AtomicBool::new(false);
+    if IS_DONE.load(Relaxed) {
+        return Ok(());
+    }
     let _unseen = hopstep_tracer::unseen();
     let module = imported!(py, "sys", "modules")?.get_item("hopstep._paced")?;
     let (clock, loops_clock) = (wrap_pyfunction!(paced_on_own_thread, py)?, wrap_pyfunction!(paced, py)?);
-    module.call_method1("install", (clock, loops_clock, wrap_pyfunction!(note_blocked, py)?)).map(drop)
+    module.call_method1("install", (clock, loops_clock, wrap_pyfunction!(note_blocked, py)?))?;
+    IS_DONE.store(true, Relaxed);
+    Ok(())
 }
 
 /// It imports neither, as a paused thread may be in the middle of an import.
