@@ -14,6 +14,7 @@ from hopstep import (  # noqa: F401
     _paced,
     _pools,
     _preload,
+    _subprocesses,
     _threads,
 )
 

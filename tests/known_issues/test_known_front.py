@@ -28,18 +28,14 @@ def rate(km):
     return 2 * km
 
 
-@known("a subprocess has no link to its node, and on 3.11 a native thread has no events")
-@pytest.mark.parametrize("place", ["subprocess"] + ["native thread"] * (sys.version_info < (3, 12)))
-def test_a_breakpoint_is_reached_or_reported_wherever_the_task_calls_it(cluster, place):
+@pytest.mark.skipif(sys.version_info >= (3, 12), reason="every thread has events")
+@known("on 3.11 a native thread has no events")
+def test_a_breakpoint_is_reached_or_reported_on_a_native_thread(cluster):
     @hopstep.remote
     def price():
         import _thread
-        import multiprocessing
         import queue
 
-        if place == "subprocess":
-            with multiprocessing.get_context("fork").Pool(1) as pool:
-                return pool.apply(rate, [21])
         answers = queue.SimpleQueue()
         _thread.start_new_thread(lambda: answers.put(rate(21)), ())
         return answers.get()

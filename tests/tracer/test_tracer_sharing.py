@@ -2,6 +2,7 @@
 
 import _thread
 import hashlib
+import multiprocessing
 import os
 import queue
 import sys
@@ -146,3 +147,23 @@ def test_a_modules_busy_thread_changes_no_timeout_of_a_task_that_sleeps(cluster,
             hopstep.get(ref)
     """)
     run_script(script, cluster=cluster)
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "os.fork"])
+def test_a_subprocess_that_breakpoints_cannot_stop_is_reported_once(session, method):
+    @hopstep.remote
+    def price():
+        if method == "os.fork":
+            return os.waitpid(os.fork() or os._exit(0), 0)[1]
+        with multiprocessing.get_context(method).Pool(2) as pool:
+            return pool.apply(abs, [0])
+
+    def reports():
+        return [it.detail for it in session.events() if it.kind == "breakpoints_dropped"]
+
+    assert hopstep.get(launch(session, price), timeout=PATIENCE) == 0
+    session.break_at("priced")
+    assert reports() == []
+    assert hopstep.get(launch(session, price), timeout=PATIENCE) == 0
+    (report,) = eventually(reports)
+    assert "subprocess" in report

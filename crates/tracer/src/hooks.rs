@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, SessionRoute, StepError, StepId};
+use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, Remark, SessionRoute, StepError, StepId};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -351,4 +351,16 @@ pub fn breakpoint(py: Python<'_>) -> PyResult<()> {
         let Some(step) = step else { return Ok(()) };
         Scene::of_thread(py, me)?.map_or(Ok(()), |scene| stop::pause_here(py, scene, Reason::Hardcoded, step))
     })
+}
+
+/// Before the calling thread forks, or starts a process of `multiprocessing`. That has no link to a node.
+pub fn before_subprocess(py: Python<'_>) {
+    if is_active() {
+        let me = ThreadHandle::current(py);
+        state::with(|state| {
+            if state.session_of(me).is_some_and(|session| !session.points.all.is_empty()) {
+                send(FromTracer::Remark { ticket: state.threads[&me].ticket, remark: Remark::Subprocess });
+            }
+        });
+    }
 }

@@ -41,8 +41,8 @@ pub use control::{handle, interrupt};
 pub use failures::raised;
 pub use guard::{Unseen, in_sandbox, is_active, unseen};
 pub use hooks::{
-    Launching, after_wait, before_wait, breakpoint, enlist, enter, is_traced, launch, leave, script_returned,
-    searching_step, thread_ended, thread_started,
+    Launching, after_wait, before_subprocess, before_wait, breakpoint, enlist, enter, is_traced, launch,
+    leave, script_returned, searching_step, thread_ended, thread_started,
 };
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};

@@ -3,6 +3,7 @@
 mod clock;
 pub mod names;
 pub mod script;
+mod subprocesses;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
@@ -160,6 +161,9 @@ struct Rare {
 }
 
 pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
+    if let ToTracer::Trace { .. } = message {
+        let _ = subprocesses::watch(py);
+    }
     if let ToTracer::Trace { ticket, .. } | ToTracer::Pause { ticket, .. } = message
         && let Some(attempt) = worker.attempt(ticket)
         && let threads @ Threads { has_begun: false, .. } = &mut *attempt.threads.lock()
@@ -207,6 +211,7 @@ pub fn is_marked(offer: &Offer) -> bool {
 pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
     if let Some(OfferDebug::Marked { session, stop }) = offer.debug.as_deref() {
         let _ = clock::pace_waits(function.py());
+        let _ = subprocesses::watch(function.py());
         tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
     }
 }

@@ -28,6 +28,7 @@ pub fn run_enlisted(route: &str, own_cluster: Option<PathBuf>, script: &Bound<'_
     trace_new_threads(py)?;
     py.import("hopstep._paced")?;
     super::clock::pace_waits(py)?;
+    super::subprocesses::watch(py)?;
     ENLISTED.store(true, Relaxed);
     hopstep_tracer::enlist(py, route);
     let result = script.call0();

@@ -26,6 +26,8 @@ pub(super) struct Points {
     errors: BTreeMap<u32, String>,
     /// Those that have been reported as forking.
     slow: BTreeSet<u32>,
+    /// The last breakpoint that there was when a subprocess was reported.
+    told_of_subprocess: Option<u32>,
     /// What the tasks returned that the latest steps ran off the end of.
     returned: VecDeque<(StepId, Variable)>,
 }
@@ -220,6 +222,14 @@ impl Engine {
             Remark::Returned { step, value } => {
                 self.points.returned.truncate(MAX_PAUSED - 1);
                 self.points.returned.push_front((step, value));
+            }
+            Remark::Subprocess => {
+                let last = self.points.last_id;
+                if self.points.told_of_subprocess.replace(last) != Some(last) {
+                    let detail = "a subprocess has started, and breakpoints do not stop there: \
+                                  call its code directly to debug it";
+                    self.event(EventKind::BreakpointsDropped, task, node, detail.to_owned());
+                }
             }
             Remark::Forks { point, needs } => {
                 if self.points.all.contains_key(&point) && self.points.slow.insert(point) {
