@@ -1,4 +1,4 @@
-"""The script's classes and globals that have changed since a `put` stored them.
+"""The script's classes and globals that have changed since a ref's value was made.
 
 They come with the arguments, so they are loaded first, and the value's old ones are not used.
 """
@@ -7,7 +7,7 @@ import io
 import pickle
 from typing import Any
 
-from hopstep import _core, _pickler, _turns
+from hopstep import _constants, _core, _pickler, _script_globals, _turns
 
 
 class _Pickler(_pickler.Pickler):
@@ -21,11 +21,19 @@ class _Pickler(_pickler.Pickler):
         return super().reducer_override(value)
 
 
-class New:
-    """In a client. One that cannot be pickled fails only a task that reads the value."""
+def new(changed: list[tuple[str, object]]) -> object:
+    """In a client: what a launch that is given refs must carry, if anything."""
+    constants = _constants.changes(_script_globals.of_this_process())
+    if changed:
+        return _New(dict(changed), constants)
+    return _Given(b"", [], {}, constants) if constants else None
 
-    def __init__(self, changed: list[tuple[str, object]]) -> None:
-        self._changed = dict(changed)
+
+class _New:
+    """One that cannot be pickled fails only a task that reads the value."""
+
+    def __init__(self, changed: dict[str, object], constants: _constants.Changes) -> None:
+        self._changed, self._constants = changed, constants
 
     def __reduce__(self) -> tuple[object, ...]:
         refusals = {}
@@ -37,7 +45,7 @@ class New:
                         f"pickled now: {error}. Keep what cannot travel out of it."
                     )
             (pickler := _Pickler()).dump([v for k, v in self._changed.items() if k not in refusals])
-        return _load, (pickler.file.getvalue(), pickler.refs, refusals)
+        return _load, (pickler.file.getvalue(), pickler.refs, refusals, self._constants)
 
 
 def _dump(value: object) -> _Pickler | Exception:
@@ -57,10 +65,14 @@ class _Given:
         return _load, self._parts
 
 
-def _load(pickled: bytes, refs: list[object], refusals: dict[str, str]) -> None:
+def _load(
+    pickled: bytes, refs: list[object], refusals: dict[str, str], constants: _constants.Changes
+) -> None:
     if turn := _turns.current():
-        pickle.loads(pickled)
-        turn.changes, turn.refusals = _Given(pickled, refs, refusals), refusals
+        if pickled:
+            pickle.loads(pickled)
+        turn.changes = _Given(pickled, refs, refusals, constants)
+        turn.refusals, turn.constants = refusals, constants
 
 
 def given() -> object:

@@ -18,10 +18,10 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from hopstep import _annotations, _core, _finalisers, _hooks, _script_globals, _turns
+from hopstep import _annotations, _constants, _core, _finalisers, _hooks, _script_globals, _turns
 
-# The attributes, each enum member's own, and an ABC's virtual subclasses.
-Contents = tuple[dict[str, Any], dict[str, dict[str, Any]], list[type]]
+# The attributes, each enum member's own, an ABC's virtual subclasses, and the client's constants.
+Contents = tuple[dict[str, Any], dict[str, dict[str, Any]], list[type], dict[str, object]]
 
 # What making a class or pickling its instances leaves in it.
 _MADE = {
@@ -39,6 +39,8 @@ _CONSTANTS = (str, int, float, bool, bytes, type(None))
 class _Copy:
     turn = -1
     is_clients = False
+    # The constants that the client gave it.
+    sent: dict[str, object] | None = None
     # Who gave it the attributes that it has.
     holder: "weakref.ref[Held] | None" = None
 
@@ -160,7 +162,11 @@ def _contents(cls: type) -> Contents:
         for name, member in members.items()
     }
     registry = abc._get_dump(cls)[0] if isinstance(cls, abc.ABCMeta) else ()  # type: ignore[attr-defined]
-    return attributes, of_members, [found for it in registry if (found := it())]
+    if cls in _copies or _core.installed_bundle():
+        sent = _copies.get(cls, _Copy).sent or {}
+    else:
+        _constants.note(cls, sent := _constants.among(attributes))
+    return attributes, of_members, [found for it in registry if (found := it())], sent
 
 
 def _find(
@@ -207,7 +213,9 @@ def _fill(cls: type, contents: Contents) -> None:
     if copy is not None and (cls not in held.contents if held else copy.turn != _turns.count):
         if turn := _turns.current():
             turn.check(_name(cls))
-        _replace(cls, contents, held)
+        attributes, of_members, virtual_subclasses, sent, *_ = *contents, {}
+        newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent)
+        _replace(cls, (attributes | newer, of_members, virtual_subclasses, sent | newer), held)
         copy.turn = _turns.count
 
 
@@ -222,7 +230,7 @@ def _replace(cls: type, contents: Contents, holder: Held | None) -> None:
     if earlier := copy.holder and copy.holder():
         earlier.contents[cls] = before
     copy.holder = None
-    attributes, of_members, virtual_subclasses = contents
+    attributes, of_members, virtual_subclasses, copy.sent = contents
     for name in before[0].keys() - attributes.keys():
         delattr(cls, name)
     for name, value in attributes.items():

@@ -16,6 +16,7 @@ import cloudpickle
 from hopstep import (
     _annotations,
     _classes,
+    _constants,
     _core,
     _editions,
     _exception_parts,
@@ -188,9 +189,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             }
         if self._is_of_function:
             self._editions += _editions.of_function(value, cells)
+        if self._is_stored and not self._is_clients:
+            return _script_globals.reduce_for_result(value, reduced)
         if self.is_of_module or value.__globals__ is not _script_globals.of_this_process():
             return reduced
         make, (code, names, *rest), state, *_ = reduced
+        _constants.note(None, _constants.among(state[1]["__globals__"]))
         if self._is_stored:
             _script_globals.note(value, state[1]["__globals__"])
         self._script = self._script or _script_globals.Namespace(names, self._is_of_function)

@@ -6,6 +6,7 @@ Each pickle has those that its code uses. The function's stay, and the others le
 import itertools
 import sys
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
@@ -13,7 +14,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from hopstep import _core, _turns
+from hopstep import _constants, _core, _turns
 
 # The globals of the remote function that this thread has loaded last.
 loaded = threading.local()
@@ -21,6 +22,8 @@ loaded = threading.local()
 _markers: dict[tuple[str, int], object] = {}
 _keys: dict[int, tuple[str, int]] = {}
 _serials: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
+# For a function that came in a task's result: the constants that the client gave that task.
+_sent: weakref.WeakKeyDictionary[FunctionType, dict[str, object]] = weakref.WeakKeyDictionary()
 _CONSTANTS = (str, int, float, bool, bytes, type(None))
 _READER = (lambda: loaded).__code__
 
@@ -70,6 +73,23 @@ def as_they_came(function: FunctionType) -> dict[str, object]:
     if turn and turn.script and turn.script.names is function.__globals__:
         return turn.script.constants | turn.given
     return {}
+
+
+def reduce_for_result(function: FunctionType, reduced: Any) -> object:
+    """In a task. The reader takes its launch's constants where the client has changed them."""
+    make, args, (attributes, slots), *_ = reduced
+    sent = _sent.get(function) or _constants.among(as_they_came(function))
+    if sent := {name: it for name, it in sent.items() if name in slots["__globals__"]}:
+        return make, args, (attributes, slots, sent), None, None, _fill_from_result
+    return reduced
+
+
+def _fill_from_result(function: FunctionType, state: tuple[Any, Any, dict[str, object]]) -> None:
+    attributes, slots, sent = state
+    newer = _constants.newer(function.__globals__.get("__file__"), sent)
+    slots["__globals__"] |= newer
+    _sent[function] = sent | newer
+    cloudpickle._function_setstate(function, (attributes, slots))
 
 
 def note(function: FunctionType, used: dict[str, Any]) -> None:

@@ -25,6 +25,8 @@ class Turn:
         self.number = count
         # The globals that its arguments and values came with, whether or not they were lent.
         self.given: dict[str, object] = {}
+        # See `_constants`.
+        self.constants: dict[str | None, dict[str, object]] = {}
 
     def check(self, definition: str) -> None:
         if self.refusals and definition in self.refusals:

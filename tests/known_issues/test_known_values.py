@@ -10,7 +10,9 @@ def run(shared_cluster, write_script):
     return lambda script: run_script(write_script(script), cluster=shared_cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="only a top-level class in a client's put is watched")
+@pytest.mark.xfail(
+    strict=True, reason="only constants are renewed, but for a top-level class in a put"
+)
 @pytest.mark.parametrize("store", ["hopstep.put", "hopstep.remote(lambda it: it).remote"])
 def test_an_older_ref_has_its_class_as_at_the_launch(run, store):
     run(f"""
@@ -19,11 +21,11 @@ def test_an_older_ref_has_its_class_as_at_the_launch(run, store):
         def main():
             {"global Order" * ("remote" in store)}
             class Order:
-                rate = 1
+                rates = [1]
 
             ref = {store}(Order())
-            Order.rate = 2
-            assert hopstep.get(hopstep.remote(lambda order: order.rate).remote(ref)) == 2
+            Order.rates[0] = 2
+            assert hopstep.get(hopstep.remote(lambda order: order.rates).remote(ref)) == [2]
 
         main()
     """)

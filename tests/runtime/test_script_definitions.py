@@ -667,3 +667,42 @@ def test_a_generic_model_is_one_class_for_its_parameters(run, write_script, head
     assert call(is_page_of, bytes, Page[bytes](item=b""))
     """
     run(head + script)
+
+
+@pytest.mark.parametrize("scope", ["global Order", "pass"], ids=["top-level", "local"])
+def test_an_older_result_has_the_constants_that_the_client_has_assigned_since(run, scope):
+    run(f"""
+        import hopstep
+
+        RATE, BIAS = 1, 0
+
+        def main():
+            global RATE
+            {scope}
+
+            class Order:
+                toll, weight = 1, None
+
+                def price(self):
+                    return RATE, BIAS, self.toll, self.weight
+
+            @hopstep.remote
+            def fit():
+                global BIAS
+                BIAS, Order.weight = 7, 3
+                return Order()
+
+            price = hopstep.remote(lambda order: order.price())
+            same = hopstep.remote(lambda order: order)
+            relay = hopstep.remote(lambda refs: hopstep.get(price.remote(*refs)))
+            fitted, stored = fit.remote(), hopstep.put(Order())
+            results = [fitted, same.remote(fitted)]
+            for RATE, Order.toll in (1, 1), (2, 1), (2, 5), (1, 1):
+                results.append(same.remote(results[-1]))
+                for ref in results:
+                    got = hopstep.get([price.remote(ref), relay.remote([ref])])
+                    assert got == [(RATE, 7, Order.toll, 3)] * 2, got
+                assert hopstep.get(price.remote(stored)) == (RATE, 0, Order.toll, None)
+
+        main()
+    """)

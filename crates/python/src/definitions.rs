@@ -1,7 +1,7 @@
 //! A client's `put` holds the script's classes and globals as they were then. A launch that is given the ref
 //! carries those that have changed since, so that its task has them as the script does.
 //!
-//! A task's result is left as it is: the task may have changed its classes on purpose.
+//! In a task's result only numbers and strings are renewed: the task may have changed the rest on purpose.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -53,10 +53,11 @@ pub struct Definitions {
     sent: Option<Arc<[Arc<Sent>]>>,
     /// The ref came from another process, so in a task it may be one of the client's.
     is_received: bool,
+    has_refs: bool,
 }
 
 impl Definitions {
-    pub const RECEIVED: Self = Self { sent: None, is_received: true };
+    pub const RECEIVED: Self = Self { sent: None, is_received: true, has_refs: false };
 
     /// Those that `dump` pickles.
     pub fn of<T>(dump: impl FnOnce() -> T) -> (T, Self) {
@@ -68,17 +69,19 @@ impl Definitions {
     pub fn and<'a>(self, refs: impl IntoIterator<Item = &'a Py<ObjectRef>>) -> Self {
         let (mut sent, mut is_received) =
             (self.sent.as_deref().unwrap_or_default().to_vec(), self.is_received);
+        let mut has_refs = false;
         for held in refs.into_iter().map(|it| &it.get().definitions) {
             sent.extend_from_slice(held.sent.as_deref().unwrap_or_default());
             is_received |= held.is_received;
+            has_refs = true;
         }
-        Self::new(sent, is_received)
+        Self { has_refs, ..Self::new(sent, is_received) }
     }
 
     fn new(mut sent: Vec<Arc<Sent>>, is_received: bool) -> Self {
         sent.sort_by(|a, b| (&a.name, Arc::as_ptr(a)).cmp(&(&b.name, Arc::as_ptr(b))));
         sent.dedup_by(|a, b| Arc::ptr_eq(a, b));
-        Self { sent: (!sent.is_empty()).then(|| sent.into()), is_received }
+        Self { sent: (!sent.is_empty()).then(|| sent.into()), is_received, has_refs: false }
     }
 
     /// What a launch's arguments must carry, if anything. See `hopstep._changes`.
@@ -87,13 +90,16 @@ impl Definitions {
             let given = imported!(py, "hopstep._changes", "given")?.call0()?;
             return Ok((!given.is_none()).then_some(given));
         }
-        let Some(all) = &self.sent else { return Ok(None) };
+        if !self.has_refs || Worker::get().is_some() {
+            return Ok(None);
+        }
         let changed = PyList::empty(py);
-        for sent in all.iter().filter(|sent| sent.has_changed(py)) {
+        for sent in self.sent.as_deref().unwrap_or_default().iter().filter(|sent| sent.has_changed(py)) {
             let object = sent.standing.lock().object.clone();
             object.map(|object| changed.append((&sent.name, &*object))).transpose()?;
         }
-        (!changed.is_empty()).then(|| imported!(py, "hopstep._changes", "New")?.call1((changed,))).transpose()
+        let new = imported!(py, "hopstep._changes", "new")?.call1((changed,))?;
+        Ok((!new.is_none()).then_some(new))
     }
 }
 
