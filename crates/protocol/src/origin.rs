@@ -93,10 +93,16 @@ impl Origin {
         }
     }
 
-    /// Whether an earlier attempt of `later`'s submitter has submitted this one. It may run on beside its backup.
+    /// Whether this one comes from an earlier attempt of `later`'s submitter, or of the top-level task above that.
+    /// It may run on beside its backup.
     pub fn is_repeated_by(&self, later: &Self) -> bool {
-        let submitter = |origin: &Self| origin.submitters().next().map(|it| it.task);
-        submitter(self) == submitter(later) && later.may_repeat(self)
+        let Some((own, other)) = self.submitters().next().zip(later.submitters().next()) else {
+            return false;
+        };
+        // Of any other retry, it is not known whether this submitter is below the same task.
+        let is_top_retried = later.retries().any(|it| it.job == other.job && it.depth == 0)
+            && !self.0.iter().any(|it| it.depth == 0 && later.0.contains(it) && it.job == other.job);
+        (own.task == other.task || own.depth == other.depth && is_top_retried) && later.may_repeat(self)
     }
 
     /// The ancestors in each job, from the innermost job out.
@@ -134,6 +140,14 @@ mod tests {
         assert!(!old.may_repeat(&origin(&[(1, 5, 2, 2, Some("f"))])), "the earlier attempt");
         assert!(old.is_repeated_by(&origin(&[(1, 5, 2, 2, Some("f"))])));
         assert!(!old.is_repeated_by(&origin(&[(1, 1, 0, 2, Some("f"))])), "another task's retry");
+        assert!(
+            old.is_repeated_by(&origin(&[(1, 1, 0, 2, None), (1, 9, 2, 1, Some("f"))])),
+            "the top's backup"
+        );
+        assert!(
+            !old.is_repeated_by(&origin(&[(1, 3, 1, 2, None), (1, 9, 2, 1, Some("f"))])),
+            "another branch"
+        );
 
         let below_retry = |task| origin(&[(1, 1, 0, 2, None), (1, task, 1, 1, Some("f"))]);
         assert!(!below_retry(3).may_repeat(&below_retry(3)));
