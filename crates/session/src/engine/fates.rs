@@ -85,8 +85,10 @@ impl Fates {
         if JobId(top.task).client().is_none() && report.is_some_and(is_of_another) {
             self.failures.retain(|(task, attempt), _| *task != top.task || *attempt < top.attempt);
         }
-        if self.last_failed(top.task).unwrap_or(0) < top.attempt.saturating_sub(1) {
-            self.note_failure((top.task, top.attempt - 1), Fate::Ended, None);
+        // A late report of the attempt before may have cleared that one's failure.
+        let earlier = top.attempt.saturating_sub(1);
+        if earlier > 0 && self.failures.range((top.task, earlier)..=(top.task, u32::MAX)).next().is_none() {
+            self.note_failure((top.task, earlier), Fate::Ended, None);
         }
     }
 

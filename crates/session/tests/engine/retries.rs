@@ -147,3 +147,17 @@ fn no_thread_is_moved_on_a_node_that_an_owner_knows_to_be_evicted() {
     assert!(bench.sent().iter().all(|(peer, _)| *peer != N3));
     assert!(bench.events().contains(&EventKind::MachineLost));
 }
+
+#[test]
+fn a_late_report_of_a_failed_top_does_not_make_its_work_count_beside_the_retry() {
+    let job = JobId::saved(b"key");
+    let (mut bench, top) = (Bench::new(), Who { task: job.0, ..who(1, N1) });
+    bench.tell(N2, failed(&top, Fate::Raised));
+    bench.ask(Request::Attach(job));
+    bench.engine.on_message(N1, None, Message::JobStatus(job, JobStatus::Running { owner: N2 }));
+    bench.settle();
+    bench.tell(N1, Notice::Top(top.clone()));
+    bench.tell(N1, Notice::Top(Who { attempt: 2, at: who(4, N1).at, ..top.clone() }));
+    bench.tell(N3, paused(&[top, who(2, N3)], 1, Reason::Hardcoded, None));
+    assert!(bench.collect().is_none());
+}
