@@ -74,8 +74,10 @@ impl Engine {
 
     pub(super) fn fail_if_severed(&mut self, id: StepId) {
         let Some(Step { severed, depends, .. }) = self.steps.get(&id) else { return };
-        if let Some(&[one, _]) = severed.iter().find(|ends| ends.iter().all(|end| depends.contains(end))) {
-            let why = format!("{} has lost a connection that the step needed", self.peers.title(one));
+        if let Some(&[one, other]) = severed.iter().find(|ends| ends.iter().all(|end| depends.contains(end)))
+        {
+            let (one, other) = (self.peers.title(one), self.peers.title(other));
+            let why = format!("{one} has lost its connection to {other}, which the step needed");
             self.fail_step(id, Error::MachineLost(why));
         }
     }

@@ -324,3 +324,15 @@ fn two_steps_that_come_to_one_stale_pause_both_fail() {
         assert!(matches!(bench.reply(call), Some(Err(Error::TaskFinished(_)))));
     }
 }
+
+#[test]
+fn a_step_that_fails_for_a_lost_channel_names_both_its_ends() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let (call, step) = bench.step(&stop, Motion::Follow(None));
+    bench.tell(N2, Notice::LostTouch(N3));
+    bench.pass(SECOND);
+    bench.tell(N1, Notice::Progress(step, Progress::Waiting { on: vec![N2, N3], what: String::new() }));
+    let Some(Err(Error::MachineLost(why))) = bench.reply(call) else { panic!("the step fails") };
+    assert!(why.contains("n2") && why.contains("n3"), "{why}");
+}
