@@ -472,7 +472,7 @@ def local(
     if names_client:
         return ours if ours in (os.getpid(), str(os.getpid()), os.uname().nodename) else theirs
     bundle = _core.installed_bundle()
-    if bundle and os.fspath(ours).startswith(bundle.locate("")):
+    if bundle and bundle.locate("") in os.fspath(ours):
         return ours
     if exists and os.path.exists(ours) and not os.path.exists(theirs):
         return ours

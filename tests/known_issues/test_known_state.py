@@ -155,3 +155,12 @@ print(hopstep.get(look.remote("PASSWORD")))
 """
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
     assert done.stdout == "(2, None)\n"
+
+
+@pytest.mark.xfail(strict=True, reason="no path of steps leads to a set's member or a dict's key")
+def test_a_set_of_shipped_files_is_in_the_nodes_copy(make_cluster, write_script):
+    write_script("import os\nHERE = os.path.dirname(__file__)\nALL = {HERE + '/a.csv'}", "m.py")
+    script = "hopstep.init(runtime_env={'working_dir': m.HERE})\n"
+    script += "print(call(lambda: m.HERE + '/a.csv' in m.ALL))"
+    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
+    assert done.stdout == "True\n"

@@ -485,3 +485,10 @@ def test_paths_in_a_large_program_do_not_slow_each_state(run):
         return float(run(script, "", modules))
 
     assert seconds("/") < 5 * seconds("")
+
+
+def test_a_url_of_a_shipped_file_is_in_the_nodes_copy(run):
+    module = "import os\nHERE = os.path.dirname(__file__)\nURL = f'sqlite:///{HERE}/rates.db'"
+    script = "import m\nhopstep.init(runtime_env={'working_dir': m.HERE})\n"
+    script += "print(call(lambda here=m.HERE: (m.HERE != here, m.HERE in m.URL)))"
+    assert run(script, "", {"m": module}) == "(True, True)\n"

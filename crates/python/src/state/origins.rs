@@ -200,7 +200,9 @@ fn is_local(value: &Bound<'_, PyAny>) -> bool {
         LazyLock::new(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
     let pid = std::process::id();
     if let Ok(text) = value.cast_exact::<PyString>() {
-        text.to_str().is_ok_and(|it| it.starts_with('/') || it == *HOST || pid > 256 && it.parse() == Ok(pid))
+        text.to_str().is_ok_and(|it| {
+            it.starts_with('/') || it.contains(":///") || it == *HOST || pid > 256 && it.parse() == Ok(pid)
+        })
     } else if value.is_exact_instance_of::<PyInt>() {
         pid > 256 && value.extract().is_ok_and(|it: u32| it == pid)
     } else {
