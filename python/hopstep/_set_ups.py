@@ -1,10 +1,11 @@
-"""Whether a cached function that gave `None` or `True` must run again in each worker.
+"""Whether a set-up that a cache or a flag has marked as done must run again in each worker.
 
 What it did to a library stays with the client. What it did to the program's modules travels, and
 must not be done twice.
 """
 
 import ast
+import logging
 from collections.abc import Callable
 from types import FunctionType, ModuleType
 from typing import Any
@@ -14,6 +15,8 @@ from hopstep._core import Shape
 
 # Doing these again changes nothing.
 _REPEATABLE = {"add", "clear", "setdefault", "update"}
+# A library's function that begins so leaves something in its process.
+_PREPARING = ("add", "basicConfig", "config", "dictConfig", "init", "install", "register", "set")
 _REPORTING = {"print", "debug", "info", "warning", "error", "exception"}
 
 
@@ -23,6 +26,7 @@ class _Effects:
     def __init__(self, function: FunctionType) -> None:
         self.changed: list[object] = []
         self.is_repeatable, self.is_on_libraries, self.has_answer = True, False, False
+        self.prepares_process = False
         self._stack, self._seen = [function], {function}
         while self._stack:
             self._read(it := self._stack.pop(), it is function)
@@ -32,6 +36,7 @@ class _Effects:
         self._globals = function.__globals__
         self._locals = {*function.__code__.co_varnames, *function.__code__.co_cellvars}
         self._has_database = any(map(_connections.in_memory, map(self._find, nodes)))
+        self._has_thread = not {"Thread", "Timer"}.isdisjoint(function.__code__.co_names)
         for node in nodes:
             match node:
                 case ast.Call(called) if _is_own_function(found := self._find(called)):
@@ -78,6 +83,9 @@ class _Effects:
         name = getattr(called, "attr", None) or getattr(called, "id", "")
         if name in _REPORTING or _is_own_function(self._find(called)):
             return
+        is_librarys = _is_of_a_library(self._holder(called))
+        self.prepares_process |= is_librarys and name.startswith(_PREPARING)
+        self.prepares_process |= self._has_thread and name == "start"
         if self._has_database and name.startswith("execute"):
             self.changed.append(None)
             self.is_repeatable = False
@@ -102,8 +110,33 @@ def _is_own_function(value: object) -> bool:
     return type(value) is FunctionType and not _core.is_library(value.__module__ or "")
 
 
-def may_be_one(value: object) -> bool:
-    return value is None or value is True
+def _is_of_a_library(value: object) -> bool:
+    if issubclass(type(value), ModuleType):
+        return not _core.origin_of(value)
+    return type(value) is FunctionType or issubclass(type(value), logging.Logger)
+
+
+def is_a_logger(value: object) -> bool:
+    """It goes by its name, without the handlers that its getter has given it."""
+    return issubclass(type(value), logging.Logger | logging.LoggerAdapter)
+
+
+def may_be_one(function: object, value: object) -> bool:
+    """Whether a worker's own call would give the same."""
+    if value is None or value is True:
+        return True
+    if type(function) is not FunctionType or type(value) not in (str, int):
+        return False
+    given = [it for it in ast.walk(_sources.definition(function)) if isinstance(it, ast.Return)]
+    return len(given) == 1 and isinstance(given[0].value, ast.Constant)
+
+
+def prepares_process(function: FunctionType, error_of: Callable[[object], object]) -> bool:
+    """For one that a flag lets run once: whether it starts a thread, or sets a library up."""
+    effects = _Effects(function)
+    return effects.prepares_process and (
+        effects.is_repeatable or any(map(error_of, effects.changed))
+    )
 
 
 def must_run_again(function: object, error_of: Callable[[object], object]) -> bool:

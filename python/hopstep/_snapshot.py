@@ -342,23 +342,28 @@ class Snapshot:
             packed = self.screen.items(holder, Contents(keys, items, {}, {}), path, changes)
         return packed, variables, fields, list(changes)
 
-    def cached(self, wrapper: object) -> list[tuple[_caches.Arguments, object]] | None:
+    def cached(self, wrapper: Any) -> list[tuple[_caches.Arguments, object]] | None:
         """Its entries, less any connection. `None` if the worker's own stand."""
+        function = wrapper.__wrapped__
         # A getter's value travels whatever it is.
         if (items := _core.hidden_items(wrapper)) is not None:
-            is_own = self._is_set_up(wrapper, items) or self.screen.error_of(items)
+            is_own = any(map(_set_ups.is_a_logger, items)) or self._is_set_up(function, items)
+            is_own = is_own or bool(self.screen.error_of(items))
             for item in items:
                 self.note_database((wrapper,), _connections.in_memory(item))
             return None if is_own else [(((), ()), it) for it in items]
         entries = _caches.describe(wrapper)
-        if entries and self._is_set_up(wrapper, [it for _, it in entries]):
-            entries = [(key, Left if _set_ups.may_be_one(it) else it) for key, it in entries]
+        if entries and self._is_set_up(function, [it for _, it in entries]):
+            entries = [
+                (key, Left if _set_ups.may_be_one(function, it) else it) for key, it in entries
+            ]
         return entries and [it for it in entries if not self.screen.error_of(it)]
 
-    def _is_set_up(self, wrapper: Any, values: list[object]) -> bool:
-        return any(map(_set_ups.may_be_one, values)) and _set_ups.must_run_again(
-            wrapper.__wrapped__, self.screen.error_of
+    def _is_set_up(self, function: object, values: list[object]) -> bool:
+        may_be = any(
+            _set_ups.may_be_one(function, it) for it in {id(it): it for it in values}.values()
         )
+        return may_be and _set_ups.must_run_again(function, self.screen.error_of)
 
 
 def _name_of(holder: Any) -> str:

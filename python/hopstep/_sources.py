@@ -269,7 +269,7 @@ def root(node: object) -> str | None:
 
 def definition(function: FunctionType) -> ast.AST:
     """An empty one if the text does not have it."""
-    text, code = _core.imported_texts().get(function.__module__, ""), function.__code__
+    text, code = _program.texts.get(function.__module__, ""), function.__code__
     return _definitions(text).get((code.co_name, code.co_firstlineno), ast.Pass())
 
 

@@ -114,6 +114,24 @@ class Code:
                 return function, holder
         return None
 
+    def run_once_by(self, holder: object, flag: str) -> list[FunctionType]:
+        """Those that read this flag, and set it."""
+        is_module = issubclass(type(holder), ModuleType)
+        cls = holder if issubclass(type(holder), type) else type(holder)
+        methods = {
+            id(getattr(it, "__func__", it))
+            for each in cls.__mro__
+            for it in vars(each).values()
+            if type(it) in (FunctionType, classmethod)
+        }  # type: ignore[attr-defined]
+        return [
+            it
+            for it in self._users.get(flag, ())
+            if (it.__globals__ is vars(holder) if is_module else id(it) in methods)
+            and flag
+            in _set_to_true(it) & _stored_and_loaded(it, "GLOBAL" if is_module else "ATTR")[1]
+        ]
+
     def set_beside(self, holder: object, name: str) -> set[str]:
         """What those that use this attribute set."""
         kind = "GLOBAL" if issubclass(type(holder), ModuleType) else "ATTR"

@@ -342,6 +342,41 @@ SAME = [
         "os.getenv('TABLE')",
     ),
     program(
+        "cached logger",
+        "import m\nm.log()\nprint(call(m.f))",
+        m="import functools, logging\n@functools.cache\ndef log():\n    it = logging.getLogger('m')\n"
+        "    it.addHandler(logging.FileHandler('/dev/null'))\n    return it\n"
+        "def f(): return repr(log().handlers)",
+    ),
+    program(
+        "cached set-up that gives a name",
+        "import m\nm.f()\nprint(call(m.f))",
+        m="import csv, functools\n@functools.cache\ndef dialect():\n"
+        "    csv.register_dialect('bars', delimiter='|')\n    return 'bars'\n"
+        "def f(): return [*csv.reader(['a|b'], dialect())]",
+    ),
+    *(
+        program(
+            f"flag that is set after {name}",
+            "import m\nm.f()\nprint(call(m.f))",
+            m="import mimetypes, os, threading\nROWS, done = [], False\ndef f():\n    global done\n"
+            f"    if not done:\n        {body}\n        done = True\n    return {look}",
+        )
+        for name, body, look in [
+            (
+                "a thread starts",
+                "threading.Thread(target=threading.Event().wait, name='own', daemon=True).start()",
+                "'own' in [it.name for it in threading.enumerate()]",
+            ),
+            (
+                "a library is set up",
+                "mimetypes.add_type('a/b', '.r')",
+                "mimetypes.guess_type('a.r')",
+            ),
+            ("rows are added", "mimetypes.init(); ROWS.append(1)", "ROWS"),
+        ]
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",

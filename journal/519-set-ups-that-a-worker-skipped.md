@@ -1,0 +1,20 @@
+# A worker skipped set-ups that the client had made
+
+**Found by** a model, testing from outside. Once the client had called a cached `get_logger()`, tasks' lines never reached its file, which was new in this release. And a `started` flag travelled without its thread, so tasks waited for ever.
+
+**Cause.** The mark that a set-up is done is module state, and travels. Its effect on the process does not.
+
+**Fix.** These marks stay at home, beside [those of cached set-ups](505-a-cached-set-up-ran-twice.md):
+
+- a getter's logger;
+- a cached constant, where the function returns nothing else and calls a library;
+- a flag that a function reads and sets to `True`, if that starts a thread, or calls a library's `register`, `add`, `set`, `config`, `init` or `install` function, and adds nothing to the program's state.
+
+| option | verdict |
+|---|---|
+| Any flag beside any call of a library | `if not done: shutil.rmtree(OUT)` would run again in each worker |
+| Run the getter in the worker, and still give the client's value | The same, and a model would load twice |
+
+**What is left.** A set-up of a library that gives a computed value, or whose call has another name.
+
+**Tests.** From "cached logger" to "flag that is set after", in `tests/runtime/test_task_state_modules.py`.
