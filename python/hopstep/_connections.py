@@ -31,6 +31,8 @@ Screen = Callable[[object, str, object], object]
 
 # In a worker. Whatever holds them in the client may not have travelled.
 _weakly_held: list[object] = []
+# Those that have the client's pages.
+_databases: list[object] = []
 
 
 class Changes(NamedTuple):
@@ -84,12 +86,20 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
     if issubclass(type(value), _WEAK) and origin.path[-1] != ".cell_contents":
         items = list(value if issubclass(type(value), weakref.WeakSet) else value.items())
         items = items if screen(None, "", items) is items else None
-    database = in_memory(value) if _is_a_database(value) and origin.changes(value) else None
+    connection = _connection_of(value)
+    database = (
+        in_memory(connection) if _is_a_database(connection) and origin.changes(value) else None
+    )
     return Changes(settings, attributes, items, database)
 
 
 def _is_a_database(value: object) -> bool:
     return issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Connection", ()))
+
+
+def _connection_of(value: Any) -> object:
+    is_cursor = issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Cursor", ()))
+    return value.connection if is_cursor else value
 
 
 def in_memory(connection: Any) -> bytes | None:
@@ -124,7 +134,7 @@ def apply(ours: Any, changes: Changes) -> None:
         ours.clear()
         ours.update(changes.items)
     if changes.database:
-        _fill_database(ours, changes.database)
+        _fill_database(_connection_of(ours), changes.database)
 
 
 def open_database(pages: bytes, getter: Callable[..., object], *args: object) -> None:
@@ -140,6 +150,10 @@ def open_database(pages: bytes, getter: Callable[..., object], *args: object) ->
 
 def _fill_database(ours: Any, pages: bytes) -> None:
     """By a backup, as `deserialize` frees the pages under any statement that is under way."""
+    # Another module's cursor may lead here after tasks have written.
+    if ours in _databases:
+        return
+    _databases.append(ours)
     sqlite3 = sys.modules["sqlite3"]
     for cursor in [it for it in gc.get_referrers(ours) if issubclass(type(it), sqlite3.Cursor)]:
         # This ends its statement. It may be closed.

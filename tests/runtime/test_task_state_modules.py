@@ -377,6 +377,12 @@ SAME = [
         ]
     ),
     program(
+        "database behind its cursor",
+        "import m\nfor _ in range(2):\n    m.C.execute('insert into t values (4)')\n    print(call(m.f))",
+        m="import sqlite3\nC = sqlite3.connect(':memory:').execute('create table t (x)')\n"
+        "def f(): return C.execute('select sum(x) from t').fetchone()",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
