@@ -6,6 +6,7 @@ compute it again. But a new one that cannot change is no reason for a new state.
 
 import gc
 import operator
+import sys
 from types import FunctionType
 from typing import Any
 
@@ -15,7 +16,7 @@ from hopstep._core import Shape
 
 # A larger cache is taken for one that only saves time.
 _MOST_ENTRIES = 256
-_DEEPEST, _LONGEST = 6, 64 << 10
+_DEEPEST, _LONGEST, _MOST_CELLS = 6, 64 << 10, 8 << 10
 # In a larger one, a new entry is taken to be as the function made it.
 _MOST_SETTINGS = 8
 
@@ -56,12 +57,25 @@ def _is_data(value: object, depth: int = _DEEPEST) -> bool:
     if type(value) in (str, bytes):
         return len(value) <= _LONGEST  # type: ignore[arg-type]
     shape = _core.shape_of(value)
-    if shape == Shape.VALUE or _core.origin_of(value):
+    if shape == Shape.VALUE or _core.origin_of(value) or _is_small_table(value):
         return True
     if not depth or not (shape == Shape.RECORD or issubclass(type(value), tuple | frozenset)):
         return False
     held = gc.get_referents(value)
     return len(held) <= 1000 and all(_is_data(it, depth - 1) for it in held)
+
+
+def _is_small_table(value: Any) -> bool:
+    numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
+    kinds = (
+        getattr(numpy, "ndarray", None),
+        *(getattr(pandas, it, None) for it in ("DataFrame", "Series")),
+    )
+    return _is_a_number(value) or (type(value) in kinds and value.size <= _MOST_CELLS)
+
+
+def _is_a_number(value: object) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get("numpy"), "number", ()))
 
 
 def changeable(cached: object) -> list[object]:
@@ -94,7 +108,9 @@ class _Watch:
 def _is_fixed(value: Any) -> bool:
     if issubclass(type(value), tuple | frozenset):
         return all(map(_is_fixed, value))
-    return _core.shape_of(value) == Shape.VALUE or bool(_core.origin_of(value))
+    return (
+        _core.shape_of(value) == Shape.VALUE or _is_a_number(value) or bool(_core.origin_of(value))
+    )
 
 
 # In a client: those of its latest state, and how often one has changed.

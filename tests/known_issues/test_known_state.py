@@ -36,11 +36,23 @@ PROGRAMS = [
         "def f(): return DB.execute('select abs(1)').fetchone()",
     ),
     known(
-        "cached array",
-        "of a cache with parameters, only entries that are plain data travel",
+        "large cached array",
+        "of a cache with parameters, only small entries travel",
         "m.rates('north')\nm.RATE = 9\nprint(call(lambda: m.rates('north')))",
         "import functools, numpy\nRATE = 1\n"
-        "@functools.cache\ndef rates(lane): return numpy.array([RATE])",
+        "@functools.cache\ndef rates(lane): return numpy.full(10_000, RATE)",
+    ),
+    known(
+        "cache of 300 entries",
+        "a cache of over 256 is taken for one that only saves time",
+        "[*map(m.rate, range(300))]\nm.RATE = 9\nprint(call(lambda: m.rate(1)))",
+        "import functools\nRATE = 1\n@functools.cache\ndef rate(km): return km * RATE",
+    ),
+    known(
+        "changed tenth entry",
+        "past 8 entries, a new one is taken to be as the function made it",
+        "f = lambda: m.rate(9)\n[*map(m.rate, range(9))]\ncall(f)\nm.rate(9)['km'] = 2\nprint(call(f))",
+        "import functools\n@functools.cache\ndef rate(lane): return {'km': 1}",
     ),
     known(
         "module that is only looked for",

@@ -382,6 +382,16 @@ SAME = [
         m="import sqlite3\nC = sqlite3.connect(':memory:').execute('create table t (x)')\n"
         "def f(): return C.execute('select sum(x) from t').fetchone()",
     ),
+    *(
+        program(
+            f"cached {made}",
+            "import m\nm.rates('north')\nm.RATE = 9\nprint(call(m.f))\nm.rates('north')[0] = 4\n"
+            "print(call(m.f))",
+            m="import functools, numpy, pandas\nRATE = 1\n@functools.cache\n"
+            f"def rates(lane): return {made}([RATE])\ndef f(): return list(rates('north'))",
+        )
+        for made in ("numpy.array", "pandas.Series")
+    ),
     program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
