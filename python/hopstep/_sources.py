@@ -18,6 +18,7 @@ from hopstep import _core
 _BY_CHANCE = {"set", "frozenset", "hash", "random", "default_rng", "rand", "randn", "urandom"}
 _BY_CHANCE |= {"uuid4", "secrets", "now", "today", "time", "environ", "getenv", "listdir", "glob"}
 _TEMPORARY = {"mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile", "uuid4", "getpid"}
+_CONVERTING = {"getenv", "get", "int", "float", "bool", "str", "lower", "upper", "split", "strip"}
 _TAKING = ("clear", "pop", "popleft", "popitem", "get_nowait")
 _REMOVING = ("os.remove", "os.unlink", "os.rmdir", "shutil.rmtree", "rmtree")
 _OPENS_OUTPUT = re.compile(
@@ -109,7 +110,7 @@ def _steps(node: ast.AST) -> tuple[str, ...]:
 
 
 class _Statement(NamedTuple):
-    """One at a module's top level."""
+    """One at a module's top level. `ALL.path` names an entry of a dict, and `ALL.*` each."""
 
     binds: set[str]
     mentions: set[str]
@@ -119,17 +120,17 @@ class _Statement(NamedTuple):
 
 def variables_behind(module: str, name: str) -> set[str]:
     """The environment variables that may have gone into a global, by way of any others."""
-    return _program.variables_behind((module, name))
+    return _program.variables_behind((module, f"{name}.*"))
 
 
 def may_differ(module: str, name: str) -> bool:
     """Whether another process's import is likely to give a global another value or order."""
-    return _program.leads_to(_BY_CHANCE, (module, name))
+    return _program.leads_to(_BY_CHANCE, (module, f"{name}.*"))
 
 
 def is_temporary(module: str, name: str) -> bool:
     """Whether a global may hold a path that each process makes for itself."""
-    return _program.leads_to(_TEMPORARY, (module, name))
+    return _program.leads_to(_TEMPORARY, (module, f"{name}.*"))
 
 
 def buffers() -> set[str]:
@@ -357,7 +358,14 @@ class _Program:
         imported = _imported(self.texts.get(it[0], ""))
         homes = {it[0], *(home for word in imported for home in self._by_last.get(word, ()))}
         names = {name for statement in self._statements(it) for name in statement.mentions}
-        return {(home, name) for home in homes for name in self._binders(home).keys() & names}
+        # Another module may have made the dict.
+        names |= {it[1]} if "." in it[1] else set()
+        return {(it[0], it[1].partition(".")[0])} | {
+            (home, name)
+            for home in homes
+            for name in names
+            if name.partition(".")[0] in self._binders(home)
+        }
 
     def _behind(self, first: Global, goes_on: Callable[[Global], bool]) -> Iterator[Global]:
         stack, seen = [first], {first}
@@ -404,8 +412,70 @@ def _parse(text: str) -> list[_Statement]:
                 statements.append(it := _read(field))
                 ends = tuple(name.upper() for name in it.binds)
                 it.variables.update(name for name in starts if name.endswith(ends))
+            statements += map(_read_setting, _take_settings(node))
+        statements += _take_entries(node)
         statements.append(_read(node))
     return statements
+
+
+def _take_settings(cls: ast.ClassDef) -> list[ast.Assign]:
+    """Takes out what its constructor reads from the environment straight into an attribute."""
+    taken = []
+    for method in [it for it in cls.body if isinstance(it, ast.FunctionDef) and not cls.bases]:
+        for it in [it for it in method.body if isinstance(it, ast.Assign)]:
+            called = {_last_name(each.func) for each in ast.walk(it) if isinstance(each, ast.Call)}
+            is_attribute = [type(each) for each in it.targets] == [ast.Attribute]
+            if method.name == "__init__" and is_attribute and called <= _CONVERTING:
+                method.body.remove(it)
+                taken.append(it)
+    return taken
+
+
+def _read_setting(node: ast.Assign) -> _Statement:
+    name = _last_name(node.targets[0])
+    return _read(ast.Expr(node.value))._replace(binds={name})
+
+
+def _take_entries(node: ast.stmt) -> list[_Statement]:
+    """Takes out those of a dict or a namespace that it spells out."""
+    match node:
+        case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(ast.Name(name), _, value):
+            pass
+        case _:
+            return []
+    entries: list[tuple[object, ast.expr]] = []
+    match value:
+        case ast.Dict(keys, values) if all(isinstance(it, ast.Constant) for it in keys):
+            entries = [(it.value, each) for it, each in zip(keys, values, strict=True)]  # type: ignore[union-attr]
+            value.keys, value.values = [], []
+        case ast.Call(made, [], given) if _last_name(made) in ("dict", "SimpleNamespace"):
+            entries = [(it.arg, it.value) for it in given if it.arg]
+            value.keywords = [it for it in given if not it.arg]
+    return [
+        _read(ast.Expr(it))._replace(binds={f"{name}.{key}", f"{name}.*"})
+        for key, it in entries
+        if not isinstance(it, ast.Constant) or type(it.value) is str
+    ]
+
+
+def _entries_read(nodes: list[ast.AST]) -> set[str]:
+    """Whatever is not used by a constant key or an attribute is used whole."""
+    keys, called = dict[ast.AST, object](), set[ast.AST]()
+    for node in nodes:
+        match node:
+            case ast.Call(ast.Attribute(holder, "get"), [ast.Constant(key), *_]):
+                keys[holder] = key
+                called.add(node.func)
+            case ast.Call(method):
+                called.add(method)
+            case ast.Subscript(holder, ast.Constant(key)):
+                keys[holder] = key
+            case ast.Attribute(holder, key) if node not in called and key != "__dict__":
+                keys[holder] = key
+    named = [it for it in nodes if isinstance(it, ast.Name | ast.Attribute)]
+    whole = {f"{it.name}.*" for it in nodes if isinstance(it, ast.alias) and it.asname}
+    stored = {it for it in named if isinstance(it.ctx, ast.Store)}
+    return whole | {f"{_last_name(it)}.{keys.get(it, '*')}" for it in named if it not in stored}
 
 
 def tree(text: str) -> ast.Module:
@@ -421,6 +491,7 @@ def _read(statement: ast.stmt) -> _Statement:
     mentions |= {it.attr for it in nodes if isinstance(it, ast.Attribute)}
     mentions |= {it.name for it in nodes if isinstance(it, ast.alias)}
     mentions |= {"set" for it in nodes if isinstance(it, ast.Set | ast.SetComp)}
+    mentions |= _entries_read(nodes)
     texts = {it.value for it in nodes if isinstance(it, ast.Constant) and type(it.value) is str}
     variables = {it for it in texts if isinstance(it, str) and _VARIABLE.fullmatch(it)}
     if "BaseSettings" in mentions:

@@ -147,10 +147,12 @@ def f():
     assert done.stdout == "[1]\n"
 
 
-@pytest.mark.xfail(strict=True, reason="all the variables that one statement reads count together")
+@pytest.mark.xfail(strict=True, reason="all the variables that one call is given count together")
 def test_an_unrelated_variable_refuses_no_connection(make_cluster, write_script):
-    module = "import os, sqlite3\nALL = {'path': '', 'rate': os.getenv('RATE')}\n"
-    write_script(module + "DB = sqlite3.connect(ALL['path'])", "m.py")
+    module = (
+        "import argparse, os, sqlite3\nALL = argparse.Namespace(path='', rate=os.getenv('RATE'))\n"
+    )
+    write_script(module + "DB = sqlite3.connect(ALL.path)", "m.py")
     script = write_script(HEAD + "print(call(lambda: m.DB.execute('select 1').fetchone()))")
     cluster = make_cluster(1, 1, connect=False)
     assert run_script(script, cluster=cluster, env={"RATE": "7"}, check=False).stdout == "(1,)\n"

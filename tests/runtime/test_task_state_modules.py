@@ -543,3 +543,26 @@ def test_a_url_of_a_shipped_file_is_in_the_nodes_copy(run):
     script = "import m\nhopstep.init(runtime_env={'working_dir': m.HERE})\n"
     script += "print(call(lambda here=m.HERE: (m.HERE != here, m.HERE in m.URL)))"
     assert run(script, "", {"m": module}) == "(True, True)\n"
+
+
+@pytest.mark.parametrize(
+    ("made", "read"),
+    [
+        ("ALL = {'path': '', 'rate': getenv('RATE', '')}", "ALL['%s']"),
+        ("ALL = dict(path='', rate=getenv('RATE', ''))", "ALL.get('%s')"),
+        (
+            "class All:\n    def __init__(self):\n        self.path = ''\n"
+            "        self.rate = getenv('RATE', '')\nALL = All()",
+            "ALL.%s",
+        ),
+    ],
+)
+def test_only_the_variable_that_a_connection_is_made_from_refuses_it(run, made, read):
+    connect = "sqlite3.connect({}[:0])".format
+    module = f"import sqlite3\nfrom b import ALL\nONE = {connect(read % 'path')}\n"
+    module += f"OTHER = {connect(read % 'rate')}"
+    script = "import m\nprint(call(lambda: m.ONE.total_changes))\ntry:\n"
+    script += "    call(lambda: m.OTHER.total_changes)\nexcept RuntimeError as error:\n"
+    script += "    print('variable RATE' in str(error))"
+    modules = {"a": f"from os import getenv\n{made}", "b": "from a import ALL", "m": module}
+    assert run(script, "", modules) == "0\nTrue\n"
