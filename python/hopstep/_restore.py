@@ -88,6 +88,8 @@ class _State:
         self.filled: dict[int, Any] = {}
         # The names that were set in each module, by its id.
         self.globals: dict[int, list[str]] = {}
+        # Each `TemporaryDirectory` that names the client's folder, with its own.
+        self.folders: list[tuple[Any, str]] = []
         self.classes = _classes.Held()
         # A load has failed, so some module may lack its state.
         self.is_behind = False
@@ -353,6 +355,8 @@ def shared(name: str, index: int) -> object:
 
 def leave() -> list[object]:
     """Before the exit handlers. Gives the objects that are not to be finalised."""
+    for owner, name in _state.folders:
+        owner.name = name
     unused = _leaving.unused_copies()
     _leaving.take_back(lambda: _filled()[0])
     return unused
@@ -478,7 +482,22 @@ def local(
         return ours
     if is_temporary:
         _leaving.note_path(theirs, ours)
+        _share_folder(sys.modules[path[0]], os.fspath(ours), os.fspath(theirs))
     return theirs
+
+
+def _share_folder(module: ModuleType, ours: str, theirs: str) -> None:
+    """A `TemporaryDirectory` is the worker's own, and must agree with the paths made from it."""
+    kind: Any = getattr(sys.modules.get("tempfile"), "TemporaryDirectory", None)
+    for owner in [it for it in vars(module).copy().values() if type(it) is kind]:
+        rest = ours.removeprefix(owner.name)
+        if (
+            rest != ours
+            and theirs.endswith(rest)
+            and os.path.isdir(name := theirs.removesuffix(rest))
+        ):
+            _state.folders.append((owner, owner.name))
+            owner.name = name
 
 
 def _take(ours: object) -> bool:

@@ -227,6 +227,8 @@ class Snapshot:
                 variables[name] = Call(
                     _restore.descriptor, [module.__name__, f".{name}"], value, file
                 )
+            elif f".{name}" not in changes and _is_an_address(module.__name__, name, value):
+                variables[name] = Left
         if changes or module.__name__ not in _early.before:
             self.altered.add(module.__name__)
         self._note_counters(module, variables, [module.__name__], changes)
@@ -372,6 +374,16 @@ def _name_of(holder: Any) -> str:
         return "a closure's variable"
     is_code = issubclass(type(holder), type | FunctionType)
     return holder.__qualname__ if is_code else f"a {type(holder).__name__}"
+
+
+def _is_an_address(module: str, name: str, value: object) -> bool:
+    if type(value) is not int or not 1 << 22 < value < 1 << 57 or "ctypes" not in sys.modules:
+        return False
+    if not _sources.is_from_native_code(module, name):
+        return False
+    with open("/proc/self/maps") as maps:
+        ranges = [line.split()[0].split("-") for line in maps]
+    return any(int(start, 16) <= value < int(end, 16) for start, end in ranges)
 
 
 def _is_entity(value: object) -> bool:

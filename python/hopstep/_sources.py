@@ -133,6 +133,10 @@ def is_temporary(module: str, name: str) -> bool:
     return _program.leads_to(_TEMPORARY, (module, f"{name}.*"))
 
 
+def is_from_native_code(module: str, name: str) -> bool:
+    return _program.leads_to({"ctypes", "addressof", "c_void_p"}, (module, f"{name}.*"))
+
+
 def buffers() -> set[str]:
     """The names of the containers whose items it finishes, if it has anything to run at its exit.
 

@@ -393,6 +393,12 @@ SAME = [
         for made in ("numpy.array", "pandas.Series")
     ),
     program(
+        "address from the import",
+        LOOK,
+        m="import ctypes\nBUFFER = ctypes.create_string_buffer(8)\nAT = ctypes.addressof(BUFFER)\n"
+        "def f(): return AT == ctypes.addressof(BUFFER)",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
@@ -566,3 +572,13 @@ def test_only_the_variable_that_a_connection_is_made_from_refuses_it(run, made, 
     script += "    print('variable RATE' in str(error))"
     modules = {"a": f"from os import getenv\n{made}", "b": "from a import ALL", "m": module}
     assert run(script, "", modules) == "0\nTrue\n"
+
+
+def test_a_temporary_directory_and_its_path_are_one_folder(run):
+    module = """import atexit, pathlib, tempfile
+TMP = tempfile.TemporaryDirectory()
+FILE = pathlib.Path(TMP.name, "rows")
+atexit.register(TMP.cleanup)
+def f(): pathlib.Path(TMP.name, "rows").write_text(FILE.read_text() + " task")
+def look(): return FILE.read_text()"""
+    assert run(ENDING.format("m.FILE.write_text('client')"), "", {"m": module}) == "client task\n"
