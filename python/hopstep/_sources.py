@@ -110,7 +110,10 @@ def _steps(node: ast.AST) -> tuple[str, ...]:
 
 
 class _Statement(NamedTuple):
-    """One at a module's top level. `ALL.path` names an entry of a dict, and `ALL.*` each."""
+    """One at a module's top level.
+
+    `ALL.path` names an entry of a dict, `ALL.*` each, and `Config.**` each of an instance's.
+    """
 
     binds: set[str]
     mentions: set[str]
@@ -362,9 +365,12 @@ class _Program:
         imported = _imported(self.texts.get(it[0], ""))
         homes = {it[0], *(home for word in imported for home in self._by_last.get(word, ()))}
         names = {name for statement in self._statements(it) for name in statement.mentions}
-        # Another module may have made the dict.
-        names |= {it[1]} if "." in it[1] else set()
-        return {(it[0], it[1].partition(".")[0])} | {
+        holder, _, key = it[1].partition(".")
+        # Another module may have made the holder.
+        names |= {it[1], key} if key else set()
+        for statement in self._statements((it[0], holder)) if key == "*" else ():
+            names |= {f"{name}.**" for name in statement.mentions}
+        return {(it[0], holder)} | {
             (home, name)
             for home in homes
             for name in names
@@ -416,7 +422,7 @@ def _parse(text: str) -> list[_Statement]:
                 statements.append(it := _read(field))
                 ends = tuple(name.upper() for name in it.binds)
                 it.variables.update(name for name in starts if name.endswith(ends))
-            statements += map(_read_setting, _take_settings(node))
+            statements += [_read_setting(node, it) for it in _take_settings(node)]
         statements += _take_entries(node)
         statements.append(_read(node))
     return statements
@@ -435,9 +441,9 @@ def _take_settings(cls: ast.ClassDef) -> list[ast.Assign]:
     return taken
 
 
-def _read_setting(node: ast.Assign) -> _Statement:
+def _read_setting(cls: ast.ClassDef, node: ast.Assign) -> _Statement:
     name = _last_name(node.targets[0])
-    return _read(ast.Expr(node.value))._replace(binds={name})
+    return _read(ast.Expr(node.value))._replace(binds={name, f"{cls.name}.**"})
 
 
 def _take_entries(node: ast.stmt) -> list[_Statement]:

@@ -10,7 +10,7 @@ import itertools
 import threading
 from collections import defaultdict
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from hopstep import _core, _sources
 
@@ -117,13 +117,13 @@ class Code:
     def run_once_by(self, holder: object, flag: str) -> list[FunctionType]:
         """Those that read this flag, and set it."""
         is_module = issubclass(type(holder), ModuleType)
-        cls = holder if issubclass(type(holder), type) else type(holder)
+        cls: Any = holder if issubclass(type(holder), type) else type(holder)
         methods = {
             id(getattr(it, "__func__", it))
             for each in cls.__mro__
             for it in vars(each).values()
             if type(it) in (FunctionType, classmethod)
-        }  # type: ignore[attr-defined]
+        }
         return [
             it
             for it in self._users.get(flag, ())

@@ -51,7 +51,8 @@ PROGRAMS = [
     known(
         "changed tenth entry",
         "past 8 entries, a new one is taken to be as the function made it",
-        "f = lambda: m.rate(9)\n[*map(m.rate, range(9))]\ncall(f)\nm.rate(9)['km'] = 2\nprint(call(f))",
+        "f = lambda: m.rate(9)\n[*map(m.rate, range(9))]\ncall(f)\n"
+        "m.rate(9)['km'] = 2\nprint(call(f))",
         "import functools\n@functools.cache\ndef rate(lane): return {'km': 1}",
     ),
     known(

@@ -344,7 +344,8 @@ SAME = [
     program(
         "cached logger",
         "import m\nm.log()\nprint(call(m.f))",
-        m="import functools, logging\n@functools.cache\ndef log():\n    it = logging.getLogger('m')\n"
+        m="import functools, logging\n@functools.cache\ndef log():\n"
+        "    it = logging.getLogger('m')\n"
         "    it.addHandler(logging.FileHandler('/dev/null'))\n    return it\n"
         "def f(): return repr(log().handlers)",
     ),
@@ -378,7 +379,8 @@ SAME = [
     ),
     program(
         "database behind its cursor",
-        "import m\nfor _ in range(2):\n    m.C.execute('insert into t values (4)')\n    print(call(m.f))",
+        "import m\nfor _ in range(2):\n    m.C.execute('insert into t values (4)')\n"
+        "    print(call(m.f))",
         m="import sqlite3\nC = sqlite3.connect(':memory:').execute('create table t (x)')\n"
         "def f(): return C.execute('select sum(x) from t').fetchone()",
     ),
@@ -567,11 +569,13 @@ def test_only_the_variable_that_a_connection_is_made_from_refuses_it(run, made, 
     connect = "sqlite3.connect({}[:0])".format
     module = f"import sqlite3\nfrom b import ALL\nONE = {connect(read % 'path')}\n"
     module += f"OTHER = {connect(read % 'rate')}"
-    script = "import m\nprint(call(lambda: m.ONE.total_changes))\ntry:\n"
-    script += "    call(lambda: m.OTHER.total_changes)\nexcept RuntimeError as error:\n"
-    script += "    print('variable RATE' in str(error))"
+    module += f"\nWHOLE = {connect('str([ALL])')}"
+    script = "import m\nprint(call(lambda: m.ONE.total_changes))\n"
+    script += "for look in lambda: m.OTHER.total_changes, lambda: m.WHOLE.total_changes:\n"
+    script += "    try:\n        call(look)\n    except RuntimeError as error:\n"
+    script += "        print('variable RATE' in str(error))"
     modules = {"a": f"from os import getenv\n{made}", "b": "from a import ALL", "m": module}
-    assert run(script, "", modules) == "0\nTrue\n"
+    assert run(script, "", modules) == "0\nTrue\nTrue\n"
 
 
 def test_a_temporary_directory_and_its_path_are_one_folder(run):
