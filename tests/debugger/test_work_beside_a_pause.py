@@ -8,7 +8,7 @@ import pytest
 from debugging import result
 
 import hopstep
-from hopstep.exceptions import GetTimeoutError
+from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
 from support import PATIENCE, eventually, launch, stop_in
 from traces import note, until
 
@@ -175,3 +175,50 @@ def test_a_parent_whose_poll_gives_up_in_a_pause_is_not_charged(s, tmp_path, thr
     time.sleep(1)
     stop.resume()
     assert result(ref) == "in time"
+
+
+@hopstep.remote(num_cpus=0, timeout=4, max_retries=0)
+def reports_while_it_polls(folder, through, then):
+    ref = through.remote(folder)
+    for _ in range(25):
+        if hopstep.wait([ref], timeout=0)[0]:
+            break
+        hopstep.get(nap.remote(0.2))
+    hopstep.get(nap.remote(then))
+    note(folder / "done")
+    return hopstep.get(ref)
+
+
+@pytest.mark.parametrize("through", [child, relay])
+def test_a_poll_that_waits_for_a_task_at_each_turn_is_not_charged(s, tmp_path, through):
+    ref, stop = stop_in(s, "child", reports_while_it_polls, tmp_path, through, 0)
+    eventually((tmp_path / "done").exists, PATIENCE)
+    stop.resume()
+    assert result(ref) == "in time"
+
+
+def test_a_wait_after_the_last_poll_is_charged(s, tmp_path):
+    ref, stop = stop_in(s, "child", reports_while_it_polls, tmp_path, child, 4.5)
+    eventually((tmp_path / "done").exists, PATIENCE)
+    stop.resume()
+    with pytest.raises(TaskTimeoutError):
+        result(ref)
+
+
+@hopstep.remote(num_cpus=0, timeout=3, max_retries=0)
+def polls_another(folder):
+    ref, other = child.remote(folder), nap.remote(PATIENCE)
+    for _ in range(10):
+        hopstep.wait([other], timeout=0)
+        hopstep.get(nap.remote(0.5))
+    hopstep.cancel(other)
+    note(folder / "done")
+    return hopstep.get(ref)
+
+
+def test_a_poll_of_a_task_that_is_not_paused_is_charged(s, tmp_path):
+    ref, stop = stop_in(s, "child", polls_another, tmp_path)
+    eventually((tmp_path / "done").exists, PATIENCE)
+    stop.resume()
+    with pytest.raises(TaskTimeoutError):
+        result(ref)

@@ -8,7 +8,7 @@ import pytest
 from open_bugs import expect, known, outcome, pausing, result
 
 import hopstep
-from hopstep.exceptions import GetTimeoutError
+from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
 from support import launch
 
 pytestmark = pytest.mark.debugger
@@ -98,4 +98,27 @@ def test_a_wait_for_a_subprocess_counts_before_the_next_deadline(cluster):
 
     with pausing("child", 4) as s:
         got = result(launch(s, reader))
+    expect(got, "in time")
+
+
+@known("a task that looks for what a paused child does passes for work", always=False)
+def test_a_parent_that_polls_only_through_tasks_is_not_charged(cluster, tmp_path):
+    @hopstep.remote(num_cpus=0)
+    def child():
+        (tmp_path / "up").touch()
+
+    @hopstep.remote(num_cpus=0)
+    def is_up():
+        time.sleep(0.2)
+        return (tmp_path / "up").exists()
+
+    @hopstep.remote(num_cpus=0, timeout=3, max_retries=0)
+    def parent():
+        ref = child.remote()
+        while not hopstep.get(is_up.remote()):
+            pass
+        return hopstep.get(ref) or "in time"
+
+    with pausing("child", 5) as s:
+        got = outcome(lambda: result(launch(s, parent)), TaskTimeoutError)
     expect(got, "in time")

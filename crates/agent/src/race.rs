@@ -45,7 +45,7 @@ pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_work_on, stall_j
 pub(crate) use self::timelines::{arrival_for, reader, renew, take_renewed};
 use self::turns::{begin_turn, finish_turn, take_turn};
 pub(crate) use self::turns::{end_turns, expect_turn};
-use self::uncharged::charge_wait;
+use self::uncharged::{charge_wait, is_behind_a_pause, refund_turn};
 use crate::credit::Arrival;
 use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::runtime::{Host, Request};
@@ -103,6 +103,8 @@ pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Opt
     };
     if request.blocks {
         note_request(rt, key);
+    } else if request.objects.iter().any(|id| is_behind_a_pause(rt, *id)) {
+        refund_turn(rt, request.by);
     }
     order_request(rt, key, (lag, None), timeout);
 }
