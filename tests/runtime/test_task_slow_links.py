@@ -7,6 +7,7 @@ import sys
 import hopstep
 from support import PATIENCE, environment, eventually
 from support.relayed import RelayedNodes
+from traces import until
 
 
 def test_results_that_come_down_a_slow_link_start_no_backups(tmp_path):
@@ -62,3 +63,20 @@ def test_a_fast_client_does_not_wait_for_a_slow_ones_upload_of_the_same_code(
                 slow.kill()
         assert fast.stdout.splitlines()[-1] == "ended"
         assert upload.carried < 4_000_000, "the slow upload was far from over"
+
+
+def test_a_client_that_uploads_slowly_keeps_its_other_tasks(tmp_path):
+    @hopstep.remote(max_retries=0)
+    def book(node):
+        (tmp_path / f"on {node}").touch()
+        return until((tmp_path / "done").exists, 100)
+
+    with RelayedNodes(tmp_path, 3) as nodes:
+        bookings = [book.options(node=node).remote(node) for node in ["n1", "n2"]]
+        eventually(lambda: len(list(tmp_path.glob("on *"))) == 2, PATIENCE)
+        nodes.limit("client", mbit=0.6)
+        # For 22 s, and a silent channel ends after 15 s.
+        size = hopstep.remote(node="n0")(len).remote(os.urandom(1_650_000))
+        assert hopstep.get(size, timeout=90) == 1_650_000
+        (tmp_path / "done").touch()
+        assert hopstep.get(bookings, timeout=PATIENCE) == [True, True]

@@ -71,6 +71,8 @@ pub(crate) enum Signal {
     Goodbye,
     /// From a node: this guest has said goodbye, or this node's address refuses or answers as another peer.
     Gone(PeerId),
+    /// From a guest's gateway, for a ping: it hears this guest, whose answer waits behind large values.
+    Heard(PeerId),
     /// Between nodes: does this detour work?
     Echo,
     EchoReply,

@@ -207,8 +207,14 @@ impl Node {
         } else if let Some(link) = self.shortcut_for(&packet, body, links) {
             links.send(link, &Frame::Packet(packet), body);
         } else if to.node == self.me {
-            if let Some(link) = self.guests.get(&to.peer) {
-                links.send(*link, &Frame::Packet(packet), body);
+            let Some(&link) = self.guests.get(&to.peer) else { return };
+            links.send(link, &Frame::Packet(packet), body);
+            if is_ping
+                && !from.peer.is_guest()
+                && links.get(link).is_some_and(|it| it.is_congested(links.now))
+            {
+                let heard = Packet::new(Endpoint::node(self.me), from, Signal::Heard(to.peer));
+                self.route(heard, &[], links, members);
             }
         } else if !self.mesh.send(links, members, packet, body) && is_ping && to.peer == to.node {
             self.route(

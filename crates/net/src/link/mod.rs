@@ -112,7 +112,7 @@ impl Link {
     }
 
     /// Whether it is slowly carrying large frames, either way. Anything that shares its wire is then late.
-    fn is_congested(&self, now: Duration) -> bool {
+    pub fn is_congested(&self, now: Duration) -> bool {
         let is_sending = self.bulk.is_some_and(|(_, since)| self.answered > since + PROBE_EVERY);
         is_sending && now - self.answered < BULK_PATIENCE
             || !self.inbox.is_empty() && now - self.read_at < BULK_PATIENCE

@@ -209,6 +209,11 @@ impl Peers {
                     peer.suspect(node, &mut self.events);
                 }
             }
+            Signal::Heard(guest) => {
+                if let Some(peer) = self.table.get_mut(&guest).filter(|_| guest.is_guest()) {
+                    peer.channel.heard = self.now;
+                }
+            }
             Signal::Reset(_) | Signal::Echo | Signal::EchoReply => {}
         }
     }
