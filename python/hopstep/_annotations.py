@@ -11,6 +11,9 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 ARE_LAZY = sys.version_info >= (3, 14)
+_KEYWORDS = ["bound", "covariant", "contravariant"] + ["infer_variance"] * (
+    sys.version_info >= (3, 12)
+)
 REDUCERS: dict[type, Callable[[Any], object]] = {}
 # For `inspect.signature`.
 UNEVALUATED: dict[str, object] = {}
@@ -67,7 +70,38 @@ def _fill_alias(alias: object, state: tuple[dict[str, object], object]) -> None:
     names, names["_value"] = state
 
 
+def _reduce_named(value: Any) -> object:
+    """A `NewType` or a type variable, whose own pickle is a name in the script."""
+    if value.__module__ and cloudpickle._lookup_module_and_qualname(value, value.__name__):
+        return value.__reduce__()
+    kind, keywords = type(value), {}
+    args = (
+        (value.__supertype__,) if kind is typing.NewType else getattr(value, "__constraints__", ())
+    )
+    for key in _KEYWORDS:
+        if (given := getattr(value, f"__{key}__", None)) is not None and given is not False:
+            keywords[key] = given
+    if sys.version_info >= (3, 13) and kind is not typing.NewType and value.has_default():
+        keywords["default"] = value.__default__
+    identity = cloudpickle._get_or_create_tracker_id(value)
+    return _new_named, (identity, value.__module__, kind, (value.__name__, *args), keywords)
+
+
+def _new_named(
+    identity: str, module: str, kind: Any, args: tuple[object, ...], keywords: dict[str, object]
+) -> object:
+    made = kind(*args, **keywords)
+    made.__module__ = module
+    return cloudpickle._lookup_class_or_track(identity, made)
+
+
+REDUCERS |= {
+    **dict.fromkeys((typing.NewType, typing.ParamSpec, typing.TypeVarTuple), _reduce_named),
+    typing.ParamSpecArgs: lambda it: (getattr, (it.__origin__, "args")),
+    typing.ParamSpecKwargs: lambda it: (getattr, (it.__origin__, "kwargs")),
+}
 if sys.version_info >= (3, 12):
+    REDUCERS[typing.TypeVar] = _reduce_named
     REDUCERS[typing.TypeAliasType] = _reduce_alias
 if sys.version_info >= (3, 14):
     import annotationlib

@@ -706,3 +706,33 @@ def test_an_older_result_has_the_constants_that_the_client_has_assigned_since(ru
 
         main()
     """)
+
+
+def test_a_scripts_new_types_and_type_variables_travel(run):
+    run("""
+        import functools, sys, typing, hopstep
+
+        OrderId, P = typing.NewType("OrderId", int), typing.ParamSpec("P")
+        Ts, T = typing.TypeVarTuple("Ts"), typing.TypeVar("T", int, str)
+
+        def call(function, *args):
+            return hopstep.get(hopstep.remote(function).remote(*args))
+
+        def timed(function: typing.Callable[P, T], *_: *Ts):
+            def wrapper(*args: P.args, **kwargs: P.kwargs):
+                return function(*args, **kwargs)
+            return wrapper
+
+        @timed
+        def price(order: OrderId, kind):
+            return OrderId(order * 2), kind is OrderId, OrderId, P, Ts, T.__constraints__
+
+        assert call(price, 21, OrderId) == (42, True, OrderId, P, Ts, (int, str))
+        assert call(lambda: (timed(abs)(-1), repr(OrderId))) == (1, "__main__.OrderId")
+        if sys.version_info >= (3, 12):
+            exec("def same[**Q, R: int](f: typing.Callable[Q, R], *a: Q.args) -> R: return f(*a)")
+            assert call(lambda: same(abs, -1)) == 1
+        if sys.version_info >= (3, 13):
+            U = typing.TypeVar("U", default=int)
+            assert call(lambda: U.__default__) is int
+    """)
