@@ -22,6 +22,7 @@ from hopstep import (
     _exception_parts,
     _finalisers,
     _generators,
+    _markers,
     _script_globals,
 )
 
@@ -134,6 +135,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if self._is_of_function and type(self) in (Pickler, Careful):
             _editions.append(self._file, [*_editions.of_remote(value), *self._editions])
 
+    @functools.cached_property
+    def _markers(self) -> dict[int, tuple[str, str]]:
+        return _markers.of_modules()
+
     def reducer_override(self, value: Any) -> object:
         kind = type(value)
         if issubclass(kind, _CODE):
@@ -156,6 +161,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduced = _script_globals.reduce_marker(value)
             if reduced is not NotImplemented:
                 return reduced
+            if not self._is_clients and (name := self._markers.get(id(value))):
+                return _markers.find, name
         if hasattr(kind, "__del__") and not self.is_of_module and type(self) is Pickler:
             return _finalisers.reduce(value, self._is_clients)
         attribute = self._attributes.get(id(value))

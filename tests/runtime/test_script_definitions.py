@@ -736,3 +736,29 @@ def test_a_scripts_new_types_and_type_variables_travel(run):
             U = typing.TypeVar("U", default=int)
             assert call(lambda: U.__default__) is int
     """)
+
+
+def test_a_modules_marker_keeps_its_identity_on_the_way_back(run, write_script):
+    write_script(
+        """
+        import hopstep
+
+        NOT_FOUND = object()
+
+        @hopstep.remote
+        def find():
+            return NOT_FOUND, object()
+
+        @hopstep.remote
+        def ask():
+            return hopstep.get(find.remote())[0] is NOT_FOUND
+        """,
+        "lookup.py",
+    )
+    run("""
+        import hopstep, lookup
+
+        marker, other = hopstep.get(lookup.find.remote())
+        assert marker is lookup.NOT_FOUND and type(other) is object and other is not marker
+        assert hopstep.get(lookup.ask.remote())
+    """)
