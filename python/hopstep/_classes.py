@@ -133,6 +133,19 @@ def note(cls: type) -> None:
         _core.note_definition(_name(cls), cls)
 
 
+def of_script(name: str) -> object:
+    """A worker's `__main__.__getattr__`, so that `pickle` finds what the task has of the script."""
+    turn = _turns.current()
+    names = turn.script.names if turn and turn.script else {}
+    if name in names and name[:2] != "__":
+        return names[name]
+    copies = (it for reference in _copies.keyrefs() if (it := reference()) is not None)
+    named = [it for it in copies if (it.__module__, it.__qualname__) == ("__main__", name)]
+    if not named:
+        raise AttributeError(f"the script's {name} did not come with this task, which must name it")
+    return max(named, key=lambda it: _copies[it].turn)
+
+
 def _name(cls: type) -> str:
     return f"the class {cls.__qualname__}"
 

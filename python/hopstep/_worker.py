@@ -5,6 +5,7 @@ import gc
 import sys
 
 from hopstep import (  # noqa: F401
+    _classes,
     _core,
     _cores,
     _errors,
@@ -17,6 +18,8 @@ from hopstep import (  # noqa: F401
     _subprocesses,
     _threads,
 )
+
+__getattr__ = _classes.of_script
 
 
 def _prepare_worker(is_shared: bool, env: dict[str, str]) -> None:

@@ -762,3 +762,28 @@ def test_a_modules_marker_keeps_its_identity_on_the_way_back(run, write_script):
         assert marker is lookup.NOT_FOUND and type(other) is object and other is not marker
         assert hopstep.get(lookup.ask.remote())
     """)
+
+
+def test_a_task_can_pickle_the_scripts_objects_itself(run):
+    run("""
+        import dataclasses, enum, pickle, hopstep
+
+        def call(function, *args):
+            return hopstep.get(hopstep.remote(function).remote(*args))
+
+        def double(km):
+            return 2 * km
+
+        for rate in 1, 2:
+            @dataclasses.dataclass
+            class Model:
+                class Mode(enum.Enum):
+                    FAST = 1
+
+                rate: int = rate
+                mode: Mode = Mode.FAST
+
+            assert pickle.loads(call(lambda: pickle.dumps([Model(), double]))) == [Model(), double]
+            assert pickle.loads(call(pickle.dumps, Model(5))) == Model(5)
+            assert call(lambda it: pickle.loads(it) == Model(7), pickle.dumps(Model(7)))
+    """)
