@@ -22,6 +22,7 @@ from hopstep import (
     _exception_parts,
     _finalisers,
     _generators,
+    _getters,
     _markers,
     _script_globals,
 )
@@ -43,6 +44,17 @@ def _new_cache(parameters: dict[str, Any]) -> object:
 
 def _fill_cache(cached: Any, function: Callable[..., object]) -> None:
     functools.update_wrapper(cached, function)
+
+
+def _reduce_getter(cached: Any, value: object) -> tuple[object, ...]:
+    state = cached.__wrapped__, value
+    return _new_cache, (cached.cache_parameters(),), state, None, None, _fill_getter
+
+
+def _fill_getter(cached: Any, state: tuple[Callable[..., object], object]) -> None:
+    cached.__wrapped__ = lambda: state[1]
+    cached()
+    _fill_cache(cached, state[0])
 
 
 def _reduce_dispatcher(dispatcher: Any) -> tuple[object, ...]:
@@ -144,7 +156,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, _CODE):
             return self._reduce_code(value)
         if kind is CACHED and value.__module__ == "__main__":
-            return _reduce_cached(value)
+            held = _getters.values(value) if self._is_clients and not self.is_of_module else []
+            return _reduce_getter(value, *held) if held else _reduce_cached(value)
         # A decorator's wrapper goes by its name, as a function does.
         is_wrapper = callable(value) and kind is not _core.RemoteFunction
         if is_wrapper and "__qualname__" in _core.variables_of(value):

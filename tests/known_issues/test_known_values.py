@@ -162,3 +162,17 @@ def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
     """)
     cluster = make_cluster(1, 1, connect=False)
     run_script(script, str(cluster.pid("n0")), cluster=cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="only a function with no parameters takes its value along")
+def test_a_change_to_an_entry_of_a_scripts_cache_reaches_a_task(run):
+    run("""
+        import functools, hopstep
+
+        @functools.cache
+        def rates(city):
+            return {"km": 1}
+
+        rates("oslo")["km"] = 2
+        assert hopstep.get(hopstep.remote(lambda: rates("oslo")).remote()) == {"km": 2}
+    """)

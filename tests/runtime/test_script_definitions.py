@@ -787,3 +787,37 @@ def test_a_task_can_pickle_the_scripts_objects_itself(run):
             assert pickle.loads(call(pickle.dumps, Model(5))) == Model(5)
             assert call(lambda it: pickle.loads(it) == Model(7), pickle.dumps(Model(7)))
     """)
+
+
+def test_a_scripts_cached_settings_are_the_clients_and_its_connections_the_workers(run):
+    run("""
+        import functools, logging, os, sqlite3, types, hopstep, pydantic
+
+        class Settings(pydantic.BaseModel):
+            dry_run: bool = False
+            key: pydantic.SecretStr = pydantic.SecretStr("key")
+
+        @functools.cache
+        def settings():
+            return Settings()
+
+        @functools.lru_cache(maxsize=1)
+        def store():
+            return types.SimpleNamespace(pid=os.getpid(), db=sqlite3.connect(":memory:"))
+
+        @functools.cache
+        def log():
+            return types.SimpleNamespace(pid=os.getpid(), logger=logging.getLogger("job"))
+
+        @hopstep.remote
+        def look():
+            assert store().pid == log().pid == os.getpid()
+            return settings().dry_run, settings().key.get_secret_value()
+
+        store(), log()
+        assert hopstep.get(look.remote()) == (False, "key")
+        for settings().dry_run in True, False, True:
+            assert hopstep.get(look.remote()) == (settings().dry_run, "key")
+        settings.cache_clear()
+        assert hopstep.get(look.remote()) == (False, "key")
+    """)
