@@ -6,6 +6,7 @@ import os
 import pickle
 import signal
 import sys
+import threading
 import time
 from multiprocessing import shared_memory
 
@@ -289,3 +290,21 @@ def test_a_marked_task_runs_none_of_hopsteps_python_as_its_clock_is_set(session)
         return [it for it in seen if it.endswith("_paced.py")]
 
     assert hopstep.get(launch(session, launches), timeout=PATIENCE) == []
+
+
+def test_an_expression_prints_nothing_for_a_fork_hook_that_frees_a_lock(make_cluster, capsys):
+    @hopstep.remote
+    def logs():
+        lock = threading.Lock()
+        os.register_at_fork(
+            before=lock.acquire, after_in_parent=lock.release, after_in_child=lock.release
+        )
+        return lock.locked()  # @hooked
+
+    make_cluster(1)
+    with Session() as s:
+        stop, ref = stop_at(s, "hooked", logs)
+        assert stop.eval("(lambda: print('only this'))()") == "None"
+        assert "".join(capsys.readouterr()) == "only this\n"
+        stop.resume()
+        assert hopstep.get(ref, timeout=PATIENCE) is False

@@ -23,8 +23,16 @@ pub(super) fn random_state(py: Python<'_>) -> PyResult<Dice<'_>> {
 /// Makes this the interpreter's only thread. At-fork hooks run here, already confined.
 /// `ids` are those of the task's process and of its parent.
 pub(super) fn revive(py: Python<'_>, dice: Option<Dice<'_>>, ids: [u32; 2]) -> PyResult<()> {
+    // No `before` hook has run, as that would be in the task. So one that frees what that locks raises here.
+    // SAFETY: Python's lock is held. An import would wait for a lock that has yet to be renewed.
+    let hook =
+        unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PySys_GetObject(c"unraisablehook".as_ptr())) };
+    let ignore = PyCFunction::new_closure(py, None, None, |_, _| ())?;
+    // SAFETY: as above.
+    unsafe { ffi::PySys_SetObject(c"unraisablehook".as_ptr(), ignore.as_ptr()) };
     // SAFETY: this is a fresh child whose forking thread held Python's lock and the import lock.
     unsafe { ffi::PyOS_AfterFork_Child() };
+    py.import("sys")?.setattr("unraisablehook", hook)?;
     // `random` has just reseeded itself, but an expression should draw what the task would.
     if let Some((generator, state)) = dice {
         py.import("_random")?.getattr("Random")?.call_method1("setstate", (generator, state))?;
