@@ -9,7 +9,7 @@ import stepped
 from tracing import marker_of, place, stop_at
 
 import hopstep
-from support import eventually, launch
+from support import PATIENCE, eventually, launch
 
 
 def check_stops(session, ref, expected, expression="None"):
@@ -216,3 +216,32 @@ def test_a_task_with_no_source_file_stops_and_steps(session):
     assert (stop.file, stop.line, stop.eval("y")) == ("<string>", 3, "2")
     stop.resume()
     assert hopstep.get(ref, timeout=20) == 2
+
+
+@pytest.mark.parametrize("marker", ["generated", "listed", "keyed"])
+def test_a_condition_inside_a_statements_expression_has_its_variables(session, marker):
+    @hopstep.remote
+    def total(rows):
+        doubled = sum(
+            row * 2  # @generated
+            for row in rows
+        )
+        tripled = [
+            row * 3  # @listed
+            for row in rows
+        ]
+        least = min(
+            rows,
+            key=lambda row: (
+                -row  # @keyed
+            ),
+        )
+        return doubled, tripled, least
+
+    session.break_at(place(total, marker), "row == 2")
+    ref = launch(session, total, [1, 2, 3])
+    stop = session.wait(PATIENCE)
+    assert (marker_of(stop), stop.eval("row")) == (marker, "2")
+    stop.resume()
+    assert hopstep.get(ref, timeout=PATIENCE) == (12, [3, 6, 9], 3)
+    assert [it.detail for it in session.events()] == []

@@ -187,7 +187,9 @@ impl Layout {
         if self.lines().any(|own| statement.lines().contains(&own)) {
             // The function around a comprehension stops before the statement.
             let is_repeat = code.is_comprehension()? && line == statement.first;
-            if is_repeat {
+            // A line that only a generator expression or a lambda has stops there, among its variables.
+            let is_own = line == statement.first || self.lines().any(|own| own == line);
+            if is_repeat || !is_own && is_in_fragment(code, line)? {
                 return Ok(Vec::new());
             }
             let is_fragment = name.starts_with('<') && name != "<module>";
@@ -268,4 +270,15 @@ impl Layout {
 fn last_line(code: &Code<'_>) -> PyResult<u32> {
     let own = Layout::of(code)?.lines().max().unwrap_or(0);
     code.nested()?.iter().try_fold(own, |last, inner| Ok(last.max(last_line(inner)?)))
+}
+
+fn is_in_fragment(code: &Code<'_>, line: u32) -> PyResult<bool> {
+    for inner in code.nested()? {
+        if inner.name()?.starts_with('<')
+            && (Layout::of(&inner)?.lines().any(|own| own == line) || is_in_fragment(&inner, line)?)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
