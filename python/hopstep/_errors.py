@@ -7,6 +7,7 @@ import itertools
 import pickle
 import sys
 import traceback
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -28,7 +29,9 @@ _MAX_TEXT = 1 << 20
 _MAX_PASSED_ON_TEXT = 32 << 10
 _MAX_CAUSES = 8
 # What `_unpack` adds.
-_ADDED = {"cause", "function_name", "traceback_str", "_original", "_remote_message", "_shown_to"}
+_ADDED = {"cause", "function_name", "traceback_str", "_original", "_remote_message"}
+# By an error's id: the debugger's session in which it has had its stop. The tracer reads this.
+shown: dict[int, int] = {}
 _SILENT = (SystemExit, KeyboardInterrupt, GeneratorExit, StopIteration, StopAsyncIteration)
 _FROM_ANOTHER_TASK = (TaskError, TaskCancelledError, TaskTimeoutError, WorkerCrashedError)
 
@@ -40,8 +43,8 @@ class Packed:
 
     def __init__(self, error: BaseException, function: str, node: str) -> None:
         _explain_missing_module(error)
-        # The debugger's session in which it has had its stop.
-        self._shown_to = vars(error).pop("_shown_to", None)
+        # The tracer leaves that after a stop in this task.
+        self._shown_to = vars(error).pop("_shown_to", shown.get(id(error)))
         earlier = _from_another_task(error)
         limit = _MAX_TEXT if earlier is None else _MAX_PASSED_ON_TEXT
         text = _shortened(_traceback_of(error, earlier), limit)
@@ -224,7 +227,11 @@ def _unpack(
         fill(error, {"__cause__": original.__cause__} if causes else {})
     # An attribute of its own keeps its name.
     vars(error).update({"cause": original, "function_name": function} | vars(error))
-    vars(error).update(_original=original, traceback_str=text, _shown_to=shown_to)
+    vars(error).update(_original=original, traceback_str=text)
+    # The program may look at its attributes. A built-in error takes no weak reference.
+    if shown_to is not None and type(error).__weakrefoffset__:
+        shown[id(error)] = shown_to
+        weakref.finalize(error, shown.pop, id(error), None)
     return error
 
 

@@ -308,3 +308,20 @@ def test_an_expression_prints_nothing_for_a_fork_hook_that_frees_a_lock(make_clu
         assert "".join(capsys.readouterr()) == "only this\n"
         stop.resume()
         assert hopstep.get(ref, timeout=PATIENCE) is False
+
+
+def test_a_stop_where_it_is_raised_leaves_no_trace_in_an_error(session):
+    @hopstep.remote
+    def price():
+        raise ValueError("no rate")
+
+    @hopstep.remote
+    def route():
+        error = price.remote().future().exception()
+        return {name: repr(it) for name, it in vars(error).items() if name != "traceback_str"}
+
+    plain = hopstep.get(route.remote(), timeout=PATIENCE)
+    session.stop_on_raise()
+    ref = launch(session, route)
+    session.wait(PATIENCE).resume()
+    assert hopstep.get(ref, timeout=PATIENCE) == plain

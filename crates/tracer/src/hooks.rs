@@ -10,6 +10,7 @@ use pyo3::types::{PyDict, PyTuple};
 use crate::frames::{Code, Live, Shared, instance_dict, share, stack_from, stack_of_error};
 use crate::guard::{contained, is_active};
 use crate::host::send;
+use crate::inspect::known::loaded;
 use crate::inspect::{self, display};
 use crate::mode::Mode;
 use crate::names::FullNames;
@@ -138,7 +139,8 @@ fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
     });
     let Some((session, step)) = wanted else { return Ok(()) };
     // Another task's error may have had its stop there.
-    let shown_to = instance_dict(error.value(py)).and_then(|dict| dict.get_item(SHOWN_TO).ok()?);
+    let shown = loaded(py, "hopstep._errors").and_then(|module| module.getattr("shown").ok());
+    let shown_to = shown.and_then(|shown| shown.get_item(error.value(py).as_ptr().addr()).ok());
     if shown_to.is_some_and(|it| it.extract::<u64>().is_ok_and(|it| it == session.0)) {
         return Ok(());
     }
