@@ -33,7 +33,11 @@ impl Avoided {
         self.failed_starts += u32::from(is_failed_start);
     }
 
-    pub fn note_failed(&mut self, node: PeerId) {
+    /// Those that declined it are asked again, or it would wait for the lost node on their old word.
+    pub fn note_failed(&mut self, node: PeerId, is_lost: bool) {
+        if is_lost {
+            self.declined.clear();
+        }
         self.failed.retain(|other| *other != node);
         self.failed.push(node);
     }

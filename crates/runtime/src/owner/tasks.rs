@@ -375,7 +375,7 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     if let OwnedState::Sent(node) = owned.state
         && !matches!(end, AttemptEnd::Raised | AttemptEnd::Bystander)
     {
-        owned.avoided.get_or_insert_default().note_failed(node);
+        owned.avoided.get_or_insert_default().note_failed(node, end == AttemptEnd::MachineLost);
     }
     let has_retries = owned.retries_used < max_retries;
     let free = agent::defers_retry(rt, task, end, (!free).then_some(&error)) || free;

@@ -161,3 +161,13 @@ fn a_retry_that_waited_for_room_asks_the_session_that_has_attached_since() {
     scene.client.on_message(SESSION, Message::Debug(Box::new(clearance)));
     assert_eq!(scene.sent(), [Sent::Run(scene.first, 2)]);
 }
+
+#[test]
+fn a_node_that_once_failed_to_start_a_worker_is_asked_again_before_a_lost_one_is_waited_for() {
+    let mut scene = Scene::new(3);
+    let (first, other) = (scene.first, scene.other);
+    assert_eq!(scene.done(first, 1, Verdict::Declined(Failure::Crashed)), [Sent::Run(other, 1)]);
+    scene.client.on_member(&Member { name: other.to_string(), peer: other, up: false, ..the_node() });
+    assert_eq!(scene.sent(), [Sent::Run(first, 2)]);
+    assert_eq!(scene.done(first, 2, Verdict::Declined(Failure::Crashed)), []);
+}
