@@ -134,6 +134,16 @@ impl Control {
         self.has_lease() && votes(self.life.raft_node) && staying.any(can_succeed)
     }
 
+    /// Whether the nodes that stay have no majority until one of them has taken this node's vote.
+    pub fn must_hand_on_vote(&self) -> bool {
+        let roster = self.life.roster.borrow();
+        let votes = |raft_node| roster.raft_membership.voter_ids().any(|voter| voter == raft_node);
+        let mut staying = roster.live().filter(|record| !record.member.is_draining());
+        votes(self.life.raft_node)
+            && replica::needs_leavers(&roster)
+            && staying.any(|record| !votes(command::raft_id_of(&record.member.name)))
+    }
+
     pub fn group(&self) -> Group {
         let leader = self.life.leader_id().filter(|raft_node| self.life.lease.hears(*raft_node));
         let roster = self.life.roster.borrow();

@@ -104,8 +104,8 @@ pub struct ReplicaStatus {
     pub peer: PeerId,
     pub cluster: Option<ClusterId>,
     pub disk: Option<Disk>,
-    /// The cluster that its own was restarted from.
-    pub origin: Option<ClusterId>,
+    /// The clusters that its own was restarted from.
+    pub origins: Vec<ClusterId>,
     pub has_been_member: bool,
     /// It has yet to decide whether it starts a cluster.
     pub may_found: bool,

@@ -16,15 +16,19 @@ const NEWS_PER_NODE: Duration = Duration::from_millis(2);
 /// A client asks at once for a value that it is lent, but keeps the loan for as long as the ref.
 const CLIENTS_FETCH_WITHIN: Duration = Duration::from_secs(5);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
-/// Once the work is done: the longest wait for a successor as voter.
+/// Once the work is done: the longest wait for a successor as voter, if the others have a majority without one.
 const SUCCESSOR_WITHIN: Duration = Duration::from_secs(120);
+/// With no lease for this long, no leader is there to choose one.
+const LEASE_BACK_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Drain {
     known_at: Instant,
     next_look: Instant,
     worked_at: Instant,
     served_at: Instant,
+    leased_at: Instant,
     has_explained: bool,
+    has_explained_vote: bool,
 }
 
 impl Drain {
@@ -37,7 +41,9 @@ impl Drain {
             next_look: now + LOOK_EVERY,
             worked_at: now,
             served_at: now,
+            leased_at: now,
             has_explained: false,
+            has_explained_vote: false,
         }
     }
 
@@ -46,6 +52,9 @@ impl Drain {
             return false;
         }
         self.next_look = now + LOOK_EVERY;
+        if runtime.host.control.has_lease() {
+            self.leased_at = now;
+        }
         runtime.hand_on_queue();
         if runtime.has_work() || now < self.known_at {
             self.worked_at = now;
@@ -58,6 +67,13 @@ impl Drain {
                 );
             }
             self.served_at = now;
+            return false;
+        }
+        if runtime.host.control.must_hand_on_vote() && now - self.leased_at < LEASE_BACK_WITHIN {
+            if now - self.worked_at >= EXPLAIN_AFTER && !std::mem::replace(&mut self.has_explained_vote, true)
+            {
+                info!("it stays until another node has copied the store, as the majority needs its vote");
+            }
             return false;
         }
         // The news of its end must not overtake its last results.

@@ -115,6 +115,12 @@ async fn recover(life: &Arc<Life>) {
                 *life.invited.lock() = listed.map(|status| status.peer).collect();
                 tracing::warn!("the control group starts again from this node's store: {why}");
             }
+            Verdict::Restart { why, .. } if life.has_joined() && Instant::now() >= notice_at => {
+                tracing::warn!(
+                    "restart every node, and the control group starts again from this one's store: {why}"
+                );
+                notice_at += NOTICES.1;
+            }
             Verdict::CarryOn { notice: Some(notice), .. }
             | Verdict::Wait(notice)
             | Verdict::Stuck(notice)
@@ -150,7 +156,7 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
         name: life.config.me.name.clone(),
         peer: life.config.me.peer,
         cluster: life.cluster(),
-        origin: lineage.and_then(|lineage| lineage.origin).map(|(cluster, _)| cluster),
+        origins: lineage.iter().flat_map(|lineage| lineage.origins()).map(|(cluster, _)| cluster).collect(),
         disk,
         has_been_member: life.known.is_some(),
         may_found: life.supervisor.is_founding(),

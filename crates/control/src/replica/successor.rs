@@ -27,7 +27,7 @@ pub(super) async fn find_successor(life: &Arc<Life>) -> String {
             let absent = absent.into_iter().sample(&mut rand::rng(), ASKED_AT_ONCE);
             let answers = join_all(absent.iter().map(|address| ask(life, address, false))).await;
             for (address, answer) in absent.into_iter().zip(answers) {
-                if answer.is_ok_and(|(status, _)| status.origin == Some(disk.cluster.id)) {
+                if answer.is_ok_and(|(status, _)| status.origins.contains(&disk.cluster.id)) {
                     return address.clone();
                 }
             }

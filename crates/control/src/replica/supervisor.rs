@@ -216,8 +216,7 @@ impl Supervisor {
 pub async fn hold_post(life: Arc<Life>, mut store: Option<Store>, mut founds: bool) {
     let supervisor = &life.supervisor;
     if founds {
-        let cluster =
-            store.as_ref().map_or(Lineage { id: rand::random(), origin: None }, |store| store.cluster);
+        let cluster = store.as_ref().map_or(Lineage::first(rand::random()), |store| store.cluster);
         let floor =
             Floor { cluster, vote: Vote::new(0, life.raft_node), log: None, restarts: Restarts::default() };
         supervisor.set_floor(&life, supervisor.opening(), floor, Source::Alone);
@@ -425,12 +424,16 @@ impl Replica {
         if self.store.seal_state() != Seal::Whole {
             self.store.seal().await?;
         }
-        let run: u64 = rand::random();
+        let (run, mut has_failed): (u64, _) = (rand::random(), false);
         loop {
             let voters_changed_at = self.raft_membership().log_id().map_or(0, |id| id.index);
-            self.store.mark(&format!("{run:016x}-{voters_changed_at}")).await?;
+            let marked = self.store.mark(&format!("{run:016x}-{voters_changed_at}")).await;
+            // The store itself is open and sound, so a shortage of descriptors or room must not end it.
+            let renewed = marked.and(self.store.renew_seal().await);
+            if let (Err(why), false) = (&renewed, std::mem::replace(&mut has_failed, renewed.is_err())) {
+                tracing::warn!("the store's stamp cannot be checked or renewed just now: {why}");
+            }
             tokio::time::sleep(CHECK_SEAL_EVERY).await;
-            self.store.renew_seal().await?;
         }
     }
 }

@@ -11,7 +11,7 @@ use openraft::LogIdOptionExt;
 
 use crate::command::{RaftNodeId, Vote, is_majority, raft_id_of};
 use crate::roster::MOST_VOTERS;
-use crate::store::{Lineage, Seal, leap_from};
+use crate::store::{Seal, leap_from};
 use crate::wire::{Disk, Floor, ReplicaStatus};
 use crate::{NEEDS_OPERATOR, NEEDS_VOTERS};
 
@@ -101,7 +101,7 @@ impl Answers<'_> {
         };
         match newest.log {
             Some(last) if holder.peer == self.me.peer => {
-                let cluster = Lineage { id: rand::random(), origin: Some((newest.cluster.id, last)) };
+                let cluster = newest.cluster.restarted_at(last);
                 let term = self.newest_vote().leader_id.term.max(last.leader_id.term) + 1;
                 let vote = Vote::new(term, raft_id_of(&holder.name));
                 let floor = Floor { cluster, vote, log: newest.log, restarts: newest.restarts };
@@ -114,7 +114,7 @@ impl Answers<'_> {
     /// Where a node of this cluster has gone on in one that was restarted from it. Even a sealed majority must then
     /// stay down. A trial of a backup does not count: it is not listed, and its names answer here too.
     fn successor(&self) -> Option<&String> {
-        let mut successors = self.all.iter().filter(|(_, it)| it.origin == Some(self.disk.cluster.id));
+        let mut successors = self.all.iter().filter(|(_, it)| it.origins.contains(&self.disk.cluster.id));
         let has_moved_on = |(address, it): &(&String, &ReplicaStatus)| {
             self.listed.contains(address) || !self.has_answered(raft_id_of(&it.name))
         };

@@ -77,10 +77,8 @@ impl Log {
     pub(super) fn create(file: Database, cluster: Lineage) -> Fallible<Self> {
         let writing = begin_write(&file)?;
         writing.open_table(ENTRIES)?;
-        let origin = cluster.origin.as_ref().map(encode).transpose()?.map(|origin| ("origin", origin));
-        for (name, fact) in
-            [("format", encode(&FORMAT)?), ("cluster", encode(&cluster.id)?)].into_iter().chain(origin)
-        {
+        let lineage = cluster.facts()?.into_iter().filter_map(|(name, fact)| Some((name, fact?)));
+        for (name, fact) in lineage.chain([("format", encode(&FORMAT)?)]) {
             writing.open_table(FACTS)?.insert(name, &fact[..])?;
         }
         writing.commit()?;
@@ -101,7 +99,8 @@ impl Log {
             writing.commit()?;
         }
         let id = fact(&file, "cluster")?.ok_or("it names no cluster")?;
-        let cluster = Lineage { id, origin: fact(&file, "origin")? };
+        let earlier = fact(&file, "earlier origins")?.unwrap_or_default();
+        let cluster = Lineage { id, origin: fact(&file, "origin")?, earlier };
         let memory = Memory { vote: fact(&file, "vote")?, ..Memory::default() };
         Ok((Self { file: file.into(), memory: Arc::new(memory.into()) }, cluster))
     }

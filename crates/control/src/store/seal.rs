@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -22,6 +22,9 @@ const STAMP_TIME_FILE: &str = "stamp-time";
 /// Begins the name of an empty file that is new for each run and set of voters. A copy over the store adds a second.
 const MARK_PREFIX: &str = "mark-";
 
+/// By name. `None` removes it.
+type Fact = (&'static str, Option<Vec<u8>>);
+
 /// An inode, and its birth time where the file system keeps one.
 pub(super) type FileId = (u64, Option<SystemTime>);
 
@@ -29,16 +32,43 @@ pub(super) type FileId = (u64, Option<SystemTime>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     pub id: ClusterId,
-    /// The cluster that this one was restarted from, and the last entry that it took over.
-    pub origin: Option<(ClusterId, LogId)>,
+    /// The cluster that this one was restarted from.
+    pub origin: Option<Origin>,
+    /// Those before that, newest first.
+    pub earlier: [Option<Origin>; 7],
 }
 
 pub type ClusterId = u64;
+/// A cluster, and the last of its entries that was taken over.
+pub type Origin = (ClusterId, LogId);
 
 impl Lineage {
+    pub const fn first(id: ClusterId) -> Self {
+        Self { id, origin: None, earlier: [None; 7] }
+    }
+
+    /// That of a new cluster which starts from this one's log up to `last`.
+    pub fn restarted_at(&self, last: LogId) -> Self {
+        let mut origins = self.origins().map(|(id, taken)| (id, taken.min(last)));
+        let earlier = std::array::from_fn(|_| origins.next());
+        Self { id: rand::random(), origin: Some((self.id, last)), earlier }
+    }
+
+    pub fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
+        self.origin.into_iter().chain(self.earlier.into_iter().flatten())
+    }
+
     /// Whether this cluster began with all that such a log holds of `cluster`'s committed entries.
     pub fn succeeds(&self, cluster: ClusterId, log: Option<LogId>) -> bool {
-        self.origin.is_some_and(|(id, last)| id == cluster && log <= Some(last))
+        self.origins().any(|(id, last)| id == cluster && log <= Some(last))
+    }
+
+    pub(super) fn facts(&self) -> Fallible<[Fact; 3]> {
+        Ok([
+            ("cluster", Some(encode(&self.id)?)),
+            ("origin", self.origin.as_ref().map(encode).transpose()?),
+            ("earlier origins", self.earlier[0].map(|_| encode(&self.earlier)).transpose()?),
+        ])
     }
 }
 
@@ -66,11 +96,14 @@ impl Store {
     /// `chmod` and `chown` change the stamp too, and a store that is open has lost nothing by that.
     pub async fn renew_seal(&self) -> io::Result<()> {
         let store = self.clone();
-        let is_touched = blocking(move || {
-            let is_same_file = store.log.sealed()? == file_id(&store.folder).ok();
-            Ok(is_same_file && check(&store.folder, &store.log)? == Seal::Copied)
-        });
-        if is_touched.await? { self.seal().await } else { Ok(()) }
+        blocking(move || {
+            let is_same_file = store.log.sealed()? == Some(file_id(&store.folder)?);
+            if is_same_file && check(&store.folder, &store.log)? == Seal::Copied {
+                stamp(&store.folder)?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Leaves this mark as the only one.
@@ -79,8 +112,12 @@ impl Store {
         blocking(move || {
             let earlier = marks(&folder)?;
             if !earlier.contains(&mark) {
-                File::create(mark)?;
-                earlier.iter().try_for_each(fs::remove_file)?;
+                match earlier.first() {
+                    // This needs no free inode.
+                    Some(first) => fs::rename(first, mark)?,
+                    None => drop(File::create(mark)?),
+                }
+                earlier.iter().skip(1).try_for_each(fs::remove_file)?;
                 File::open(folder)?.sync_all()?;
             }
             Ok(())
@@ -136,11 +173,7 @@ impl Store {
         changes.extend([Change::Fact("seal", Some(file)), Change::Fact("given up", None)]);
         self.log.write_all(changes).await?;
         let folder = self.folder.clone();
-        blocking(move || {
-            File::create(folder.join(STAMP_FILE))?.sync_all()?;
-            Ok(write_whole(&folder.join(STAMP_TIME_FILE), &stamp_time(&folder)?)?)
-        })
-        .await?;
+        blocking(move || Ok(stamp(&folder)?)).await?;
         *self.seal.lock() = Seal::Whole;
         Ok(())
     }
@@ -151,19 +184,34 @@ pub(super) fn check(folder: &Path, log: &Log) -> Fallible<Seal> {
     if log.is_given_up()? {
         return Ok(Seal::GivenUp);
     }
-    let is_untouched = match fs::read_to_string(folder.join(STAMP_TIME_FILE)) {
-        Err(why) if why.kind() == io::ErrorKind::NotFound => true,
-        recorded => recorded.is_ok_and(|recorded| stamp_time(folder).is_ok_and(|time| time == recorded)),
+    let is_untouched = match if_there(fs::read(folder.join(STAMP_TIME_FILE)))? {
+        Some(recorded) => if_there(stamp_time(folder))?.is_some_and(|time| time.as_bytes() == recorded),
+        None => true,
     };
     Ok(if is_untouched && sealed == file_id(folder)? { Seal::Whole } else { Seal::Copied })
 }
 
+fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
+        Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+fn stamp(folder: &Path) -> io::Result<()> {
+    File::create(folder.join(STAMP_FILE))?.sync_all()?;
+    let (path, time) = (folder.join(STAMP_TIME_FILE), stamp_time(folder)?);
+    // In place, as a full disk has no room for a new file. A torn write only makes the store count as a copy.
+    let Some(mut file) = if_there(File::options().write(true).open(&path))? else {
+        return write_whole(&path, &time);
+    };
+    file.write_all(time.as_bytes())?;
+    file.set_len(time.len() as u64)?;
+    file.sync_all()
+}
+
 fn facts_of(cluster: Lineage) -> io::Result<Vec<Change>> {
-    let (id, origin) = (encode(&cluster.id), cluster.origin.as_ref().map(encode).transpose());
-    Ok(vec![
-        Change::Fact("cluster", Some(id.map_err(io::Error::other)?)),
-        Change::Fact("origin", origin.map_err(io::Error::other)?),
-    ])
+    Ok(cluster.facts().map_err(io::Error::other)?.map(|(name, fact)| Change::Fact(name, fact)).into())
 }
 
 fn file_id(folder: &Path) -> io::Result<FileId> {

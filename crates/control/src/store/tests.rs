@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::*;
 use crate::command::{Command, Effect, Entry, LogId, Request, Types, Vote, Work, size_of};
 
-const CLUSTER: Lineage = Lineage { id: 1, origin: None };
+const CLUSTER: Lineage = Lineage::first(1);
 
 struct Fresh;
 
