@@ -5,7 +5,9 @@ import time
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
-from hopstep.exceptions import TaskCancelledError
+from hopstep.exceptions import TaskCancelledError, WorkerCrashedError
+from support.by_hand import NodesByHand
+from support.machines import connected
 from traces import lines, note, until
 
 
@@ -59,3 +61,33 @@ def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path)
     note(tmp_path / "frozen")
     assert result(ref) == "TaskCancelledError"
     expect(until((tmp_path / "ended").exists, 3), True)
+
+
+@known("a returned ref's value goes as one message, and one that finds no room ends the channel")
+def test_a_returned_refs_value_with_no_room_harms_no_other_task(tmp_path):
+    @hopstep.remote(node="n1", max_retries=0)
+    def bystander():
+        note(tmp_path / "began")
+        until((tmp_path / "go").exists)
+        return "unharmed"
+
+    @hopstep.remote(node="n1")
+    def table():
+        until((tmp_path / "returned").exists)
+        return bytes(300 << 20)
+
+    @hopstep.remote(node="n0")
+    def parent():
+        running = bystander.remote()
+        first_line(tmp_path / "began")
+        ref = hopstep.get(hopstep.remote(node="n1")(lambda: table.remote()).remote())
+        note(tmp_path / "returned")
+        hopstep.wait([ref, running], timeout=20)
+        note(tmp_path / "go")
+        return outcome(lambda: result(running), WorkerCrashedError)
+
+    with NodesByHand(tmp_path, "n0", "n1") as nodes:
+        nodes.start("n0", "--workers", 1, "--memory", "256MiB", disk="16m")
+        nodes.start("n1", "--workers", 3)
+        with connected(nodes.file):
+            expect(result(parent.remote()), "unharmed")
