@@ -12,7 +12,7 @@
 |---|---|
 | Leave the value at the executor, and fetch it | Its loss would need the task to run again after it has been reported done. |
 | Send only the results' bytes in pieces | `return put(table)` has its bytes among the returned refs. |
-| The same for a returned ref's later value | A later owner that refused it would run the call again and give its receipt, and the ref would have two values. That message, and a borrowed value with refs inside, still end the channel. |
+| The same for a returned ref's later value | A later owner that refused it would run the call again and give its receipt, and the ref would have two values. That message, and a borrowed value with refs inside, still end the channel. It could answer that the value was lost, but a task's other results may have been read by then. `test_a_returned_refs_value_with_no_room_harms_no_other_task` is an expected failure. |
 
 **Cost.** One more copy in memory, piece by piece, of each result of over 4 MiB that goes between nodes.
 
