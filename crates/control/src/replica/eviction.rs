@@ -118,7 +118,8 @@ impl Replica {
             for member in to_knock {
                 let (life, peer, address) = (self.life.clone(), member.peer, member.address.clone());
                 tokio::spawn(async move {
-                    let (detector, outcome) = (&life.supervisor.detector, knock(&address).await);
+                    let Some(outcome) = knock(&address).await else { return };
+                    let detector = &life.supervisor.detector;
                     detector.note_knock(peer, outcome.is_ok());
                     if outcome.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused) {
                         detector.note_gone(peer);

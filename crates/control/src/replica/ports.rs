@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use hopstep_protocol::PeerId;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::sleep;
 
 use super::Replica;
@@ -18,8 +18,10 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A round takes this share of the nodes, up to this many.
 const TRIED_IN_A_ROUND: (usize, usize) = (4, 32);
 
-pub(super) async fn knock(address: &str) -> io::Result<()> {
-    within(KNOCK_WITHIN, TcpStream::connect(address)).await.map(drop)
+/// `None` if the name cannot be looked up, which says nothing of the port.
+pub(super) async fn knock(address: &str) -> Option<io::Result<()>> {
+    let addresses: Vec<_> = within(KNOCK_WITHIN, lookup_host(address)).await.ok()?.collect();
+    Some(within(KNOCK_WITHIN, TcpStream::connect(&addresses[..])).await.map(drop))
 }
 
 impl Replica {
@@ -38,11 +40,11 @@ impl Replica {
                 turn += count;
                 let knocks = join_all(tried.iter().map(|member| knock(&member.address))).await;
                 let was_doubtful = !shut.is_empty();
-                shut =
-                    tried.iter().zip(knocks).filter(|(_, it)| it.is_err()).map(|(it, _)| it.peer).collect();
-                match shut.len() < tried.len() {
+                let failed = tried.iter().zip(&knocks).filter(|(_, it)| matches!(it, Some(Err(_))));
+                shut = failed.map(|(it, _)| it.peer).collect();
+                match knocks.iter().flatten().any(Result::is_ok) {
                     true => self.shut_ports.lock().clone_from(&shut),
-                    // No port opens, as when names cannot be looked up. Evicting every node would mend nothing.
+                    // No port opens. Evicting every node would mend nothing.
                     false if was_doubtful => break,
                     false => {}
                 }
