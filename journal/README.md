@@ -417,12 +417,63 @@ The numbers have gaps, and are not in order of time.
 - 466 [The checks filled the disk](466-the-checks-filled-the-disk.md)
 - 467 [An idle process is killed before its exit handlers end](467-an-idle-process-is-killed-before-it-flushes.md)
 - 468 [A second review of changed checks](468-a-second-review-of-changed-checks.md)
+- 469 [A drained voter left with its vote](469-a-drained-voter-left-with-its-vote.md)
+- 470 [A store knew only one ancestor](470-a-store-knew-only-one-ancestor.md)
+- 471 [Checking the seal stopped the store](471-checking-the-seal-stopped-the-store.md)
+- 500 [A library's options stayed at home](500-options-of-libraries.md)
+- 501 [The locale stayed at home](501-the-locale-stayed-at-home.md)
+- 502 [Clearing an empty container never arrived](502-clearing-an-empty-container.md)
+- 503 [A module in a folder with no `__init__.py` had no state](503-a-folder-with-no-init.md)
+- 504 [A cached function that went by its name brought no state](504-a-cached-function-that-went-by-name.md)
+- 505 [A cached set-up ran twice](505-a-cached-set-up-ran-twice.md)
+- 506 [`validate_call` failed after a change to any global](506-validate-call-failed-after-a-change.md)
+- 507 [Code that no task names read the import's globals](507-code-that-no-task-names.md)
+- 508 [A connection that opens on first use led elsewhere](508-connections-that-open-on-first-use.md)
+- 509 [A log format came without its filter](509-a-log-format-without-its-filter.md)
+- 510 [An import saw a later value of a variable](510-an-import-saw-a-later-variable.md)
+- 511 [A module that is used as a value sends all its globals](511-a-module-as-a-value-sends-everything.md)
+- 512 [A dict that `exec` had had killed every worker](512-a-dict-that-exec-had-killed-workers.md)
+- 513 [A launch ran the program's `__getattr__` and `__class__`](513-a-launch-ran-the-programs-hooks.md)
+- 514 [A module with a class of its own was refused](514-a-module-with-a-class-of-its-own.md)
+- 515 [An object that delegates could not be loaded](515-objects-that-delegate.md)
+- 516 [Paths in a large program stalled each state](516-paths-stalled-each-state.md)
+- 517 [Many small objects of a library stalled each worker](517-many-small-objects-stalled-workers.md)
+- 518 [Paths inside other values kept the client's folder](518-paths-inside-other-values.md)
+- 519 [A worker skipped set-ups that the client had made](519-set-ups-that-a-worker-skipped.md)
+- 520 [A database behind its cursor lacked the client's rows](520-a-database-behind-its-cursor.md)
+- 521 [A cached array was computed afresh](521-cached-arrays.md)
+- 522 [An unrelated variable refused a connection](522-an-unrelated-variable-refused-a-connection.md)
+- 523 [A folder and an address that the import noted](523-a-folder-and-an-address-from-the-import.md)
 - 530 [A key outlived a debugged script's embedded cluster](530-keys-across-embedded-clusters.md)
 - 531 [Three things of a script's that did not travel rightly](531-typed-dicts-dispatchers-and-spawned-generators.md)
 - 532 [A worker's copy of an object removed the client's file](532-a-copy-was-finalised.md)
+- 533 [A changed copy's `__del__` removed the client's files](533-a-changed-copy-removed-the-clients-files.md)
+- 534 [Equal closures still shared their changes, if a task made them or they were large](534-equal-closures-of-a-task.md)
+- 535 [Tasks drew the same numbers from an unseeded argument](535-an-unseeded-argument.md)
+- 536 [`__init_subclass__` entered a script's class twice](536-a-hook-acted-twice.md)
+- 537 [An expression ran a paused task's signal handler](537-an-expression-ran-a-handler.md)
+- 538 [A uvloop that a task imported as it ran timed out in a pause](538-a-late-uvloop.md)
+- 539 [A captured ref in an array of objects was never freed](539-a-ref-in-an-array.md)
+- 540 [`Page[int]` was another class in a task](540-a-generic-model.md)
+- 541 [A replay lost a ref that a module kept](541-a-replay-lost-a-modules-ref.md)
+- 542 [Setting a marked task's clock swallowed its alarm](542-setting-a-clock-swallowed-an-alarm.md)
+- 543 [Breakpoints were passed in silence in a subprocess](543-breakpoints-in-a-subprocess.md)
+- 544 [A task's result had the script's old constants](544-an-older-results-constants.md)
+- 545 [A script's `NewType` failed its task](545-a-scripts-newtype.md)
+- 546 [A module's marker was another object when a task returned it](546-a-returned-marker.md)
+- 547 [A task could not pickle an object of the script's](547-pickle-in-a-task.md)
+- 548 [A script's cached settings were made afresh in a task](548-a-scripts-cached-settings.md)
+- 549 [Beside loguru, each expression printed a traceback](549-a-fork-hook-in-an-expression.md)
+- 550 [A condition in a generator expression stopped its task falsely](550-a-condition-in-a-generator-expression.md)
+- 551 [A stop on raise showed in the error's attributes](551-a-stop-showed-in-the-error.md)
 - 560 [A wait for a future let the next result meet its deadline](560-a-deadline-after-a-future.md)
 - 561 [What a pause still decides](561-what-a-pause-still-decides.md)
 - 562 [A saved job that changed owner in a pause missed its deadline](562-a-new-owners-count.md)
+- 563 [A pause in a client's `get` let the next meet its deadline](563-a-clients-next-deadline.md)
+- 564 [A `get` on a pool's thread let the next result meet its deadline](564-a-deadline-after-a-pools-get.md)
+- 565 [Two tests of holds failed under load](565-two-tests-that-failed-under-load.md)
+- 566 [Eight fixes that each broke another program](566-eight-fixes-that-broke-another-program.md)
+- 567 [A pause timed out a parent that ran a task at each turn of its poll](567-a-poll-that-ran-a-task-at-each-turn.md)
 - 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
 - 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
 - 592 [The only large node, away or draining](592-the-only-large-node.md)
@@ -432,6 +483,20 @@ The numbers have gaps, and are not in order of time.
 - 596 [`SIGTERM` with no leader, and output that missed the log](596-a-drain-with-no-leader-and-a-log.md)
 - 597 [Captured refs were never freed](597-captured-refs-were-never-freed.md)
 - 598 [A pause ran production out of memory](598-a-pause-ran-production-out-of-memory.md)
+- 599 [An earlier attempt's job repeated a paused task](599-an-earlier-attempts-job.md)
+- 600 [A caught backup's original started the same call](600-a-caught-backup.md)
+- 601 [An evicted node started a saved job of its own](601-an-evicted-owner-started-its-job.md)
+- 602 [A leftover retried a task that had been adopted](602-a-leftover-retried-an-adopted-task.md)
+- 603 [A parentless retry copied a task that had been adopted before the attach](603-a-copy-of-a-task-adopted-before-the-attach.md)
+- 604 [A paused task that had printed a ref ran twice](604-a-printed-ref.md)
+- 605 [An adoption forgave a child's timeout in a wait, and charged one in a `submit`](605-a-timeout-in-a-wait.md)
+- 606 [An adopted task whose ref had been dropped timed out](606-an-adoption-with-no-result.md)
+- 607 [An adopted task was charged for waiting on a frozen client](607-a-wait-for-a-frozen-client.md)
+- 608 [A second step stopped work that had just been let go](608-two-steps-at-a-stale-pause.md)
+- 609 [A backup's job was paused, and the original's child submitted it again](609-a-top-level-backups-job.md)
+- 612 [A failed attempt's child stopped beside its copy](612-a-late-report-of-a-failed-top.md)
+- 613 [A retry waited for a lost node beside an idle one](613-a-retry-waited-beside-an-idle-node.md)
+- 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
 - 650 [Queued module states filled the client](650-queued-states-filled-the-client.md)
 - 651 [`stop_on_raise` passed a failure that had stopped nowhere](651-a-failure-that-never-stopped.md)
 - 652 [A breakpoint on a loop of one line was tested once](652-a-loop-on-one-line.md)
@@ -442,3 +507,17 @@ The numbers have gaps, and are not in order of time.
 - 657 [Expanding a console's result failed, or showed another value](657-expanding-a-consoles-result.md)
 - 658 [numba's `cache=True` failed on another machine, or ran old code](658-numbas-cache.md)
 - 659 [A poll that gave up in a pause timed out the paused task's ancestor](659-a-poll-that-gave-up-was-charged.md)
+- 660 [A task timed out while its argument's library was imported](660-an-arguments-import-timed-out.md)
+- 661 [A task's closures filled its node](661-a-tasks-closures-filled-its-node.md)
+- 662 [A fast client waited for a slow one's upload](662-a-fast-client-waited-for-a-slow-one.md)
+- 663 [A result with no room failed other tasks](663-a-result-with-no-room.md)
+- 664 [A cancel stopped at a node that had left](664-a-cancel-below-a-node-that-had-left.md)
+- 665 [A task outlived its client's shutdown](665-work-outlived-its-client.md)
+- 666 [A node with no thread to spare crashed](666-no-thread-to-spare.md)
+- 667 [`> /dev/stderr` emptied the node's log](667-a-redirection-emptied-the-log.md)
+- 668 [A table of shards kept a draining node](668-a-table-of-shards-kept-a-draining-node.md)
+- 669 [A cancel was lost with its task's node](669-a-cancel-was-lost-with-a-node.md)
+- 670 [A marked task that hung in loading never timed out](670-a-marked-task-hung-in-loading.md)
+- 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
+- 672 [A future that frees a slot (open)](672-a-future-that-frees-a-slot.md)
+- 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
