@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from multiprocessing import shared_memory
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -325,3 +326,18 @@ def test_a_stop_where_it_is_raised_leaves_no_trace_in_an_error(session):
     ref = launch(session, route)
     session.wait(PATIENCE).resume()
     assert hopstep.get(ref, timeout=PATIENCE) == plain
+
+
+def test_an_expression_does_not_call_the_tasks_own_import(make_cluster):
+    @hopstep.remote
+    def refuses():
+        with mock.patch("builtins.__import__", side_effect=ImportError) as patched:
+            km = 21  # @refusing
+        return km, patched.call_count
+
+    make_cluster(1)
+    with Session() as s:
+        stop, ref = stop_at(s, "refusing", refuses)
+        assert stop.eval("(lambda: 1 + 1)()") == "2"
+        stop.resume()
+        assert hopstep.get(ref, timeout=PATIENCE) == (21, 0)

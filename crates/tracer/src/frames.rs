@@ -8,6 +8,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use pyo3::{ffi, intern};
 
+use crate::inspect::known::import;
 use crate::inspect::known::{is_builtin, is_export};
 use crate::{ThreadHandle, fast_locals};
 
@@ -171,7 +172,7 @@ pub(crate) fn instance_dict<'py>(object: &Bound<'py, PyAny>) -> Option<Bound<'py
 fn roots(py: Python<'_>) -> PyResult<&(String, String)> {
     static ROOTS: PyOnceLock<(String, String)> = PyOnceLock::new();
     let folder = |module: &str| -> PyResult<String> {
-        let mut file: String = py.import(module)?.getattr("__file__")?.extract()?;
+        let mut file: String = import(py, module)?.getattr("__file__")?.extract()?;
         file.truncate(file.rfind('/').map_or(0, |slash| slash + 1));
         Ok(file)
     };
@@ -213,7 +214,7 @@ impl<'py> Live<'py> {
 
     /// For a suspended frame: whether that is at a `yield`, and not an `await`. Its `RESUME` says so.
     pub fn is_at_yield(&self) -> PyResult<bool> {
-        let resume: u8 = self.0.py().import("opcode")?.getattr("opmap")?.get_item("RESUME")?.extract()?;
+        let resume: u8 = import(self.0.py(), "opcode")?.getattr("opmap")?.get_item("RESUME")?.extract()?;
         let bytecode: Vec<u8> = self.code().0.getattr("co_code")?.extract()?;
         let mut next = bytecode.chunks(2).skip(self.offset()? as usize / 2).take(2);
         Ok(next.any(|instruction| instruction[0] == resume && instruction[1] & 3 == 1))
@@ -406,6 +407,6 @@ fn awaiting(awaited: Bound<'_, PyAny>) -> Option<(Bound<'_, PyAny>, &'static str
         return is_builtin(&awaited, &["coroutine"]).then_some((awaited, "cr"));
     }
     // No attribute gives its generator.
-    let held = awaited.py().import("gc").ok()?.call_method1("get_referents", (awaited,)).ok()?;
+    let held = import(awaited.py(), "gc").ok()?.call_method1("get_referents", (awaited,)).ok()?;
     Some((held.get_item(0).ok().filter(|it| is_builtin(it, &["async_generator"]))?, "ag"))
 }

@@ -7,7 +7,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple};
 
-use crate::inspect::known::loaded;
+use crate::inspect::known::{import, loaded};
 
 thread_local! {
     static DEPTH: Cell<u32> = const { Cell::new(0) };
@@ -33,7 +33,7 @@ pub(crate) struct Quiet<'py> {
 
 impl<'py> Quiet<'py> {
     pub fn begin(py: Python<'py>) -> PyResult<Self> {
-        let warnings = loaded(py, "warnings").map_or_else(|| py.import("warnings"), Ok)?;
+        let warnings = loaded(py, "warnings").map_or_else(|| import(py, "warnings"), Ok)?;
         let filters = warnings.getattr(intern!(py, "filters"))?.cast_into::<PyList>()?;
         let silence = (intern!(py, "ignore"), OnQuietThread, py.get_type::<PyWarning>(), py.None(), 0);
         let silence = silence.into_pyobject(py)?;

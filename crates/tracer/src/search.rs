@@ -10,6 +10,7 @@ use pyo3::sync::PyOnceLock;
 
 use crate::frames::{Live, View, address, stack_from};
 use crate::host::send;
+use crate::inspect::known::import;
 use crate::mode::{Anchor, Mode, Position, Stride};
 use crate::names::FullNames;
 use crate::state::{self, State, Thread};
@@ -257,7 +258,8 @@ fn is_running(py: Python<'_>, anchor: &Anchor) -> bool {
 pub(crate) fn label_context(py: Python<'_>) -> PyResult<()> {
     let is_ours = |(_, anchor): &(StepId, Anchor)| anchor.coroutine(py).is_some() && is_running(py, anchor);
     let Some((step, _)) = step_into(py).filter(is_ours) else { return Ok(()) };
-    let make = || py.import("_contextvars")?.call_method1("ContextVar", ("hopstep_step",)).map(Bound::unbind);
+    let make =
+        || import(py, "_contextvars")?.call_method1("ContextVar", ("hopstep_step",)).map(Bound::unbind);
     LINE_OF.get_or_try_init(py, make)?.call_method1(py, "set", (step.0,)).map(drop)
 }
 

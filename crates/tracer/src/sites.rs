@@ -10,6 +10,7 @@ use pyo3::types::{PyBytes, PyDict};
 
 use crate::frames::{Code, Live, Origin, Shared, share};
 use crate::guard::unseen;
+use crate::inspect::known::import;
 use crate::names::is_named;
 use crate::source::{Statement, Statements};
 
@@ -140,7 +141,7 @@ impl Layout {
     fn of(code: &Code<'_>) -> PyResult<Self> {
         static NAMES: PyOnceLock<Vec<String>> = PyOnceLock::new();
         let py = code.0.py();
-        let names = NAMES.get_or_try_init(py, || py.import("opcode")?.getattr("opname")?.extract())?;
+        let names = NAMES.get_or_try_init(py, || import(py, "opcode")?.getattr("opname")?.extract())?;
         let bytecode = code.0.getattr("co_code")?.cast_into::<PyBytes>()?;
         let operations: Vec<&str> =
             bytecode.as_bytes().iter().step_by(2).map(|op| &*names[*op as usize]).collect();
@@ -220,7 +221,7 @@ impl Layout {
         let is_on_line = |offset| self.stretches[..stretch(offset)].last().is_some_and(|it| it.line == line);
         let (mut jumps, mut before) = (Vec::<(i64, i64)>::new(), String::new());
         for instruction in
-            code.0.py().import("dis")?.call_method1("get_instructions", (&code.0,))?.try_iter()?
+            import(code.0.py(), "dis")?.call_method1("get_instructions", (&code.0,))?.try_iter()?
         {
             let instruction = instruction?;
             let name: String = instruction.getattr("opname")?.extract()?;

@@ -9,6 +9,7 @@ use pyo3::types::{PyDict, PyList};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::guard::unseen;
+use crate::inspect::known::import;
 use crate::quiet::Quiet;
 
 const PYCF_ONLY_AST: u32 = 0x400;
@@ -19,7 +20,7 @@ static PARSED: Mutex<FxHashMap<String, Arc<Statements>>> = Mutex::new(FxHashMap:
 /// The text that `file` was loaded from. It is empty if there is none.
 pub(crate) fn text(py: Python<'_>, file: &str, globals: Option<&Bound<'_, PyDict>>) -> PyResult<String> {
     let _unseen = unseen();
-    let lines: Vec<String> = py.import("linecache")?.call_method1("getlines", (file, globals))?.extract()?;
+    let lines: Vec<String> = import(py, "linecache")?.call_method1("getlines", (file, globals))?.extract()?;
     Ok(lines.concat().trim_start_matches('\u{feff}').to_owned())
 }
 
@@ -27,7 +28,7 @@ pub(crate) fn text(py: Python<'_>, file: &str, globals: Option<&Bound<'_, PyDict
 pub(crate) fn parse<'py>(py: Python<'py>, text: &str, mode: &str) -> PyResult<Bound<'py, PyAny>> {
     // Parsing warns, as of `'\d'`.
     let _quiet = Quiet::begin(py)?;
-    py.import("builtins")?.call_method1("compile", (text, "<expression>", mode, PYCF_ONLY_AST, true))
+    import(py, "builtins")?.call_method1("compile", (text, "<expression>", mode, PYCF_ONLY_AST, true))
 }
 
 /// What the engineer calls "the line": simple statements that share lines, or a compound statement's header.

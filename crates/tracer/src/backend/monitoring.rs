@@ -12,6 +12,7 @@ use super::Needs;
 use crate::events::{self, Event};
 use crate::frames::{Shared, address};
 use crate::guard::is_active;
+use crate::inspect::known::import;
 use crate::state;
 
 /// The ids that CPython assigns to no kind of tool, then the one for debuggers.
@@ -36,7 +37,7 @@ struct Api {
 fn api(py: Python<'_>) -> PyResult<&Api> {
     static API: PyOnceLock<Api> = PyOnceLock::new();
     API.get_or_try_init(py, || {
-        let monitoring = py.import("sys")?.getattr("monitoring")?;
+        let monitoring = import(py, "sys")?.getattr("monitoring")?;
         let event = |name: &str| monitoring.getattr("events")?.getattr(name)?.extract::<u32>();
         let named = [
             ("PY_START", wrap_pyfunction!(on_start, py)?),

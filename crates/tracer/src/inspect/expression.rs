@@ -12,6 +12,7 @@ use super::statements;
 use super::syntax::Node;
 use crate::frames::Scope;
 use crate::guard::unseen;
+use crate::inspect::known::import;
 use crate::quiet::Quiet;
 use crate::source;
 
@@ -70,7 +71,7 @@ impl Expression {
                 implied.imported(py, word).map(|value| names.set_item(word, value)).transpose()?;
             }
         }
-        py.import("builtins")?.call_method1("eval", (self.input.text.trim(), names))
+        import(py, "builtins")?.call_method1("eval", (self.input.text.trim(), names))
     }
 }
 

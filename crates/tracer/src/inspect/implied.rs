@@ -9,6 +9,7 @@ use pyo3::types::{PyDict, PyString, PyType};
 use super::in_place::{Failure, Outcome};
 use super::known::{export, loaded};
 use crate::frames::instance_dict;
+use crate::inspect::known::import;
 
 pub(crate) struct Implied {
     /// Otherwise the name stands for the class.
@@ -45,7 +46,7 @@ impl Implied {
 
     /// Only for the sandbox, as it imports.
     pub fn imported<'py>(&self, py: Python<'py>, name: &str) -> Option<Bound<'py, PyAny>> {
-        self.home(name).map(|(module, _)| py.import(module));
+        self.home(name).map(|(module, _)| import(py, module));
         self.in_place(&PyString::new(py, name))?.ok()
     }
 }

@@ -12,6 +12,7 @@ use super::display::type_name;
 use super::expression::{namespace, printed};
 use super::known::is_builtin;
 use crate::frames::{Code, Scope};
+use crate::inspect::known::import;
 use crate::source;
 
 const MAX_NAME_BYTES: usize = 64 << 20;
@@ -43,8 +44,8 @@ pub(crate) fn names<'py>(py: Python<'py>, scope: &Scope, input: &Input) -> PyRes
 /// A function that was defined at the prompt sees the frame's names as they are now, not as they were pickled.
 fn load<'py>(pickle: &[u8], frames: &Bound<'py, PyDict>) -> PyResult<Bound<'py, PyAny>> {
     let py = frames.py();
-    let file = py.import("_io")?.call_method1("BytesIO", (PyBytes::new(py, pickle),))?;
-    let unpickler = py.import("pickle")?.call_method1("Unpickler", (file,))?;
+    let file = import(py, "_io")?.call_method1("BytesIO", (PyBytes::new(py, pickle),))?;
+    let unpickler = import(py, "pickle")?.call_method1("Unpickler", (file,))?;
     let value = unpickler.call_method0("load")?;
     for part in unpickler.getattr("memo")?.call_method0("copy")?.cast::<PyDict>()?.values() {
         if is_builtin(&part, &["function"]) && Code(part.getattr("__code__")?).file()? == PROMPT {
@@ -55,7 +56,7 @@ fn load<'py>(pickle: &[u8], frames: &Bound<'py, PyDict>) -> PyResult<Bound<'py, 
 }
 
 pub(crate) fn pickle(value: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
-    let pickle = value.py().import("hopstep._pickler")?.call_method1("dumps", (value,))?;
+    let pickle = import(value.py(), "hopstep._pickler")?.call_method1("dumps", (value,))?;
     Ok(pickle.cast::<PyBytes>()?.as_bytes().to_vec())
 }
 
@@ -65,7 +66,7 @@ pub(crate) fn run<'py>(
     scope: &Scope,
     input: &Input,
 ) -> PyResult<(Option<Bound<'py, PyAny>>, Outcome)> {
-    let (builtins, names) = (py.import("builtins")?, names(py, scope, input)?);
+    let (builtins, names) = (import(py, "builtins")?, names(py, scope, input)?);
     let before = names.copy()?;
     let tree = source::parse(py, input.text.trim(), "exec")?;
     let body = tree.getattr("body")?.cast_into::<PyList>()?;
@@ -81,7 +82,7 @@ pub(crate) fn run<'py>(
     last.as_ref().map(|_| body.del_item(body.len() - 1)).transpose()?;
     evaluate(&tree, "exec")?;
     let as_expression =
-        |last: Bound<'py, PyAny>| py.import("_ast")?.call_method1("Expression", (last.getattr("value")?,));
+        |last: Bound<'py, PyAny>| import(py, "_ast")?.call_method1("Expression", (last.getattr("value")?,));
     let value = last.map(|last| evaluate(&as_expression(last)?, "eval")).transpose()?;
     Ok((value, changes(scope, input, &before, &names)?))
 }

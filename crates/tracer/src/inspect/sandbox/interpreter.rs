@@ -8,6 +8,7 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyCFunction};
 
+use crate::inspect::known::import;
 const HARMLESS_DEVICES: [&str; 3] = ["/dev/null", "/dev/zero", "/dev/urandom"];
 
 /// The global generator of `random`, and its state.
@@ -15,8 +16,8 @@ pub(super) type Dice<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>);
 
 /// Before the fork. An error if the job has not imported `random`.
 pub(super) fn random_state(py: Python<'_>) -> PyResult<Dice<'_>> {
-    let generator = py.import("sys")?.getattr("modules")?.get_item("random")?.getattr("_inst")?;
-    let state = py.import("_random")?.getattr("Random")?.call_method1("getstate", (&generator,))?;
+    let generator = import(py, "sys")?.getattr("modules")?.get_item("random")?.getattr("_inst")?;
+    let state = import(py, "_random")?.getattr("Random")?.call_method1("getstate", (&generator,))?;
     Ok((generator, state))
 }
 
@@ -32,15 +33,15 @@ pub(super) fn revive(py: Python<'_>, dice: Option<Dice<'_>>, ids: [u32; 2]) -> P
     unsafe { ffi::PySys_SetObject(c"unraisablehook".as_ptr(), ignore.as_ptr()) };
     // SAFETY: this is a fresh child whose forking thread held Python's lock and the import lock.
     unsafe { ffi::PyOS_AfterFork_Child() };
-    py.import("sys")?.setattr("unraisablehook", hook)?;
+    import(py, "sys")?.setattr("unraisablehook", hook)?;
     // `random` has just reseeded itself, but an expression should draw what the task would.
     if let Some((generator, state)) = dice {
-        py.import("_random")?.getattr("Random")?.call_method1("setstate", (generator, state))?;
+        import(py, "_random")?.getattr("Random")?.call_method1("setstate", (generator, state))?;
     }
     for (name, id) in ["getpid", "getppid"].into_iter().zip(ids) {
-        py.import("os")?.setattr(name, PyCFunction::new_closure(py, None, None, move |_, _| id)?)?;
+        import(py, "os")?.setattr(name, PyCFunction::new_closure(py, None, None, move |_, _| id)?)?;
     }
-    let (sys, signal, io) = (py.import("sys")?, py.import("_signal")?, py.import("_io")?);
+    let (sys, signal, io) = (import(py, "sys")?, import(py, "_signal")?, import(py, "_io")?);
     let output = io.call_method(
         "TextIOWrapper",
         (io.call_method1("FileIO", (1, "w", false))?, "utf-8", "backslashreplace"),
@@ -64,7 +65,7 @@ fn refuse_streams(event: &str, arguments: &Bound<'_, PyAny>) -> PyResult<()> {
     if event != "open" {
         return Ok(());
     }
-    let path = arguments.py().import("os")?.call_method1("fsdecode", (arguments.get_item(0)?,));
+    let path = import(arguments.py(), "os")?.call_method1("fsdecode", (arguments.get_item(0)?,));
     let Ok(path) = path.and_then(|path| path.extract::<PathBuf>()) else { return Ok(()) };
     let is_stream = path.metadata().is_ok_and(|found| !found.is_file() && !found.is_dir());
     if is_stream && !HARMLESS_DEVICES.map(Path::new).contains(&path.as_path()) {
@@ -79,7 +80,8 @@ pub(crate) fn within<T>(
     limit: Duration,
     work: impl FnOnce() -> PyResult<T>,
 ) -> Option<PyResult<T>> {
-    let set_timer = |time: Duration| py.import("_signal")?.call_method1("setitimer", (0, time.as_secs_f64()));
+    let set_timer =
+        |time: Duration| import(py, "_signal")?.call_method1("setitimer", (0, time.as_secs_f64()));
     let result = set_timer(limit).and_then(|_| work());
     let late = set_timer(Duration::ZERO).and_then(|_| py.check_signals());
     let is_interrupt = |error: &PyErr| error.is_instance_of::<PyKeyboardInterrupt>(py);

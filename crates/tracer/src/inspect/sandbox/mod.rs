@@ -23,6 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::frames::Scope;
+use crate::inspect::known::import;
 use crate::{guard, interrupts};
 
 pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(3);
@@ -92,7 +93,7 @@ impl Child {
     ) -> PyResult<Self> {
         // The copy's `PyOS_AfterFork_Child` expects to hold this lock. Taking it may let other threads run,
         // so the socket comes after it: no other fork must inherit the copy's end.
-        let imports = py.import("_imp")?;
+        let imports = import(py, "_imp")?;
         imports.call_method0("acquire_lock")?;
         let forked = scope().and_then(|scope| {
             let (dice, pools) =
