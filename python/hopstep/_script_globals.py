@@ -7,7 +7,7 @@ import itertools
 import sys
 import threading
 import weakref
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any
@@ -25,6 +25,7 @@ _serials: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
 # For a function that came in a task's result: the constants that the client gave that task.
 _sent: weakref.WeakKeyDictionary[FunctionType, dict[str, object]] = weakref.WeakKeyDictionary()
 _CONSTANTS = (str, int, float, bool, bytes, type(None))
+_CONTAINERS = (list, dict, set, defaultdict, Counter, deque)
 _READER = (lambda: loaded).__code__
 
 
@@ -62,10 +63,24 @@ def fill(function: FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -
             if name not in script.names or script.lent.get(name, turn.number) != turn.number:
                 turn.check(name_of_global(name))
                 script.names[name], script.lent[name] = value, turn.number
+                (script.empty.add if _is_empty(value) else script.empty.discard)(name)
         slots["__globals__"] = {}
     elif (script := getattr(loaded, "script", None)) and script.names is function.__globals__:
         script.constants |= {k: v for k, v in slots["__globals__"].items() if type(v) in _CONSTANTS}
+        script.empty |= {k for k, v in slots["__globals__"].items() if _is_empty(v)}
     cloudpickle._function_setstate(function, (attributes, slots))
+
+
+def _is_empty(value: Any) -> bool:
+    return type(value) in _CONTAINERS and not value
+
+
+def _given_constants(function: FunctionType) -> dict[str, object]:
+    """With `()` for a container that came empty."""
+    turn = _turns.current()
+    if turn and turn.script and turn.script.names is function.__globals__:
+        return _constants.among(as_they_came(function)) | dict.fromkeys(turn.script.empty, ())
+    return {}
 
 
 def as_they_came(function: FunctionType) -> dict[str, object]:
@@ -78,7 +93,7 @@ def as_they_came(function: FunctionType) -> dict[str, object]:
 def reduce_for_result(function: FunctionType, reduced: Any) -> object:
     """In a task. The reader takes its launch's constants where the client has changed them."""
     make, args, (attributes, slots), *_ = reduced
-    sent = _sent.get(function) or _constants.among(as_they_came(function))
+    sent = _sent.get(function) or _given_constants(function)
     if sent := {name: it for name, it in sent.items() if name in slots["__globals__"]}:
         return make, args, (attributes, slots, sent), None, None, _fill_from_result
     return reduced
@@ -88,6 +103,13 @@ def _fill_from_result(function: FunctionType, state: tuple[Any, Any, dict[str, o
     attributes, slots, sent = state
     newer = _constants.newer(function.__globals__.get("__file__"), sent)
     slots["__globals__"] |= newer
+    turn = _turns.current()
+    ours = turn.script.names if turn and turn.script else {}
+    if ours.get("__file__") == function.__globals__.get("__file__"):
+        # The result's task has put nothing in it, so the reader's own is as good, and stays one.
+        for name, value in slots["__globals__"].items():
+            if sent.get(name) == () and _is_empty(value) and type(ours.get(name)) is type(value):
+                slots["__globals__"][name] = ours[name]
     _sent[function] = sent | newer
     cloudpickle._function_setstate(function, (attributes, slots))
 

@@ -13,6 +13,8 @@ class Script:
         self.lent: dict[str, int] = {}
         # Those that the function came with, if they were constants.
         self.constants: dict[str, object] = {}
+        # The containers that came empty.
+        self.empty: set[str] = set()
 
 
 class Turn:

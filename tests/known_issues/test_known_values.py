@@ -36,16 +36,17 @@ def test_a_task_and_the_method_of_anothers_result_share_the_scripts_globals(run)
     run("""
         import hopstep
 
-        BOOKED = []
+        BOOKED = 0
 
         class Order:
             def book(self):
-                BOOKED.append(1)
+                global BOOKED
+                BOOKED += 1
 
         @hopstep.remote
         def book(order):
             order.book()
-            return len(BOOKED)
+            return BOOKED
 
         assert hopstep.get(book.remote(hopstep.remote(lambda: Order()).remote())) == 1
     """)

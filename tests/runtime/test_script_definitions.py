@@ -821,3 +821,30 @@ def test_a_scripts_cached_settings_are_the_clients_and_its_connections_the_worke
         settings.cache_clear()
         assert hopstep.get(look.remote()) == (False, "key")
     """)
+
+
+def test_a_task_and_the_method_of_anothers_result_fill_one_container(run):
+    run("""
+        import hopstep
+
+        BOOKED, FITTED, PENDING = [], {}, ["old"]
+
+        class Order:
+            def book(self):
+                BOOKED.append(1)
+                return FITTED, PENDING
+
+        @hopstep.remote
+        def fit():
+            FITTED["rate"] = 2
+            PENDING.clear()
+            return Order()
+
+        @hopstep.remote
+        def book(order):
+            FITTED, PENDING
+            return order.book(), len(BOOKED)
+
+        same = hopstep.remote(lambda order: order)
+        assert hopstep.get(book.remote(same.remote(fit.remote()))) == (({"rate": 2}, []), 1)
+    """)
