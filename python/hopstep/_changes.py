@@ -66,13 +66,17 @@ class _Given:
 
 
 def _load(
-    pickled: bytes, refs: list[object], refusals: dict[str, str], constants: _constants.Changes
+    pickled: bytes,
+    refs: list[object],
+    refusals: dict[str, str],
+    constants: _constants.Changes | None = None,
 ) -> None:
+    """A job that was saved earlier has no `constants`."""
     if turn := _turns.current():
         if pickled:
             pickle.loads(pickled)
         turn.changes = _Given(pickled, refs, refusals, constants)
-        turn.refusals, turn.constants = refusals, constants
+        turn.refusals, turn.constants = refusals, constants or {}
 
 
 def given() -> object:
