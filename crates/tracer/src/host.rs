@@ -83,6 +83,9 @@ impl ThreadHandle {
         // SAFETY: a thread state is only deleted under Python's lock, which this thread holds.
         unsafe {
             let first = living(PyInterpreterState_ThreadHead(ffi::PyInterpreterState_Get()));
+            // One is made without it, and 3.11 lists it before filling it in. Looking for a thread that cannot exist
+            // takes the list's lock, and so waits until `first` is whole.
+            ffi::PyThreadState_SetAsyncExc(-1, std::ptr::null_mut());
             let states = std::iter::successors(first, |state| living(PyThreadState_Next(*state)));
             states.map(|state| Self(state as usize)).collect()
         }
