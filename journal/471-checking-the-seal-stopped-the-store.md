@@ -14,3 +14,6 @@ Writing the stamp before the commit would also have closed the gap between the t
 So was trusting a store because this same process had it open before: an operator may restore over a store that has failed.
 
 **Tests.** In `tests/control/test_shortages.py`: `test_saving_goes_on_while_callers_take_every_descriptor` and `test_a_chmod_on_a_full_disk_leaves_the_store_its_own`. The case with no free inode was checked only with the tester's script.
+
+**The fix first went too far.** Another tester deleted a store's folder under a running voter. The check's error had been what ended the replica and had it copied again. Now the voter ran on with unlinked files, as 0.4.0's does, and three such deletions lost every result.
+The check now looks for the store's two files, and their absence alone ends the replica: `test_stores_that_are_deleted_under_running_voters_are_copied_again`.

@@ -23,3 +23,5 @@ Now a measurement carries its age, and counts for a task only if it began after 
 | Never lend | Production that has `memory=` then waits for every pause, which is the older bug and the commoner case |
 | The resume waits for the borrowers | A borrower may run for hours, or wait for the paused task. A detach must free a task at once, and the parents that lent theirs wake on other nodes |
 | End the borrower, and charge no retry | It would run twice, also with `max_retries=0` |
+
+The second fix has a cost that a tester found: a parent that polls its paused child, and sleeps in between, is never in a wait, so it lends nothing (`test_a_parent_that_polls_a_paused_child_lends_its_memory`). 0.4.0 did not lend it either. It was kept, as that parent runs, and may fill its reservation at any moment.

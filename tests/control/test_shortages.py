@@ -99,6 +99,20 @@ def test_saving_goes_on_while_callers_take_every_descriptor(make_machines):
     assert "has failed" not in machines.said("n0")
 
 
+def test_stores_that_are_deleted_under_running_voters_are_copied_again(make_machines):
+    machines = make_machines(3)
+    machines.found()
+    result = machines.order("paid")
+    for name in machines.names:
+        store = machines.store(name)
+        eventually(lambda store=store: list(store.glob("mark-*")), PATIENCE)
+        shutil.rmtree(store)
+        eventually(lambda store=store: list(store.glob("mark-*")), PATIENCE, "a new, whole store")
+    machines.kill()
+    machines.start(*machines.names)
+    assert machines.order("paid") == result
+
+
 def test_a_chmod_on_a_full_disk_leaves_the_store_its_own(make_machines, tmp_path):
     machines = make_machines(1)
     (tmp_path / "n0").mkdir()

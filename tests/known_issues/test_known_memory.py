@@ -1,4 +1,4 @@
-"""An open bug: the memory that a paused task has lent is not given back before it resumes."""
+"""Open bugs in lending the memory that paused work has reserved."""
 
 import time
 
@@ -32,3 +32,26 @@ def test_a_resumed_task_has_the_memory_that_it_reserved(make_cluster, tmp_path):
         eventually(lambda: lines(tmp_path / "filled"), PATIENCE)
         stop.resume()
         expect(outcome(lambda: result([ref, production]), OutOfMemoryError), [650, 650])
+
+
+@pytest.mark.debugger
+@known("a task that is not blocked may fill its reservation at any moment, so it lends none")
+def test_a_parent_that_polls_a_paused_child_lends_its_memory(make_cluster):
+    @hopstep.remote
+    def child():
+        pass
+
+    @hopstep.remote(memory=700 << 20)
+    def parent():
+        ref = child.remote()
+        while not hopstep.wait([ref], timeout=0)[0]:
+            time.sleep(0.05)
+
+    make_cluster(1, 4, memory="1G")
+    with new_session() as session:
+        ref, stop = stop_in(session, "child", parent)
+        production = hopstep.remote(memory=700 << 20)(abs).remote(-2)
+        is_done = bool(hopstep.wait([production], timeout=4)[0])
+        stop.resume()
+        assert result([ref, production]) == [None, 2]
+    expect(is_done, True)

@@ -428,6 +428,9 @@ impl Replica {
         loop {
             let voters_changed_at = self.raft_membership().log_id().map_or(0, |id| id.index);
             let marked = self.store.mark(&format!("{run:016x}-{voters_changed_at}")).await;
+            if self.store.is_deleted().await {
+                return Err(io::Error::other("its files have been deleted"));
+            }
             // The store itself is open and sound, so a shortage of descriptors or room must not end it.
             let renewed = marked.and(self.store.renew_seal().await);
             if let (Err(why), false) = (&renewed, std::mem::replace(&mut has_failed, renewed.is_err())) {
