@@ -19,3 +19,6 @@ As hopstep is imported, it undoes the seeding of each `Random` among the script'
 **What changes for a right program.** One that restores an unseeded numpy generator's state between two launches, so that both have the same numbers, must pass two copies.
 
 **Tests.** `test_tasks_draw_different_numbers_from_an_unseeded_argument` and `test_workers_draw_different_numbers_from_a_generator_older_than_the_import`.
+
+**It caused two bugs,** which a model found in testing the change. A generator seeded from an MD5 looks unseeded, so its second task drew other numbers in each run. numpy's new seed now comes from the state and the count of launches, and repeats.
+And each launch asked again whether it was unseeded, which can search the heap: 12 ms for 0.08. The answer is now kept while the state stands.

@@ -6,6 +6,7 @@ Copies of one would give every worker the same numbers, where the program expect
 import collections
 import functools
 import gc
+import hashlib
 import pickle
 import pkgutil
 import random
@@ -26,8 +27,9 @@ _MOST_GIVEN = 1024
 # By id. Nothing in their state tells them from seeded ones.
 _unseeded: weakref.WeakValueDictionary[int, random.Random] = weakref.WeakValueDictionary()
 _seeded: weakref.WeakValueDictionary[int, random.Random] = weakref.WeakValueDictionary()
-# By id: the latest that launches were given, each with a hash of its state then.
-_given: collections.OrderedDict[int, tuple[object, int]] = collections.OrderedDict()
+# By id: the latest that launches were given, each with its state then, how often that has
+# been repeated, and whether it is unseeded.
+_given: collections.OrderedDict[int, tuple[object, bytes, int, bool]] = collections.OrderedDict()
 
 
 def watch_seeds() -> None:
@@ -95,31 +97,39 @@ def reduce(generator: Any, is_held_by_code: bool, is_argument: bool) -> object:
     for module, name in ("random", "_inst"), ("numpy.random.mtrand", "_rand"):
         if generator is getattr(sys.modules.get(module), name, None):
             return pkgutil.resolve_name, (f"{module}:{name}",)
-    has_copies = is_held_by_code or (is_argument and _was_given(generator))
-    if not has_copies or not is_unseeded(generator):
-        return NotImplemented
+    if is_held_by_code:
+        return _anew(generator, None) if is_unseeded(generator) else NotImplemented
+    seed = _next_seed(generator) if is_argument else None
+    return NotImplemented if seed is None else _anew(generator, seed)
+
+
+def _anew(generator: Any, seed: bytes | None) -> object:
     if isinstance(generator, random.Random):
         return type(generator), ()
-    return _new_of_numpy, (type(generator), type(generator._bit_generator))
+    return _new_of_numpy, (type(generator), type(generator._bit_generator), seed)
 
 
-def _was_given(generator: Any) -> bool:
-    """Whether an earlier launch had it in this state, which a plain call would have moved on."""
+def _next_seed(generator: Any) -> bytes | None:
+    """If it is unseeded and an earlier launch had it in this state, which a plain call moves on.
+
+    numpy's may only look unseeded, so this comes from its state, and is the same in each run.
+    """
     if type(generator) not in kinds():
-        return False
+        return None
     is_numpys = type(generator) is not random.Random
-    state = hash(
-        pickle.dumps(generator._bit_generator.state) if is_numpys else generator.getstate()
-    )
-    _, before = _given.pop(id(generator), (None, None))
-    _given[id(generator)] = generator, state
+    state = pickle.dumps(generator._bit_generator.state if is_numpys else generator.getstate())
+    _, before, count, is_renewed = _given.pop(id(generator), (None, None, 0, False))
+    count = count + 1 if state == before else 0
+    # That can be slow to tell.
+    is_renewed = is_unseeded(generator) if count == 1 else count > 1 and is_renewed
+    _given[id(generator)] = generator, state, count, is_renewed
     if len(_given) > _MOST_GIVEN:
         _given.popitem(last=False)
-    return state == before
+    return hashlib.blake2b(b"%d" % count + state, digest_size=16).digest() if is_renewed else None
 
 
-def _new_of_numpy(kind: type, bits: type) -> object:
-    return kind(bits())
+def _new_of_numpy(kind: type, bits: type, seed: bytes | None = None) -> object:
+    return kind(bits(seed and int.from_bytes(seed)))
 
 
 def is_unseeded(generator: Any) -> bool:

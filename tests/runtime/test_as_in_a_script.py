@@ -125,6 +125,7 @@ def test_tasks_draw_different_numbers_from_an_unseeded_argument(run):
         # A seed that is computed looks like the system's.
         made = lambda: default_rng(int("8C3C010CB4754C905776BDAC5EE7501", 16))
         assert [draws(made(), 1) for _ in range(3)] == [[made().random()]] * 3
+        assert draws(made()) == draws(made())
     """)
 
 
