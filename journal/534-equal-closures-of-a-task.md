@@ -17,3 +17,6 @@
 **Cost** (not measured). A closure over mutable data that a task makes is stored and loaded for each such task, even if it equals the last one.
 
 **Tests.** `test_equal_closures_share_nothing_wherever_they_are_made` and `test_a_new_closure_with_equal_variables_is_adopted`.
+
+**It made ordinary parents ten times slower,** which a model found in testing the change. Each defined a child over an equal list of 20,000 numbers, and took 23 ms for 1.3, as each child was a new function.
+A task now numbers only the closures that are all but sure to be changed, as for large ones. So its other equal closures share again.

@@ -48,7 +48,9 @@ def of_function(function: FunctionType, variables: list[object]) -> list[Edition
     if "<" in function.__code__.co_qualname:
         own = *variables, *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
         is_needed = any(map(_is_empty, own)) or _assigns_nonlocal(function)
-        if not is_needed and all(issubclass(type(it), _FIXED) for it in own):
+        # Each run of a parent makes its closures again, and a new function is slow to start.
+        is_left = _core.installed_bundle() or all(issubclass(type(it), _FIXED) for it in own)
+        if not is_needed and is_left:
             return []
     elif _core.installed_bundle():
         return []

@@ -113,19 +113,26 @@ def test_a_copy_that_a_task_has_changed_leaves_the_clients_lease(run):
 
 
 @pytest.mark.xfail(strict=True, reason="to number it would upload the table for each launch")
-def test_two_large_equal_closures_share_nothing(make_cluster, write_script):
-    script = write_script("""
+@pytest.mark.parametrize(
+    ("size", "call"), [(200_000, "count()"), (1, "hopstep.get(hopstep.remote(count).remote())")]
+)
+def test_two_large_equal_closures_share_nothing(make_cluster, write_script, size, call):
+    """So it is with small ones that a task makes."""
+    script = write_script(f"""
         import hopstep
 
         def make():
-            table = [0.0] * 200_000
+            table = [0.0] * {size}
 
             def add():
                 table[0] += 1
                 return table[0]
             return add
 
-        assert [hopstep.get(hopstep.remote(make()).remote()) for _ in range(2)] == [1, 1]
+        def count():
+            return [hopstep.get(hopstep.remote(make()).remote()) for _ in range(4)]
+
+        assert {call} == [1] * 4
     """)
     run_script(script, cluster=make_cluster(1, 1, connect=False))
 
