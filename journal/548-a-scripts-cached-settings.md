@@ -11,3 +11,6 @@ To send every value would have broken programs that run today. A connection cann
 **What is left.** Those are made afresh, and so are the entries of a function with parameters, so a change to one is missed.
 
 **Test.** `test_a_scripts_cached_settings_are_the_clients_and_its_connections_the_workers`.
+
+**It caused a bug,** which a model found in testing the change. A getter that also set a library up no longer ran in the worker. Its first call there now runs it, as before, and gives the client's value in place of the new one.
+`test_a_scripts_cached_getter_still_sets_a_library_up` shows it.

@@ -29,6 +29,7 @@ from hopstep import (
 
 _CODE = (FunctionType, type, ModuleType)
 CACHED: type = type(functools.cache(print))
+_CLIENTS = "_hopstep_value"
 _DISPATCHER: Any = functools.singledispatch(print)
 
 
@@ -38,7 +39,11 @@ def _reduce_cached(cached: Any) -> tuple[object, ...]:
 
 
 def _new_cache(parameters: dict[str, Any]) -> object:
-    cached: Any = functools.lru_cache(**parameters)(lambda *a, **k: cached.__wrapped__(*a, **k))
+    def call(*args: object, **keywords: object) -> object:
+        value = cached.__wrapped__(*args, **keywords)
+        return vars(cached).pop(_CLIENTS, value)
+
+    cached: Any = functools.lru_cache(**parameters)(call)
     return cached
 
 
@@ -52,9 +57,14 @@ def _reduce_getter(cached: Any, value: object) -> tuple[object, ...]:
 
 
 def _fill_getter(cached: Any, state: tuple[Callable[..., object], object]) -> None:
-    cached.__wrapped__ = lambda: state[1]
-    cached()
+    """The first call still runs the function, which may set a library up, but gives that value."""
+
+    def clear() -> None:
+        vars(cached).pop(_CLIENTS, None)
+        type(cached).cache_clear(cached)
+
     _fill_cache(cached, state[0])
+    vars(cached).update({_CLIENTS: state[1], "cache_clear": clear})
 
 
 def _reduce_dispatcher(dispatcher: Any) -> tuple[object, ...]:

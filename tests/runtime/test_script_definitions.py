@@ -848,3 +848,25 @@ def test_a_task_and_the_method_of_anothers_result_fill_one_container(run):
         same = hopstep.remote(lambda order: order)
         assert hopstep.get(book.remote(same.remote(fit.remote()))) == (({"rate": 2}, []), 1)
     """)
+
+
+def test_a_scripts_cached_getter_still_sets_a_library_up(run):
+    run("""
+        import functools, mimetypes, hopstep
+
+        @functools.cache
+        def settings():
+            mimetypes.add_type("text/x-rate", ".rate")
+            return {"name": "old"}
+
+        @hopstep.remote
+        def look(is_cleared):
+            if is_cleared:
+                settings.cache_clear()
+            return settings()["name"], mimetypes.guess_type("a.rate")[0]
+
+        settings()["name"] = "new"
+        assert hopstep.get(look.remote(False)) == ("new", "text/x-rate")
+        settings()["name"] = "newer"
+        assert hopstep.get(look.remote(True)) == ("old", "text/x-rate")
+    """)
