@@ -8,6 +8,6 @@
 
 To pickle only the subscript would be shorter, but the pickler cannot tell which classes the reader will have filled by then. To enter the copy in the cache needs pydantic's private names.
 
-**What is left.** In a cycle, such as a parameter whose method names a global `Page[Stop]`, the copy still differs from a new subscript. An attribute that the client sets on `Page[int]` itself does not travel.
+**What is left.** In a cycle, such as a parameter whose method names a global `Page[Stop]`, the copy still differs from a new subscript. So does one on which the program has set an attribute. At first that attribute was lost, which a model found in testing the change; such a class is now copied as before.
 
 **Test.** `test_a_generic_model_is_one_class_for_its_parameters`.

@@ -110,7 +110,12 @@ def reduce(cls: type) -> tuple[Any, ...]:
 def _subscript(cls: type) -> tuple[Any, ...]:
     """The class that pydantic makes for `Page[int]` has no name. A process must have only one."""
     generic = vars(cls).get("__pydantic_generic_metadata__")
-    return (generic["origin"], *generic["args"]) if generic and generic["origin"] else ()
+    # Only a copy has the attributes that the program has set on it.
+    if not (generic and generic["origin"]) or not all(
+        it.startswith(("_", "model_")) for it in vars(cls)
+    ):
+        return ()
+    return generic["origin"], *generic["args"]
 
 
 def _subscribe(origin: Any, *args: object) -> Any:

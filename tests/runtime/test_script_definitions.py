@@ -870,3 +870,13 @@ def test_a_scripts_cached_getter_still_sets_a_library_up(run):
         settings()["name"] = "newer"
         assert hopstep.get(look.remote(True)) == ("old", "text/x-rate")
     """)
+
+
+def test_an_attribute_that_is_set_on_a_generic_model_travels(run):
+    script = """
+    import hopstep
+
+    Page.LIMIT, Page[int].LIMIT = 1, 4
+    assert hopstep.get(hopstep.remote(lambda it: it.LIMIT).remote(Page[int](item=1))) == 4
+    """
+    run(PAGES + script)
