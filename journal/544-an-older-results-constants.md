@@ -16,3 +16,6 @@ Only constants are sent, as they load nothing and keep nothing alive. Whole clas
 **Cost** (not measured). A launch that is given a ref compares each such constant. Once one has changed, those launches pickle their arguments twice.
 
 **Test.** `test_an_older_result_has_the_constants_that_the_client_has_assigned_since`.
+
+**What the next tester found** (model-made). A renewed constant can stand beside an old table, which gave an `IndexError` where the answer had been stale. A counter that both sides add to has only the client's count.
+With 100 classes of 10 constants, launches that are given a ref fell from 60,000 a second to 8,000. The fix is kept, as a sweep that silently repeats its first answer is commoner and worse. `test_an_older_result_has_a_constant_and_a_table_of_one_moment` is expected to fail.

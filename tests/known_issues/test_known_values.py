@@ -184,3 +184,20 @@ def test_a_change_to_an_entry_of_a_scripts_cache_reaches_a_task(run):
         rates("oslo")["km"] = 2
         assert hopstep.get(hopstep.remote(lambda: rates("oslo")).remote()) == {"km": 2}
     """)
+
+
+@pytest.mark.xfail(strict=True, reason="the constant is renewed, and the container is not")
+def test_an_older_result_has_a_constant_and_a_table_of_one_moment(run):
+    run("""
+        import hopstep
+
+        LANE, TABLE = 0, [1]
+
+        class Order:
+            def price(self):
+                return TABLE[LANE]
+
+        ref = hopstep.remote(lambda: Order()).remote()
+        LANE, TABLE = 1, [1, 2]
+        assert hopstep.get(hopstep.remote(lambda order: order.price()).remote(ref)) == 2
+    """)
