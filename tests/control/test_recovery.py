@@ -12,8 +12,9 @@ import time
 
 import pytest
 
+import hopstep
 from support import HOPSTEP, PATIENCE, eventually, examples, run_hopstep
-from support.machines import order
+from support.machines import connected, order
 
 WAITS = "waiting for a majority of the voters with their own stores|no other node is left to ask"
 TOKEN = r"--accept-data-loss=[0-9a-f]{8}"
@@ -558,3 +559,26 @@ def test_the_manuals_steps_for_shrinking(operator):
     operator.follow("Shrink")
     assert order(operator.file, "paid") == result
     assert operator.voters() == ["n0", "n1", "n2"]
+
+
+def test_the_manuals_steps_for_shrinking_while_jobs_are_being_saved(operator, tmp_path):
+    def link(chain, number):
+        if (tmp_path / "enough").exists():
+            (tmp_path / f"chain {chain}").write_text(str(number))
+        else:
+            hopstep.submit(link, chain, number + 1, key=f"{chain} {number + 1}")
+        return number
+
+    with connected(operator.file):
+        for chain in range(8):
+            hopstep.submit(link, chain, 0, key=f"{chain} 0")
+    operator.follow("Shrink")
+    assert operator.voters() == ["n0", "n1", "n2"]
+    (tmp_path / "enough").touch()
+    with connected(operator.file):
+        for chain in range(8):
+            end = tmp_path / f"chain {chain}"
+            last = int(eventually(lambda end=end: end.exists() and end.read_text()))
+            for number in {0, last // 2, last}:
+                again = hopstep.submit(lambda: None, key=f"{chain} {number}")
+                assert again.result(PATIENCE) == number
