@@ -15,6 +15,7 @@ import threading
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextvars import ContextVar
+from pathlib import PurePath
 from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
@@ -33,7 +34,7 @@ from hopstep import (
 )
 from hopstep._contents import Contents, Left, Unset
 from hopstep._core import Shape
-from hopstep._fingerprint import fingerprint
+from hopstep._fingerprint import fingerprint, is_small_data
 from hopstep._unshipped import Unshipped
 
 Path = list[str]
@@ -76,6 +77,10 @@ class _State:
         # For each module, the later ones that are imported before it is filled.
         self.declarers: dict[str, list[str]] = {}
         self.settings: _settings.Settings | None = None
+        # A check of each variable that the client inherited, and its code names.
+        self.inherited: dict[str, int] = {}
+        # By id: the module and the name of those of the worker's own objects that are globals.
+        self.names: dict[int, tuple[str, str]] = {}
         self.is_prepared = False
         # For each section that has been loaded, what later ones hold too.
         self.shared: dict[str, tuple[object, ...]] = {}
@@ -109,7 +114,9 @@ def install(
     early: dict[str, list[_early.Change]],
     settings: _settings.Settings | None,
     _generation: int,
+    inherited: dict[str, int] | None = None,
 ) -> None:
+    _state.inherited = inherited or {}
     _state.sections, _state.islands, _state.refs = sections, islands, refs
     _state.imported, _state.at_home, _state.settings = set(imported), at_home, settings
     _state.early, _state.declarers = early, declarers
@@ -329,6 +336,8 @@ def _find(path: Path | None) -> Any:
         return Unset
     name, *steps = path
     found = _core.find_made(name, sys.modules.get(name) or importlib.import_module(name), steps)
+    if found and len(steps) == 1:
+        _state.names[id(found[0])] = name, steps[0][1:]
     return found[0] if found else Unset
 
 
@@ -605,13 +614,74 @@ def _only_changed(holder: object, keys: Any, items: Any, changes: set[str]) -> t
     return list(merged), list(merged.values())
 
 
+def _differing_variables() -> set[str]:
+    """Those that the client only inherited, and that an import has found otherwise here."""
+    if differing := set(_variables.differing(_state.inherited)):
+        bundled = {
+            it: vars(sys.modules[it]).get("__loader__") for it in _state.imported & {*sys.modules}
+        }
+        _sources.read_again(
+            {
+                name: it.get_source(name) or ""
+                for name, it in bundled.items()
+                if hasattr(it, "get_source")
+            }  # type: ignore[union-attr]
+        )
+    return differing
+
+
+def _from_inherited(
+    module: ModuleType, theirs: dict[str, Any], changes: list[str]
+) -> dict[str, Any]:
+    """Beside `env_vars`, what the import made from another variable is still the client's."""
+    ours, found = vars(module), {}
+    names = [it for it in theirs if f".{it}" not in changes and _differs(ours.get(it), theirs[it])]
+    differing = _differing_variables() if names else set()
+    for name in names if differing else ():
+        behind = _sources.variables_behind(module.__name__, name)
+        if others := ", ".join(sorted(behind & differing)):
+            found[name] = (
+                theirs[name]
+                if behind.isdisjoint(_variables.fixed)
+                else Unshipped(
+                    f"{module.__name__}.{name} is made from one of the env_vars and from {others}, "
+                    "which is not the client's on this node: put that in env_vars too"
+                )
+            )
+    return found
+
+
+def _steps_from_inherited(holder: object, theirs: Contents) -> list[str]:
+    """The same for a global's entries and attributes. One that is made from both is the worker's."""
+    if not (name := _state.names.get(id(holder))):
+        return []
+    ours = _by_step(_contents.read(holder))
+    steps = [step for step, it in _by_step(theirs).items() if _differs(ours.get(step), it)]
+    differing = _differing_variables() if steps else set()
+    behind = {it: _sources.variables_behind_step(*name, it) for it in steps if differing}
+    return [step for step, it in behind.items() if it & differing and not it & _variables.fixed]
+
+
+def _by_step(contents: Contents) -> dict[str, object]:
+    pairs = zip(contents.keys or (), contents.items or (), strict=False)
+    attributes = {f".{name}": it for name, it in (contents.variables | contents.fields).items()}
+    return attributes | {f"[{key!r}]": it for key, it in pairs if type(key) is str}
+
+
+def _differs(ours: object, theirs: object) -> bool:
+    is_plain = all(is_small_data(it, 0) or issubclass(type(it), PurePath) for it in (ours, theirs))
+    return is_plain and ours != theirs
+
+
 def fill_module(
     name: str, variables: dict[str, Any], changes: list[str], _subclasses: object
 ) -> None:
     module = sys.modules[name]
-    _contents.set_variables(
-        module, _less_unchanged(variables, changes) if _variables.imports_differ() else variables
-    )
+    if _variables.imports_differ():
+        variables = _less_unchanged(variables, changes) | _from_inherited(
+            module, variables, changes
+        )
+    _contents.set_variables(module, variables)
     _state.filled[id(module)], _state.globals[id(module)] = module, list(variables)
 
 
@@ -622,6 +692,10 @@ def fill(holder: Any, filling: tuple[Any, ...]) -> None:
     if _variables.imports_differ() and (
         id(holder) in _state.taken or issubclass(type(holder), type)
     ):
+        changes = [
+            *changes,
+            *_steps_from_inherited(holder, Contents(keys, items, variables, fields)),
+        ]
         variables, fields = _less_unchanged(variables, changes), _less_unchanged(fields, changes)
         keys, items = _only_changed(holder, keys, items, set(changes))
     if keys and items and OwnElse in set(map(type, items)):

@@ -52,6 +52,11 @@ _home: str | None = None
 _this_thread = threading.local()
 
 
+def inherited() -> set[str]:
+    """The variables that are still as the process found them."""
+    return {os.fsdecode(name) for name, it in _inherited.items() if _store.get(name) is it}
+
+
 def note_import(name: str) -> None:
     _locales.note_import(name)
     _set_before[name] = {k: it for k, it in _store.copy().items() if it is not _inherited.get(k)}

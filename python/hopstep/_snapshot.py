@@ -33,6 +33,7 @@ from hopstep import (
     _settings,
     _sources,
     _unshipped,
+    _variables,
 )
 from hopstep._contents import Contents, Left, Unset
 from hopstep._core import Shape
@@ -409,7 +410,7 @@ def pack(
     """`modules` are all that the client has imported. `objects` are in reach, and its code mentions
     `names`, and leads by name to the modules `named`.
     `patches` are what the program has put in libraries, under names that are in reach."""
-    _sources.read_again()
+    _sources.read_again(_core.imported_texts())
     snapshot, sections = None, list[Section]()
     is_deep, failures = False, dict[tuple[str, str], Exception]()
     while patches or any(it[2] is not None for it in modules):
@@ -449,6 +450,7 @@ def pack(
         {it: _early.found_by(it, it in connecting) for it in sorted(imported | connecting)},
         settings,
         generation,
+        _variables.checks(_sources.quoted_words() & _settings.inherited() if snapshot else ()),
     )
     return state, moving
 

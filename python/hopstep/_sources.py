@@ -126,6 +126,21 @@ def variables_behind(module: str, name: str) -> set[str]:
     return _program.variables_behind((module, f"{name}.*"))
 
 
+def variables_behind_step(module: str, name: str, step: str) -> set[str]:
+    """The same, for one attribute or entry of it."""
+    return _program.variables_behind((module, name + "." + step.strip(".[]'")))
+
+
+def quoted_words() -> set[str]:
+    return {it for text in _program.texts.values() for it in _quoted_words(text)}
+
+
+@functools.lru_cache(4096)
+def _quoted_words(text: str) -> set[str]:
+    reads = "environ" in text or "getenv" in text
+    return set(re.findall(r"[\"'](\w+)[\"']", text) if reads else ())
+
+
 def may_differ(module: str, name: str) -> bool:
     """Whether another process's import is likely to give a global another value or order."""
     return _program.leads_to(_BY_CHANCE, (module, f"{name}.*"))
@@ -403,10 +418,10 @@ class _Program:
 _program = _Program({})
 
 
-def read_again() -> None:
-    """Before each state."""
+def read_again(texts: dict[str, str]) -> None:
+    """Before each state, or in a worker before a question."""
     global _program
-    if (texts := _core.imported_texts()) != _program.texts:
+    if texts != _program.texts:
         _program = _Program(texts)
 
 

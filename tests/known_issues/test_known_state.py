@@ -82,9 +82,9 @@ PROGRAMS = [
     ),
     known(
         "import values beside env_vars",
-        "once an import reads one of the env_vars, all import values are the worker's",
-        "print(call(lambda: m.RATE, runtime_env={'env_vars': {'MODE': 'a'}}))",
-        "import os\nMODE, RATE = os.environ.get('MODE'), os.environ.get('RATE')",
+        "once an import reads one of the env_vars, what is no plain value is the worker's",
+        "print(call(lambda: m.RATES, runtime_env={'env_vars': {'MODE': 'a'}}))",
+        "import os\nMODE = os.environ.get('MODE')\nRATES = os.environ.get('RATE', '').split()",
     ),
     known(
         "object that a launch could reach",

@@ -586,3 +586,28 @@ atexit.register(TMP.cleanup)
 def f(): pathlib.Path(TMP.name, "rows").write_text(FILE.read_text() + " task")
 def look(): return FILE.read_text()"""
     assert run(ENDING.format("m.FILE.write_text('client')"), "", {"m": module}) == "client task\n"
+
+
+@pytest.mark.parametrize(
+    ("module", "wanted"),
+    [
+        ("DB = getenv('DB')\nRATE = getenv('RATE')\ndef f(): return DB, RATE", "('prod', '7')"),
+        (
+            "ALL = {'db': getenv('DB'), 'rate': getenv('RATE')}\nf = lambda: [*ALL.values()]",
+            "['prod', '7']",
+        ),
+        (
+            "class C:\n    DB = getenv('DB')\n    RATE = getenv('RATE')\nf = lambda: (C.DB, C.RATE)",
+            "('prod', '7')",
+        ),
+        ("URL = getenv('DB', '') + getenv('RATE', '')\ndef f(): return str(URL)", "and from RATE"),
+    ],
+)
+def test_beside_env_vars_other_variables_are_still_the_clients(run, module, wanted):
+    script = (
+        "import m\nf = hopstep.remote(runtime_env={'env_vars': {'DB': 'prod'}})(lambda: m.f())\n"
+    )
+    script += (
+        "try:\n    print(hopstep.get(f.remote()))\nexcept RuntimeError as error:\n    print(error)"
+    )
+    assert wanted in run(script, "", {"m": f"from os import getenv\n{module}"})
