@@ -108,7 +108,7 @@ class Snapshot:
         self._libraries = _core.LibraryGlobals()
         self._classes = [it for it in objects if _core.shape_of(it) == Shape.CLASS]
         self.by_address = {str(id(it)): it for it in self._classes if _core.origin_of(it)}
-        self._names = names
+        self._names, self._objects = names, {id(it): it for it in objects}
         self._code = _unshipped.Code(
             [it for it in objects if type(it) is FunctionType], names, set(_core.pickled_names())
         )
@@ -335,6 +335,8 @@ class Snapshot:
             self.screen.attributes(holder, attributes, path, changes)
             for name, formula in _hashes.kept_in(holder, attributes).items():
                 attributes[name] = formula
+        if origin and (addresses := keys or (type(holder) is set and items)):
+            self._translate(addresses, path[-1][1:])
         packed: object = keys, items
         if items and len(items) > 100 and set(map(type, items + (keys or []))) <= CONSTANTS:
             values = items + (keys or [])
@@ -344,6 +346,12 @@ class Snapshot:
         elif items and self.screen.error_of(packed):
             packed = self.screen.items(holder, Contents(keys, items, {}, {}), path, changes)
         return packed, variables, fields, list(changes)
+
+    def _translate(self, keys: list[Any], name: str) -> None:
+        """A key that is the `id()` of an object in reach is that of the worker's."""
+        is_one = type(keys[0]) is int and keys[0] in self._objects
+        if is_one and _sources.is_keyed_by_address(name):
+            keys[:] = [Call(id, self._objects[it]) if it in self._objects else it for it in keys]
 
     def cached(self, wrapper: Any) -> list[tuple[_caches.Arguments, object]] | None:
         """Its entries, less any connection. `None` if the worker's own stand."""

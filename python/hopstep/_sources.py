@@ -131,6 +131,17 @@ def variables_behind_step(module: str, name: str, step: str) -> set[str]:
     return _program.variables_behind((module, name + "." + step.strip(".[]'")))
 
 
+def is_keyed_by_address(name: str) -> bool:
+    """Whether it looks something up in a container of this name by `id()`."""
+    return any(_looks_up(text, name) for text in _program.texts.values() if "id(" in text)
+
+
+def _looks_up(text: str, name: str) -> bool:
+    name, key = re.escape(name), r"id\([\w.]+\)"
+    ways = rf"\b{name}\[{key}\](?! *=[^=])|\b{name}\.get\({key}|\b{key} (not )?in [\w.]*\b{name}\b"
+    return bool(re.search(ways, text))
+
+
 def quoted_words() -> set[str]:
     return {it for text in _program.texts.values() for it in _quoted_words(text)}
 

@@ -63,9 +63,9 @@ PROGRAMS = [
     ),
     known(
         "key that is an address",
-        "an id() travels as the number that it is in the client",
-        "print(call(lambda: m.NAMES.get(id(m.ONE))))",
-        "ONE = []\nNAMES = {id(ONE): 'one'}",
+        "an id() travels as the number that it is in the client, unless it is plainly a key",
+        "print(call(lambda: m.NAMES.get((id(m.ONE), 'name'))))",
+        "ONE = []\nNAMES = {(id(ONE), 'name'): 'one'}",
     ),
     known(
         "library's own state",

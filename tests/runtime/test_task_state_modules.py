@@ -401,6 +401,17 @@ SAME = [
         "def f(): return AT == ctypes.addressof(BUFFER)",
     ),
     program(
+        "keys that are addresses",
+        "import m\nm.ALL.append([])\nm.NAMES[id(m.ALL[1])] = 'two'\nprint(call(m.f))",
+        m="ALL = [[]]\nNAMES, SEEN = {id(ALL[0]): 'one'}, {id(ALL[0])}\n"
+        "def f(): return [(NAMES.get(id(it)), id(it) in SEEN) for it in ALL]",
+    ),
+    program(
+        "addresses that serve as numbers",
+        "import m\nprint(call(m.f, id(m.ONE)))",
+        m="ONE, ALL = [5], {}\nALL[id(ONE)] = ONE\ndef f(number): return ALL[number]",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
