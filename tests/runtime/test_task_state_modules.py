@@ -412,6 +412,13 @@ SAME = [
         m="ONE, ALL = [5], {}\nALL[id(ONE)] = ONE\ndef f(number): return ALL[number]",
     ),
     program(
+        "object that is let go of and collected",
+        "import gc, m\ncall(lambda: m.ONE is None)\nm.ONE = None\ngc.collect()\nprint('after')\n"
+        "print(call(lambda: m.ONE))",
+        m="import os\nclass A:\n    def __del__(self):\n"
+        "        if 'RATE' in os.environ:\n            print('ended')\nONE = A()",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",

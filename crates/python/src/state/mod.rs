@@ -32,6 +32,7 @@ use hopstep_protocol::{Blob, BlobId, ObjectId};
 pub use origins::{note_import_began, record, record_late, reloads};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use reach::Watches;
 pub use reach::{Scope, note_pickled, watch_by_value};
 pub use watch::Watch;
@@ -40,11 +41,14 @@ use crate::link::Link;
 use crate::refs::ObjectRef;
 use crate::{bundle, imported, pickling};
 
+const OLDEST_GENERATION: u8 = 2;
+
 /// Rises whenever more comes within the reach of tasks, or a module is imported.
 static EPOCH: AtomicU64 = AtomicU64::new(0);
 /// Rises with each change in reach. A reset to an equal value must not meet what earlier tasks have made of that.
 static GENERATION: AtomicU64 = AtomicU64::new(0);
 static LATEST: Mutex<Option<Arc<Latest>>> = Mutex::new(None);
+static COLLECTS: PyOnceLock<()> = PyOnceLock::new();
 /// In a worker: the refs in its state.
 static INSTALLED: OnceLock<Vec<Py<ObjectRef>>> = OnceLock::new();
 
@@ -155,6 +159,10 @@ pub fn code(py: Python<'_>, scope: Option<&Scope>) -> PyResult<(Arc<Code>, Optio
                 }
                 None => Code { blob: bundle.clone(), captured: Vec::new() },
             });
+            COLLECTS.get_or_try_init(py, || {
+                let callback = wrap_pyfunction!(release_outdated, py)?;
+                imported!(py, "gc", "callbacks")?.call_method1("append", (callback,)).map(drop)
+            })?;
             clears::watch(py, reached.watched())?;
             let watches = reached.into_watches();
             let (bundle, settings) = (bundle.id, settings.unbind());
@@ -164,6 +172,18 @@ pub fn code(py: Python<'_>, scope: Option<&Scope>) -> PyResult<(Arc<Code>, Optio
             return Ok((code, values));
         }
     }
+}
+
+/// For `gc.callbacks`. An outdated state's watches hold what the program has let go of.
+#[pyfunction]
+fn release_outdated(py: Python<'_>, phase: &str, details: &Bound<'_, PyAny>) -> PyResult<()> {
+    if phase == "start" && details.get_item("generation")?.eq(OLDEST_GENERATION)? {
+        let outdated = LATEST.lock().take_if(|it| it.watches.show_rebinding(py));
+        if outdated.is_some() {
+            reset();
+        }
+    }
+    Ok(())
 }
 
 /// As the client exits, so that its objects are finalised as they would be without hopstep.

@@ -275,9 +275,14 @@ impl Watches {
             || self.objects.have_changed(py, scope)?)
     }
 
+    /// Whether a module's global has been given another object. It runs no Python.
+    pub fn show_rebinding(&self, py: Python<'_>) -> bool {
+        !self.globals.iter().all(|part| part.is_current(py, false))
+    }
+
     /// Whether the program has put another object anywhere in reach.
     pub fn show_assignment(&self, py: Python<'_>) -> bool {
-        !self.globals.iter().all(|part| part.is_current(py, false)) || self.objects.have_been_assigned(py)
+        self.show_rebinding(py) || self.objects.have_been_assigned(py)
     }
 }
 
