@@ -56,6 +56,37 @@ PROGRAMS = [
         "import functools\n@functools.cache\ndef rate(lane): return {'km': 1}",
     ),
     known(
+        "database in memory behind an engine",
+        "its pages are looked for only in a connection or a cursor of sqlite3",
+        "m.run('insert into t values (1)')\nprint(call(lambda: m.run('select x from t')))",
+        "import sqlalchemy\nENGINE = sqlalchemy.create_engine('sqlite://')\ndef run(text):\n"
+        "    with ENGINE.begin() as it:\n        rows = it.exec_driver_sql(text)\n"
+        "        return rows.returns_rows and len(rows.all())\nrun('create table t (x)')",
+    ),
+    known(
+        "code that a task unpickles",
+        "no code in reach names it, so the globals that it reads stay at home",
+        "import pickle\nm.RATE = 9\nsaved = pickle.dumps(m.rate)\n"
+        "print(call(lambda: pickle.loads(saved)()))",
+        "RATE = 1\ndef rate(): return RATE",
+    ),
+    known(
+        "variable that is first set after an import",
+        "a worker's import has each variable that the client had not set by then",
+        "os.environ['TABLE'] = 'south'\n"
+        "print(call(lambda: m.DB.execute('select name from sqlite_master').fetchall()))",
+        "import os, sqlite3\nDB, name = sqlite3.connect(''), os.getenv('TABLE', 'north')\n"
+        "DB.execute(f'create table {name} (x)')",
+    ),
+    known(
+        "cached set-up with two effects",
+        "one that has added to the program's state does not run again",
+        "m.f()\nprint(call(m.f))",
+        "import functools, mimetypes\nROWS = []\n@functools.cache\n"
+        "def set_up(): ROWS.append(1); mimetypes.add_type('a/b', '.r')\n"
+        "def f(): return set_up(), ROWS, mimetypes.guess_type('a.r')",
+    ),
+    known(
         "module that is only looked for",
         "a worker has imported only what its tasks have needed",
         "print(call(lambda name='m': name in sys.modules))",
@@ -179,3 +210,14 @@ def test_a_set_of_shipped_files_is_in_the_nodes_copy(make_cluster, write_script)
     script += "print(call(lambda: m.HERE + '/a.csv' in m.ALL))"
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
     assert done.stdout == "True\n"
+
+
+@pytest.mark.xfail(strict=True, reason="a module that may have changed another is imported first")
+def test_a_worker_imports_only_what_its_task_needs(make_cluster, write_script):
+    write_script("ROWS = []", "m.py")
+    write_script("import m, os\nm.ROWS.append(1)\nos.late = True\ndef f(): pass", "late.py")
+    script = (
+        "import late\ncall(late.f, max_calls=1)\nprint(call(lambda: (m.ROWS, hasattr(os, 'late'))))"
+    )
+    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
+    assert done.stdout == "([1], False)\n"
