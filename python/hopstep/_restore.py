@@ -28,6 +28,7 @@ from hopstep import (
     _early,
     _hashes,
     _leaving,
+    _outputs,
     _settings,
     _sources,
     _variables,
@@ -149,6 +150,8 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
     _prepare()
     with contextlib.ExitStack() as stack:
         if name in _state.imported and not getattr(_this_thread, "is_importing", False):
+            if _state.settings and _state.settings.outputs:
+                stack.enter_context(_outputs.spared(_state.settings.outputs))
             stack.enter_context(_outermost())
         if name in _state.imported and _needs_guard(module):
             stack.enter_context(_guarded())
@@ -652,7 +655,7 @@ def _from_inherited(
 
 
 def _steps_from_inherited(holder: object, theirs: Contents) -> list[str]:
-    """The same for a global's entries and attributes. One that is made from both is the worker's."""
+    """The same for a global's entries and attributes. One made from both is the worker's."""
     if not (name := _state.names.get(id(holder))):
         return []
     ours = _by_step(_contents.read(holder))

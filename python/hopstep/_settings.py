@@ -11,7 +11,7 @@ import warnings
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from hopstep import _caches, _core, _locales, _logging, _options, _variables
+from hopstep import _caches, _core, _locales, _logging, _options, _outputs, _variables
 
 _DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
 _DEFAULT_TRAPS = ["DivisionByZero", "InvalidOperation", "Overflow"]
@@ -82,6 +82,7 @@ class Settings(NamedTuple):
     options: dict[_options.Key, bytes] | None = None
     # By module: what its import found in the variables that the program has since set again.
     earlier_variables: dict[str, dict[bytes, bytes | None]] | None = None
+    outputs: list[_outputs.File] | None = None
 
 
 def stores() -> list[object]:
@@ -135,6 +136,7 @@ def describe() -> Settings | None:
         _locales.describe(),
         _options.describe(),
         {module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))},
+        _outputs.describe(),
     )
     return settings if any(settings) else None
 

@@ -625,7 +625,21 @@ def test_beside_env_vars_other_variables_are_still_the_clients(run, module, want
     script = (
         "import m\nf = hopstep.remote(runtime_env={'env_vars': {'DB': 'prod'}})(lambda: m.f())\n"
     )
-    script += (
-        "try:\n    print(hopstep.get(f.remote()))\nexcept RuntimeError as error:\n    print(error)"
-    )
+    script += "try:\n    print(hopstep.get(f.remote()))\nexcept RuntimeError as it:\n    print(it)"
     assert wanted in run(script, "", {"m": f"from os import getenv\n{module}"})
+
+
+@pytest.mark.parametrize(
+    "opened",
+    [
+        "open(PATH, 'w')",
+        "pathlib.Path(PATH).open('w')",
+        "logging.FileHandler(PATH, mode='w').stream",
+    ],
+)
+def test_a_workers_import_does_not_empty_the_clients_file(run, opened):
+    module = f"import logging, pathlib\nPATH = __file__ + '.out'\nOUT = {opened}\n"
+    module += "def f(row='task'): print(row, file=OUT, flush=True)\nprint('head', file=OUT)\n"
+    module += "def look(): return open(PATH).read().split()"
+    script = ENDING.format("m.f('client')")
+    assert run(script, "", {"m": module}) == "['head', 'client', 'task']\n"
