@@ -15,6 +15,8 @@
 | Any flag beside any call of a library | `if not done: shutil.rmtree(OUT)` would run again in each worker |
 | Run the getter in the worker, and still give the client's value | The same, and a model would load twice |
 
+**It caused a bug,** which a model found in reading it again. `config.enable_debug()` has the same shape, and its setting stayed at home. A flag that other code reads now travels: "setting that is set like such a flag".
+
 **What is left.** A set-up of a library that gives a computed value, or whose call has another name.
 
 **Tests.** From "cached logger" to "flag that is set after", in `tests/runtime/test_task_state_modules.py`.

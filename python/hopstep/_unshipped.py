@@ -10,7 +10,7 @@ import itertools
 import threading
 from collections import defaultdict
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any, NoReturn
+from typing import NoReturn
 
 from hopstep import _core, _sources
 
@@ -115,22 +115,17 @@ class Code:
         return None
 
     def run_once_by(self, holder: object, flag: str) -> list[FunctionType]:
-        """Those that read this flag, and set it."""
+        """Those that read this flag and set it, unless other code goes by it too."""
         is_module = issubclass(type(holder), ModuleType)
-        cls: Any = holder if issubclass(type(holder), type) else type(holder)
-        methods = {
-            id(getattr(it, "__func__", it))
-            for each in cls.__mro__
-            for it in vars(each).values()
-            if type(it) in (FunctionType, classmethod)
-        }
-        return [
-            it
-            for it in self._users.get(flag, ())
-            if (it.__globals__ is vars(holder) if is_module else id(it) in methods)
-            and flag
-            in _set_to_true(it) & _stored_and_loaded(it, "GLOBAL" if is_module else "ATTR")[1]
-        ]
+        users = [it for it in self._users.get(flag, ()) if _is_called(it, self._names)]
+        uses = {it: _stored_and_loaded(it, "GLOBAL" if is_module else "ATTR") for it in users}
+        found = [it for it in users if flag in _set_to_true(it) & uses[it][1]]
+        # Such as a thread's loop.
+        started = {name for it in found for name in it.__code__.co_names}
+        others = [it for it in users if flag not in uses[it][0] and it.__name__ not in started]
+        if others or flag in self._read_by_script:
+            return []
+        return [it for it in found if not is_module or it.__globals__ is vars(holder)]
 
     def set_beside(self, holder: object, name: str) -> set[str]:
         """What those that use this attribute set."""

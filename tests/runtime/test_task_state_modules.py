@@ -419,6 +419,14 @@ SAME = [
         "        if 'RATE' in os.environ:\n            print('ended')\nONE = A()",
     ),
     program(
+        "setting that is set like such a flag",
+        "import m\nm.ONE.debug()\nprint(call(m.f), call(m.f, True))",
+        m="import logging\nclass Config:\n    is_loud = False\n    def debug(self):\n"
+        "        if not self.is_loud:\n"
+        "            logging.addLevelName(5, 'LOUD')\n            self.is_loud = True\n"
+        "ONE = Config()\ndef f(more=False): return more and ONE.debug(), ONE.is_loud",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
@@ -615,7 +623,8 @@ def look(): return FILE.read_text()"""
             "['prod', '7']",
         ),
         (
-            "class C:\n    DB = getenv('DB')\n    RATE = getenv('RATE')\nf = lambda: (C.DB, C.RATE)",
+            "class C:\n    DB = getenv('DB')\n    RATE = getenv('RATE')\n"
+            "f = lambda: (C.DB, C.RATE)",
             "('prod', '7')",
         ),
         ("URL = getenv('DB', '') + getenv('RATE', '')\ndef f(): return str(URL)", "and from RATE"),
