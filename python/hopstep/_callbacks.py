@@ -18,14 +18,19 @@ _OF_OBJECTS = ("resolve_name", "import_string")
 _STEPS_IN_A_CALL = ("PUSH_NULL", "EXTENDED_ARG")
 
 
-def handed_over(module: ModuleType, text: str) -> list[str]:
-    """The names of the code that its import has given to a library, as to `create_function`."""
-    variables = vars(module).copy()
-    found = set[str]()
+def handed_over(module: ModuleType, text: str) -> list[tuple[str | None, list[str]]]:
+    """The names of the code that its import has given to a library, as to `create_function`.
+
+    Each list comes after the name of the global that holds that code, if one does.
+    """
+    variables, found = vars(module).copy(), []
     for callee, given, in_lambdas in _calls(text):
-        if not _is_own(variables.get(callee)) and type(variables.get(callee)) not in (dict, list):
-            found |= in_lambdas | {it for it in given if _is_own(variables.get(it))}
-    return sorted(found)
+        holder = variables.get(callee)
+        names = in_lambdas | {it for it in given if _is_own(variables.get(it))}
+        if names and not _is_own(holder) and type(holder) not in (dict, list):
+            is_held = _core.shape_of(holder) == Shape.OPAQUE
+            found.append((callee if is_held else None, sorted(names)))
+    return found
 
 
 def _is_own(value: object) -> bool:

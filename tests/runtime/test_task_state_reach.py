@@ -90,3 +90,11 @@ def test_dispatch_by_name_imports_no_other_module_in_a_worker(run):
     script = "import importlib, m, report\nm.RATE = 5\n"
     script += "print(call(lambda name: importlib.import_module(name).rate(), 'm'))"
     assert run(script, "", {"m": RATE, "report": "import m\nprint(m.rate())"}) == "1\n5\n"
+
+
+def test_a_command_that_only_the_clients_parser_holds_costs_no_process(run):
+    module = "import argparse, os\nDONE, P = [], argparse.ArgumentParser()\n"
+    module += "def f(): return os.getpid()\n"
+    module += "def main(): DONE.append(1)\nP.set_defaults(command=main)"
+    script = "import m\nprint(len({m.main() or call(m.f) for _ in range(40)}))"
+    assert int(run(script, "", {"m": module})) < 20

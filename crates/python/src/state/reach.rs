@@ -357,6 +357,7 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
     let (mut seen, mut read, mut has_subclasses) =
         (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
     let (mut graphs, mut asked, mut callbacks) = (Graphs::default(), FxHashSet::default(), Vec::new());
+    let mut handed: Vec<(Option<String>, Vec<String>)> = Vec::new();
     loop {
         let before = found.reach.size();
         let mut stack = std::mem::take(&mut callbacks);
@@ -365,9 +366,9 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
             match by_name.get(&name) {
                 Some(module) => {
                     if asked.insert(name.clone()) {
-                        let names = imported!(py, "hopstep._callbacks", "handed_over")?
-                            .call1((module, bundle::imported_text(&name)))?;
-                        found.reach.names.extend(names.extract::<Vec<String>>()?);
+                        let ask = imported!(py, "hopstep._callbacks", "handed_over")?;
+                        handed
+                            .extend(ask.call1((module, bundle::imported_text(&name)))?.extract::<Vec<_>>()?);
                     }
                     let globals = Part::globals(&module.dict(), |global| found.reach.has(&name, global));
                     stack.extend(globals.values.iter().map(|value| (value.bind(py).clone(), true)));
@@ -441,6 +442,11 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
                 }
             }
             found.objects.push((object, if is_watched { copies } else { Vec::new() }));
+        }
+        for (holder, code) in &handed {
+            if holder.as_ref().is_none_or(|it| found.reach.names.contains(it)) {
+                found.reach.names.extend(code.iter().cloned());
+            }
         }
         if !is_done || found.reach.size() > before {
             continue;
