@@ -172,7 +172,7 @@ def _needs_guard(module: ModuleType) -> bool:
     loader: Any = module.__loader__
     own = frozenset(it.rpartition(".")[2] for it in _state.imported)
     text = loader.get_source(module.__name__) if _state.filled else ""
-    return _sources.runs_own_code(text, own)
+    return _sources.imports_own_code(text, own) and _sources.runs_own_code(text, own)
 
 
 def _change_early(path: Path, name: str | None, pickled: bytes) -> None:

@@ -272,6 +272,11 @@ def _imported(text: str, indent: str = r"[ \t]*") -> set[str]:
     return set(re.findall(r"\w+", " ".join(lines)))
 
 
+def imports_own_code(text: str, own: frozenset[str]) -> bool:
+    ways = ("from .", "import_module", "__import__", "sys.modules")
+    return not own.isdisjoint(_imported(text)) or any(it in text for it in ways)
+
+
 @functools.lru_cache(4096)
 def runs_own_code(text: str, own: frozenset[str]) -> bool:
     """Whether its import calls, derives from or changes anything of the program's."""

@@ -159,7 +159,7 @@ print(os.path.exists(f"{m.FOLDER}/live"))
 
 @pytest.mark.xfail(strict=True, reason="the guard around a late import undoes every change")
 def test_a_late_import_keeps_another_threads_work(make_cluster, write_script):
-    write_script("import sys\nfor it in getattr(sys, 'meeting', ()):\n    it.wait()", "slow.py")
+    write_script("import m, sys\nfor it in getattr(sys, 'meeting', ()):\n    it.wait()", "slow.py")
     module = """
 import sys, threading
 ROWS = []

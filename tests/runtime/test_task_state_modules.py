@@ -199,6 +199,16 @@ SAME = [
         "    import slow\n    return ROWS",
     ),
     program(
+        "thread that works during an import that stands alone",
+        "import m, slow\nprint(call(m.f))",
+        slow="import sys\nfor it in getattr(sys, 'meeting', ()):\n    it.wait()",
+        m="import sys, threading\nROWS = []\ndef add():\n    sys.meeting[0].wait()\n"
+        "    ROWS.append(1)\n    sys.meeting[1].wait()\ndef f():\n"
+        "    sys.meeting = threading.Barrier(2), threading.Barrier(2)\n"
+        "    sys.modules.pop('slow', None)\n    threading.Thread(target=add).start()\n"
+        "    import slow\n    return ROWS",
+    ),
+    program(
         "queue of a writer's thread",
         "import m\nm.GO.clear()\nm.ROWS.put('client')\nm.TAKEN.wait()\nprint(call(m.f))",
         m="import queue, threading\nROWS = queue.Queue()\n"
