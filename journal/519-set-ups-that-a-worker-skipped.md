@@ -8,14 +8,14 @@
 
 - a getter's logger;
 - a cached constant, where the function returns nothing else and calls a library;
-- a flag that a function reads and sets to `True`, if that starts a thread, or calls a library's `register`, `add`, `set`, `config`, `init` or `install` function, and adds nothing to the program's state.
+- a flag that a function reads and sets to `True`, if that starts a thread, or calls a library's `register`, `add`, `set`, `config`, `init` or `install` function, and sets nothing else that travels.
 
 | option | verdict |
 |---|---|
 | Any flag beside any call of a library | `if not done: shutil.rmtree(OUT)` would run again in each worker |
 | Run the getter in the worker, and still give the client's value | The same, and a model would load twice |
 
-**It caused a bug,** which a model found in reading it again. `config.enable_debug()` has the same shape, and its setting stayed at home. A flag that other code reads now travels: "setting that is set like such a flag".
+**It caused two bugs,** which models found in reading and testing it. An `init(rate=1)` that also set logging up ran again, and overwrote the client's rate: a flag now travels if its function sets anything else that does. And `config.enable_debug()` has the same shape, and its setting stayed at home. A flag that other code reads now travels: "setting that is set like such a flag".
 
 **What is left.** A set-up of a library that gives a computed value, or whose call has another name.
 

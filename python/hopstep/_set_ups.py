@@ -27,6 +27,8 @@ class _Effects:
         self.changed: list[object] = []
         self.is_repeatable, self.is_on_libraries, self.has_answer = True, False, False
         self.prepares_process = False
+        # Those of a method's own object that it assigns, or calls something of.
+        self.attributes: set[str] = set()
         self._stack, self._seen = [function], {function}
         while self._stack:
             self._read(it := self._stack.pop(), it is function)
@@ -94,6 +96,8 @@ class _Effects:
 
     def _note_change(self, holder: ast.expr, target: ast.expr) -> bool:
         """Whether it is to something of the program's."""
+        if _sources.root(target) in ("self", "cls"):
+            self.attributes.add(getattr(target, "attr", ""))
         found = self._holder(holder)
         is_own_module = issubclass(type(found), ModuleType) and _core.origin_of(found)
         if is_own_module or _core.shape_of(found) == Shape.CLASS:
@@ -131,12 +135,13 @@ def may_be_one(function: object, value: object) -> bool:
     return len(given) == 1 and isinstance(given[0].value, ast.Constant)
 
 
-def prepares_process(function: FunctionType, error_of: Callable[[object], object]) -> bool:
-    """For one that a flag lets run once: whether it starts a thread, or sets a library up."""
+def prepares_process(
+    function: FunctionType, flag: str, error_of: Callable[[object], object]
+) -> bool:
+    """Whether it starts a thread or sets a library up, and sets nothing that travels but its flag."""
     effects = _Effects(function)
-    return effects.prepares_process and (
-        effects.is_repeatable or any(map(error_of, effects.changed))
-    )
+    travels = any(it is not True and not error_of(it) for it in effects.changed)
+    return effects.prepares_process and not travels and effects.attributes <= {flag}
 
 
 def must_run_again(function: object, error_of: Callable[[object], object]) -> bool:

@@ -437,6 +437,13 @@ SAME = [
         "ONE = Config()\ndef f(more=False): return more and ONE.debug(), ONE.is_loud",
     ),
     program(
+        "set-up with a flag that also sets defaults",
+        "import m\nm.init(7)\nprint(call(m.f))",
+        m="import mimetypes\nALL, done = {}, False\ndef init(rate=1):\n    global done\n"
+        "    if not done:\n        mimetypes.init()\n        ALL['rate'] = rate\n"
+        "        done = True\ndef f(): return init(), ALL",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
