@@ -65,7 +65,11 @@ class _Effects:
             case ast.Attribute(holder, name) if issubclass(
                 type(it := self._find(holder)), ModuleType
             ):
-                return vars(it).get(name)
+                found = vars(it).get(name)
+                # A library's own list stays with the client, as all else in it does.
+                return (
+                    it if _is_of_a_library(it) and _core.shape_of(found) == Shape.RECORD else found
+                )
         return None
 
     def _holder(self, node: ast.AST) -> object:
@@ -148,8 +152,8 @@ def must_run_again(function: object, error_of: Callable[[object], object]) -> bo
     if type(function) is not FunctionType:
         return True
     effects = _Effects(function)
-    # A connection that it opened stays at home.
-    if any(map(error_of, effects.changed)):
+    # What it did to a library stays at home, as does a connection that it opened.
+    if effects.prepares_process or any(map(error_of, effects.changed)):
         return True
     is_seen = effects.changed or effects.has_answer
     return effects.is_repeatable and (effects.is_on_libraries or not is_seen)

@@ -80,7 +80,7 @@ PROGRAMS = [
     ),
     known(
         "cached set-up with two effects",
-        "one that has added to the program's state does not run again",
+        "one that sets a library up runs again, and adds its row twice",
         "m.f()\nprint(call(m.f))",
         "import functools, mimetypes\nROWS = []\n@functools.cache\n"
         "def set_up(): ROWS.append(1); mimetypes.add_type('a/b', '.r')\n"

@@ -444,6 +444,13 @@ SAME = [
         "        done = True\ndef f(): return init(), ALL",
     ),
     program(
+        "cached set-up of a library's list",
+        "import m\nm.f()\nprint(call(m.f))",
+        m="import functools, urllib.parse\n@functools.cache\n"
+        "def set_up(): urllib.parse.uses_netloc.append('s3')\n"
+        "def f(): return set_up(), 's3' in urllib.parse.uses_netloc",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
