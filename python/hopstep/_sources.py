@@ -321,26 +321,54 @@ def _definitions(text: str) -> dict[tuple[str, int], ast.AST]:
     }
 
 
-def callers_with_arguments(name: str, function: FunctionType) -> set[tuple[str, str]]:
-    """The modules and functions that give it others than its defaults. A top level has none."""
-    parameters = getattr(definition(function), "args", None)
-    defaults = [*parameters.defaults, *filter(None, parameters.kw_defaults)] if parameters else []
-    usual = set(map(_gist, defaults))
+def callers_with_arguments(name: str, function: FunctionType, stored: str) -> set[tuple[str, str]]:
+    """The modules and functions that override a default from which it makes `stored`.
+
+    A top level has no function's name.
+    """
+    if not isinstance(node := definition(function), ast.FunctionDef):
+        return set()
+    given = node.args
+    positional = [it.arg for it in given.posonlyargs + given.args if it.arg not in ("self", "cls")]
+    defaults = dict(zip(positional[::-1], given.defaults[::-1], strict=False))
+    defaults |= {k.arg: it for k, it in zip(given.kwonlyargs, given.kw_defaults, strict=True) if it}
+    usual = {it: _gist(defaults[it]) for it in defaults.keys() & _made_from(node, stored)}
+
+    def overrides(call: ast.Call) -> bool:
+        pairs = [
+            *zip(positional, call.args, strict=False),
+            *((it.arg, it.value) for it in call.keywords),
+        ]
+        return any(it in usual and _gist(value) != usual[it] for it, value in pairs)
+
     return {
         (module, caller)
-        for module, text in texts().items()
-        for caller, arguments in (_calls_of(text, name) if f"{name}(" in text else ())
-        if not arguments <= usual
+        for module, text in (texts() if usual else {}).items()
+        for caller, call in (_calls_of(text, name) if f"{name}(" in text else ())
+        if overrides(call)
     }
 
 
+def _made_from(function: ast.FunctionDef, stored: str) -> set[str]:
+    """The names that go into what it assigns to or in that one, by way of any others."""
+    edges = defaultdict[str, set[str]](set)
+    for node in [it for it in ast.walk(function) if isinstance(it, ast.Assign)]:
+        for name in {_last_name(it) for each in node.targets for it in ast.walk(each)} - {
+            "",
+            "self",
+            "cls",
+        }:
+            edges[name] |= set(map(_last_name, ast.walk(node.value)))
+    return _closure([stored], edges)
+
+
 @functools.lru_cache(1024)
-def _calls_of(text: str, name: str) -> list[tuple[str, set[str]]]:
+def _calls_of(text: str, name: str) -> list[tuple[str, ast.Call]]:
     calls, stack = [], [(it, "") for it in list[ast.AST](tree(text).body)]
     while stack:
         node, caller = stack.pop()
         if isinstance(node, ast.Call) and _last_name(node.func) == name and not _is_librarys(node):
-            calls.append((caller, set(map(_gist, node.args + [it.value for it in node.keywords]))))
+            calls.append((caller, node))
         if not caller and isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
             caller = getattr(node, "name", "<lambda>")
         stack += [(it, caller) for it in ast.iter_child_nodes(node)]

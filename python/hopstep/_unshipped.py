@@ -73,7 +73,7 @@ class Code:
         for function in (it for it in self._functions if name in it.__code__.co_names):
             is_home = is_module and function.__globals__ is vars(holder)
             stored, loaded = _stored_and_loaded(function, "GLOBAL" if is_home else "ATTR")
-            if name in stored and not self._is_told_more_by_client(function):
+            if name in stored and not self._is_told_more_by_client(function, name):
                 flags = {it for it in stored if _core.variables_of(holder).get(it) is True}
                 found |= {name} | (stored & loaded) | (flags & _set_to_true(function))
         is_cached = hasattr(getattr(kind, name, None), "attrname")
@@ -82,20 +82,16 @@ class Code:
         is_librarys &= not issubclass(type(holder), type | threading.local)
         return found or ({name} if is_cached or is_librarys else set())
 
-    def _is_told_more_by_client(self, opener: FunctionType) -> bool:
-        """Whether only the client gives it arguments, so that a task would open something else."""
+    def _is_told_more_by_client(self, opener: FunctionType, stored: str) -> bool:
+        """Whether only the client overrides its defaults, so that a task would open another."""
         *holders, name = opener.__code__.co_qualname.split(".")
         called = holders[-1] if holders and name in ("__new__", "__init__") else name
-        if opener.__code__.co_argcount + opener.__code__.co_kwonlyargcount <= bool(holders):
+        # A launch or the script's task may give it the same.
+        if called in self._read_by_script or not (opener.__defaults__ or opener.__kwdefaults__):
             return False
-        callers = _sources.callers_with_arguments(called, opener)
+        callers = _sources.callers_with_arguments(called, opener, stored)
         of_tasks = {(it.__module__, it.__name__) for it in self._functions}
-        # One of the script's that calls it may be a task's.
-        is_scripts = called in self._read_by_script
-        return bool(callers) and not any(
-            (home, it) in of_tasks or (is_scripts and it and home.startswith("__main__"))
-            for home, it in callers
-        )
+        return bool(callers) and callers.isdisjoint(of_tasks)
 
     def getter_of(self, holder: object, name: str) -> tuple[object, ...] | None:
         """One that sets it and gives it back, with all its arguments."""

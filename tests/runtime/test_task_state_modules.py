@@ -451,6 +451,13 @@ SAME = [
         "def f(): return set_up(), 's3' in urllib.parse.uses_netloc",
     ),
     program(
+        "task that connects on first use",
+        "import m\nm.price(1, 2)\nprint(call(lambda: [*map(m.f, [3])]), call(m.price, 2))",
+        m="import sqlite3\n_db = None\ndef price(kg, rate=1, path=''):\n    global _db\n"
+        "    _db = _db or sqlite3.connect(path)\n"
+        "    return _db.execute('select ?', [kg * rate]).fetchone()\nf = price",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
