@@ -22,7 +22,7 @@ None of these makes a worker import a module early.
 
 **Cost.** A program that computes both a module's name and a global's sends more, and needs a new process after any change to any of its modules. Each reached module's text is parsed once.
 
-**It caused a bug,** which a model found in reading it again. `parser.set_defaults(func=main)` brought all that `main` uses into reach. Code that is given to a module's object now counts only if that object is in reach.
+**It caused two bugs,** which models found in reading and testing it. A filter's global cost a process for each change though no task logged, so filters count only if code in reach logs. And `parser.set_defaults(func=main)` brought all that `main` uses into reach. Code that is given to a module's object now counts only if that object is in reach.
 
 **What is left.** Code that comes in by `pickle.loads`, or that a library finds by a name from a file.
 

@@ -98,3 +98,9 @@ def test_a_command_that_only_the_clients_parser_holds_costs_no_process(run):
     module += "def main(): DONE.append(1)\nP.set_defaults(command=main)"
     script = "import m\nprint(len({m.main() or call(m.f) for _ in range(40)}))"
     assert int(run(script, "", {"m": module})) < 20
+
+
+def test_a_log_filters_global_costs_no_process_if_no_task_logs(run):
+    module = "import logging\nRUN = 0\ndef add(_): return RUN\nlogging.root.addFilter(add)"
+    script = "import m\nprint(len({call(lambda: os.getpid()) for m.RUN in map(str, range(40))}))"
+    assert int(run(script, "", {"m": module})) < 20

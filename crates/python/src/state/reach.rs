@@ -29,6 +29,8 @@ use crate::imported;
 use crate::worker::Worker;
 
 const BUILTINS: &str = "builtins";
+/// Code that logs mentions one of these.
+const LOGGING: [&str; 7] = ["logging", "getLogger", "debug", "info", "warning", "error", "exception"];
 
 static PICKLED: LazyLock<Mutex<Reach>> = LazyLock::new(Mutex::default);
 /// The part of that which was pickled as data, and so may get to any task.
@@ -455,8 +457,10 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
             return Ok(found);
         }
         found.named = Some(found.reach.modules.clone());
-        let of_logging = imported!(py, "hopstep._logging", "callbacks")?.call0()?;
-        callbacks = of_logging.try_iter()?.flatten().map(|it| (it, true)).collect();
+        if LOGGING.iter().any(|it| found.reach.names.contains(*it)) {
+            let of_logging = imported!(py, "hopstep._logging", "callbacks")?.call0()?;
+            callbacks = of_logging.try_iter()?.flatten().map(|it| (it, true)).collect();
+        }
         for (name, module) in found.imported.iter().filter(|_| found.reach.imports >= Imports::AnyModule) {
             found.reach.modules.insert(name.clone());
             if found.reach.imports == Imports::AnyGlobal {
