@@ -4,6 +4,8 @@
 
 **Fix.** numpy's numbers, and arrays, series and frames of up to 8,192 cells, count as data, so they travel and are watched.
 
+**It caused a bug,** which a model found in testing it. With 200 cached frames, each task took 26 ms for 0.24, as each launch digests them. They now count only in a cache of up to 8 entries.
+
 **What is left,** each with an expected failure in `tests/known_issues/test_known_state.py`:
 
 | limit | what lifting it did |
