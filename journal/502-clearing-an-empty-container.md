@@ -14,6 +14,8 @@ Each method's descriptor is pointed at a copy of its definition, so it stays the
 
 **Cost.** A client that clears a module's container between launches pays a new process for each.
 
+**It caused a bug,** which a model found in testing it. A `validate` that begins with `ERRORS.clear()`, called by both the client and its tasks, took each task from 0.4 to 21 ms. A clear in code that tasks run no longer counts.
+
 **What has no fix.** `_table = None`, where it is `None`: Python tells no watcher, and only tracing every line of the client would see it.
 
-**Tests.** `tests/runtime/test_task_state_resets.py`. Eight of its nine cases fail on 0.4.0.
+**Tests.** `tests/runtime/test_task_state_resets.py`. Eight of its first nine cases fail on 0.4.0.

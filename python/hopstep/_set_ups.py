@@ -142,7 +142,7 @@ def may_be_one(function: object, value: object) -> bool:
 def prepares_process(
     function: FunctionType, flag: str, error_of: Callable[[object], object]
 ) -> bool:
-    """Whether it starts a thread or sets a library up, and sets nothing that travels but its flag."""
+    """Whether it starts a thread or sets a library up, and sets only its flag."""
     effects = _Effects(function)
     travels = any(it is not True and not error_of(it) for it in effects.changed)
     return effects.prepares_process and not travels and effects.attributes <= {flag}

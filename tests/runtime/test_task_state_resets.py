@@ -42,3 +42,16 @@ writer = ThreadPoolExecutor(1)
 print(len({writer.submit(lambda: m.ROWS.clear()).result() or call(m.f) for _ in range(40)}))
 """
     assert int(run(script, "", {"m": module})) < 20
+
+
+def test_a_clear_that_tasks_make_too_costs_no_process(run):
+    module = "import os\nERRORS = []\ndef f(): return ERRORS.clear() or os.getpid()"
+    script = "import m\nprint(len({m.f() and call(m.f) for _ in range(40)}))"
+    assert int(run(script, "", {"m": module})) < 20
+
+
+def test_a_class_clears_its_own_container(run):
+    module = "class Seen:\n    rows = []\n    def clear(self): self.rows.clear()\n"
+    module += "ONE = Seen()\ndef f(): return ONE.rows.append(1) or len(ONE.rows)"
+    script = "import m\nprint([m.ONE.clear() or call(m.f) for _ in range(6)])"
+    assert run(script, "", {"m": module}) == f"{[1] * 6}\n"

@@ -23,9 +23,17 @@ const METHODS: [(&str, &str, &str, ffi::PyCFunction); 6] = [
 ];
 
 static ORIGINALS: [OnceLock<ffi::PyCFunction>; METHODS.len()] = [const { OnceLock::new() }; METHODS.len()];
-/// The addresses of the objects in the latest state. No Python runs under this lock.
-static WATCHED: LazyLock<Mutex<FxHashSet<usize>>> = LazyLock::new(Mutex::default);
+/// That of the latest state. No Python runs under this lock.
+static WATCHED: LazyLock<Mutex<Watched>> = LazyLock::new(Mutex::default);
 static IS_CLEARED: AtomicBool = AtomicBool::new(false);
+
+/// By address.
+#[derive(Default)]
+pub struct Watched {
+    pub objects: FxHashSet<usize>,
+    /// The code that tasks run. What that clears, they clear for themselves.
+    pub code: FxHashSet<usize>,
+}
 
 thread_local! {
     /// Another thread may be a writer's, which clears its empty buffer at each tick.
@@ -41,11 +49,25 @@ struct Descriptor {
 }
 
 unsafe extern "C" fn clear<const INDEX: usize>(object: *mut PyObject, none: *mut PyObject) -> *mut PyObject {
-    if HAS_LAUNCHED.get() && WATCHED.lock().contains(&object.addr()) {
-        IS_CLEARED.store(true, Relaxed);
+    if HAS_LAUNCHED.get() && WATCHED.lock().objects.contains(&object.addr()) {
+        let caller = running_code();
+        IS_CLEARED.fetch_or(!WATCHED.lock().code.contains(&caller), Relaxed);
     }
     // SAFETY: these are the arguments that Python had for it.
     unsafe { ORIGINALS[INDEX].wait()(object, none) }
+}
+
+fn running_code() -> usize {
+    // SAFETY: Python's lock is held. The frame is borrowed, and keeps its code alive.
+    unsafe {
+        let frame = ffi::PyEval_GetFrame();
+        if frame.is_null() {
+            return 0;
+        }
+        let code = ffi::PyFrame_GetCode(frame);
+        ffi::Py_DECREF(code.cast());
+        code.addr()
+    }
 }
 
 /// At each launch: whether one has been cleared since the last.
@@ -54,11 +76,11 @@ pub fn take() -> bool {
     IS_CLEARED.swap(false, Relaxed)
 }
 
-pub fn watch(py: Python<'_>, addresses: FxHashSet<usize>) -> PyResult<()> {
-    if !addresses.is_empty() {
+pub fn watch(py: Python<'_>, watched: Watched) -> PyResult<()> {
+    if !watched.objects.is_empty() {
         wrap_methods(py)?;
     }
-    *WATCHED.lock() = addresses;
+    *WATCHED.lock() = watched;
     Ok(())
 }
 

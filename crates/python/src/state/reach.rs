@@ -15,6 +15,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyModule, PyTuple, PyType};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::clears::Watched;
 use super::code::{Mentions, home, importable_as, is_function};
 use super::graphs::Graphs;
 use super::origins;
@@ -315,10 +316,19 @@ impl<'py> Reached<'py> {
         }
     }
 
-    /// The addresses of the objects that can change.
-    pub fn watched(&self) -> FxHashSet<usize> {
-        let watched = self.objects.iter().filter(|(_, copies)| !copies.is_empty());
-        watched.map(|(object, _)| object.as_ptr().addr()).collect()
+    pub fn watched(&self) -> Watched {
+        let objects = self.objects.iter().filter(|(_, copies)| !copies.is_empty()).map(|(it, _)| it);
+        let code_of_tasks = |function: &Bound<'_, PyAny>| {
+            let code = function.getattr(intern!(function.py(), "__code__")).ok()?;
+            let path: String = code.getattr(intern!(function.py(), "co_qualname")).ok()?.extract().ok()?;
+            // A class is in reach with all its methods, and one that is named `clear` mentions itself.
+            let is_called = |(_, method)| method != "clear" && self.reach.names.contains(method);
+            path.rsplit_once('.').is_none_or(is_called).then(|| code.as_ptr().addr())
+        };
+        Watched {
+            objects: objects.clone().map(|it| it.as_ptr().addr()).collect(),
+            code: objects.filter(|it| is_function(it)).filter_map(code_of_tasks).collect(),
+        }
     }
 
     pub fn into_watches(self) -> Watches {
