@@ -16,8 +16,8 @@ from hopstep._core import Shape
 
 # A larger cache is taken for one that only saves time.
 _MOST_ENTRIES = 256
-_DEEPEST, _LONGEST, _MOST_CELLS = 6, 64 << 10, 8 << 10
-# In a larger one, a new entry is taken to be as the function made it, and arrays stay at home.
+_DEEPEST, _LONGEST = 6, 64 << 10
+# In a larger one, a new entry is taken to be as the function made it.
 _MOST_SETTINGS = 8
 
 Arguments = tuple[tuple[Any, ...], tuple[tuple[str, Any], ...]]
@@ -52,28 +52,17 @@ def _arguments(key: Any, mark: object, is_typed: bool) -> Arguments:
     return key[:count], tuple(zip(rest[::2], rest[1::2], strict=True))
 
 
-def _is_data(value: object, has_tables: bool, depth: int = _DEEPEST) -> bool:
+def _is_data(value: object, depth: int = _DEEPEST) -> bool:
     """Anything else, such as a model or a class that was generated, is each worker's own."""
     if type(value) in (str, bytes):
         return len(value) <= _LONGEST  # type: ignore[arg-type]
     shape = _core.shape_of(value)
     if shape == Shape.VALUE or _core.origin_of(value) or _is_a_number(value):
         return True
-    if has_tables and _is_small_table(value):
-        return True
     if not depth or not (shape == Shape.RECORD or issubclass(type(value), tuple | frozenset)):
         return False
     held = gc.get_referents(value)
-    return len(held) <= 1000 and all(_is_data(it, has_tables, depth - 1) for it in held)
-
-
-def _is_small_table(value: Any) -> bool:
-    numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
-    kinds = (
-        getattr(numpy, "ndarray", None),
-        *(getattr(pandas, it, None) for it in ("DataFrame", "Series")),
-    )
-    return type(value) in kinds and value.size <= _MOST_CELLS
+    return len(held) <= 1000 and all(_is_data(it, depth - 1) for it in held)
 
 
 def _is_a_number(value: object) -> bool:
@@ -82,8 +71,7 @@ def _is_a_number(value: object) -> bool:
 
 def changeable(cached: object) -> list[object]:
     values = (_entries(cached) or {}).values()
-    is_small = len(values) <= _MOST_SETTINGS
-    return [it for it in values if _core.shape_of(it) != Shape.VALUE and _is_data(it, is_small)]
+    return [it for it in values if _core.shape_of(it) != Shape.VALUE and _is_data(it)]
 
 
 class _Watch:
@@ -135,8 +123,7 @@ def describe(cached: object) -> list[tuple[Arguments, object]] | None:
         return None
     watches.append(_Watch(cached, table[0]))
     entries = (_entries(cached) or {}).items()
-    is_small = len(entries) <= _MOST_SETTINGS
-    return [(key, it if _is_data(it, is_small) else Left) for key, it in entries if _is_fixed(key)]
+    return [(key, it if _is_data(it) else Left) for key, it in entries if _is_fixed(key)]
 
 
 def fill(cached: Any, entries: list[tuple[Arguments, object]]) -> None:

@@ -36,11 +36,11 @@ PROGRAMS = [
         "def f(): return DB.execute('select abs(1)').fetchone()",
     ),
     known(
-        "large cached array",
-        "of a cache with parameters, only small entries travel",
+        "cached array",
+        "of a cache with parameters, only entries that are plain data travel",
         "m.rates('north')\nm.RATE = 9\nprint(call(lambda: m.rates('north')))",
         "import functools, numpy\nRATE = 1\n"
-        "@functools.cache\ndef rates(lane): return numpy.full(10_000, RATE)",
+        "@functools.cache\ndef rates(lane): return numpy.array([RATE])",
     ),
     known(
         "cache of 300 entries",

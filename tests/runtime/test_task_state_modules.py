@@ -394,15 +394,11 @@ SAME = [
         m="import sqlite3\nC = sqlite3.connect(':memory:').execute('create table t (x)')\n"
         "def f(): return C.execute('select sum(x) from t').fetchone()",
     ),
-    *(
-        program(
-            f"cached {made}",
-            "import m\nm.rates('north')\nm.RATE = 9\nprint(call(m.f))\nm.rates('north')[0] = 4\n"
-            "print(call(m.f))",
-            m="import functools, numpy, pandas\nRATE = 1\n@functools.cache\n"
-            f"def rates(lane): return {made}([RATE])\ndef f(): return list(rates('north'))",
-        )
-        for made in ("numpy.array", "pandas.Series")
+    program(
+        "cached number of numpy's",
+        "import m\nm.rate('north')\nm.RATE = 9\nprint(call(lambda: m.rate('north')))",
+        m="import functools, numpy\nRATE = 1\n@functools.cache\n"
+        "def rate(lane): return numpy.float64(RATE)",
     ),
     program(
         "address from the import",
