@@ -9,7 +9,7 @@
 | it has | its entry |
 |---|---|
 | stored something that cannot travel, such as a connection, or [plainly set a library up](519-set-ups-that-a-worker-skipped.md) | stays at home |
-| else: added to the program's own state, so that a second run would show | travels |
+| else: written to a database in memory, whose pages travel | travels |
 | else: called or changed a library, or done nothing that can be seen | stays at home |
 | else | travels |
 
@@ -18,7 +18,7 @@
 | Run each set-up in the worker before its module is filled | It would read the defaults, and run for tasks that never call it |
 | Run it under the guard that undoes a late import | A second `create table` still fails, and a connection that it opened would be undone |
 
-**It caused a bug,** which a model found in testing it. A library's own list counted as the program's, and a set-up with both kinds of effect lost the library's, which had worked. Both run again now.
+**It caused a bug,** which a model found in testing it. A library's own list counted as the program's, and a set-up with both kinds of effect lost the library's, which had worked. Both run again now, as does one that calls a method of a class. Writes to a database that a getter opens were not seen, and were made twice.
 
 **What is left.** One that both appends to the program's list and sets a library up appends twice. One that sets a library up, and assigns defaults, assigns them again.
 

@@ -13,8 +13,6 @@ from typing import Any
 from hopstep import _connections, _contents, _core, _sources
 from hopstep._core import Shape
 
-# Doing these again changes nothing.
-_REPEATABLE = {"add", "clear", "setdefault", "update"}
 # A library's function that begins so leaves something in its process.
 _PREPARING = ("add", "basicConfig", "config", "dictConfig", "init", "install", "register", "set")
 _REPORTING = {"print", "debug", "info", "warning", "error", "exception"}
@@ -25,7 +23,7 @@ class _Effects:
 
     def __init__(self, function: FunctionType) -> None:
         self.changed: list[object] = []
-        self.is_repeatable, self.is_on_libraries, self.has_answer = True, False, False
+        self.fills_database = self.is_on_libraries = self.has_answer = False
         self.prepares_process = False
         # Those of a method's own object that it assigns, or calls something of.
         self.attributes: set[str] = set()
@@ -38,7 +36,11 @@ class _Effects:
         self._globals = function.__globals__
         self._locals = {*function.__code__.co_varnames, *function.__code__.co_cellvars}
         self._has_database = any(map(_connections.in_memory, map(self._find, nodes)))
+        # A getter may open it.
+        self._has_database |= ":memory:" in _sources.text_of(function)
         self._has_thread = not {"Thread", "Timer"}.isdisjoint(function.__code__.co_names)
+        for call in [it.func for it in nodes if isinstance(it, ast.Call)]:
+            self._note_preparation(call)
         for node in nodes:
             match node:
                 case ast.Call(called) if _is_own_function(found := self._find(called)):
@@ -50,8 +52,6 @@ class _Effects:
                     self.changed += map(self._globals.get, names)
                 case ast.Attribute(it, ctx=ast.Store()) | ast.Subscript(it, ctx=ast.Store()):
                     self._note_change(it, node)
-                case ast.AugAssign(target) if _sources.root(target) not in self._locals:
-                    self.is_repeatable = False
                 case ast.Return(ast.Call() as call) if self._is_librarys(call):
                     self.is_on_libraries = True
                 case ast.Return(value) if is_first and value is not None:
@@ -85,21 +85,27 @@ class _Effects:
         is_code = callable(holder) or issubclass(type(holder), ModuleType)
         return is_code and not _is_own_function(holder) and "env" not in text
 
+    def _note_preparation(self, called: ast.expr) -> None:
+        name = getattr(called, "attr", None) or getattr(called, "id", "")
+        holder = self._holder(called)
+        is_librarys = _is_of_a_library(holder) and not _is_own_function(holder)
+        self.prepares_process |= is_librarys and name.startswith(_PREPARING)
+        self.prepares_process |= self._has_thread and name == "start"
+
     def _note_call(self, called: ast.expr) -> None:
         name = getattr(called, "attr", None) or getattr(called, "id", "")
         if name in _REPORTING or _is_own_function(self._find(called)):
             return
-        is_librarys = _is_of_a_library(self._holder(called))
-        self.prepares_process |= is_librarys and name.startswith(_PREPARING)
-        self.prepares_process |= self._has_thread and name == "start"
         if self._has_database and name.startswith("execute"):
             self.changed.append(None)
-            self.is_repeatable = False
-        elif self._note_change(called, called):
-            self.is_repeatable &= name in _REPEATABLE
+            self.fills_database = True
+        elif _core.shape_of(self._holder(called)) == Shape.CLASS:
+            # Its method may do anything.
+            self.is_on_libraries = True
+        else:
+            self._note_change(called, called)
 
-    def _note_change(self, holder: ast.expr, target: ast.expr) -> bool:
-        """Whether it is to something of the program's."""
+    def _note_change(self, holder: ast.expr, target: ast.expr) -> None:
         if _sources.root(target) in ("self", "cls"):
             self.attributes.add(getattr(target, "attr", ""))
         found = self._holder(holder)
@@ -110,8 +116,6 @@ class _Effects:
             self.changed.append(_contents.read(found))
         else:
             self.is_on_libraries = True
-            return False
-        return True
 
 
 def _is_own_function(value: object) -> bool:
@@ -136,7 +140,8 @@ def may_be_one(function: object, value: object) -> bool:
     if type(function) is not FunctionType or type(value) not in (str, int):
         return False
     given = [it for it in ast.walk(_sources.definition(function)) if isinstance(it, ast.Return)]
-    return len(given) == 1 and isinstance(given[0].value, ast.Constant)
+    is_constant = len(given) == 1 and isinstance(given[0].value, ast.Constant)
+    return is_constant and not _Effects(function).changed
 
 
 def prepares_process(
@@ -156,4 +161,4 @@ def must_run_again(function: object, error_of: Callable[[object], object]) -> bo
     if effects.prepares_process or any(map(error_of, effects.changed)):
         return True
     is_seen = effects.changed or effects.has_answer
-    return effects.is_repeatable and (effects.is_on_libraries or not is_seen)
+    return not effects.fills_database and (effects.is_on_libraries or not is_seen)

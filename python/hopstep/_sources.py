@@ -306,9 +306,13 @@ def root(node: object) -> str | None:
     return node.id if isinstance(node, ast.Name) else None
 
 
+def text_of(function: FunctionType) -> str:
+    return _program.texts.get(function.__module__, "")
+
+
 def definition(function: FunctionType) -> ast.AST:
     """An empty one if the text does not have it."""
-    text, code = _program.texts.get(function.__module__, ""), function.__code__
+    text, code = text_of(function), function.__code__
     return _definitions(text).get((code.co_name, code.co_firstlineno), ast.Pass())
 
 

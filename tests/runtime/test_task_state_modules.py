@@ -282,6 +282,12 @@ SAME = [
         )
         for name, body, look in [
             ("adds to a list", "add(); print(end='')", "0"),
+            (
+                "also adds to a library's list",
+                "RULES.append(1); del RULES[1:]; mimetypes.knownfiles.append('a')",
+                "mimetypes.knownfiles[-1]",
+            ),
+            ("gives a word", "ALL['mode'] = 'test'; mimetypes.init(); return 'ok'", "0"),
             ("sets defaults", "ALL.update(mode='test'); return True", "0"),
             (
                 "makes a table",
@@ -452,6 +458,14 @@ SAME = [
         m="import sqlite3\n_db = None\ndef price(kg, rate=1, path=''):\n    global _db\n"
         "    _db = _db or sqlite3.connect(path)\n"
         "    return _db.execute('select ?', [kg * rate]).fetchone()\nf = price",
+    ),
+    program(
+        "cached set-up of a getter's database",
+        "import m\nm.f()\nprint(call(m.f))",
+        m="import functools, sqlite3\n@functools.cache\n"
+        "def db(): return sqlite3.connect(':memory:')\n@functools.cache\n"
+        "def load(): db().execute('create table t as select 1 as x')\n"
+        "def f(): return load(), db().execute('select x from t').fetchall()",
     ),
     program(
         "cached files",
