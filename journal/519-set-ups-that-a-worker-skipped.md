@@ -6,8 +6,8 @@
 
 **Fix.** These marks stay at home, beside [those of cached set-ups](505-a-cached-set-up-ran-twice.md):
 
-- a getter's logger;
-- a cached constant, where the function returns nothing else and calls a library;
+- a getter's logger. The worker calls the getter as its module is filled, or its level would replace the client's;
+- a cached constant, where the function returns nothing else, calls a library and changes none of the program's state;
 - a flag that a function reads and sets to `True`, if that starts a thread, or calls a library's `register`, `add`, `set`, `config`, `init` or `install` function, and sets nothing else that travels.
 
 | option | verdict |

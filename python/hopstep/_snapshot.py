@@ -93,7 +93,7 @@ class Snapshot:
         # These are since the last section. A worker's exit handlers must not finish them.
         self.buffers: list[object] = []
         self.copies: list[object] = []
-        # Each opens one in memory, once its module has its contents.
+        # Each opens one in memory, or a logger, once its module has its contents.
         self.databases: list[Call] = []
         self.counters: list[_counters.Slot] = []
         # These are by id.
@@ -362,6 +362,9 @@ class Snapshot:
             is_own = is_own or bool(self.screen.error_of(items))
             for item in items:
                 self.note_database((wrapper,), _connections.in_memory(item))
+                # As part of the import, so that the client's level comes after the getter's.
+                if _set_ups.is_a_logger(item):
+                    self.databases.append(Call(_connections.open_database, b"", wrapper))
             return None if is_own else [(((), ()), it) for it in items]
         entries = _caches.describe(wrapper)
         if entries and self._is_set_up(function, [it for _, it in entries]):

@@ -359,11 +359,11 @@ SAME = [
     ),
     program(
         "cached logger",
-        "import m\nm.log()\nprint(call(m.f))",
+        "import m\nm.log().setLevel(5)\nprint(call(m.f))",
         m="import functools, logging\n@functools.cache\ndef log():\n"
         "    it = logging.getLogger('m')\n"
-        "    it.addHandler(logging.FileHandler('/dev/null'))\n    return it\n"
-        "def f(): return repr(log().handlers)",
+        "    it.addHandler(logging.FileHandler('/dev/null'))\n    it.setLevel(20)\n    return it\n"
+        "def f(): return repr(log().handlers), log().level",
     ),
     program(
         "cached set-up that gives a name",
