@@ -17,6 +17,8 @@ For a SQLite database in memory, the worker calls the getter once its module is 
 
 **It caused a bug,** which a model found in testing it. A `price(kg)` that connects on first use was refused once the client had called it. Only a parameter that has a default, and goes into what is stored, counts now: "task that connects on first use".
 
-**What is left.** A script's task that calls the opener itself, which may give the same arguments. A database in memory that SQLAlchemy holds, or that no such getter opens.
+A dict's `get` was also taken for a call of an opener of that name, so only calls by a bare name or through a module count.
+
+**What is left.** An opener that is a method. A script's task that calls the opener itself, which may give the same arguments. A database in memory that SQLAlchemy holds, or that no such getter opens.
 
 **Tests.** "database in memory that" and "connection that is opened with", in `tests/runtime/test_task_state_modules.py`; the error in `test_task_state_kinds.py`.

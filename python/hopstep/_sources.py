@@ -371,7 +371,7 @@ def _calls_of(text: str, name: str) -> list[tuple[str, ast.Call]]:
     calls, stack = [], [(it, "") for it in list[ast.AST](tree(text).body)]
     while stack:
         node, caller = stack.pop()
-        if isinstance(node, ast.Call) and _last_name(node.func) == name and not _is_librarys(node):
+        if isinstance(node, ast.Call) and _last_name(node.func) == name and _may_be_own(node):
             calls.append((caller, node))
         if not caller and isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
             caller = getattr(node, "name", "<lambda>")
@@ -379,10 +379,10 @@ def _calls_of(text: str, name: str) -> list[tuple[str, ast.Call]]:
     return calls
 
 
-def _is_librarys(call: ast.Call) -> bool:
-    """As `sqlite3.connect` is, beside the program's own `connect`."""
-    first = root(call) if isinstance(call.func, ast.Attribute) else None
-    return bool(first and first in sys.modules and _core.is_library(first))
+def _may_be_own(call: ast.Call) -> bool:
+    """`sqlite3.connect` is not the program's `connect`, nor is `options.get` its `get`."""
+    holder = _last_name(getattr(call.func, "value", None))
+    return isinstance(call.func, ast.Name) or _program.has_module(holder)
 
 
 def _gist(node: ast.expr) -> str:
@@ -413,6 +413,9 @@ class _Program:
         self._sources = functools.cache(self._find_sources)
         self.variables_behind = functools.cache(self._find_variables)
         self._verdicts = defaultdict[frozenset[str], dict[Global, bool]](dict)
+
+    def has_module(self, last_name: str) -> bool:
+        return last_name in self._by_last
 
     def _find_binders(self, module: str) -> dict[str, list[_Statement]]:
         binders = defaultdict(list)

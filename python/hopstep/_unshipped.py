@@ -86,6 +86,9 @@ class Code:
         """Whether only the client overrides its defaults, so that a task would open another."""
         *holders, name = opener.__code__.co_qualname.split(".")
         called = holders[-1] if holders and name in ("__new__", "__init__") else name
+        # Any object may have a method of that name.
+        if holders and called == name:
+            return False
         # A launch or the script's task may give it the same.
         if called in self._read_by_script or not (opener.__defaults__ or opener.__kwdefaults__):
             return False

@@ -468,6 +468,13 @@ SAME = [
         "def f(): return load(), db().execute('select x from t').fetchall()",
     ),
     program(
+        "opener with a common name",
+        "import m\nm.f(), {}.get('zone')\nprint(call(m.f))",
+        m="import sqlite3\n_db = None\ndef get(path=''):\n    global _db\n"
+        "    _db = _db or sqlite3.connect(path)\n    return _db\n"
+        "def f(): return get().total_changes",
+    ),
+    program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
         m="import functools\n@functools.cache\ndef read(size): return bytes(size)",
