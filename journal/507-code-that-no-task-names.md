@@ -8,7 +8,7 @@
 
 - the program's own filters, formatters and record factory in `logging`;
 - the code that a reached module's import hands to a library, in a call that is a statement, or by a decorator that registers;
-- every module, if code in reach imports by a computed name; and all changed globals, if that code also looks names up.
+- every module, if code in reach imports by a computed name; and all changed globals that are constants, if that code also looks names up.
 
 None of these makes a worker import a module early.
 
@@ -20,10 +20,12 @@ None of these makes a worker import a module early.
 | All changed globals, for any computed import | Built first. A dispatcher beside a client's list of rows took 20 processes for 20 launches |
 | Refuse a module that a task imports by a computed name, if the client has changed it | It refuses dispatch by name, which is ordinary |
 
-**Cost.** A program that computes both a module's name and a global's sends more, and needs a new process after any change to any of its modules. Each reached module's text is parsed once.
+**Cost.** A program that computes both a module's name and a global's sends more, and needs a new process after a change to any constant in its modules. Each reached module's text is parsed once.
 
 **It caused two bugs,** which models found in reading and testing it. A filter's global cost a process for each change though no task logged, so filters count only if code in reach logs. And `parser.set_defaults(func=main)` brought all that `main` uses into reach. Code that is given to a module's object now counts only if that object is in reach.
 
-**What is left.** Code that comes in by `pickle.loads`, or that a library finds by a name from a file.
+Sending changed lists too cost a process for each launch, and could pass the state's limit, beside any lazy `__getattr__`.
+
+**What is left.** A changed container that is found by two computed names. Code that comes in by `pickle.loads`, or that a library finds by a name from a file.
 
 **Tests.** From "module that" to "filter of a logger", in `tests/runtime/test_task_state_reach.py`. The two tests of the error for a computed name used `__import__`, which now gives the right value and is tested for that. They use `pydoc.locate`.

@@ -80,7 +80,8 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
 
 
 def test_dispatch_by_name_costs_no_process_for_what_only_the_client_uses(run):
-    script = "import importlib, m, report\nlook = lambda name: importlib.import_module(name).f()\n"
+    script = "import importlib, m, report\n"
+    script += "look = lambda name: getattr(importlib.import_module(name), 'f')()\n"
     script += "print(len({report.ROWS.append(1) or call(look, 'm') for _ in range(40)}))"
     modules = {"m": "import os\ndef f(): return os.getpid()", "report": "ROWS = []"}
     assert int(run(script, "", modules)) < 20

@@ -139,8 +139,10 @@ impl Reach {
         if mentions.has_any(&["globals", "eval", "exec", "modules"]) {
             self.open.insert(home.to_owned());
         }
+        // A package's lazy `__getattr__` is always in reach, and code names what it asks that for.
         if mentions.computes_import {
-            let goes_on = mentions.has_any(&["getattr", "resolve_name", "import_string"]);
+            let goes_on = mentions.has_any(&["getattr", "resolve_name", "import_string"])
+                && !function.getattr(intern!(function.py(), "__name__"))?.eq("__getattr__")?;
             self.imports = self.imports.max(if goes_on { Imports::AnyGlobal } else { Imports::AnyModule });
         }
         self.modules.extend(imported);
@@ -474,7 +476,11 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
         for (name, module) in found.imported.iter().filter(|_| found.reach.imports >= Imports::AnyModule) {
             found.reach.modules.insert(name.clone());
             if found.reach.imports == Imports::AnyGlobal {
-                found.reach.names.extend(unreached::sort(module, |_| false)?.0);
+                // Only settings. A list of rows would be large, or change with each launch.
+                let is_plain = |name: &String| {
+                    module.dict().get_item(name).ok().flatten().is_some_and(|it| is_constant(&it))
+                };
+                found.reach.names.extend(unreached::sort(module, |_| false)?.0.into_iter().filter(is_plain));
             }
         }
         if callbacks.is_empty() && found.reach.size() == before {
