@@ -72,7 +72,11 @@ _KNOWN = {
     "numpy": _Known(
         ("printoptions",), _read_numpy, lambda it, value: it.set_printoptions(**value), True
     ),
-    "pandas": _Known(("set_option", "option_context", ".options."), _read_pandas, _write_pandas),
+    "pandas": _Known(
+        ("set_option", "option_context", "pd.options.", "pandas.options."),
+        _read_pandas,
+        _write_pandas,
+    ),
     "sklearn": _Known(
         ("set_config", "config_context"),
         lambda it: it.get_config(),
