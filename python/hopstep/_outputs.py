@@ -53,7 +53,8 @@ def _open_sparing(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any
     if not path or options.get("opener"):
         return _open(file, mode, *args, **options)
     # The client's import has written the same, such as a header.
-    opened = _open(file, mode, *args, **options | {"opener": lambda *_: os.memfd_create("import")})
+    options["opener"] = lambda *_: os.memfd_create("import")
+    opened = _open(file, mode, *args, **options)
     _this_thread.opened.append((opened, path))
     return opened
 

@@ -620,7 +620,7 @@ def _only_changed(holder: object, keys: Any, items: Any, changes: set[str]) -> t
 def _differing_variables() -> set[str]:
     """Those that the client only inherited, and that an import has found otherwise here."""
     if differing := set(_variables.differing(_state.inherited)):
-        bundled = {
+        bundled: dict[str, Any] = {
             it: vars(sys.modules[it]).get("__loader__") for it in _state.imported & {*sys.modules}
         }
         _sources.read_again(
@@ -628,7 +628,7 @@ def _differing_variables() -> set[str]:
                 name: it.get_source(name) or ""
                 for name, it in bundled.items()
                 if hasattr(it, "get_source")
-            }  # type: ignore[union-attr]
+            }
         )
     return differing
 

@@ -6,7 +6,6 @@ import contextlib
 import functools
 import linecache
 import re
-import sys
 import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterator
