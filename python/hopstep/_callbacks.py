@@ -28,7 +28,7 @@ def handed_over(module: ModuleType, text: str) -> list[tuple[str | None, list[st
         holder = variables.get(callee)
         names = in_lambdas | {it for it in given if _is_own(variables.get(it))}
         if names and not _is_own(holder) and type(holder) not in (dict, list):
-            is_held = _core.shape_of(holder) == Shape.OPAQUE
+            is_held = _core.shape_of(holder) in (Shape.OPAQUE, Shape.RECORD)
             found.append((callee if is_held else None, sorted(names)))
     return found
 

@@ -6,6 +6,7 @@ must not be done twice.
 
 import ast
 import logging
+import queue
 from collections.abc import Callable
 from types import FunctionType, ModuleType
 from typing import Any
@@ -112,6 +113,9 @@ class _Effects:
         is_own_module = issubclass(type(found), ModuleType) and _core.origin_of(found)
         if is_own_module or _core.shape_of(found) == Shape.CLASS:
             self.changed.append(_core.variables_of(found).get(getattr(target, "attr", "")))
+        elif issubclass(type(found), queue.Queue):
+            # It feeds a thread, which is each process's own.
+            self.is_on_libraries = True
         elif _core.shape_of(found) == Shape.RECORD and not _core.is_untouched(found):
             self.changed.append(_contents.read(found))
         else:

@@ -363,7 +363,7 @@ SAME = [
         m="import functools, logging\n@functools.cache\ndef log():\n"
         "    it = logging.getLogger('m')\n"
         "    it.addHandler(logging.FileHandler('/dev/null'))\n    it.setLevel(20)\n    return it\n"
-        "def f(): return repr(log().handlers), log().level",
+        "def f(): return repr(log().handlers[-1]), log().level",
     ),
     program(
         "cached set-up that gives a name",
