@@ -4,12 +4,13 @@
 
 **Cause.** A worker repeats the import, with its effects.
 
-**Fix.** The state lists the files that the client has open to write, by path and inode, if a module's text has the mode `"w"`. If a worker's import opens one so, it writes to memory, as the client's import has written the same. Once the import ends, the descriptor appends to the real file.
+**Fix.** The state lists the files that the client has open to write, by path and inode, if a module's text has the mode `"w"`. If a worker's import opens one so, it writes to a scratch file, as the client's import has written the same. Once the import ends, the descriptor appends to the real file.
 
 | option | verdict |
 |---|---|
 | Append from the start | A header would be there once for each worker |
 | Open it without emptying it | The worker's first line would overwrite the client's |
+| A `memfd` for the import | Built first. Some builds of Python lack `memfd_create` |
 | Make the client's descriptor append too | That changes the client's own object, and breaks a writer that seeks |
 
 **What is left.** The client writes at its own offset, so its later rows overwrite those that tasks have appended. A file that an import writes and closes, or that native code opens, is written again.

@@ -53,10 +53,17 @@ def _open_sparing(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any
     if not path or options.get("opener"):
         return _open(file, mode, *args, **options)
     # The client's import has written the same, such as a header.
-    options["opener"] = lambda *_: os.memfd_create("import")
+    options["opener"] = _open_scratch
     opened = _open(file, mode, *args, **options)
     _this_thread.opened.append((opened, path))
     return opened
+
+
+def _open_scratch(*_: object) -> int:
+    import tempfile
+
+    with tempfile.TemporaryFile() as scratch:
+        return os.dup(scratch.fileno())
 
 
 def _clients(file: Any) -> str | None:
