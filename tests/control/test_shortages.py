@@ -103,7 +103,7 @@ def test_stores_that_are_deleted_under_running_voters_are_copied_again(make_mach
     machines = make_machines(3)
     machines.found()
     result = machines.order("paid")
-    for name in machines.names:
+    for name in machines.names * 2:
         store = machines.store(name)
         eventually(lambda store=store: list(store.glob("mark-*")), PATIENCE)
         shutil.rmtree(store)

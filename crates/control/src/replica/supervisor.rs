@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use openraft::{Raft, SnapshotPolicy, StorageHelper};
 use parking_lot::Mutex;
@@ -417,7 +418,7 @@ impl Replica {
 
     /// From when it has caught up.
     async fn keep_sealed(&self) -> io::Result<()> {
-        let mut changes = self.store.machine.watch_roster();
+        let mut changes = self.raft.metrics();
         while !self.has_caught_up() {
             changes.changed().await.map_err(io::Error::other)?;
         }
