@@ -347,3 +347,30 @@ def test_an_adopted_task_whose_ref_was_dropped_keeps_its_adopters_time(s, tmp_pa
     stop.resume()
     hopstep.get(ref)
     assert (tmp_path / "answer").read_text() == answer
+
+
+def test_a_stall_lets_no_adopted_sleeper_meet_a_deadline(make_cluster, tmp_path):
+    @hopstep.remote(node="n1")
+    def route():
+        sign_in(tmp_path, "route")
+        time.sleep(SLOW)
+        breakpoint()
+        return "in time"
+
+    @hopstep.remote(node="n0")
+    def quote():
+        sign_in(tmp_path, "top")
+        return or_late(route.remote(), None if hopstep.current().attempt == 1 else SLOW - 0.8)
+
+    cluster = make_cluster(3, node="n0")
+    with Session(node="n0") as s:
+        ref = launch(s, quote)
+        eventually((tmp_path / "route").exists, PATIENCE)
+        cluster.freeze("n1")
+        time.sleep(2.3)
+        cluster.thaw("n1")
+        stop = s.wait(PATIENCE)
+        kill(tmp_path, "top")
+        eventually(lambda: any(event.kind == "adopted" for event in s.events()), PATIENCE)
+        stop.resume()
+        assert hopstep.get(ref) == "late"
