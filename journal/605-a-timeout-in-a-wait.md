@@ -7,6 +7,6 @@ The second is storm 1100140369 at 3ff62c0: a child timed out in a `submit` while
 
 **Fix.** A timeout is the program's own unless its node has seen a sign of a fault: no lease, or for a wait, any peer that fell silent or was lost since the attempt came.
 
-**Left.** A stall that the waiter's node never notices is now charged, as [one of the task's own machine](561-what-a-pause-still-decides.md) is. That gives an answer that the same stall can give with no debugger. Forgiving gave one that no run can.
+**Left.** A stall that the waiter's node never notices is now charged, as [one of the task's own machine](610-an-adopted-tasks-stall.md) is. That gives an answer that the same stall can give with no debugger. Forgiving gave one that no run can.
 
 **Tests.** `test_it_brings_along_a_timeout_that_its_child_had_in_a_wait` in `tests/debugger/test_time_after_faults.py`, which fails on 0.4.0, and `an_attempt_that_ends_with_no_lease_may_have_lost_time_to_that` in `crates/sim/src/scenes/adoptions.rs`.

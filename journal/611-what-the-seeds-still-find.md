@@ -1,0 +1,56 @@
+# What the seeds still find
+
+A model ran these, and traced what it could. The aim was a million fresh seeds and 300,000 storms with nothing left untraced. **That was not reached.**
+
+## The last run
+
+At 37d0525, after the fixes in [599](599-an-earlier-attempts-job.md) to [614](614-a-step-blamed-the-healthy-end.md), 13 of 400,000 fresh seeds broke a rule. None of the 13 has had a fix tried.
+
+| seed | rule | what is known |
+|---|---|---|
+| 1300003243 | second copy | Two sessions each had a part of the job, and the other's part was retried |
+| 1300121351 | second copy | No fault: a saved job's top-level task raised during an attach, and its retry's launch was not compared with the stop. Cause not found |
+| 400094594, 1300114137, 1300132317, 1300149019 | second copy | Not traced |
+| 400067565 | race | A paused racer's report was 1.5 s on a cut link, and that time seems to have been charged to it |
+| 400129897 | race | Not traced |
+| 400187415, 1300019178 | a timeout was late | Not traced |
+| 400017461 | a timer ran in a pause | Not traced |
+| 1300023089, 1300119073 | a step's landing | Not traced. Perhaps the unshown stop, below |
+
+Of the ten that I replayed at 3ff62c0, seven fail there too. 400067565, 400187415 and 1300132317 do not, which may be drift or a newer change.
+
+## Traced in earlier runs, and open
+
+| seed | cause | why it is open |
+|---|---|---|
+| 1100163747 | A leftover's copy starts when nothing is paused, and a `follow` stops the adopted task a minute later | With no debugger it runs too. Ending it [was a bug](403-a-pause-ended-unrelated-work.md) |
+| 200008131 | A cut-off node had started a backup before the stop | Only [refusing the stop](410-silence-is-not-agreement.md) would help |
+| 1100279483 | A stop waited 3 s for a silent node, while an ancestor that had lost its marker was retried | No fix tried |
+| 1200011333, 1200031680 | A launch was let run as no twin, or after a resume | Traced only that far |
+| 1100092990, 200066757 | A parent ends above a paused child. Its result and the child's hold take different paths, so an ancestor's timer can run between the two | The result would have to wait for an answer from every ancestor |
+| 1100211191, 1100280046, 1200039498 | A timer runs for a moment during an adoption | Traced only that far |
+| 300027705 | A launch that an attach had just marked adopted a task with a passive marker, which then passes breakpoints | No fix tried |
+| 1100060746, 200022505 | A step in a parentless task fails for a silent machine that has no retry of it | The session cannot know that |
+| 200107203 | A leftover's launch waits for a stop's parent, [by design](419-a-leftovers-copy-of-a-stops-parent.md). The check does not know that rule | The check was left as it is |
+| 5000044834, 1200023563 | The program itself is slower than its timeout, with no pause | The generator was left as it is |
+
+## Built, and not in this release
+
+These three came too late for a test by anyone else.
+
+| bug | change | how far it was checked |
+|---|---|---|
+| A step that comes to a stop which is not yet shown asks for a pause again and again, and can land on a later line (5200031886, 1200034197) | Keep the landing in the session until the stop is shown | An engine test, and the usual seeds |
+| A `follow` as the parent's worker dies says that the result was dropped unread. A model found it from outside, in 5 of 40 tries | The owner's `Abort` is ahead of its refusal, so look again then whether the task is an orphan | A scene, and the usual seeds |
+| An adopted task's `set` of refs has the old order | Hash by the new ids if the worker has hashed no ref yet. The table must be the process's, as equal refs can have different holders | Written, never compiled |
+
+An adopted task's `task_id` has no such fix: it may have used the old one already.
+
+## Two checks were wrong
+
+- A wait on an evicted machine counted as a link between a timer and a pause, though the live retry had rightly stopped waiting (56636, 1000059012). Such a machine's attempts are now left out, and so are their own timeouts.
+- A second step that came to a thread paused at its entry was never counted as at the entry (5000011045).
+
+## Noise
+
+Both noise tests passed 200,000 cases at 3ff62c0 (`PROPTEST_CASES=200000`). [The hang at case 32,905](204-four-panics.md) did not come back, though the messages have changed since.
