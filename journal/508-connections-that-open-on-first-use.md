@@ -22,3 +22,5 @@ A dict's `get` was also taken for a call of an opener of that name, so only call
 **What is left.** An opener that is a method. A script's task that calls the opener itself, which may give the same arguments. A database in memory that SQLAlchemy holds, or that no such getter opens.
 
 **Tests.** "database in memory that" and "connection that is opened with", in `tests/runtime/test_task_state_modules.py`; the error in `test_task_state_kinds.py`.
+
+**It also caused one that is open.** The getter runs on the thread that loads the module, so a task whose first use is on another gets SQLite's error. That is kept, as the old bug was an empty table in silence.

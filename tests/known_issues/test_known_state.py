@@ -221,3 +221,14 @@ def test_a_worker_imports_only_what_its_task_needs(make_cluster, write_script):
     )
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
     assert done.stdout == "([1], False)\n"
+
+
+@pytest.mark.xfail(strict=True, reason="the thread that loads the module opens it, to fill it")
+def test_a_getters_database_in_memory_serves_another_thread(make_cluster, write_script):
+    module = "import functools, sqlite3\n@functools.cache\n"
+    module += "def db(): return sqlite3.connect(':memory:')\n"
+    write_script(module + "def f(): return db().execute('select 1').fetchone()", "m.py")
+    script = "import asyncio\nm.db().execute('create table t (x)')\n"
+    script += "print(call(lambda: asyncio.run(asyncio.to_thread(m.f))))"
+    cluster = make_cluster(1, 1, connect=False)
+    assert run_script(write_script(HEAD + script), cluster=cluster, check=False).stdout == "(1,)\n"
