@@ -7,3 +7,7 @@
 **Fix.** All of the tracer's imports call the interpreter's own import directly.
 
 **Test.** `test_an_expression_does_not_call_the_tasks_own_import`.
+
+**The fix first deadlocked a worker.** It passed a list of names, to get a dotted module itself. For a package that runs `_handle_fromlist`, which is Python. On 3.11 its trace event came back to `roots`, whose lock the same thread held.
+A task that was attached as it waited then hung, in about two runs of three of an older script. A backtrace showed the cause. The import now passes no names, and takes the module from `sys.modules`, as `PyImport_Import` does.
+`test_a_task_that_is_attached_as_it_waits_stops_in_a_fresh_worker` shows it.

@@ -1,7 +1,7 @@
 //! Classes of libraries whose code is trusted to change nothing, so that their values can be read in place.
 
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyModule, PyString, PyTuple, PyType};
+use pyo3::types::{PyDict, PyModule, PyString, PyType};
 use pyo3::{ffi, intern};
 
 use super::attributes::class_attribute;
@@ -46,12 +46,11 @@ pub(crate) fn loaded<'py>(py: Python<'py>, module: &str) -> Option<Bound<'py, Py
 /// `py.import` calls the `__import__` of the running frame, which the job may have removed or replaced.
 pub(crate) fn import<'py>(py: Python<'py>, module: &str) -> PyResult<Bound<'py, PyModule>> {
     let (name, none) = (PyString::new(py, module), std::ptr::null_mut());
-    // With names to take from it, a dotted name gives the module itself, and not its package.
-    let names = PyTuple::new(py, ["__name__"])?;
-    // SAFETY: it takes these objects, or null for a namespace, and returns a new reference or sets an error.
+    // SAFETY: each takes this name, or null for the rest, and returns a new reference or null.
     let found = unsafe {
-        let found = ffi::PyImport_ImportModuleLevelObject(name.as_ptr(), none, none, names.as_ptr(), 0);
-        Bound::from_owned_ptr_or_err(py, found)
+        // Names to take from a package would run Python, whose events come back to a caller that holds a lock.
+        Bound::from_owned_ptr_or_err(py, ffi::PyImport_ImportModuleLevelObject(name.as_ptr(), none, none, none, 0))?;
+        Bound::from_owned_ptr_or_err(py, ffi::PyImport_GetModule(name.as_ptr()))
     };
     Ok(found?.cast_into()?)
 }
