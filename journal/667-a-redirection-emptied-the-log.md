@@ -9,3 +9,6 @@
 **Cost.** What is in the pipe when a node is killed is lost.
 
 **Test.** `test_a_shells_redirection_to_standard_error_leaves_the_log_whole` in `tests/cluster/test_logs.py`.
+
+**The pipe first made a new bug,** which a model found by testing it. All workers shared one open pipe, and so its `O_NONBLOCK` flag, which means nothing on a file. After one task's Node.js or asyncio had set it, other clients' subprocesses failed with `EAGAIN`.
+Each worker now opens the pipe again after its fork: `test_a_task_that_unblocks_its_output_leaves_other_workers_alone`. Later tasks in the same worker, which are the same client's, still inherit the flag.

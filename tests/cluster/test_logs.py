@@ -81,3 +81,18 @@ def test_a_shells_redirection_to_standard_error_leaves_the_log_whole(make_cluste
     assert hopstep.get(hopstep.remote(lambda: os.system(line)).remote(), timeout=PATIENCE) == 0
     eventually(lambda: "done-42" in log.read_text())
     assert before and log.read_text().startswith(before) and "careful-42" in log.read_text()
+
+
+def test_a_task_that_unblocks_its_output_leaves_other_workers_alone(make_cluster):
+    @hopstep.remote
+    def flags():
+        return os.get_blocking(1), os.get_blocking(2)
+
+    @hopstep.remote
+    def unblock():
+        os.set_blocking(1, False)
+        os.set_blocking(2, False)
+        return hopstep.get(flags.remote())
+
+    make_cluster(nodes=1)
+    assert hopstep.get(unblock.remote(), timeout=PATIENCE) == (True, True)

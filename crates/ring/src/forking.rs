@@ -219,6 +219,7 @@ fn become_worker(
         signal_hook::low_level::exit(1);
     }
     lifeline.lead_group()?;
+    crate::own_output::reopen_pipes();
     // Or a subprocess whose parent has ended would be taken for a dead worker's.
     set_child_subreaper(Some(getpid()))?;
     WorkerEnd::open(Descriptors(passed().try_into().map_err(|_| io::Error::other("too many open files"))?))

@@ -17,6 +17,7 @@ mod heap;
 mod lifeline;
 mod mapping;
 mod node_end;
+mod own_output;
 mod packs;
 mod segment;
 mod stream;

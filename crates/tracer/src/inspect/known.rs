@@ -49,7 +49,10 @@ pub(crate) fn import<'py>(py: Python<'py>, module: &str) -> PyResult<Bound<'py, 
     // SAFETY: each takes this name, or null for the rest, and returns a new reference or null.
     let found = unsafe {
         // Names to take from a package would run Python, whose events come back to a caller that holds a lock.
-        Bound::from_owned_ptr_or_err(py, ffi::PyImport_ImportModuleLevelObject(name.as_ptr(), none, none, none, 0))?;
+        Bound::from_owned_ptr_or_err(
+            py,
+            ffi::PyImport_ImportModuleLevelObject(name.as_ptr(), none, none, none, 0),
+        )?;
         Bound::from_owned_ptr_or_err(py, ffi::PyImport_GetModule(name.as_ptr()))
     };
     Ok(found?.cast_into()?)
