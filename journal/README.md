@@ -420,6 +420,9 @@ The numbers have gaps, and are not in order of time.
 - 469 [A drained voter left with its vote](469-a-drained-voter-left-with-its-vote.md)
 - 470 [A store knew only one ancestor](470-a-store-knew-only-one-ancestor.md)
 - 471 [Checking the seal stopped the store](471-checking-the-seal-stopped-the-store.md)
+- 472 [What an unmarked task pays](472-what-an-unmarked-task-pays.md)
+- 473 [A half-made thread crashed a debugged worker](473-a-half-made-thread-crashed-a-worker.md)
+- 474 [A voter that had caught up was not sealed](474-a-voter-that-had-caught-up-was-not-sealed.md)
 - 500 [A library's options stayed at home](500-options-of-libraries.md)
 - 501 [The locale stayed at home](501-the-locale-stayed-at-home.md)
 - 502 [Clearing an empty container never arrived](502-clearing-an-empty-container.md)
@@ -444,6 +447,12 @@ The numbers have gaps, and are not in order of time.
 - 521 [A cached array was computed afresh](521-cached-arrays.md)
 - 522 [An unrelated variable refused a connection](522-an-unrelated-variable-refused-a-connection.md)
 - 523 [A folder and an address that the import noted](523-a-folder-and-an-address-from-the-import.md)
+- 524 [Beside `env_vars`, other variables were the node's](524-other-variables-beside-env-vars.md)
+- 525 [Keys that are addresses missed](525-keys-that-are-addresses.md)
+- 526 [An object lived until the next launch](526-a-late-finaliser.md)
+- 527 [A worker's import emptied the client's file](527-an-import-emptied-the-clients-file.md)
+- 528 [A late import undid another thread's work](528-a-late-import-undid-a-threads-work.md)
+- 529 [Module state that stays open](529-module-state-that-stays-open.md)
 - 530 [A key outlived a debugged script's embedded cluster](530-keys-across-embedded-clusters.md)
 - 531 [Three things of a script's that did not travel rightly](531-typed-dicts-dispatchers-and-spawned-generators.md)
 - 532 [A worker's copy of an object removed the client's file](532-a-copy-was-finalised.md)
@@ -466,6 +475,9 @@ The numbers have gaps, and are not in order of time.
 - 549 [Beside loguru, each expression printed a traceback](549-a-fork-hook-in-an-expression.md)
 - 550 [A condition in a generator expression stopped its task falsely](550-a-condition-in-a-generator-expression.md)
 - 551 [A stop on raise showed in the error's attributes](551-a-stop-showed-in-the-error.md)
+- 552 [The tracer called the task's `__import__`](552-the-tracer-called-the-tasks-import.md)
+- 553 [A result's method and its reader filled two lists](553-a-results-method-and-its-reader.md)
+- 554 [Four bugs in values and scripts that stay open](554-what-stays-open-in-values.md)
 - 560 [A wait for a future let the next result meet its deadline](560-a-deadline-after-a-future.md)
 - 561 [What a pause still decides](561-what-a-pause-still-decides.md)
 - 562 [A saved job that changed owner in a pause missed its deadline](562-a-new-owners-count.md)
@@ -494,6 +506,8 @@ The numbers have gaps, and are not in order of time.
 - 607 [An adopted task was charged for waiting on a frozen client](607-a-wait-for-a-frozen-client.md)
 - 608 [A second step stopped work that had just been let go](608-two-steps-at-a-stale-pause.md)
 - 609 [A backup's job was paused, and the original's child submitted it again](609-a-top-level-backups-job.md)
+- 610 [An adopted task is still charged for a stall of its machine](610-an-adopted-tasks-stall.md)
+- 611 [What the seeds still find](611-what-the-seeds-still-find.md)
 - 612 [A failed attempt's child stopped beside its copy](612-a-late-report-of-a-failed-top.md)
 - 613 [A retry waited for a lost node beside an idle one](613-a-retry-waited-beside-an-idle-node.md)
 - 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
@@ -521,3 +535,6 @@ The numbers have gaps, and are not in order of time.
 - 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
 - 672 [A future that frees a slot (open)](672-a-future-that-frees-a-slot.md)
 - 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
+- 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
+- 702 [A slow upload that loses its gateway is sent again and again (open)](702-a-slow-upload-that-loses-its-gateway.md)
+- 703 [Review of four scripts that fail on 0.5.0](703-review-of-the-recovery-scripts.md)
