@@ -55,3 +55,41 @@ def test_a_parent_that_polls_a_paused_child_lends_its_memory(make_cluster):
         stop.resume()
         assert result([ref, production]) == [None, 2]
     expect(is_done, True)
+
+
+def filled():
+    pass
+
+
+@hopstep.remote(memory=700 << 20, max_retries=0)
+def fill():
+    table = bytearray(b"x") * (650 << 20)
+    filled()
+    time.sleep(0.5)
+    return len(table) >> 20
+
+
+@pytest.mark.debugger
+@known("the rules for stalls keep only production out of a paused task's memory", always=False)
+def test_a_marked_task_waits_for_memory_that_a_paused_task_uses(make_cluster):
+    make_cluster(1, 2, memory="1G")
+    with new_session() as session:
+        ref, stop = stop_in(session, "filled", fill)
+        with session.marking():
+            sibling = fill.remote()
+        hopstep.wait([sibling], timeout=5)
+        stop.resume()
+        expect(outcome(lambda: result([ref, sibling]), OutOfMemoryError), [650, 650])
+
+
+@pytest.mark.debugger
+@known("a task that waits for memory is never handed to another node", always=False)
+def test_production_leaves_a_node_whose_memory_a_paused_task_uses(make_cluster):
+    make_cluster(2, 2, memory="1G")
+    with new_session() as session:
+        ref, stop = stop_in(session, "filled", fill)
+        refs = [hopstep.remote(memory=700 << 20)(time.sleep).remote(0.2) for _ in range(8)]
+        done = len(hopstep.wait(refs, num_returns=8, timeout=8)[0])
+        stop.resume()
+        assert result([ref, *refs]) == [650, *[None] * 8]
+    expect(done, 8)
