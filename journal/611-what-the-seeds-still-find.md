@@ -54,3 +54,6 @@ An adopted task's `task_id` has no such fix: it may have used the old one alread
 ## Noise
 
 Both noise tests passed 200,000 cases at 3ff62c0 (`PROPTEST_CASES=200000`). [The hang at case 32,905](204-four-panics.md) did not come back, though the messages have changed since.
+
+**The change to `gaps.rs` was undone.** Its reviewer found that it also stopped checking the timeouts of runs on evicted machines, so it was looser than the rule that it replaced. The fixed seeds pass with the old rule.
+The counts above were made with the looser one, so they may be too low. A rule that leaves out only an evicted run's *wait* has not been written.

@@ -87,9 +87,7 @@ impl Oracle {
     /// The timeouts of a paused run's ancestors, and the waits for it and for those of them that wait for it.
     fn dependants(&self, paused: RunId) -> Vec<Dependant> {
         let (mut timers, mut held_up) = (Vec::new(), BTreeMap::new());
-        // An evicted machine's attempts wait on, but nobody waits for them.
-        let counts = |run: &RunId| self.live.contains(run) && !self.evicted.contains(&self.runs[*run].peer);
-        for run in self.line_of_runs(paused).into_iter().rev().filter(counts) {
+        for run in self.line_of_runs(paused).into_iter().rev().filter(|run| self.live.contains(run)) {
             let (peer, Some((job, task))) = (self.runs[run].peer, self.runs[run].task) else { continue };
             let Some(&ticket) = self.pauses.gaps.tickets.get(&(peer, task)) else { continue };
             // A saved job's submitter is not its ancestor.
