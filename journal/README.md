@@ -487,6 +487,9 @@ The numbers have gaps, and are not in order of time.
 - 565 [Two tests of holds failed under load](565-two-tests-that-failed-under-load.md)
 - 566 [Eight fixes that each broke another program](566-eight-fixes-that-broke-another-program.md)
 - 567 [A pause timed out a parent that ran a task at each turn of its poll](567-a-poll-that-ran-a-task-at-each-turn.md)
+- 568 [The client wrote over its tasks' rows](568-a-file-that-the-client-and-its-tasks-share.md)
+- 569 [Settings were refused for a variable that they did not use](569-settings-that-were-refused.md)
+- 570 [A graph that was keyed by address lost its nodes](570-a-graph-keyed-by-address.md)
 - 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
 - 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
 - 592 [The only large node, away or draining](592-the-only-large-node.md)

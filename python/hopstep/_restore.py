@@ -642,14 +642,13 @@ def _from_inherited(
     differing = _differing_variables() if names else set()
     for name in names if differing else ():
         behind = _sources.variables_behind(module.__name__, name)
-        if others := ", ".join(sorted(behind & differing)):
-            found[name] = (
-                theirs[name]
-                if behind.isdisjoint(_variables.fixed)
-                else Unshipped(
-                    f"{module.__name__}.{name} is made from one of the env_vars and from {others}, "
-                    "which is not the client's on this node: put that in env_vars too"
-                )
+        if behind & differing and behind.isdisjoint(_variables.fixed):
+            found[name] = theirs[name]
+        elif others := sorted(_sources.variables_within(module.__name__, name) & differing):
+            found[name] = Unshipped(
+                f"{module.__name__}.{name} is made from one of the env_vars and from "
+                f"{', '.join(others)}, which is not the client's on this node: put that in "
+                "env_vars too"
             )
     return found
 

@@ -25,6 +25,7 @@ from hopstep import (
     _generators,
     _hashes,
     _leaving,
+    _outputs,
     _pickler,
     _reducers,
     _restore,
@@ -369,8 +370,9 @@ class Section(_Pickler):
             return island.part(value, *self._nodes_of(island))
         if problem := self.snapshot.problems.get(id(value)):
             return Call(Unshipped, problem)
-        nodes = [it for it in held_by(value, self.snapshot, self._held) if _core.origin_of(it)]
-        nodes = [it for it in nodes if _core.shape_of(it) != Shape.OPAQUE]
+        held = list(held_by(value, self.snapshot, self._held))
+        self.snapshot.files += _outputs.files_in(value, held)
+        nodes = [it for it in held if _core.origin_of(it) and _core.shape_of(it) != Shape.OPAQUE]
         home, step, *_ = origin.path
         variables = set[str]()
         if _is_a_connection(value, origin):

@@ -3,6 +3,7 @@
 import ast
 import builtins
 import contextlib
+import copy
 import functools
 import linecache
 import re
@@ -18,6 +19,8 @@ _BY_CHANCE = {"set", "frozenset", "hash", "random", "default_rng", "rand", "rand
 _BY_CHANCE |= {"uuid4", "secrets", "now", "today", "time", "environ", "getenv", "listdir", "glob"}
 _TEMPORARY = {"mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile", "uuid4", "getpid"}
 _CONVERTING = {"getenv", "get", "int", "float", "bool", "str", "lower", "upper", "split", "strip"}
+_JOINING = (ast.BinOp, ast.JoinedStr, ast.FormattedValue, ast.Compare)
+_READING = (ast.Constant, ast.Name, ast.Attribute, ast.Subscript)
 _TAKING = ("clear", "pop", "popleft", "popitem", "get_nowait")
 _REMOVING = ("os.remove", "os.unlink", "os.rmdir", "shutil.rmtree", "rmtree")
 _OPENS_OUTPUT = re.compile(
@@ -118,11 +121,18 @@ class _Statement(NamedTuple):
     mentions: set[str]
     # Any that it may read from the environment.
     variables: set[str]
+    # Whether all that it mentions goes into one plain value.
+    is_formula: bool = False
 
 
 def variables_behind(module: str, name: str) -> set[str]:
     """The environment variables that may have gone into a global, by way of any others."""
     return _program.variables_behind((module, f"{name}.*"))
+
+
+def variables_within(module: str, name: str) -> set[str]:
+    """Those of them that are certain to have."""
+    return _program.variables_within((module, f"{name}.*"))
 
 
 def variables_behind_step(module: str, name: str, step: str) -> set[str]:
@@ -131,14 +141,38 @@ def variables_behind_step(module: str, name: str, step: str) -> set[str]:
 
 
 def is_keyed_by_address(name: str) -> bool:
-    """Whether it looks something up in a container of this name by `id()`."""
-    return any(_looks_up(text, name) for text in _program.texts.values() if "id(" in text)
+    """Whether it looks something up in a container of this name by `id()`, and in no other way.
+
+    An address that it has kept elsewhere is still the client's.
+    """
+    naming = [it for it in _program.texts.values() if name in it]
+    if not any(_looks_up(it, name) for it in naming if "id(" in it):
+        return False
+    return not any(_uses_keys(it, name) for it in naming)
 
 
 def _looks_up(text: str, name: str) -> bool:
     name, key = re.escape(name), r"id\([\w.]+\)"
     ways = rf"\b{name}\[{key}\](?! *=[^=])|\b{name}\.get\({key}|\b{key} (not )?in [\w.]*\b{name}\b"
     return bool(re.search(ways, text))
+
+
+@functools.lru_cache(1024)
+def _uses_keys(text: str, name: str) -> bool:
+    """Whether it may read them, or look up one that is not straight from `id()`."""
+    nodes, harmless = list(ast.walk(tree(text))), set[ast.AST]()
+    for node in nodes:
+        match node:
+            case (
+                ast.Subscript(it, ast.Call(ast.Name("id")))
+                | ast.Call(ast.Attribute(it), [ast.Call(ast.Name("id")), *_])
+                | ast.Compare(ast.Call(ast.Name("id")), [ast.In() | ast.NotIn()], [it])
+                | ast.Call(ast.Attribute(it, "values" | "clear"))
+                | ast.Call(ast.Name("len"), [it])
+            ):
+                harmless.add(it)
+    read = [it for it in nodes if isinstance(getattr(it, "ctx", None), ast.Load)]
+    return any(_last_name(it) == name and it not in harmless for it in read)
 
 
 def quoted_words() -> set[str]:
@@ -454,6 +488,11 @@ class _Program:
         behind = self._behind(first, lambda _: True)
         return {name for it in behind for each in self._statements(it) for name in each.variables}
 
+    def variables_within(self, first: Global) -> set[str]:
+        behind = self._behind(first, lambda it: all(s.is_formula for s in self._statements(it)))
+        statements = [each for it in behind for each in self._statements(it)]
+        return {name for it in statements if it.is_formula for name in it.variables}
+
     def leads_to(self, words: set[str], first: Global) -> bool:
         verdicts, seen = self._verdicts[frozenset(words)], []
         for it in self._behind(first, lambda it: it not in verdicts):
@@ -477,10 +516,11 @@ def read_again(texts: dict[str, str]) -> None:
 
 @functools.lru_cache(1024)
 def _parse(text: str) -> list[_Statement]:
-    statements = []
-    for node in tree(text).body:
+    statements, records = [], {"dict", "SimpleNamespace", "Namespace"}
+    for node in _with_loaders_inlined(tree(text).body):
         # Each of a class's settings stands alone.
         if isinstance(node, ast.ClassDef):
+            records |= {node.name} if _is_a_record(node) else set()
             starts = _read(node).variables if "BaseSettings" in _read(node).mentions else set()
             for field in [it for it in node.body if isinstance(it, ast.Assign | ast.AnnAssign)]:
                 node.body.remove(field)
@@ -488,9 +528,31 @@ def _parse(text: str) -> list[_Statement]:
                 ends = tuple(name.upper() for name in it.binds)
                 it.variables.update(name for name in starts if name.endswith(ends))
             statements += [_read_setting(node, it) for it in _take_settings(node)]
-        statements += _take_entries(node)
+        statements += _take_entries(node, records)
         statements.append(_read(node))
     return statements
+
+
+def _with_loaders_inlined(body: list[ast.stmt]) -> Iterator[ast.stmt]:
+    """`ALL = load()` stands for what `load` returns, if that is all that it does."""
+    returned: dict[str, ast.expr] = {}
+    for node in body:
+        for name in list(_bound(node)) if returned else ():
+            returned.pop(name, None)
+        match node:
+            case ast.FunctionDef(name, given, [ast.Return(ast.Dict() | ast.Call() as value)], []):
+                returned |= {} if ast.unparse(given) else {name: value}
+            case ast.Assign(value=ast.Call(ast.Name(name), [], [])) if name in returned:
+                node.value = copy.deepcopy(returned[name])
+        yield node
+
+
+def _is_a_record(cls: ast.ClassDef) -> bool:
+    """Whether each attribute of an instance is just the argument of that name."""
+    kinds = [_last_name(getattr(it, "func", it)) for it in cls.decorator_list + cls.bases]
+    methods = [it for it in cls.body if isinstance(it, ast.FunctionDef)]
+    is_plain = not any(it.decorator_list or it.name.startswith("__") for it in methods)
+    return is_plain and kinds in (["dataclass"], ["NamedTuple"])
 
 
 def _take_settings(cls: ast.ClassDef) -> list[ast.Assign]:
@@ -511,8 +573,8 @@ def _read_setting(cls: ast.ClassDef, node: ast.Assign) -> _Statement:
     return _read(ast.Expr(node.value))._replace(binds={name, f"{cls.name}.**"})
 
 
-def _take_entries(node: ast.stmt) -> list[_Statement]:
-    """Takes out those of a dict or a namespace that it spells out."""
+def _take_entries(node: ast.stmt, records: set[str]) -> list[_Statement]:
+    """Takes out those of a dict or a record that it spells out."""
     match node:
         case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(ast.Name(name), _, value):
             pass
@@ -523,7 +585,7 @@ def _take_entries(node: ast.stmt) -> list[_Statement]:
         case ast.Dict(keys, values) if all(isinstance(it, ast.Constant) for it in keys):
             entries = [(it.value, each) for it, each in zip(keys, values, strict=True)]  # type: ignore[union-attr]
             value.keys, value.values = [], []
-        case ast.Call(made, [], given) if _last_name(made) in ("dict", "SimpleNamespace"):
+        case ast.Call(made, [], given) if _last_name(made) in records:
             entries = [(it.arg, it.value) for it in given if it.arg]
             value.keywords = [it for it in given if not it.arg]
     return [
@@ -573,7 +635,19 @@ def _read(statement: ast.stmt) -> _Statement:
         # pydantic reads each field from the variable of its name, after any prefix.
         fields = {ast.unparse(it.target) for it in nodes if isinstance(it, ast.AnnAssign)}
         variables |= {f"{start}{it}".upper() for start in ("", *variables) for it in fields}
-    return _Statement(set(_bound(statement)), mentions, variables)
+    is_formula = isinstance(statement, ast.Assign | ast.AnnAssign | ast.Expr) and all(
+        map(_hides_nothing, ast.walk(statement.value or statement))
+    )
+    return _Statement(set(_bound(statement)), mentions, variables, is_formula)
+
+
+def _hides_nothing(node: ast.AST) -> bool:
+    """Whether it makes no choice between its parts, and is no container of them."""
+    if isinstance(node, ast.Call):
+        defaults = node.args[1:] + [it.value for it in node.keywords]
+        is_known = _last_name(node.func) in _CONVERTING | {"Path"}
+        return is_known and all(isinstance(it, ast.Constant) for it in defaults)
+    return not isinstance(node, ast.expr) or isinstance(node, _JOINING + _READING)
 
 
 def _bound(node: ast.AST) -> Iterator[str]:

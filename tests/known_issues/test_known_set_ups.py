@@ -26,23 +26,6 @@ def program(name, reason, script, **modules):
 
 PROGRAMS = [
     program(
-        "header overwrites tasks rows",
-        "the client's buffer is written at its exit, over the tasks' rows",
-        """
-        import report
-        for order in range(3): call(report.add, order)
-        """,
-        report="""
-        import csv, os
-        OUT = open(os.path.join(os.path.dirname(__file__), "out.csv"), "w", newline="")
-        WRITER = csv.writer(OUT)
-        WRITER.writerow(["order", "price"])
-        def add(order):
-            WRITER.writerow([order, order * 10])
-            OUT.flush()
-        """,
-    ),
-    program(
         "flagged log setup empties the clients log",
         "the set-up runs again, and files are spared only in imports",
         """
@@ -61,21 +44,6 @@ PROGRAMS = [
             _ready = True
         def ensured(): ensure_logging(); return 1
         price = ensured
-        """,
-    ),
-    program(
-        "seek in an imports file appends",
-        "a worker appends to a file that the client has open",
-        """
-        import progress
-        for done in 10, 50, 100: call(progress.note, done)
-        """,
-        progress="""
-        import os
-        OUT = open(os.path.join(os.path.dirname(__file__), "out.txt"), "w")
-        def note(done):
-            OUT.seek(0)
-            OUT.write(f"{done:3}%"); OUT.flush()
         """,
     ),
     program(
@@ -122,44 +90,6 @@ PROGRAMS = [
             return [call(draw, rng) for _ in range(4)]
         rng = np.random.default_rng()
         print(len({it for _ in range(4) for it in call(batch, rng)}), "different numbers of 16")
-        """,
-    ),
-    program(
-        "env var setting is refused",
-        "all the variables that one statement reads count together",
-        """
-        import os
-        if PLAIN: os.environ["STAGE"] = "prod"
-        else: hopstep.init(runtime_env={"env_vars": {"STAGE": "prod"}})
-        import config
-        print(call(config.table))
-        """,
-        config="""
-        import os
-        def load():
-            return {"stage": os.environ.get("STAGE", "dev"), "author": os.environ.get("AUTHOR", "")}
-        SETTINGS = load()
-        TABLE = "orders_" + SETTINGS["stage"]
-        def table(): return TABLE
-        """,
-    ),
-    program(
-        "graph keyed by id loses its nodes",
-        "only a dict's keys are translated",
-        """
-        import graph
-        graph.link(graph.Node("a"), graph.Node("b"))
-        print(call(graph.routes))
-        """,
-        graph="""
-        class Node:
-            def __init__(self, name): self.name = name
-        NODES, EDGES = {}, []
-        def link(a, b):
-            for node in a, b:
-                if id(node) not in NODES: NODES[id(node)] = node
-            EDGES.append((id(a), id(b)))
-        def routes(): return [(NODES[a].name, NODES[b].name) for a, b in EDGES]
         """,
     ),
     program(
@@ -225,23 +155,6 @@ PROGRAMS = [
                 return answer.get(timeout=3)
         SERVICE = Service()
         def ask(it): return SERVICE.ask(it)
-        """,
-    ),
-    program(
-        "open as a class attribute binds",
-        "during such an import, open is a Python function",
-        """
-        import source
-        results = open("results.txt", "w")
-        print(call(source.size))
-        """,
-        source="""
-        class Source:
-            opener = open
-            def size(self): return len(self.opener(__file__).read())
-        SIZE = Source().size()
-        def save(path): return open(path, "w")
-        def size(): return SIZE
         """,
     ),
 ]

@@ -118,6 +118,19 @@ PROGRAMS = [
         "import os\nMODE = os.environ.get('MODE')\nRATES = os.environ.get('RATE', '').split()",
     ),
     known(
+        "loaded values beside env_vars",
+        "all the variables that one function reads count together, so its values are the worker's",
+        "print(call(lambda: m.ALL['rate'], runtime_env={'env_vars': {'MODE': 'a'}}))",
+        "from os import getenv\ndef load(rate):\n"
+        "    return {'mode': getenv('MODE'), 'rate': getenv('RATE', rate)}\nALL = load('1')",
+    ),
+    known(
+        "table that is used by address and by its keys",
+        "its keys stay the client's addresses",
+        "print(call(lambda: (m.NAMES.get(id(m.ONE)), len([*m.NAMES]))))",
+        "ONE = []\nNAMES = {id(ONE): 'one'}",
+    ),
+    known(
         "object that a launch could reach",
         "the watch holds it until the next launch",
         "call(lambda: m.ONE is None)\nm.ONE = None\nprint('after', flush=True)",
@@ -179,12 +192,10 @@ def f():
     assert done.stdout == "[1]\n"
 
 
-@pytest.mark.xfail(strict=True, reason="all the variables that one call is given count together")
+@pytest.mark.xfail(strict=True, reason="all the variables that one function reads count together")
 def test_an_unrelated_variable_refuses_no_connection(make_cluster, write_script):
-    module = (
-        "import argparse, os, sqlite3\nALL = argparse.Namespace(path='', rate=os.getenv('RATE'))\n"
-    )
-    write_script(module + "DB = sqlite3.connect(ALL.path)", "m.py")
+    module = "import os, sqlite3\ndef load(path): return {'path': path, 'r': os.getenv('RATE')}\n"
+    write_script(module + "ALL = load('')\nDB = sqlite3.connect(ALL['path'])", "m.py")
     script = write_script(HEAD + "print(call(lambda: m.DB.execute('select 1').fetchone()))")
     cluster = make_cluster(1, 1, connect=False)
     assert run_script(script, cluster=cluster, env={"RATE": "7"}, check=False).stdout == "(1,)\n"

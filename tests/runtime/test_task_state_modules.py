@@ -474,6 +474,19 @@ SAME = [
         "    _db = _db or sqlite3.connect(path)\n    return _db\n"
         "def f(): return get().total_changes",
     ),
+    *(
+        program(
+            f"addresses that are also kept as {name}",
+            "import m\nm.link(['a'], ['b'])\nprint(call(m.f))",
+            m="NODES, EDGES = {}, []\ndef link(a, b):\n    for it in a, b:\n"
+            "        if id(it) not in NODES: NODES[id(it)] = it\n"
+            f"    EDGES.append((id(a), id(b)))\ndef f(): return {read}",
+        )
+        for name, read in [
+            ("edges", "[(NODES[a], NODES[b]) for a, b in EDGES]"),
+            ("ends", "[it for key, it in NODES.items() if key == EDGES[0][1]]"),
+        ]
+    ),
     program(
         "cached files",
         "import m\nm.read(270 << 20)\nprint(call(lambda: len(m.read(3))))",
@@ -632,6 +645,13 @@ def test_a_url_of_a_shipped_file_is_in_the_nodes_copy(run):
     [
         ("ALL = {'path': '', 'rate': getenv('RATE', '')}", "ALL['%s']"),
         ("ALL = dict(path='', rate=getenv('RATE', ''))", "ALL.get('%s')"),
+        ("def load(): return {'path': '', 'rate': getenv('RATE', '')}\nALL = load()", "ALL['%s']"),
+        ("import argparse\nALL = argparse.Namespace(path='', rate=getenv('RATE', ''))", "ALL.%s"),
+        (
+            "import dataclasses\n@dataclasses.dataclass(frozen=True)\nclass All:\n    path: str\n"
+            "    rate: str\nALL = All(path='', rate=getenv('RATE', ''))",
+            "ALL.%s",
+        ),
         (
             "class All:\n    def __init__(self):\n        self.path = ''\n"
             "        self.rate = getenv('RATE', '')\nALL = All()",
@@ -676,6 +696,24 @@ def look(): return FILE.read_text()"""
             "('prod', '7')",
         ),
         ("URL = getenv('DB', '') + getenv('RATE', '')\ndef f(): return str(URL)", "and from RATE"),
+        (
+            "DB, ALL = getenv('DB'), {}\nRATE = getenv('RATE', '')\nURL = f'{DB}/{RATE}'\n"
+            "def f(): return str(URL)",
+            "and from RATE",
+        ),
+        (
+            "def load(): return {'db': getenv('DB', ''), 'rate': getenv('RATE')}\nALL = load()\n"
+            "TABLE, COST = 'orders_' + ALL['db'], 2\nRATE = ALL['rate']\n"
+            "def f(): return TABLE, RATE, ALL['rate']",
+            "('orders_prod', '7', '7')",
+        ),
+        (
+            "def load(it): return {'db': getenv('DB', it), 'rate': getenv('RATE')}\n"
+            "ALL = load('')\nTABLE = 'orders_' + ALL['db']\ndef f(): return str(TABLE)",
+            "orders_prod",
+        ),
+        ("URL = 'at ' + (getenv('DB') or getenv('RATE'))\ndef f(): return str(URL)", "at prod"),
+        ("URL = 'at ' + getenv('DB', getenv('RATE'))\ndef f(): return str(URL)", "at prod"),
     ],
 )
 def test_beside_env_vars_other_variables_are_still_the_clients(run, module, wanted):
