@@ -1,0 +1,49 @@
+"""Open bugs: a retry makes the same call as a paused task, and does not adopt it."""
+
+import os
+
+import pytest
+from open_bugs import crash_first_attempt, expect, known, new_session, result
+
+import hopstep
+from support import PATIENCE, eventually, stop_in
+from traces import lines, note, until
+
+pytestmark = pytest.mark.debugger
+
+
+@known("a pending ref that the task has passed on is equal only to itself")
+def test_a_paused_task_that_passed_on_a_pending_ref_runs_once(make_cluster, tmp_path):
+    @hopstep.remote
+    def leg():
+        until((tmp_path / "go").exists)
+        return 21
+
+    @hopstep.remote
+    def audit(refs):
+        return len(refs)
+
+    def confirm(count):
+        return count
+
+    @hopstep.remote
+    def child(refs):
+        count = hopstep.get(audit.remote(refs))
+        note(tmp_path / "booked")
+        return confirm(count)
+
+    @hopstep.remote
+    def parent():
+        ref = child.remote([leg.remote()])
+        note(tmp_path / "pids", os.getpid())
+        return hopstep.get(ref)
+
+    make_cluster(2, 4)
+    with new_session() as s:
+        ref, _ = stop_in(s, "confirm", parent)
+        crash_first_attempt(tmp_path / "pids")
+        verdicts = {"adopted", "relaunched"}
+        eventually(lambda: verdicts & {e.kind for e in s.events()}, PATIENCE, "the verdict")
+        (tmp_path / "go").touch()
+    assert result(ref) == 1
+    expect(len(lines(tmp_path / "booked")), 1)
