@@ -201,7 +201,7 @@ pub enum UserRole {
     Engineer,
     /// Also attaches to others' jobs and catches live traffic
     Oncall,
-    /// Also revokes credentials and releases sessions
+    /// Also drains nodes, revokes credentials and releases sessions
     Operator,
 }
 

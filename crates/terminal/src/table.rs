@@ -83,7 +83,8 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Stop in the failed frame when an exception is about to end a task. Its caller still gets the error."),
         entry(&["catch"], "[COUNT] FUNCTION [raises] [if COND]", Places, parse::catch,
             "Take the next matching task out of live traffic. It stops before its first statement, or with `raises` \
-             only if it fails, in its failed frame. COND may look at plain data only. This needs the oncall role."),
+             only if it fails, in its failed frame. COND can read data and fields, but runs none of your code. \
+             This needs the oncall role."),
         entry(&["uncatch"], "", Nothing, |_| Ok(Command::Uncatch),
             "Withdraw every catch."),
         entry(&["pause"], "TASK", Tasks, |rest| Ok(Command::Pause(parse::required(rest)?)),

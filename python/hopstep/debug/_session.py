@@ -156,8 +156,8 @@ class Session:
     ) -> Catch:
         """Stops the next `count` calls of a task in live traffic whose arguments match.
 
-        With `raises`, it takes only those that raise, in their failed frame. The condition may
-        look at plain data only. It needs the oncall role.
+        With `raises`, it takes only those that raise, in their failed frame. The condition can
+        read data and fields, but runs none of your code. It needs the oncall role.
         """
         return Catch(self._handle, self._handle.catch(function, condition, raises, count, expires))
 
