@@ -14,4 +14,4 @@ of the shared cluster for good, and four later tests timed out. A plug-in that l
 **Three other failures.** `test_a_jobs_code_counts_towards_its_limit` wanted exactly 900 MiB, and the tests' own modules, which count as code, can make that 901. `test_ctrl_c_spares_a_node_that_a_script_put_in_the_background` failed whenever pytest was itself a shell's background job, which ignores `SIGINT`; the tests now restore it.
 `test_a_frozen_client_causes_no_second_copy[0]` once failed five times in a row on a machine full of leftover nodes. It then passed 25 times of 25, also beside busy loops, and I never found why it had failed.
 
-**A find on the way.** That task outlived its client, though the manual says that `shutdown` ends a client's unfinished work. 0.4.0 does the same. No fix has been tried, and `test_shutdown_ends_a_task_whose_parent_has_returned` shows it.
+**A find on the way.** That task outlived its client, though the manual says that `shutdown` ends a client's unfinished work. 0.4.0 does the same. It was [mended later](665-work-outlived-its-client.md).

@@ -1,7 +1,7 @@
 # Journal
 
 Why hopstep is built as it is: each problem, the options, what was measured, and the wrong guesses. Models wrote these
-entries, each as things stood at the time. The [manual](../README.md#manual) has the present behaviour and figures.
+entries, each as things stood at the time. Every tester, reader and reviewer in them is a model too. The [manual](../README.md#manual) has the present behaviour and figures.
 
 The *starting design* is the sketch that the work began from, and the *interface* and *promises* are what it had to meet.
 The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *flat* one launches single tasks from a client.
@@ -538,6 +538,7 @@ The numbers have gaps, and are not in order of time.
 - 670 [A marked task that hung in loading never timed out](670-a-marked-task-hung-in-loading.md)
 - 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
 - 672 [A future that frees a slot (open)](672-a-future-that-frees-a-slot.md)
+- 686 [Where the promises end](686-where-the-promises-end.md)
 - 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
 - 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
 - 702 [A slow upload that loses its gateway is sent again and again (open)](702-a-slow-upload-that-loses-its-gateway.md)
