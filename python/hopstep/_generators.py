@@ -100,7 +100,20 @@ def reduce(generator: Any, is_held_by_code: bool, is_argument: bool) -> object:
     if is_held_by_code:
         return _anew(generator, None) if is_unseeded(generator) else NotImplemented
     seed = _next_seed(generator) if is_argument else None
-    return NotImplemented if seed is None else _anew(generator, seed)
+    if seed is not None:
+        return _anew(generator, seed)
+    if is_argument and type(generator) is random.Random and is_unseeded(generator):
+        return _unseeded_copy, (generator.getstate(), vars(generator).copy())
+    return NotImplemented
+
+
+def _unseeded_copy(state: Any, variables: dict[str, object]) -> random.Random:
+    """A plain copy would pass for seeded, so its task's launches would all draw alike."""
+    generator = random.Random()
+    generator.setstate(state)
+    vars(generator).update(variables)
+    _note(generator, False)
+    return generator
 
 
 def _anew(generator: Any, seed: bytes | None) -> object:
@@ -125,7 +138,9 @@ def _next_seed(generator: Any) -> bytes | None:
     _given[id(generator)] = generator, state, count, is_renewed
     if len(_given) > _MOST_GIVEN:
         _given.popitem(last=False)
-    return hashlib.blake2b(b"%d" % count + state, digest_size=16).digest() if is_renewed else None
+    # The first launch's task has this state too, and may launch as well.
+    place = b"%d %d" % (_core.launch_depth(), count)
+    return hashlib.blake2b(place + state, digest_size=16).digest() if is_renewed else None
 
 
 def _new_of_numpy(kind: type, bits: type, seed: bytes | None = None) -> object:

@@ -129,6 +129,23 @@ def test_tasks_draw_different_numbers_from_an_unseeded_argument(run):
     """)
 
 
+@pytest.mark.parametrize("make", ["random.Random", "default_rng", "RandomState"])
+def test_nested_tasks_draw_different_numbers_from_an_unseeded_argument(run, make):
+    run(f"""
+        import random, hopstep
+        from numpy.random import default_rng, RandomState
+
+        def draws(rng, depth):
+            if not depth:
+                return [rng.random()]
+            refs = [hopstep.remote(draws).remote(rng, depth - 1) for _ in range(2)]
+            return [it for each in hopstep.get(refs) for it in each]
+
+        got = draws(rng := {make}(), 3)
+        assert len(set(got)) == 8 and got[0] == rng.random()
+    """)
+
+
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
 def test_a_pools_process_has_one_script(run, method):
     script = """

@@ -99,7 +99,7 @@ mod _core {
         waits::{
             call_back, cancel, cluster_resources, get, nodes, note_future, put, wait, when_ready, withdraw,
         },
-        worker::attempts::{TaskContext, current, owned, unowned},
+        worker::attempts::{TaskContext, current, launch_depth, owned, unowned},
         worker::core_pin::untie,
         worker::output::print_for_task,
         worker::serve,

@@ -23,6 +23,7 @@ pub struct Attempt {
     pub ticket: Ticket,
     task: TaskId,
     job: JobId,
+    depth: u32,
     pub tenant: Tenant,
     number: u32,
     /// It needs one core, and its function has done whatever it does on its first calls.
@@ -57,6 +58,7 @@ impl Attempt {
             ticket: offer.ticket,
             task: offer.spec.call.task,
             job: offer.spec.job,
+            depth: offer.spec.depth,
             tenant: offer.spec.call.options.tenant.clone(),
             number: offer.attempt,
             is_routine,
@@ -291,6 +293,12 @@ impl TaskContext {
         let Self { task, job, node, attempt } = self;
         format!("TaskContext(task_id='{task}', job_id='{job}', node='{node}', attempt={attempt})")
     }
+}
+
+/// How many tasks are above one that this thread launches.
+#[pyfunction]
+pub fn launch_depth() -> u32 {
+    of_this_thread().map_or(0, |attempt| attempt.depth + 1)
 }
 
 /// The task that this thread works for.
