@@ -84,7 +84,24 @@ def _reduce_named(value: Any) -> object:
     if sys.version_info >= (3, 13) and kind is not typing.NewType and value.has_default():
         keywords["default"] = value.__default__
     identity = cloudpickle._get_or_create_tracker_id(value)
+    if keywords.keys() == {"bound", "infer_variance"} and _takes(keywords["bound"], value):
+        names = {"__name__": value.__module__}
+        state = names, keywords["bound"]
+        return _new_bounded, (identity, value.__name__, names), state, None, None, _fill_alias
     return _new_named, (identity, value.__module__, kind, (value.__name__, *args), keywords)
+
+
+def _takes(bound: object, variable: object) -> bool:
+    """As in `class Tree[T: Tree]`, where the bound must come second."""
+    held = *typing.get_args(bound), typing.get_origin(bound)
+    parameters = vars(bound).get("__type_params__", ()) if isinstance(bound, type) else ()
+    is_taken = any(it is variable for it in (bound, *parameters))
+    return is_taken or any(_takes(it, variable) for it in held if it is not None)
+
+
+def _new_bounded(identity: str, name: str, names: dict[str, Any]) -> object:
+    exec(f"def _holder[{name}: _value](): pass", names)
+    return cloudpickle._lookup_class_or_track(identity, *names["_holder"].__type_params__)
 
 
 def _new_named(

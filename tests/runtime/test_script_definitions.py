@@ -1,5 +1,7 @@
 """The script's classes, functions and globals are one in a task, whichever pickles bring them."""
 
+import sys
+
 import pytest
 
 from support import run_script
@@ -880,3 +882,20 @@ def test_an_attribute_that_is_set_on_a_generic_model_travels(run):
     assert hopstep.get(hopstep.remote(lambda it: it.LIMIT).remote(Page[int](item=1))) == 4
     """
     run(PAGES + script)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="the syntax is new in 3.12")
+@pytest.mark.parametrize("bound", ["Tree", "Tree[T]", "Tree | None"])
+def test_a_scripts_class_can_bound_its_own_parameter(run, bound):
+    run(f"""
+        import hopstep
+
+        class Tree[T: {bound}]:
+            def is_bounded(self):
+                (T,) = Tree.__type_params__
+                return T.__bound__ == {bound}
+
+        look = hopstep.remote(lambda: (Tree().is_bounded(), Tree()))
+        is_bounded, tree = hopstep.get(look.remote())
+        assert is_bounded and type(tree) is Tree and tree.is_bounded()
+    """)
