@@ -490,6 +490,13 @@ The numbers have gaps, and are not in order of time.
 - 568 [The client wrote over its tasks' rows](568-a-file-that-the-client-and-its-tasks-share.md)
 - 569 [Settings were refused for a variable that they did not use](569-settings-that-were-refused.md)
 - 570 [A graph that was keyed by address lost its nodes](570-a-graph-keyed-by-address.md)
+- 580 [A flagged set-up emptied the client's log](580-a-flagged-set-up-emptied-the-log.md)
+- 581 [A cached loader doubled its rows](581-a-cached-loader-doubled-its-rows.md)
+- 582 [A script's getter needed the client's file](582-a-scripts-getter-needed-the-clients-file.md)
+- 583 [A thread that was kept beside its flag was not started](583-a-kept-thread-was-not-started.md)
+- 584 [A plugin that was found by two computed names read an old table](584-a-computed-plugin-read-an-old-table.md)
+- 585 [Nested tasks drew the same numbers](585-nested-tasks-drew-alike.md)
+- 586 [mpmath, a class that bounds itself, and a random key](586-mpmath-a-bounded-class-and-a-key.md)
 - 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
 - 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
 - 592 [The only large node, away or draining](592-the-only-large-node.md)

@@ -17,12 +17,14 @@ _MOST_OBJECTS, _MOST_BYTES = 100_000, 1 << 20
 def values(cached: Any) -> list[object]:
     """Its one value, or none."""
     entries = _caches._entries(cached) or {}
-    if entries.keys() != {((), ())} or cached.__wrapped__.__code__.co_argcount:
+    code = entries.keys() == {((), ())} and cached.__wrapped__.__code__
+    if not code or code.co_argcount or "getpid" in code.co_names:
         return []
-    return [it for it in entries.values() if _core.shape_of(it) == Shape.RECORD and _is_data(it)]
+    return [it for it in entries.values() if _core.shape_of(it) == Shape.RECORD and contents(it)]
 
 
-def _is_data(value: object) -> bool:
+def contents(value: object, most: int = _MOST_OBJECTS) -> list[object]:
+    """It and all that it holds. Empty if that is too much, or more than data."""
     found, seen, room = [value], set(), _Room()
     for it in found:
         if id(it) not in seen:
@@ -31,10 +33,10 @@ def _is_data(value: object) -> bool:
             if shape in (Shape.RECORD, Shape.FIXED):
                 found += gc.get_referents(it)
             elif shape not in (Shape.VALUE, Shape.CLASS, Shape.MEMBER) and not room.takes(it):
-                return False
-        if len(found) > _MOST_OBJECTS:
-            return False
-    return True
+                return []
+        if len(found) > most:
+            return []
+    return found
 
 
 class _Room:

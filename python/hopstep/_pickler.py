@@ -1,12 +1,15 @@
 """cloudpickle, but with classes of our own, and code that keeps its file's name for breakpoints."""
 
+import contextlib
 import copyreg
 import dataclasses
 import functools
 import gc
+import importlib
 import io
 import linecache
 import pkgutil
+import sys
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
@@ -40,8 +43,15 @@ def _reduce_cached(cached: Any) -> tuple[object, ...]:
 
 def _new_cache(parameters: dict[str, Any]) -> object:
     def call(*args: object, **keywords: object) -> object:
-        value = cached.__wrapped__(*args, **keywords)
-        return vars(cached).pop(_CLIENTS, value)
+        if not (clients := vars(cached).get(_CLIENTS)):
+            return cached.__wrapped__(*args, **keywords)
+        value, need = clients
+        # It may need the client's files, variables or arguments.
+        with contextlib.suppress(*(Exception, SystemExit) if need == "may run" else ()):
+            if need != "must not run":
+                cached.__wrapped__(*args, **keywords)
+        vars(cached).pop(_CLIENTS, None)
+        return value
 
     cached: Any = functools.lru_cache(**parameters)(call)
     return cached
@@ -52,12 +62,14 @@ def _fill_cache(cached: Any, function: Callable[..., object]) -> None:
 
 
 def _reduce_getter(cached: Any, value: object) -> tuple[object, ...]:
-    state = cached.__wrapped__, value
+    from hopstep import _set_ups
+
+    state = cached.__wrapped__, (value, _set_ups.need_of(cached.__wrapped__))
     return _new_cache, (cached.cache_parameters(),), state, None, None, _fill_getter
 
 
 def _fill_getter(cached: Any, state: tuple[Callable[..., object], object]) -> None:
-    """The first call still runs the function, which may set a library up, but gives that value."""
+    """The first call gives the client's value. It still runs one that may set a library up."""
 
     def clear() -> None:
         vars(cached).pop(_CLIENTS, None)
@@ -121,6 +133,15 @@ _REDUCERS = {
     type(dataclasses.MISSING): _by_name("dataclasses:MISSING"),
     type(dataclasses.KW_ONLY): _by_name("dataclasses:KW_ONLY"),
 }
+
+
+def _has_a_class_of_its_own(module: object) -> bool:
+    """As mpmath has. cloudpickle knows only plain modules."""
+    kind = type(module)
+    if kind is ModuleType or not issubclass(kind, ModuleType) or kind in copyreg.dispatch_table:
+        return False
+    hooks = [name for it in kind.__mro__[:-1] for name in vars(it) if name.startswith("__reduce")]
+    return not hooks and sys.modules.get(_core.variables_of(module).get("__name__", "")) is module
 
 
 class _Global:
@@ -201,6 +222,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if self._is_clients and self._is_stored:
                 _classes.note(value)
             return reduced
+        if _has_a_class_of_its_own(value):
+            return importlib.import_module, (value.__name__,)
         return super().reducer_override(value)
 
     def _dynamic_function_reduce(self, value: FunctionType) -> object:

@@ -68,7 +68,9 @@ class Screen:
         self._leave_counts(holder, attributes, changes)
         for name in [it[1:] for it in changes if attributes.get(it[1:]) is True]:
             guarded = self.code.run_once_by(holder, name)
-            if any(_set_ups.prepares_process(it, name, self.error_of) for it in guarded):
+            if any(
+                _set_ups.prepares_process(it, name, attributes, self.error_of) for it in guarded
+            ):
                 attributes[name] = Left
         for name in [name for name, it in attributes.items() if _is_a_queue(it)]:
             # What waits there is for the client's own thread.

@@ -6,10 +6,13 @@ must not be done twice.
 
 import ast
 import logging
+import os
 import queue
+import re
+import threading
 from collections.abc import Callable
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, Literal
 
 from hopstep import _connections, _contents, _core, _sources
 from hopstep._core import Shape
@@ -17,6 +20,15 @@ from hopstep._core import Shape
 # A library's function that begins so leaves something in its process.
 _PREPARING = ("add", "basicConfig", "config", "dictConfig", "init", "install", "register", "set")
 _REPORTING = {"print", "debug", "info", "warning", "error", "exception"}
+# A task has the client's levels and format without these.
+_OF_LOGGING = {"addHandler", "basicConfig", "dictConfig", "fileConfig", "setFormatter", "setLevel"}
+_GROWING = {"append", "appendleft", "extend", "insert"}
+_EMPTYING = {"rmtree", "write_bytes", "write_text"}
+# These leave nothing in a library.
+_IDLE = {"makedirs", "mkdir", "next", "shuffle", "sleep"}
+_WRITING = re.compile(r"""["']w[bt+]*["']""")
+
+Need = Literal["must run", "may run", "must not run"]
 
 
 class _Effects:
@@ -25,28 +37,46 @@ class _Effects:
     def __init__(self, function: FunctionType) -> None:
         self.changed: list[object] = []
         self.fills_database = self.is_on_libraries = self.has_answer = False
-        self.prepares_process = False
+        self.prepares_process = self.prepares_more_than_logging = False
+        self.empties_file = self.empties_log = self.names_library = False
         # Those of a method's own object that it assigns, or calls something of.
         self.attributes: set[str] = set()
-        self._stack, self._seen = [function], {function}
+        # The ids of the program's containers that it adds to, and of those that it clears or tests.
+        self._grown, self._checked = set[int](), set[int]()
+        self._stack, self._seen = (
+            [(function, dict[str, object]())],
+            set[tuple[object, ...]]({(function,)}),
+        )
         while self._stack:
-            self._read(it := self._stack.pop(), it is function)
+            it, given = self._stack.pop()
+            self._read(it, given, it is function)
 
-    def _read(self, function: FunctionType, is_first: bool) -> None:
-        nodes = list(ast.walk(_sources.definition(function)))
-        self._globals = function.__globals__
+    def adds_rows(self) -> bool:
+        """Whether a second run would add them again."""
+        return bool(self._grown - self._checked)
+
+    def _read(self, function: FunctionType, given: dict[str, object], is_first: bool) -> None:
+        nodes = list(ast.walk(definition := _sources.definition(function)))
+        self._globals, self._aliases = function.__globals__, given
         self._locals = {*function.__code__.co_varnames, *function.__code__.co_cellvars}
         self._has_database = any(map(_connections.in_memory, map(self._find, nodes)))
         # A getter may open it.
         self._has_database |= ":memory:" in _sources.text_of(function)
         self._has_thread = not {"Thread", "Timer"}.isdisjoint(function.__code__.co_names)
-        for call in [it.func for it in nodes if isinstance(it, ast.Call)]:
-            self._note_preparation(call)
+        self._imported = {it.asname or it.name for it in nodes if isinstance(it, ast.alias)}
+        # An inner function may be a thread's.
+        inner = [it for it in nodes if isinstance(it, ast.FunctionDef) and it is not definition]
+        later = {each for it in inner for each in ast.walk(it)}
+        for node in nodes:
+            self._note_container(node)
+            if isinstance(node, ast.Call):
+                self._note_preparation(node.func)
+                self.empties_file |= node not in later and _empties_file(node)
+                self.empties_log |= _name(node.func) in _OF_LOGGING and _has_new_log(function)
         for node in nodes:
             match node:
                 case ast.Call(called) if _is_own_function(found := self._find(called)):
-                    self._stack += {found} - self._seen
-                    self._seen.add(found)
+                    self._follow(found, node)
                 case ast.Expr(ast.Call(called)):
                     self._note_call(called)
                 case ast.Global(names):
@@ -58,11 +88,43 @@ class _Effects:
                 case ast.Return(value) if is_first and value is not None:
                     self.has_answer |= ast.unparse(value) not in ("None", "True")
 
+    def _follow(self, function: FunctionType, call: ast.Call) -> None:
+        pairs = [*zip(function.__code__.co_varnames, call.args, strict=False)]
+        pairs += [(it.arg, it.value) for it in call.keywords if it.arg]
+        given = {name: found for name, it in pairs if _is_a_record(found := self._find(it))}
+        if (key := (function, *map(id, given.values()))) not in self._seen:
+            self._seen.add(key)
+            self._stack.append((function, given))
+
+    def _note_container(self, node: ast.AST) -> None:
+        match node:
+            case ast.Assign([ast.Name(name)], value) if _is_a_record(found := self._find(value)):
+                self._aliases[name] = found
+            case ast.Call(ast.Attribute(it, name)) if name in _GROWING:
+                self._grown |= self._container(it)
+            case ast.AugAssign(it) if type(self._find(it)) is list:
+                self._grown |= self._container(it)
+            case (
+                ast.Call(ast.Attribute(it, "clear"))
+                | ast.Delete([it])
+                | ast.Assign([ast.Name() as it])
+                | ast.Compare(comparators=[it])
+                | ast.If(ast.UnaryOp(operand=it) | (ast.Name() as it))
+            ):
+                self._checked |= self._container(it)
+
+    def _container(self, node: ast.AST) -> set[int]:
+        """The id of the program's global that this is or is in, if the client has changed that."""
+        if (found := self._holder(node)) is None:
+            found = self._find(ast.Name(_sources.root(node) or ""))
+        is_changed = _is_a_record(found) and not _core.is_untouched(found)
+        return {id(found)} if is_changed or _core.shape_of(found) == Shape.CLASS else set()
+
     def _find(self, node: ast.AST) -> Any:
         """What a global's name stands for, by way of any modules."""
         match node:
-            case ast.Name(name) if name not in self._locals:
-                return self._globals.get(name)
+            case ast.Name(name):
+                return (self._aliases if name in self._locals else self._globals).get(name)
             case ast.Attribute(holder, name) if issubclass(
                 type(it := self._find(holder)), ModuleType
             ):
@@ -87,14 +149,14 @@ class _Effects:
         return is_code and not _is_own_function(holder) and "env" not in text
 
     def _note_preparation(self, called: ast.expr) -> None:
-        name = getattr(called, "attr", None) or getattr(called, "id", "")
-        holder = self._holder(called)
+        name, holder = _name(called), self._holder(called)
         is_librarys = _is_of_a_library(holder) and not _is_own_function(holder)
-        self.prepares_process |= is_librarys and name.startswith(_PREPARING)
-        self.prepares_process |= self._has_thread and name == "start"
+        if (is_librarys and name.startswith(_PREPARING)) or (self._has_thread and name == "start"):
+            self.prepares_process = True
+            self.prepares_more_than_logging |= name not in _OF_LOGGING
 
     def _note_call(self, called: ast.expr) -> None:
-        name = getattr(called, "attr", None) or getattr(called, "id", "")
+        name = _name(called)
         if name in _REPORTING or _is_own_function(self._find(called)):
             return
         if self._has_database and name.startswith("execute"):
@@ -103,23 +165,68 @@ class _Effects:
         elif _core.shape_of(self._holder(called)) == Shape.CLASS:
             # Its method may do anything.
             self.is_on_libraries = True
+            self.names_library |= name not in _GROWING
         else:
             self._note_change(called, called)
 
     def _note_change(self, holder: ast.expr, target: ast.expr) -> None:
         if _sources.root(target) in ("self", "cls"):
-            self.attributes.add(getattr(target, "attr", ""))
+            self.attributes.add(_first_attribute(target))
         found = self._holder(holder)
         is_own_module = issubclass(type(found), ModuleType) and _core.origin_of(found)
         if is_own_module or _core.shape_of(found) == Shape.CLASS:
             self.changed.append(_core.variables_of(found).get(getattr(target, "attr", "")))
         elif issubclass(type(found), queue.Queue):
             # It feeds a thread, which is each process's own.
-            self.is_on_libraries = True
+            self.is_on_libraries = self.names_library = True
         elif _core.shape_of(found) == Shape.RECORD and not _core.is_untouched(found):
             self.changed.append(_contents.read(found))
         else:
             self.is_on_libraries = True
+            self.names_library |= self._names_library(target)
+
+    def _names_library(self, target: ast.expr) -> bool:
+        """A local that is changed may be a library's, but is more often a row or a file."""
+        name, root = _name(target), _sources.root(target)
+        if name in _IDLE or self._container(target):
+            return False
+        if root in self._locals - self._imported:
+            return name.startswith(_PREPARING) and name not in ("add", "setdefault")
+        return True
+
+
+def _name(node: ast.AST) -> str:
+    return getattr(node, "attr", None) or getattr(node, "id", "")
+
+
+def _first_attribute(node: ast.AST) -> str:
+    """`thread`, for `self.thread.start`."""
+    steps = [it for it in ast.walk(node) if isinstance(it, ast.Attribute)]
+    return next((it.attr for it in steps if isinstance(it.value, ast.Name)), "")
+
+
+def _empties_file(call: ast.Call) -> bool:
+    modes = [*call.args, *(it.value for it in call.keywords)] if _name(call.func) == "open" else []
+    return _name(call.func) in _EMPTYING or any(_WRITING.fullmatch(ast.unparse(it)) for it in modes)
+
+
+def _has_new_log(function: FunctionType) -> bool:
+    """Whether its module may have made a handler of the client's that empties its file."""
+    handlers = [it() for it in vars(logging)["_handlerList"][:]]
+    files = [it for it in handlers if isinstance(it, logging.FileHandler) and "w" in it.mode]
+    is_open = any(os.path.isfile(it.baseFilename) for it in files)
+    return is_open and bool(_WRITING.search(_sources.text_of(function)))
+
+
+def _is_a_record(value: object) -> bool:
+    return _core.shape_of(value) == Shape.RECORD
+
+
+def _is_for_threads(value: Any) -> bool:
+    """What a thread that has ended did is in the state already."""
+    held = [*value] if type(value) in (list, set, tuple) else [value]
+    is_running = (issubclass(type(it), threading.Thread) and it.is_alive() for it in held)
+    return type(value) is threading.Event or (bool(held) and all(is_running))
 
 
 def _is_own_function(value: object) -> bool:
@@ -149,12 +256,18 @@ def may_be_one(function: object, value: object) -> bool:
 
 
 def prepares_process(
-    function: FunctionType, flag: str, error_of: Callable[[object], object]
+    function: FunctionType,
+    flag: str,
+    attributes: dict[str, object],
+    error_of: Callable[[object], object],
 ) -> bool:
-    """Whether it starts a thread or sets a library up, and sets only its flag."""
+    """Whether it starts a thread or sets a library up, and sets only its flag and its threads."""
     effects = _Effects(function)
-    travels = any(it is not True and not error_of(it) for it in effects.changed)
-    return effects.prepares_process and not travels and effects.attributes <= {flag}
+    if effects.empties_file or effects.empties_log or not effects.prepares_more_than_logging:
+        return False
+    changed = [it for it in effects.changed if it is not True and not _is_for_threads(it)]
+    own = [attributes.get(it) for it in effects.attributes - {flag}]
+    return all(map(error_of, changed)) and all(map(_is_for_threads, own))
 
 
 def must_run_again(function: object, error_of: Callable[[object], object]) -> bool:
@@ -162,7 +275,21 @@ def must_run_again(function: object, error_of: Callable[[object], object]) -> bo
         return True
     effects = _Effects(function)
     # What it did to a library stays at home, as does a connection that it opened.
-    if effects.prepares_process or any(map(error_of, effects.changed)):
+    if effects.prepares_more_than_logging or any(map(error_of, effects.changed)):
         return True
+    if effects.prepares_process:
+        return not effects.empties_log
+    if effects.adds_rows() and not effects.names_library:
+        return False
     is_seen = effects.changed or effects.has_answer
     return not effects.fills_database and (effects.is_on_libraries or not is_seen)
+
+
+def need_of(getter: FunctionType) -> Need:
+    """For a script's getter whose value travels."""
+    _sources.read_again(_core.imported_texts())
+    effects = _Effects(getter)
+    if effects.prepares_more_than_logging:
+        return "must run"
+    does_harm = effects.empties_log or (effects.adds_rows() and not effects.names_library)
+    return "must not run" if does_harm else "may run"

@@ -1,7 +1,5 @@
 """Open bugs in what cannot be sent to a task as it is."""
 
-import sys
-
 import pytest
 from open_bugs import expect, known
 
@@ -35,14 +33,3 @@ audit.SEEN.update(b"order 17")
 print(call(lambda: audit.SEEN.hexdigest()) == audit.SEEN.hexdigest())
 """
     expect(printed(script), "True")
-
-
-@pytest.mark.skipif(sys.version_info < (3, 12), reason="the syntax is 3.12's")
-@known("cloudpickle recurses for ever on a bound that is the class itself")
-def test_a_scripts_class_that_bounds_its_own_parameter_can_be_sent(printed):
-    script = """
-class Tree[T: Tree]:
-    height = 3
-print(call(lambda: Tree().height))
-"""
-    expect(printed(script), "3")

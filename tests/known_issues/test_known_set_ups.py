@@ -1,6 +1,7 @@
 """Open bugs: what a worker does again, or in the client's place, as it takes the client's state."""
 
 import shutil
+import sys
 import textwrap
 
 import pytest
@@ -20,141 +21,113 @@ def call(function, *args):
 """
 
 
-def program(name, reason, script, **modules):
-    return pytest.param(script, modules, id=name, marks=known(reason))
+def program(name, reason, script, always=True, **modules):
+    return pytest.param(script, modules, id=name, marks=known(reason, always=always))
 
 
 PROGRAMS = [
     program(
-        "flagged log setup empties the clients log",
-        "the set-up runs again, and files are spared only in imports",
+        "cached setup empties the clients file",
+        "it runs again, as the file may be one that each node needs",
         """
-        import logging, app
-        app.ensure_logging()
-        logging.info("booked order 7")
-        print(call(app.price))
+        import report
+        report.begin()
+        with open(report.PATH, "a") as file: file.write("row")
+        call(report.price)
         """,
-        app="""
-        import logging, os
-        _ready, PATH = False, os.path.dirname(__file__) + "/out.log"
-        def ensure_logging():
-            global _ready
-            if _ready: return
-            logging.basicConfig(level="INFO", filename=PATH, filemode="w", force=True)
-            _ready = True
-        def ensured(): ensure_logging(); return 1
-        price = ensured
+        report="""
+        import functools, os, pathlib
+        PATH = pathlib.Path(__file__).with_name("out.csv")
+        @functools.cache
+        def begin():
+            with open(PATH, "w") as file: file.write("header")
+        def price(): begin()
         """,
     ),
     program(
-        "cached loader doubles its rows",
-        "a change to a local passes for a library's set-up",
+        "cached method doubles its rows",
+        "a change to its own object is not seen",
         """
         import rules
-        rules.load()
+        rules.ALL.load()
         print(call(rules.total))
         """,
         rules="""
         import functools
-        RULES = []
-        @functools.cache
-        def load():
-            for zone in "north", "south":
-                rule = {"zone": zone, "fee": 5}
-                rule['fee'] = 7
-                RULES.append(rule)
-        def total(): load(); return sum(it["fee"] for it in RULES)
+        class Rules:
+            def __init__(self): self.fees = []
+            @functools.cache
+            def load(self): self.fees.append(7)
+        ALL = Rules()
+        def total(): ALL.load(); return sum(ALL.fees)
         """,
     ),
     program(
-        "computed plugin reads an old table",
-        "a computed name reaches only constants",
-        """
-        import importlib, plug
-        plug.RATES["north"] = 7
-        def by_name(module, name): return getattr(importlib.import_module(module), name)(2)
-        print(call(by_name, "plug", "price"))
-        """,
-        plug="""
-        RATES = {"north": 1}
-        def price(kg): return RATES["north"] * kg
-        """,
-    ),
-    program(
-        "nested tasks draw the same numbers",
-        "a new seed leaves out who launches",
-        """
-        import numpy as np
-        def draw(rng): return int(rng.integers(1 << 60))
-        def batch(rng):
-            return [call(draw, rng) for _ in range(4)]
-        rng = np.random.default_rng()
-        print(len({it for _ in range(4) for it in call(batch, rng)}), "different numbers of 16")
-        """,
-    ),
-    program(
-        "flagged setup fails on the clients file",
-        "a set-up of a library runs again in the worker",
+        "cached loader needs the clients file",
+        "a call on a local may set a library up",
         """
         import rates
         with open("r.json", "w") as file: file.write('{"north": 7}')
-        rates.ensure()
+        rates.load()
         print(call(rates.price))
         """,
         rates="""
-        import json, logging
-        _ready, RATES = False, {}
-        def fill(table, file): table.update(json.load(file))
-        def ensure():
-            global _ready
-            if _ready: return
-            logging.basicConfig(level=20)
-            with open("r.json") as file: fill(RATES, file)
-            _ready = True
-        def price(): ensure(); return RATES
-        """,
-    ),
-    program(
-        "scripts getter needs the clients file",
-        "a script's getter runs again in the worker",
-        """
-        import functools, json, os
-        PATH = "settings.json"
-        with open(PATH, "w") as file: file.write('{"rate": 7}')
+        import functools, json
+        RATES = {}
         @functools.cache
-        def settings():
-            with open(PATH) as file: return json.load(file)
-        def price(kg): return settings()["rate"] * kg
-        settings()
-        print(call(price, 2))
+        def load():
+            file = open("r.json")
+            RATES.update(json.load(file))
+            file.close()
+        def price(): load(); return RATES
         """,
     ),
     program(
-        "lazy thread is not started",
-        "the flag travels, and the thread cannot",
+        "computed plugin reads old rows",
+        "a computed name does not reach what a function appends to",
+        """
+        import importlib, plug
+        plug.add(7)
+        def by_name(module, name): return getattr(importlib.import_module(module), name)()
+        print(call(by_name, "plug", "price"))
+        """,
+        plug="""
+        FEES = []
+        def add(fee): FEES.append(fee)
+        def price(): return sum(FEES)
+        """,
+    ),
+    program(
+        "thread that is its own flag",
+        "a copy of the thread travels, and never runs",
         """
         import service
-        service.ask(1)
-        print(call(service.ask, 2))
+        service.start()
+        print(call(service.start))
         """,
+        always=sys.version_info < (3, 13),
         service="""
-        import queue, threading
-        class Service:
-            def __init__(self): self.started, self.work = False, queue.Queue()
-            def start(self):
-                if not self.started:
-                    thread = threading.Thread(target=self.loop, daemon=True)
-                    self.thread = thread
-                    thread.start()
-                    self.started = True
-            def loop(self):
-                while True:
-                    it, answer = self.work.get(); answer.put(it * 2)
-            def ask(self, it):
-                self.start(); answer = queue.Queue(); self.work.put((it, answer))
-                return answer.get(timeout=3)
-        SERVICE = Service()
-        def ask(it): return SERVICE.ask(it)
+        import threading
+        _thread = None
+        def start():
+            global _thread
+            if _thread is None:
+                _thread = threading.Thread(target=threading.Event().wait, daemon=True)
+                _thread.start()
+            return _thread in threading.enumerate()
+        """,
+    ),
+    program(
+        "native object with a random key",
+        "what cannot be pickled is the worker's own",
+        """
+        import signing
+        print(call(signing.digest) == signing.digest())
+        """,
+        signing="""
+        import hashlib, os
+        KEYED = hashlib.blake2b(key=os.urandom(16))
+        def digest(): return KEYED.hexdigest()
         """,
     ),
 ]
@@ -178,3 +151,11 @@ def test_tasks_print_and_write_what_plain_calls_do(make_cluster, tmp_path, scrip
     plain = run("plain")
     assert plain[0] == 0
     expect(run(), plain)
+
+
+def test_a_scripts_task_can_name_mpmaths_context(make_cluster, write_script, request):
+    pytest.importorskip("mpmath")
+    request.applymarker(known("a library's object goes by value, and this one cannot be loaded"))
+    script = write_script(f"{HEAD}from mpmath import mp\nprint(call(lambda: float(mp.sqrt(4))))")
+    done = run_script(script, cluster=make_cluster(1, 1, connect=False), check=False)
+    expect(done.stdout, "2.0\n")

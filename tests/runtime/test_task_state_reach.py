@@ -33,6 +33,28 @@ SAME = [
             "operator.attrgetter('rate'.upper())(m)",
         )
     ),
+    *(
+        program(
+            f"{name} behind two computed names",
+            f"import importlib, m\n{change}\n"
+            "print(call(lambda *it: getattr(importlib.import_module(it[0]), it[1])(), 'm', 'f'))",
+            m=module,
+        )
+        for name, change, module in [
+            ("table", "m.RATES['north'] = 7", "RATES = {'north': 1}\ndef f(): return RATES"),
+            (
+                "flag and its rows",
+                "m.f()",
+                "ROWS, done = [], False\ndef f():\n    global done\n    if not done:\n"
+                "        ROWS.append(1)\n        done = True\n    return ROWS",
+            ),
+        ]
+    ),
+    program(
+        "library whose module has a class of its own",
+        "import json, types\njson.__class__ = type('Lazy', (types.ModuleType,), {})\n"
+        "print(call(lambda: json.dumps(1)))",
+    ),
     program(
         "cached function that is imported by its name",
         "import m\nfrom m import price\nm.RATE = 5\nprint(call(lambda: price(2)))",
@@ -84,6 +106,15 @@ def test_dispatch_by_name_costs_no_process_for_what_only_the_client_uses(run):
     script += "look = lambda name: getattr(importlib.import_module(name), 'f')()\n"
     script += "print(len({report.ROWS.append(1) or call(look, 'm') for _ in range(40)}))"
     modules = {"m": "import os\ndef f(): return os.getpid()", "report": "ROWS = []"}
+    assert int(run(script, "", modules)) < 20
+
+
+def test_dispatch_by_name_costs_no_process_for_rows_that_a_module_gathers(run):
+    script = "import importlib, m, report\n"
+    script += "look = lambda name: getattr(importlib.import_module(name), 'f')()\n"
+    script += "print(len({report.add(1) or call(look, 'm') for _ in range(40)}))"
+    report = "ROWS = []\ndef add(row): ROWS.append(row)"
+    modules = {"m": "import os\ndef f(): return os.getpid()", "report": report}
     assert int(run(script, "", modules)) < 20
 
 

@@ -476,11 +476,9 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
         for (name, module) in found.imported.iter().filter(|_| found.reach.imports >= Imports::AnyModule) {
             found.reach.modules.insert(name.clone());
             if found.reach.imports == Imports::AnyGlobal {
-                // Only settings. A list of rows would be large, or change with each launch.
-                let is_plain = |name: &String| {
-                    module.dict().get_item(name).ok().flatten().is_some_and(|it| is_constant(&it))
-                };
-                found.reach.names.extend(unreached::sort(module, |_| false)?.0.into_iter().filter(is_plain));
+                let changed = unreached::sort(module, |_| false)?.0;
+                let settings = imported!(py, "hopstep._callbacks", "settings")?;
+                found.reach.names.extend(settings.call1((module, name, changed))?.extract::<Vec<String>>()?);
             }
         }
         if callbacks.is_empty() && found.reach.size() == before {

@@ -1,0 +1,13 @@
+# A cached loader doubled its rows
+
+**Found by** a model, [testing from outside](475-what-the-last-repairs-of-module-state-broke.md). 0.4.0 has it too. A cached function that appended to a module's list ran again in the worker if it also edited a row, closed a file or skipped a header.
+
+**Cause.** Any statement on a local [passed for a library's set-up](505-a-cached-set-up-ran-twice.md).
+
+**Fix.** One that appends to a changed global, which it never clears or tests, is sure to be wrong on a second run. It now runs again only if a statement names a library, or calls a local's `add...`, `set...` or the like.
+
+To ignore all locals was the first idea. But `it = mimetypes.suffix_map` is a local too, and such set-ups work today.
+
+**What is left.** A cached method, and a loader that only fills a dict, are judged as before.
+
+**Tests.** "cache of", in `tests/runtime/test_task_state_set_ups.py`.

@@ -1,0 +1,151 @@
+"""Set-ups that the client has run, which a worker must repeat or must not."""
+
+import sys
+import textwrap
+
+import pytest
+from state_scripts import program, runner
+
+run = pytest.fixture(runner)
+
+# Before hopstep's import, so workers stay in another folder.
+HERE = "os.chdir(os.path.dirname(__file__))\nwith open('r.json', 'w') as it: it.write('{\"a\": 7}')"
+HEAD = """
+import functools, json, logging, mimetypes, os, pathlib, threading, warnings
+RATES, ROWS, _ready, LOG = {}, [], False, os.path.dirname(__file__) + "/out.log"
+def fill(table): table.update(a=1)
+def add(rows): rows.append(1)
+def read(): return json.loads("[1]")
+"""
+NEW_LOG = "logging.basicConfig(filename=LOG, filemode='w', force=True)"
+USE = """
+import logging, m
+m.set_up()
+logging.warning("booked")
+m.RATES["a"] = 9
+print(call(m.f), os.path.exists(m.LOG) and open(m.LOG).read())
+"""
+SERVICE = """
+import queue, threading
+class Service:
+    def __init__(self): self.started, self.work, self.rows = False, queue.Queue(), []
+    def start(self):
+        if not self.started:
+            self.stop = threading.Event()
+            self.thread = threading.Thread(target=self.{}, daemon=True)
+            self.thread.start()
+            self.started = True
+    def load(self): self.rows.append(1)
+    def serve(self):
+        while True:
+            self.work.get().put(2)
+ONE = Service()
+def ask():
+    ONE.start()
+    ONE.work.put(answer := queue.Queue())
+    return answer.get(timeout=20)
+def rows():
+    ONE.start()
+    ONE.thread.join()
+    return ONE.rows
+"""
+
+
+def flagged(name, body, look="0"):
+    module = f"{HEAD}def set_up():\n    global _ready\n    if _ready: return\n"
+    module += textwrap.indent(f"{body}\n_ready = True\n", "    ")
+    return program(f"flag {name}", USE, HERE, m=f"{module}def f(): return set_up(), {look}")
+
+
+def cached(name, body, look="ROWS"):
+    module = f"{HEAD}@functools.cache\ndef set_up():\n{textwrap.indent(body, '    ')}\n"
+    return program(f"cache {name}", USE, HERE, m=f"{module}def f(): return set_up(), {look}")
+
+
+def getter(name, body, look="0"):
+    script = f"{HEAD}@functools.cache\ndef settings():\n{textwrap.indent(body, '    ')}\n"
+    script += (
+        f"settings(), logging.warning('booked')\nprint(call(lambda: (len(settings()), {look})))\n"
+    )
+    return program(
+        f"getter {name}", f"{script}print(os.path.exists(LOG) and open(LOG).read())", HERE
+    )
+
+
+SAME = [
+    flagged("beside a new log", NEW_LOG),
+    flagged("beside a new log and a library", f"{NEW_LOG}\nmimetypes.init()"),
+    flagged(
+        "beside a level from a file", "logging.basicConfig(level=json.load(open('r.json'))['a'])"
+    ),
+    flagged(
+        "beside a new file",
+        f"mimetypes.init()\npathlib.Path(LOG).write_text('')\n{NEW_LOG.replace('w', 'a')}",
+    ),
+    flagged("beside a table that a helper fills", "mimetypes.init()\nfill(RATES)", "RATES"),
+    flagged(
+        "beside logging and a library",
+        "logging.basicConfig()\nmimetypes.add_type('a/b', '.r')",
+        "mimetypes.guess_type('a.r')",
+    ),
+    cached("of a new log", NEW_LOG),
+    cached("of rows that it edits", "row = {}\nrow['fee'] = 7\nROWS.append(row)"),
+    cached("of a file's rows", "it = open('r.json')\nnext(it)\nROWS.append(1)\nit.close()"),
+    cached("of a helper's rows", "ROWS.extend(read())"),
+    cached("of rows that a helper adds", "add(ROWS)"),
+    cached(
+        "of a library's table by another name",
+        "it = mimetypes.suffix_map\nit['.q'] = '.r'\nROWS.clear()\nROWS.append(1)",
+        "ROWS, '.q' in mimetypes.suffix_map",
+    ),
+    cached(
+        "of rows and a filter",
+        "ROWS.append(1)\nwarnings.filterwarnings('ignore', 'late')",
+        "'late' in str(warnings.filters)",
+    ),
+    getter("of a file", "return json.load(open('r.json'))"),
+    getter("that exits", "return [os.getenv('RATE') or sys.exit('no rate')]"),
+    getter("of a new log", f"{NEW_LOG}\nreturn {{}}"),
+    getter("that adds rows", "ROWS.append(1)\nreturn {}", "ROWS"),
+    getter("of the pid", "return [os.getpid()]", "settings() == [os.getpid()]"),
+    program(
+        "thread that is kept beside its flag",
+        "import m\nm.ask()\nprint(call(m.ask))",
+        m=SERVICE.format("serve"),
+    ),
+]
+
+
+@pytest.mark.parametrize(("script", "before", "modules"), SAME)
+def test_tasks_give_what_plain_calls_give(run, script, before, modules):
+    plain = run(script, before, modules, "plain")
+    assert plain
+    assert run(script, before, modules) == plain
+
+
+@pytest.mark.xfail(
+    sys.version_info >= (3, 13),
+    reason="a thread cannot be pickled, so its flag stays at home too",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_thread_that_has_ended_is_not_started_again(run):
+    script = "import m\nm.rows()\nprint(call(m.rows))"
+    assert run(script, "", {"m": SERVICE.format("load")}) == "[1]\n"
+
+
+def test_a_getter_that_cannot_set_its_library_up_fails_the_task(run):
+    script = """
+import functools, json, mimetypes
+@functools.cache
+def settings():
+    found = json.load(open("r.json"))
+    mimetypes.add_type("a/b", ".r")
+    return found
+settings()
+try:
+    call(lambda: settings())
+except FileNotFoundError:
+    print("failed")
+"""
+    assert run(script, HERE, {}) == "failed\n"
