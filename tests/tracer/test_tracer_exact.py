@@ -191,6 +191,47 @@ def test_a_breakpoint_stops_on_a_modules_own_threads(shared_cluster, write_scrip
     assert run_script(script, cluster=shared_cluster).stdout == "rate 21\n42\n" * 2
 
 
+def test_a_breakpoint_stops_on_a_thread_that_follows_a_modules_own(shared_cluster, write_script):
+    pricing = """
+        import threading, time
+        from concurrent.futures import ThreadPoolExecutor
+        import hopstep
+
+        GO = threading.Semaphore(0)
+        WARM_UPS = [threading.Thread(target=GO.acquire, daemon=True) for _ in range(8)]
+        for thread in WARM_UPS:
+            thread.start()
+
+        def rate(km):
+            return km * 2
+
+        @hopstep.remote
+        def quote():
+            GO.release(8)
+            for thread in WARM_UPS:
+                thread.join()
+            time.sleep(0.1)  # For their memory to be free, so that new threads get it.
+            for _ in range(8):
+                with ThreadPoolExecutor(1) as pool:
+                    total = pool.submit(rate, 21).result()
+            return total
+    """
+    write_script(pricing, "pricing.py")
+    script = write_script("""
+        import hopstep, pricing
+        from hopstep.debug import Session
+        with Session() as session, session.marking():
+            session.break_at("rate")
+            ref = pricing.quote.remote()
+            for _ in range(8):
+                stop = session.wait(20)
+                print(stop.function)
+                stop.resume()
+            print(hopstep.get(ref))
+    """)
+    assert run_script(script, cluster=shared_cluster).stdout == "rate\n" * 8 + "42\n"
+
+
 def rate(km):
     return km * 2
 

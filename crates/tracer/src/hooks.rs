@@ -179,6 +179,7 @@ pub fn thread_started(py: Python<'_>, ticket: Ticket, serves: Option<StepId>) {
                 state.share_entry(me);
             }
         });
+        backend::forget(me);
         let _ = contained(py, || backend::sync(py));
     }
 }

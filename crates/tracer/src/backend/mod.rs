@@ -35,6 +35,11 @@ impl State {
     }
 }
 
+/// For a new thread, before `sync`. It may have the handle of a module's own thread, whose end nobody has seen.
+pub(crate) fn forget(thread: ThreadHandle) {
+    settrace::forget(thread);
+}
+
 /// Brings CPython's tracing into line with the state. Call it after a change, before the thread can run on.
 pub(crate) fn sync(py: Python<'_>) -> PyResult<()> {
     let needs = state::with(State::needs);

@@ -49,6 +49,10 @@ pub(super) fn sync(py: Python<'_>, wanted: &[ThreadHandle]) -> PyResult<()> {
     changes.into_iter().try_for_each(|(thread, is_wanted)| chain::set(py, thread, is_wanted))
 }
 
+pub(super) fn forget(thread: ThreadHandle) {
+    TRACED.lock().remove(&thread);
+}
+
 pub(super) fn traced() -> Vec<ThreadHandle> {
     TRACED.lock().keys().copied().collect()
 }
