@@ -12,5 +12,9 @@
 A task that was attached as it waited then hung, in about two runs of three of an older script. A backtrace showed the cause. The import now passes no names, and takes the module from `sys.modules`, as `PyImport_Import` does.
 `test_a_task_that_is_attached_as_it_waits_stops_in_a_fresh_worker` shows it.
 
-**Still open.** The test failed in a full run, and then in 15 of 120 runs under load, on 3.11 and 3.14. The task's `__import__` was called for `time` or `types`. By reading, those are the first uses of `imported!` in `python/src/debug/clock.rs`, which this fix did not cover.
-Looking both up as the worker starts should mend it, and has not been tried. Until then the test is an expected failure when it sees just those two names, and still fails on any other.
+**That missed three imports.** The test failed in 15 of 120 runs under load, and was for a time an expected failure. A task's clock looked up `time` and `types` on first use, through the task's `__import__`.
+It also kept whatever `time.monotonic` then was. A model found from outside that a stop under `mock.patch("time.monotonic")` made later timeouts in that worker wait for ever, which was new since 0.4.0.
+
+The clock now uses the tracer's import, and takes `time.monotonic` as the extension loads. A test that attaches while the mock is in place then showed the third: PyO3 imports `operator` for its first size hint. That is now done as the extension loads too.
+
+The first test is strict again, and passed 120 of 120 runs under load on each of 3.11 and 3.14. `test_an_attach_calls_nothing_that_the_task_has_replaced` failed every time without the fix. One that only stopped under the mock did not, as the clock's first word usually comes earlier.

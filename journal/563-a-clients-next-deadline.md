@@ -16,3 +16,6 @@ another thread's wait, a future, a poll, a launch, a `submit`, or a wait for a r
 **Cost.** One small message for each wait, in a client that has marked work. Such a client now shares [a task's blind spot](564-a-deadline-after-a-pools-get.md): outside work that ends during the pause seems to have taken no time.
 
 **Tests.** `tests/debugger/test_client_time.py`. Three of its cases fail on 0.4.0. The others guard against false timeouts.
+
+**A subprocess no longer does that in a client.** If the process has waited for one between two waits, the second goes by the real time, as on 0.4.0. `getrusage` shows that, at two calls for each wait of a client that has marked work.
+So a deadline after any `subprocess.run` is lenient again. A thread's work has no such sign, and neither has a task's subprocess: a task has one clock, which cannot return to the real time. The case is `after a subprocess`.

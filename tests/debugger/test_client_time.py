@@ -1,5 +1,6 @@
 """A client's thread that waited out a pause has its next deadline where it would have been."""
 
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -64,6 +65,12 @@ def after_a_new_task(first, second):
     return within(second, 0.5)
 
 
+def after_a_subprocess(first, second):
+    with subprocess.Popen(["sleep", "3.5"]):
+        result(first)
+    return within(second, 0.5)
+
+
 def again_and_again(first, second):
     result(first)
     return [within(second, timeout) for timeout in (0.5, 0.5, 10, 0.5)]
@@ -76,6 +83,7 @@ READS = {
     "again": (again_and_again, ["missed", "missed", "met", "met"]),
     "after a future": (after_a_future, "met"),
     "after a new task": (after_a_new_task, "met"),
+    "after a subprocess": (after_a_subprocess, "met"),
     # That may serve a caller who has only just come.
     "another thread": (on_another_thread, "met"),
 }

@@ -1,6 +1,7 @@
 """What the tracer sets up on first use, it can set up on a thread that is already traced."""
 
 import time
+from unittest import mock
 
 import pytest
 
@@ -45,3 +46,25 @@ def test_a_task_that_is_attached_as_it_waits_stops_in_a_fresh_worker(make_cluste
         stop = session.wait(PATIENCE)
         assert (stop.function, stop.eval("name")) == ("__init__", "'mine'")
     assert hopstep.get(ref, timeout=PATIENCE) == "mine"
+
+
+@pytest.mark.parametrize("name", ["builtins.__import__", "time.monotonic"])
+def test_an_attach_calls_nothing_that_the_task_has_replaced(make_cluster, tmp_path, name):
+    @hopstep.remote
+    def replaces(began, go):
+        with mock.patch(name, side_effect=ImportError) as patched:
+            began.touch()
+            while not go.exists():
+                time.sleep(0.01)
+            # Word of the pause comes on another thread.
+            time.sleep(0.3)
+        return [call.args[:1] for call in patched.call_args_list]
+
+    make_cluster(1)
+    with Session() as session:
+        ref = replaces.remote(tmp_path / "began", tmp_path / "go")
+        eventually((tmp_path / "began").exists, PATIENCE)
+        stop = session.pause(session.jobs()[0].job_id)
+        (tmp_path / "go").touch()
+        stop.resume()
+        assert hopstep.get(ref, timeout=PATIENCE) == []

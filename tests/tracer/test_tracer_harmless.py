@@ -333,15 +333,11 @@ def test_an_expression_does_not_call_the_tasks_own_import(make_cluster):
     def refuses():
         with mock.patch("builtins.__import__", side_effect=ImportError) as patched:
             km = 21  # @refusing
-        return km, {call.args[0] for call in patched.call_args_list}
+        return km, patched.call_count
 
     make_cluster(1)
     with Session() as s:
         stop, ref = stop_at(s, "refusing", refuses)
         assert stop.eval("(lambda: 1 + 1)()") == "2"
         stop.resume()
-        km, imported = hopstep.get(ref, timeout=PATIENCE)
-    assert km == 21
-    assert imported <= {"time", "types"}
-    if imported:
-        pytest.xfail("a known issue, now and then: the first use of a task's clock imports these")
+        assert hopstep.get(ref, timeout=PATIENCE) == (21, 0)

@@ -107,6 +107,8 @@ fn values<'py>(
         let Ok(earlier) = &mut values else { break };
         let (caller, waiting, slot) = waiting(part, timeout)?;
         let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
+        #[cfg(feature = "debugger")]
+        crate::debug::note_wait_ended(py);
         let opened = match reply {
             Reply::Got(outcomes) => open(py, &caller, outcomes),
             #[cfg(feature = "debugger")]
@@ -203,7 +205,10 @@ pub fn wait<'py>(
     }
     let (caller, waiting, slot) = waiting(&refs, timeout)?;
     let (request, count) = (waiting.request, num_returns as u32);
-    let indices = match caller.ask(object_refs.py(), request, FromWorker::Wait { waiting, count }, slot)? {
+    let reply = caller.ask(object_refs.py(), request, FromWorker::Wait { waiting, count }, slot)?;
+    #[cfg(feature = "debugger")]
+    crate::debug::note_wait_ended(object_refs.py());
+    let indices = match reply {
         Reply::Ready(indices) => indices,
         other => return Err(errors::unexpected(&other)),
     };

@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::{FromTracer, Pace};
 use hopstep_protocol::worker::FromWorker;
+use hopstep_tracer::import;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::IntoPyDict;
 
-use crate::imported;
 use crate::link::Link;
 use crate::worker::{Worker, attempts};
 
@@ -39,8 +40,10 @@ impl Clock {
 static CLOCKS: Mutex<Vec<Clock>> = Mutex::new(Vec::new());
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
-fn real_time(py: Python<'_>) -> PyResult<f64> {
-    imported!(py, "time", "monotonic")?.call0()?.extract()
+pub fn real_time(py: Python<'_>) -> PyResult<f64> {
+    static MONOTONIC: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let find = || import(py, "time")?.getattr("monotonic").map(Bound::unbind);
+    MONOTONIC.get_or_try_init(py, find)?.call0(py)?.extract(py)
 }
 
 /// `time.monotonic`, less the time that the debugger has cost the calling task.
@@ -103,7 +106,7 @@ pub fn pace_waits(py: Python<'_>) -> PyResult<()> {
         return Ok(());
     }
     let _unseen = hopstep_tracer::unseen();
-    let module = imported!(py, "sys", "modules")?.get_item("hopstep._paced")?;
+    let module = import(py, "sys")?.getattr("modules")?.get_item("hopstep._paced")?;
     let (clock, loops_clock) = (wrap_pyfunction!(paced_on_own_thread, py)?, wrap_pyfunction!(paced, py)?);
     module.call_method1("install", (clock, loops_clock, wrap_pyfunction!(note_blocked, py)?))?;
     IS_DONE.store(true, Relaxed);
@@ -112,12 +115,12 @@ pub fn pace_waits(py: Python<'_>) -> PyResult<()> {
 
 /// It imports neither, as a paused thread may be in the middle of an import.
 fn put_to_use(py: Python<'_>) -> PyResult<()> {
-    let modules = imported!(py, "sys", "modules")?;
+    let modules = import(py, "sys")?.getattr("modules")?;
     let (asyncio, futures) = (modules.get_item("asyncio")?, modules.get_item("concurrent.futures._base")?);
     let monotonic = wrap_pyfunction!(monotonic, py)?;
     asyncio.getattr("BaseEventLoop")?.setattr("time", &monotonic)?;
     let names = [("monotonic", monotonic)].into_py_dict(py)?;
-    futures.setattr("time", imported!(py, "types", "SimpleNamespace")?.call((), Some(&names))?)
+    futures.setattr("time", import(py, "types")?.getattr("SimpleNamespace")?.call((), Some(&names))?)
 }
 
 pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64) {

@@ -6,7 +6,7 @@ pub mod script;
 mod subprocesses;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicI64, AtomicUsize, Ordering};
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
 use hopstep_protocol::worker::{FromWorker, Offer, RequestId};
@@ -15,6 +15,7 @@ use hopstep_tracer::{self as tracer, ThreadHandle};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use pyo3::types::PyTuple;
 
 use crate::decorated::known_as;
 use crate::link::{Link, Port};
@@ -72,9 +73,31 @@ pub fn note_waiter(py: Python<'_>, link: &Link, request: RequestId) {
     if MARKING.get(py).is_some() && matches!(link.port, Port::Client(_)) {
         // SAFETY: it takes nothing.
         let thread = unsafe { libc::gettid() };
-        if LAST.swap(thread, Ordering::Relaxed) == thread {
+        let is_same_thread = LAST.swap(thread, Ordering::Relaxed) == thread;
+        // A subprocess that has been waited for since may have taken any part of the pause.
+        if is_same_thread && REAPED.load(Ordering::Relaxed) == reaped() {
             link.send(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
         }
+    }
+}
+
+/// `reaped`, as a marking client's last wait ended.
+static REAPED: AtomicI64 = AtomicI64::new(0);
+
+#[inline]
+pub fn note_wait_ended(py: Python<'_>) {
+    if MARKING.get(py).is_some() {
+        REAPED.store(reaped(), Ordering::Relaxed);
+    }
+}
+
+/// A count that grows with each subprocess that this process has waited for.
+fn reaped() -> i64 {
+    // SAFETY: zeroes are a valid `rusage`, and the call only fills it in.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &raw mut usage);
+        usage.ru_minflt
     }
 }
 
@@ -84,6 +107,13 @@ pub fn disown() {
     if MARKING_SESSIONS.load(Ordering::Relaxed) > 0 {
         let _ = Python::attach(|py| set_marking(py, None));
     }
+}
+
+/// As the extension loads, before a task can replace `time.monotonic` or `__import__`.
+pub fn look_up_early(py: Python<'_>) -> PyResult<()> {
+    // PyO3 imports `operator` for its first size hint.
+    let _ = PyTuple::empty(py).try_iter()?.size_hint();
+    clock::real_time(py).map(drop)
 }
 
 struct Host(Arc<Link>);

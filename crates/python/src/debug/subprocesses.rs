@@ -5,8 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pyo3::prelude::*;
 
-use crate::imported;
-
 #[pyfunction]
 fn note(py: Python<'_>) {
     hopstep_tracer::before_subprocess(py);
@@ -19,5 +17,6 @@ pub fn watch(py: Python<'_>) -> PyResult<()> {
         return Ok(());
     }
     let _unseen = hopstep_tracer::unseen();
-    imported!(py, "hopstep._subprocesses", "watch")?.call1((wrap_pyfunction!(note, py)?,)).map(drop)
+    let module = hopstep_tracer::import(py, "hopstep._subprocesses")?;
+    module.call_method1("watch", (wrap_pyfunction!(note, py)?,)).map(drop)
 }

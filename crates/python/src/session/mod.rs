@@ -20,6 +20,7 @@ use crate::debug::MarkingSession;
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<SessionHandle>()?;
+    crate::debug::look_up_early(module.py())?;
     hopstep_session::check_conditions_with(hopstep_session::ConditionChecks {
         syntax: |text| Python::attach(|py| hopstep_tracer::check_syntax(py, text)),
         catch: |text| Python::attach(|py| hopstep_tracer::check_catch_condition(py, text)),

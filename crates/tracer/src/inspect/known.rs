@@ -44,7 +44,7 @@ pub(crate) fn loaded<'py>(py: Python<'py>, module: &str) -> Option<Bound<'py, Py
 }
 
 /// `py.import` calls the `__import__` of the running frame, which the job may have removed or replaced.
-pub(crate) fn import<'py>(py: Python<'py>, module: &str) -> PyResult<Bound<'py, PyModule>> {
+pub fn import<'py>(py: Python<'py>, module: &str) -> PyResult<Bound<'py, PyModule>> {
     let (name, none) = (PyString::new(py, module), std::ptr::null_mut());
     // SAFETY: each takes this name, or null for the rest, and returns a new reference or null.
     let found = unsafe {
