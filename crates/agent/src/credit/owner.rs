@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Elapsed, Hold, Start, Timeline};
+use hopstep_protocol::debug::{AgentMessage, Elapsed, Hold, Pace, Start, Timeline};
 use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::owner::AttemptEnd;
@@ -31,6 +31,8 @@ pub struct Attempts {
     is_untimed: bool,
     /// The last attempt whose executor has given its lag.
     heard_from: Option<u32>,
+    /// Its age, if its last word was that it is paused.
+    paused_at_age: Option<Time>,
     /// As `Elapsed::is_undisturbed`.
     was_undisturbed: bool,
 }
@@ -140,8 +142,15 @@ fn time_dispatch(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {
 pub(crate) fn hear_executors_lag(rt: &mut Runtime<impl Host>, task: TaskId, attempt: u32, elapsed: Elapsed) {
     let (now, first_launch) = (rt.now, launch_before_retries(rt, task));
     let stall = race::stall_just_ended(rt);
+    let record = rt.owner.get(&task).and_then(|owned| owned.debug.record.as_ref());
+    let paused_at_age = record.is_some_and(|it| it.reported.result == Pace::Paused).then_some(elapsed.age);
     set_results(rt, task, |result| {
-        let at = time(now) - result.untold.unwrap_or_default() - elapsed.lag;
+        let mut at = time(now) - result.untold.unwrap_or_default() - elapsed.lag;
+        // It has not moved, so a delay to this word has cost it nothing.
+        let before = std::mem::replace(&mut result.attempts.paused_at_age, paused_at_age);
+        if before.is_some() && before == paused_at_age {
+            at = at.min(result.clock.read(now));
+        }
         // For a task that nobody timed as it left.
         let began = at - result.timeline.lost - elapsed.age - stall;
         let clean = *result.attempts.clean_start.get_or_insert(first_launch.unwrap_or(began).min(began));

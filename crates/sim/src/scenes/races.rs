@@ -183,6 +183,16 @@ fn late_word_of_a_pause_is_not_charged_to_the_paused_task() {
 }
 
 #[test]
+fn late_word_that_a_pause_goes_on_is_not_charged_to_the_paused_task() {
+    let mut scene = Scene::stuck();
+    scene.at(6).goes(QUICK, Pace::Paused, SECOND * 3);
+    assert_eq!(scene.winner(), None);
+    scene.at(9).goes(QUICK, Pace::Normal, SECOND * 9);
+    scene.returns(QUICK);
+    assert_eq!(scene.winner(), Some(QUICK));
+}
+
+#[test]
 fn a_hold_that_the_executor_never_spoke_of_is_no_head_start() {
     let mut scene = Scene::new();
     scene.retry_elsewhere(true);
