@@ -30,7 +30,7 @@ impl Engine {
             stopped.paused.step.is_some() && self.judge(chain) != Disposition::Counts
         };
         if known.is_some() || self.stops.leaving.contains(&(from, id)) && !is_stale() {
-            return self.land_on_known(known, &stopped);
+            return self.land_on_known(known, stopped);
         }
         let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
@@ -225,8 +225,11 @@ impl Engine {
     }
 
     /// A step has come to a thread that was already paused.
-    fn land_on_known(&mut self, key: Option<StopKey>, Stopped { paused, who, .. }: &Stopped) {
-        let Some(step) = paused.step else { return };
+    fn land_on_known(&mut self, key: Option<StopKey>, stopped: Stopped) {
+        let (Some(step), who) = (stopped.paused.step, &stopped.who) else { return };
+        if let Some(key) = key.filter(|key| self.stops.is_unshown(*key)) {
+            return self.stops.early.push((key, stopped));
+        }
         let Some(mut stop) = key.and_then(|key| self.stops.usable(key).ok()).map(Arc::unwrap_or_clone) else {
             // The thread is about to move, so it has to be stopped again behind that.
             return self.command(who.at.peer, Command::Pause { task: who.task, step });
@@ -237,6 +240,15 @@ impl Engine {
         self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
         self.waiters.unannounce(key);
         self.show_when_guarded(key, landing);
+    }
+
+    /// Before the engineer can move a stop that has just been shown.
+    pub(super) fn land_early_steps(&mut self) {
+        for (key, stopped) in std::mem::take(&mut self.stops.early) {
+            if stopped.paused.step.is_some_and(|step| self.steps.contains_key(&step)) {
+                self.land_on_known(Some(key), stopped);
+            }
+        }
     }
 
     pub(super) fn show_now(&mut self, key: StopKey, landing: Option<Landing>) {

@@ -124,7 +124,10 @@ impl Engine {
                 then(engine, Err(Error::Invalid(why)));
             }
             Ok(owner) => {
-                engine.retries.note_attach(job);
+                // An attach that is under way may yet report an attempt that has failed since it began.
+                if !engine.attaching.contains(&job) {
+                    engine.retries.note_attach(job);
+                }
                 engine.command(owner, Command::Attach { job, passive });
                 engine.attaching.extend((!passive).then_some(job));
                 let expect = Expect::Attached(job, Coverage { is_early: !passive, ..Coverage::new([owner]) });
@@ -176,6 +179,8 @@ impl Engine {
             });
             if attached.is_ok() && !passive {
                 engine.note_attached(job);
+            } else if matches!(attached, Err(Error::Taken(_))) && !passive {
+                engine.sweeps.refused.insert(job);
             }
             then(engine, attached);
         };

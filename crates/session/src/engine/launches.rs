@@ -230,14 +230,16 @@ impl Engine {
     }
 
     /// The launch that came closest may be gone, and then another is the twin after all.
-    fn forget_closest(&mut self) {
+    pub(super) fn forget_closest(&mut self) {
         self.retries.orphans.all.values_mut().for_each(|orphan| orphan.closest = None);
     }
 
     fn note_closest(&mut self) {
         for index in 0..self.retries.launches.waiting.len() {
             let launch = &self.retries.launches.waiting[index];
-            let Some(key) = &launch.key else { continue };
+            // A failed attempt's launch may have lacked less by chance, and its retry's is the twin.
+            let counts = || self.judge(&launch.question.chain) == Disposition::Counts;
+            let Some(key) = launch.key.as_ref().filter(|_| counts()) else { continue };
             let candidates = self.candidates(launch, &self.retries.fates.chain(&launch.question.chain));
             let lacks = |it: &Candidate| Some((it.at, twins::missing(&it.orphan.key.as_ref()?.1, key)));
             for (at, lacks) in candidates.iter().filter_map(lacks).collect::<Vec<_>>() {

@@ -137,6 +137,10 @@ impl Engine {
         self.poll_steps();
         self.finish_peer_waits();
         self.review_guards();
+        if !self.stops.early.is_empty() {
+            self.land_early_steps();
+            self.review_guards();
+        }
         self.review_launches();
         self.refresh_watches();
     }

@@ -94,6 +94,14 @@ impl Engine {
             && self.retries.rivals.has_any_above(job, stop.raw.who.depth)
     }
 
+    /// Only an attach that has failed has marked it, so the rest of its job is retried without asking.
+    fn is_unasked_for(&self, stop: &Stop) -> bool {
+        self.sweeps.refused.contains(&stop.job)
+            && !self.attached.contains(&stop.job)
+            && stop.step.is_none()
+            && !self.matches.has(stop.at())
+    }
+
     /// Why the stop must not be shown, if a retry may be running the same call, and the error for its step.
     pub(super) fn rival_of(&self, stop: &Stop) -> Option<(ErrorKind, String)> {
         let (chain, job) = (self.retries.fates.chain(stop.chain()), stop.job);
@@ -107,7 +115,7 @@ impl Engine {
                 Error::MachineLost,
                 format!("{} does not answer, and may have a retry of it", self.peers.title(peer)),
             )
-        } else if self.is_shared(job) && is_retried() {
+        } else if self.is_shared(job) && is_retried() || self.is_unasked_for(stop) {
             (Error::TaskFinished, "another session has part of its job, and may have a retry of it".into())
         } else {
             return None;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::debug::{AttemptAt, Command, Hop, Motion, Reason, StepId, StopId, Who};
+use hopstep_protocol::debug::{AttemptAt, Command, Hop, Motion, Reason, StepId, StopId, Stopped, Who};
 use hopstep_protocol::timing::ACK_WITHIN;
 
 use super::Engine;
@@ -20,6 +20,8 @@ pub(super) struct Stops {
     pub lost: BTreeMap<StopKey, String>,
     /// Pauses that were told to run on unseen, and have yet to.
     pub leaving: BTreeSet<(PeerId, StopId)>,
+    /// Steps that have come to a stop which is not yet shown.
+    pub early: Vec<(StopKey, Stopped)>,
     pub last_key: u64,
     /// Hits that ran on because of the limit.
     pub passed: u64,
@@ -56,6 +58,10 @@ impl Stops {
                 "the task has run on since this stop: use the stop that the last step returned".into(),
             )),
         }
+    }
+
+    pub fn is_unshown(&self, key: StopKey) -> bool {
+        self.held.get(&key).is_some_and(|held| !held.shown) && !self.lost.contains_key(&key)
     }
 
     pub fn is_moving(&self, key: StopKey, step: StepId) -> bool {

@@ -33,6 +33,8 @@ pub(super) struct Sweeps {
     overdue: BTreeMap<(PeerId, u64), Asked>,
     /// The jobs of which their latest sweep found another session to have a part.
     shared: BTreeSet<JobId>,
+    /// Those of them to which an attach has therefore failed. The nodes go on marking their parentless tasks.
+    pub refused: BTreeSet<JobId>,
     /// The silent peers at which the first half of an attach has stopped, and when. It missed the tasks below theirs.
     gaps: BTreeMap<(JobId, PeerId), Duration>,
     next: Vec<(SweepTarget, Then)>,
@@ -115,6 +117,7 @@ impl Engine {
         let jobs: Vec<_> = batch.iter().map(|(target, _)| target.clone()).collect();
         self.sweeps.jobs = jobs.iter().map(|it| it.job).collect();
         self.sweeps.shared.retain(|job| !self.sweeps.jobs.contains(job));
+        self.sweeps.refused.retain(|job| !self.sweeps.jobs.contains(job));
         let (id, asked) = (self.next_serial(), self.now);
         let nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
         nodes.iter().for_each(|node| self.command(*node, Command::Sweep { id, jobs: jobs.clone() }));

@@ -83,3 +83,18 @@ fn a_node_that_asks_before_it_is_known_to_have_joined_gets_the_guards_first() {
     let mut told = bench.sent().into_iter().filter(|(peer, _)| *peer == newcomer);
     assert!(matches!(told.next(), Some((_, Command::Guard { guards, .. })) if guards.len() == 1));
 }
+
+#[test]
+fn a_step_that_comes_to_it_before_it_is_shown_lands_there() {
+    let mut bench = Bench::new();
+    let from = bench.stop_at(&[who(2, N2)]);
+    let (call, step) = bench.step(&from, Motion::Into(Target::Name("ref".into())));
+    pause_in_submitted_job(&mut bench);
+    let (id, _) = order(&mut bench);
+    bench.tell(N1, paused(&[who(1, N1)], 1, Reason::Into, Some(step)));
+    assert!(!bench.sent().iter().any(|(_, command)| matches!(command, Command::Pause { .. })));
+    assert!(bench.reply(call).is_none());
+    [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(id)));
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(stop))) if stop.node == "n1"));
+    assert!(bench.collect().is_none());
+}

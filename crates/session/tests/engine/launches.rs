@@ -365,3 +365,34 @@ fn a_parentless_retry_launches_no_copy_of_a_task_that_was_adopted_before_the_att
     bench.pass(6 * SECOND);
     assert_eq!(cleared(&mut bench), [(task, None)]);
 }
+
+#[test]
+fn a_closer_launch_whose_parent_has_raised_lets_no_twin_run() {
+    let (mut bench, chain) = orphaned(&[1, 10], at_turn(1));
+    ask(&mut bench, &chain, at_turn(1), key(&[1, 30]));
+    let mut parent = chain[1].clone();
+    parent.task.origin += 1;
+    bench.tell(N1, failed(&parent, Fate::Raised));
+    ask(&mut bench, &chain, at_turn(2), key(&[2, 20]));
+    assert_eq!(cleared(&mut bench), []);
+}
+
+#[test]
+fn a_parentless_task_does_not_stop_after_an_attach_that_another_session_made_fail() {
+    let (mut bench, [top, _, mut own]) = (Bench::new(), family());
+    let client = JOB.client().unwrap();
+    bench.tell(client, Notice::Subscribe);
+    let call = bench.ask(hopstep_session::Request::Attach(JOB));
+    bench.tell(client, Notice::AttachRefused(JOB, Refusal::Finished));
+    let taken = Refusal::Taken { session: hopstep_protocol::PeerId::guest(6), user: "bo".into() };
+    for (node, command) in bench.sent() {
+        if let Command::Sweep { id, .. } = command {
+            let findings = (node == N2).then(|| (JOB, Err(taken.clone())));
+            bench.tell(node, Notice::Swept(id, findings.into_iter().collect()));
+        }
+    }
+    bench.acknowledge(&[N1, N2, N3, client]);
+    assert!(matches!(bench.reply(call), Some(Err(hopstep_session::Error::Taken(_)))));
+    own.fingerprint.is_parentless = true;
+    assert!(!is_shown(&mut bench, &[top, own]));
+}

@@ -161,3 +161,20 @@ fn a_late_report_of_a_failed_top_does_not_make_its_work_count_beside_the_retry()
     bench.tell(N3, paused(&[top, who(2, N3)], 1, Reason::Hardcoded, None));
     assert!(bench.collect().is_none());
 }
+
+#[test]
+fn a_late_report_of_one_attach_does_not_undo_a_failure_that_came_before_the_next() {
+    let job = JobId::saved(b"key");
+    let (mut bench, top) = (Bench::new(), Who { task: job.0, ..who(1, N1) });
+    let attach = |bench: &mut Bench| {
+        bench.ask(Request::Attach(job));
+        bench.engine.on_message(N1, None, Message::JobStatus(job, JobStatus::Running { owner: N2 }));
+        bench.settle();
+    };
+    attach(&mut bench);
+    bench.tell(N2, failed(&top, Fate::Raised));
+    attach(&mut bench);
+    bench.tell(N1, Notice::Top(top.clone()));
+    bench.tell(N3, paused(&[top, who(2, N3)], 1, Reason::Hardcoded, None));
+    assert!(bench.collect().is_none());
+}
