@@ -13,7 +13,7 @@ import pickle
 import sys
 import threading
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import PurePath
 from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
@@ -133,7 +133,8 @@ def _prepare() -> None:
         _settings.apply_to_process(_state.settings)
 
 
-def begin_task() -> None:
+def begin_task() -> Callable[[str, bool], None] | None:
+    """Gives what is to be told as each import begins and ends, if anything is."""
     _prepare()
     if _state.is_behind or (PATCHES in _state.sections and PATCHES not in _state.shared):
         with _outermost():
@@ -142,6 +143,20 @@ def begin_task() -> None:
         _state.classes.restore()
     if _state.settings:
         _settings.apply_to_thread(_state.settings)
+    return _note_import if _state.settings and _state.settings.may_fail_imports() else None
+
+
+def _note_import(name: str, is_beginning: bool) -> None:
+    """The client has had its libraries' warnings too."""
+    under_way = vars(_this_thread).setdefault("libraries", {})
+    if not is_beginning:
+        under_way.pop(name, contextlib.ExitStack()).close()
+    elif _state.settings and not under_way and _is_a_librarys(name):
+        under_way[name] = _settings.lenient(_state.settings, name)
+
+
+def _is_a_librarys(name: str) -> bool:
+    return not ((bundle := _core.installed_bundle()) and bundle.module(name))
 
 
 @contextlib.contextmanager

@@ -4,6 +4,7 @@ import abc
 import contextlib
 import logging
 import os
+import re
 import sys
 import threading
 import time
@@ -16,7 +17,7 @@ from hopstep import _caches, _core, _locales, _logging, _options, _outputs, _var
 _DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
 _DEFAULT_TRAPS = ["DivisionByZero", "InvalidOperation", "Overflow"]
 _DEFAULT_NUMPY = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
-_DEFAULT_RECURSION = 1000
+_DEFAULT_PRECISION, _DEFAULT_RECURSION = _DEFAULT_DECIMAL[0], 1000
 
 _store: dict[bytes, bytes] = vars(os.environ)["_data"]
 
@@ -45,6 +46,7 @@ def _read_inherited() -> dict[bytes, bytes]:
 _inherited = _read_inherited()
 _first_folder = _folder()
 _folders: dict[str, str | None] = {}
+_precisions: dict[str, int] = {}
 # By module: the variables that the program had set as its import began.
 _set_before: dict[str, dict[bytes, bytes]] = {}
 # In a worker: where it would be but for the client's `chdir`, and what each thread has been given.
@@ -62,6 +64,8 @@ def note_import(name: str) -> None:
     _set_before[name] = {k: it for k, it in _store.copy().items() if it is not _inherited.get(k)}
     if (folder := _folder()) != _first_folder:
         _folders[name] = folder
+    if (decimal := _decimal()) and decimal[0][0] != _DEFAULT_PRECISION:
+        _precisions[name] = decimal[0][0]
 
 
 class Settings(NamedTuple):
@@ -83,6 +87,11 @@ class Settings(NamedTuple):
     # By module: what its import found in the variables that the program has since set again.
     earlier_variables: dict[str, dict[bytes, bytes | None]] | None = None
     outputs: list[_outputs.File] | None = None
+    # By module: `decimal`'s as its import began, if it was not the first.
+    precisions: dict[str, int] | None = None
+
+    def may_fail_imports(self) -> bool:
+        return bool(self.warning_filters or self.decimal or self.numpy_errors)
 
 
 def stores() -> list[object]:
@@ -137,6 +146,7 @@ def describe() -> Settings | None:
         _options.describe(),
         {module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))},
         _outputs.describe(),
+        _precisions.copy(),
     )
     return settings if any(settings) else None
 
@@ -194,7 +204,58 @@ def of_import(settings: Settings | None, module: str) -> Iterator[None]:
             stack.enter_context(_locales.of_import(settings.locales, module))
         if settings and (variables := (settings.earlier_variables or {}).get(module)):
             stack.enter_context(_with_variables(variables))
+        if settings:
+            stack.enter_context(lenient(settings, module))
         yield
+
+
+def lenient(settings: Settings, module: str) -> contextlib.ExitStack:
+    """Until it is closed. The client may have become strict only after its imports."""
+    stack = contextlib.ExitStack()
+    if settings.warning_filters:
+        stack.enter_context(_without_warnings())
+    if settings.numpy_errors and (errors := _numpy_errors()):
+        stack.enter_context(_without_float_errors(errors))
+    if settings.decimal and _decimal():
+        stack.enter_context(_with_lenient_decimals((settings.precisions or {}).get(module)))
+    return stack
+
+
+@contextlib.contextmanager
+def _without_warnings() -> Iterator[None]:
+    """Unlike `catch_warnings`, it keeps the filters that are added meanwhile."""
+    filters: Any = warnings.filters
+    filters.insert(0, ours := ("ignore", None, Warning, re.compile(""), 0))
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ValueError):
+            filters.remove(ours)
+
+
+@contextlib.contextmanager
+def _without_float_errors(before: dict[str, str]) -> Iterator[None]:
+    numpy, strict = sys.modules["numpy"], [it for it in before if before[it] in ("raise", "call")]
+    numpy.seterr(**dict.fromkeys(strict, "ignore"))
+    try:
+        yield
+    finally:
+        numpy.seterr(**{it: before[it] for it in strict})
+
+
+@contextlib.contextmanager
+def _with_lenient_decimals(precision: int | None) -> Iterator[None]:
+    context = sys.modules["decimal"].getcontext()
+    added = [it for it, on in context.traps.items() if on and it.__name__ not in _DEFAULT_TRAPS]
+    before = context.prec
+    context.prec = during = precision or max(before, _DEFAULT_PRECISION)
+    context.traps.update(dict.fromkeys(added, False))
+    try:
+        yield
+    finally:
+        context.traps.update(dict.fromkeys(added, True))
+        if context.prec == during:
+            context.prec = before
 
 
 @contextlib.contextmanager

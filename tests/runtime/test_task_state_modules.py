@@ -224,6 +224,26 @@ SAME = [
         m="import decimal\ndef f():\n    with decimal.localcontext(prec=3):\n"
         "        import three\n        return decimal.Decimal(1) / 3",
     ),
+    *(
+        program(
+            f"{name} only after the import",
+            f"import decimal, numpy, warnings, m\n{change}\ndef f():\n    try:\n"
+            f"        return m.X, {made}\n    except (ArithmeticError, Warning) as error:\n"
+            "        return m.X, type(error).__name__\nprint(call(f))",
+            m=f"import decimal, numpy\nX = {made}",
+        )
+        for name, change, made in [
+            ("float errors", "numpy.seterr(all='raise')", "numpy.exp(-1e4)"),
+            ("strict warnings", "warnings.simplefilter('error')", "numpy.log2(0)"),
+            ("traps", "decimal.getcontext().traps[decimal.Inexact] = 1", "decimal.Decimal(1) / 3"),
+            ("few digits", "decimal.getcontext().prec = 3", "round(decimal.Decimal(100), 2)"),
+        ]
+    ),
+    program(
+        "strict warnings only after the import of a library",
+        "import warnings\nimport sre_constants as old\n"
+        "warnings.simplefilter('error')\nprint(call(lambda: (old.MAGIC, warnings.filters[0])))",
+    ),
     program(
         "variables that an import sets",
         "import m\nos.environ['TARIFF'] = 'night'\nprint(call(m.f))",

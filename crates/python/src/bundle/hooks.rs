@@ -28,7 +28,7 @@ impl Initializing {
             (None, true) => _ = crate::state::note_import_began(spec),
             (None, false) => ended(spec)?,
         }
-        Ok(())
+        crate::state::note_workers_import(spec, value.is_truthy()?)
     }
 
     /// What a spec without the flag gives.

@@ -49,6 +49,8 @@ static EPOCH: AtomicU64 = AtomicU64::new(0);
 static GENERATION: AtomicU64 = AtomicU64::new(0);
 static LATEST: Mutex<Option<Arc<Latest>>> = Mutex::new(None);
 static COLLECTS: PyOnceLock<()> = PyOnceLock::new();
+/// In a worker whose client's settings could fail an import.
+static IMPORTS_LISTENER: OnceLock<Py<PyAny>> = OnceLock::new();
 /// In a worker: the refs in its state.
 static INSTALLED: OnceLock<Vec<Py<ObjectRef>>> = OnceLock::new();
 
@@ -203,10 +205,19 @@ pub fn install(py: Python<'_>, link: &Arc<Link>, state: Bytes) -> PyResult<()> {
 
 /// In a worker, before each task.
 pub fn begin_task(py: Python<'_>) -> PyResult<()> {
-    INSTALLED
-        .get()
-        .iter()
-        .try_for_each(|_| imported!(py, "hopstep._restore", "begin_task")?.call0().map(drop))
+    if INSTALLED.get().is_some() {
+        let listener = imported!(py, "hopstep._restore", "begin_task")?.call0()?;
+        if !listener.is_none() {
+            IMPORTS_LISTENER.get_or_init(|| listener.unbind());
+        }
+    }
+    Ok(())
+}
+
+/// In a worker, as each import begins and ends.
+pub fn note_workers_import(spec: &Bound<'_, PyAny>, is_beginning: bool) -> PyResult<()> {
+    let Some(listener) = IMPORTS_LISTENER.get() else { return Ok(()) };
+    listener.call1(spec.py(), (spec.getattr("name")?, is_beginning)).map(drop)
 }
 
 /// In a worker: what each call that it makes lists.
