@@ -490,6 +490,8 @@ The numbers have gaps, and are not in order of time.
 - 568 [The client wrote over its tasks' rows](568-a-file-that-the-client-and-its-tasks-share.md)
 - 569 [Settings were refused for a variable that they did not use](569-settings-that-were-refused.md)
 - 570 [A graph that was keyed by address lost its nodes](570-a-graph-keyed-by-address.md)
+- 571 [Strict settings failed a worker's import](571-strict-settings-failed-an-import.md)
+- 572 [beartype's wrappers raised, and pyparsing gave stray tokens](572-two-habits-of-libraries.md)
 - 580 [A flagged set-up emptied the client's log](580-a-flagged-set-up-emptied-the-log.md)
 - 581 [A cached loader doubled its rows](581-a-cached-loader-doubled-its-rows.md)
 - 582 [A script's getter needed the client's file](582-a-scripts-getter-needed-the-clients-file.md)

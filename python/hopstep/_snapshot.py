@@ -28,6 +28,7 @@ from hopstep import (
     _counters,
     _early,
     _hashes,
+    _markers,
     _outputs,
     _restore,
     _set_ups,
@@ -109,6 +110,8 @@ class Snapshot:
         self.large: dict[int, tuple[list[str], bytes]] = {}
         self._numbers: dict[int, int] = {}
         self._libraries = _core.LibraryGlobals()
+        # By the id of their type.
+        self._markers: dict[int, dict[int, str]] = {}
         self._classes = [it for it in objects if _core.shape_of(it) == Shape.CLASS]
         self.by_address = {str(id(it)): it for it in self._classes if _core.origin_of(it)}
         self._names, self._objects = names, {id(it): it for it in objects}
@@ -156,8 +159,10 @@ class Snapshot:
         return len(self.refs) - 1
 
     def library_name(self, value: Any, shape: Shape, origin: _core.Origin | None) -> str | None:
-        if id(value) in self.patches or not (found := self._libraries.name_of(value)):
+        if id(value) in self.patches:
             return None
+        if not (found := self._libraries.name_of(value)):
+            return self._marker_name(value) if shape == Shape.OPAQUE else None
         if shape == Shape.FUNCTION:
             home = module_of(value)
             is_librarys = bool(home and _core.is_library(home)) and value.__module__ != "__main__"
@@ -168,6 +173,11 @@ class Snapshot:
         else:
             is_librarys = _core.shape_of(type(value)) == Shape.VALUE
         return ":".join(found) if is_librarys else None
+
+    def _marker_name(self, value: object) -> str | None:
+        if id(kind := type(value)) not in self._markers:
+            self._markers[id(kind)] = _markers.of_classes(kind)
+        return self._markers[id(kind)].get(id(value))
 
     def island_for(self, value: object, origin: _core.Origin) -> Island | None:
         """`None` if it cannot travel."""
@@ -327,6 +337,8 @@ class Snapshot:
             variables["unfinished_tasks"] = len(variables.get("queue", ()))
         if type(holder) is FunctionType and not origin:
             fields["__annotations__"] = _annotations(holder)
+        if origin and not changes and _names_by_address(fields.get("__kwdefaults__")):
+            fields |= {"__code__": Left, "__kwdefaults__": Left}
         if issubclass(type(holder), type):
             # An ORM adds these as its classes are first used, and so will the worker's.
             added = [name for name in variables if changes.get(f".{name}")]
@@ -399,6 +411,13 @@ def _is_an_address(module: str, name: str, value: object) -> bool:
     with open("/proc/self/maps") as maps:
         ranges = [line.split()[0].split("-") for line in maps]
     return any(int(start, 16) <= value < int(end, 16) for start, end in ranges)
+
+
+def _names_by_address(defaults: object) -> bool:
+    """beartype's wrappers so name the classes that it makes, which no path finds in a worker."""
+    values = list(defaults.values()) if type(defaults) is dict else []
+    found = [(it, _core.origin_of(it)) for it in values if issubclass(type(it), type)]
+    return any(origin and str(id(it)) in origin.path[-1] for it, origin in found)
 
 
 def _is_entity(value: object) -> bool:
