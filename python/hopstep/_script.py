@@ -7,6 +7,7 @@ import linecache
 import os
 import runpy
 import sys
+import threading
 import types
 from collections.abc import Callable
 from importlib.machinery import SourceFileLoader
@@ -54,6 +55,21 @@ def _module() -> Callable[[], object]:
     return functools.partial(vars(runpy)["_run_module_as_main"], sys.argv.pop(1))
 
 
+def _trace_new_threads() -> None:
+    """In Python, as at exit a daemon thread is unwound, and a Rust frame below it would abort."""
+    bootstrap = vars(threading.Thread)["_bootstrap_inner"]
+
+    def traced(thread: threading.Thread) -> None:
+        is_started = _core.start_script_thread()
+        try:
+            bootstrap(thread)
+        finally:
+            if is_started:
+                _core.end_script_thread()
+
+    threading.Thread._bootstrap_inner = traced  # type: ignore[attr-defined]
+
+
 def main() -> None:
     route = os.environ.pop("HOPSTEP_DEBUG_SESSION", None)
     own_cluster = os.environ.pop("HOPSTEP_DEBUG_CLUSTER", None)
@@ -61,6 +77,7 @@ def main() -> None:
     if route is None or not sys.argv:
         sys.exit("hopstep: run a script with `hopstep debug SCRIPT`")
     sys.breakpointhook = _core.breakpoint
+    _trace_new_threads()
     try:
         _core.run_enlisted(route, own_cluster, _module() if sys.argv[0] == "-m" else _file())
     except SystemExit:

@@ -111,3 +111,24 @@ def test_a_failure_shows_the_users_frame_and_then_the_remote_traceback(
         r"^Raised by parse on n\d",
         r"-> hopstep.get",
     )
+
+
+HEARTBEAT = """
+import threading, time
+
+def beat():
+    while True:
+        time.sleep(0.001)
+
+class Late:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.1)  # The thread wakes while Python ends.
+
+time.late = Late()
+threading.Thread(target=beat, daemon=True).start()
+"""
+
+
+def test_a_script_ends_cleanly_beside_its_daemon_thread(shared_cluster, write_script):
+    output = debug(shared_cluster, "continue\n", write_script(HEARTBEAT))
+    assert_in_order(output, r"exited with code 0")

@@ -84,7 +84,7 @@ mod _core {
 
     #[cfg(feature = "debugger")]
     #[pymodule_export]
-    use crate::debug::script::run_enlisted;
+    use crate::debug::script::{end_script_thread, run_enlisted, start_script_thread};
     #[pymodule_export]
     use crate::{
         breakpoint,

@@ -25,7 +25,6 @@ pub fn run_enlisted(route: &str, own_cluster: Option<PathBuf>, script: &Bound<'_
     crate::client::debugged::connect(py, own_cluster)?;
     // Its text is read now, as the file may be edited during a pause.
     crate::bundle::read_ahead(py);
-    trace_new_threads(py)?;
     py.import("hopstep._paced")?;
     super::clock::pace_waits(py)?;
     super::subprocesses::watch(py)?;
@@ -51,35 +50,31 @@ fn leave(py: Python<'_>) -> PyResult<()> {
 pub struct ScriptThread<'py>(Python<'py>);
 
 impl<'py> ScriptThread<'py> {
-    /// `None` outside a debugged script, and on a thread that already is, as under gevent.
     pub fn start(py: Python<'py>) -> Option<Self> {
-        (ENLISTED.load(Relaxed) && !hopstep_tracer::is_traced(py)).then(|| {
-            hopstep_tracer::thread_started(py, Ticket::CLIENT, None);
-            Self(py)
-        })
+        start_script_thread(py).then(|| Self(py))
     }
 }
 
 impl Drop for ScriptThread<'_> {
     fn drop(&mut self) {
-        hopstep_tracer::thread_ended(self.0);
+        end_script_thread(self.0);
     }
 }
 
-/// Takes the place of `Thread._bootstrap_inner`, which is a thread's whole life.
+/// Debugs the calling thread as one of the script's, until `end_script_thread`. False outside a
+/// debugged script, and on a thread that already is one, as under gevent.
 #[pyfunction]
-fn run_thread(bootstrap: &Bound<'_, PyAny>, thread: &Bound<'_, PyAny>) -> PyResult<()> {
-    let _traced = ScriptThread::start(thread.py());
-    bootstrap.call1((thread,)).map(drop)
+pub fn start_script_thread(py: Python<'_>) -> bool {
+    let is_new = ENLISTED.load(Relaxed) && !hopstep_tracer::is_traced(py);
+    if is_new {
+        hopstep_tracer::thread_started(py, Ticket::CLIENT, None);
+    }
+    is_new
 }
 
-fn trace_new_threads(py: Python<'_>) -> PyResult<()> {
-    const BOOTSTRAP: &str = "_bootstrap_inner";
-    let class = py.import("threading")?.getattr("Thread")?;
-    let traced = (wrap_pyfunction!(run_thread, py)?, class.getattr(BOOTSTRAP)?);
-    let functools = py.import("functools")?;
-    let method = functools.call_method1("partialmethod", (functools.call_method1("partial", traced)?,))?;
-    class.setattr(BOOTSTRAP, method)
+#[pyfunction]
+pub fn end_script_thread(py: Python<'_>) {
+    hopstep_tracer::thread_ended(py);
 }
 
 pub fn is_enlisted() -> bool {
