@@ -424,6 +424,8 @@ The numbers have gaps, and are not in order of time.
 - 473 [A half-made thread crashed a debugged worker](473-a-half-made-thread-crashed-a-worker.md)
 - 474 [A voter that had caught up was not sealed](474-a-voter-that-had-caught-up-was-not-sealed.md)
 - 475 [What the last repairs of module state broke](475-what-the-last-repairs-of-module-state-broke.md)
+- 476 [A daemon thread aborted a debugged script](476-a-daemon-thread-aborted-a-debugged-script.md)
+- 477 [A rerun missed its own classes in a saved result](477-a-rerun-missed-its-own-classes.md)
 - 500 [A library's options stayed at home](500-options-of-libraries.md)
 - 501 [The locale stayed at home](501-the-locale-stayed-at-home.md)
 - 502 [Clearing an empty container never arrived](502-clearing-an-empty-container.md)

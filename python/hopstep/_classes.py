@@ -18,7 +18,16 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from hopstep import _annotations, _constants, _core, _finalisers, _hooks, _script_globals, _turns
+from hopstep import (
+    _annotations,
+    _constants,
+    _core,
+    _finalisers,
+    _hooks,
+    _namesakes,
+    _script_globals,
+    _turns,
+)
 
 # The attributes, each enum member's own, an ABC's virtual subclasses, and the client's constants.
 Contents = tuple[dict[str, Any], dict[str, dict[str, Any]], list[type], dict[str, object]]
@@ -104,7 +113,8 @@ def reduce(cls: type) -> tuple[Any, ...]:
     # Nodes show the second argument as its name.
     args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body
     fill = _fill_from_task if _turns.count else _fill
-    return _find, (*args, is_clients, _subscript(cls)), _contents(cls), None, None, fill
+    origin = is_clients, _subscript(cls), _namesakes.digest(cls)
+    return _find, (*args, *origin), _contents(cls), None, None, fill
 
 
 def _subscript(cls: type) -> tuple[Any, ...]:
@@ -197,11 +207,14 @@ def _find(
     body: dict[str, Any],
     is_clients: bool = False,
     subscript: tuple[Any, ...] = (),
+    digest: str | None = None,
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
     if found is None and subscript:
         found = _subscribe(*subscript)
+    if found is None and digest and not _core.installed_bundle():
+        found = _namesakes.own(qualname, digest)
     if found is None:
         is_entered = is_clients and _core.installed_bundle()
         new = _hooks.copy_clients_class if is_entered else _hooks.new_class
@@ -209,6 +222,7 @@ def _find(
         type.__setattr__(made, "__qualname__", qualname)
         _copies[made] = _Copy()
         _copies[made].is_clients = is_clients
+        _namesakes.note_copy(made, digest)
         found = cloudpickle._lookup_class_or_track(identity, made)
     return found
 

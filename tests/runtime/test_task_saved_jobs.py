@@ -139,3 +139,54 @@ def test_a_task_frees_its_slot_while_its_submit_waits_for_an_argument(make_clust
         return hopstep.submit(add, pending, b=2).result()
 
     assert hopstep.get(submit_a_sum.remote(), timeout=60) == 3
+
+
+BOOKING = """
+import collections, dataclasses, enum, sys
+import hopstep, pydantic
+
+class Status(enum.Enum):
+    PAID = 1
+
+@dataclasses.dataclass
+class Quote:
+    price: int
+    made = 0
+
+    def total(self):
+        return self.price + 1
+
+class Lane(pydantic.BaseModel):
+    name: str
+
+Leg = collections.namedtuple("Leg", "km")
+
+class NoRoute(Exception):
+    pass
+
+def pay():
+    return Status.PAID, Quote(5), Lane(name="A7"), Leg(3)
+
+def route():
+    raise NoRoute("A7")
+
+Quote.made = int(sys.argv[2])
+status, quote, lane, leg = hopstep.submit(pay, key=sys.argv[1]).result()
+print(status is Status.PAID, quote == Quote(5), lane == Lane(name="A7"), type(leg) is Leg)
+try:
+    hopstep.submit(route, key=sys.argv[1] + " route").result()
+except NoRoute:
+    print("caught", quote.total(), Quote.made)
+"""
+
+
+def test_a_rerun_of_a_script_gets_its_own_classes_from_a_saved_result(cluster, write_script):
+    key = uuid.uuid4()
+
+    def run(source, made):
+        return run_script(write_script(source), key, made, cluster=cluster).stdout.splitlines()
+
+    assert run(BOOKING, 1) == ["True True True True", "caught 6 1"]
+    assert run("EDITED = True\n" + BOOKING, 2) == ["True True True True", "caught 6 2"]
+    # Another definition is another class, and the result keeps the one that it was made with.
+    assert run(BOOKING.replace("+ 1", "+ 2"), 3) == ["True False True True", "caught 6 3"]
