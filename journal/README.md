@@ -494,6 +494,8 @@ The numbers have gaps, and are not in order of time.
 - 570 [A graph that was keyed by address lost its nodes](570-a-graph-keyed-by-address.md)
 - 571 [Strict settings failed a worker's import](571-strict-settings-failed-an-import.md)
 - 572 [beartype's wrappers raised, and pyparsing gave stray tokens](572-two-habits-of-libraries.md)
+- 573 [Code that reads all of a module's names was refused](573-code-that-reads-every-name.md)
+- 574 [Many small arrays refused every launch](574-many-small-arrays.md)
 - 580 [A flagged set-up emptied the client's log](580-a-flagged-set-up-emptied-the-log.md)
 - 581 [A cached loader doubled its rows](581-a-cached-loader-doubled-its-rows.md)
 - 582 [A script's getter needed the client's file](582-a-scripts-getter-needed-the-clients-file.md)

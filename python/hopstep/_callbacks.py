@@ -4,6 +4,7 @@ import ast
 import dis
 import functools
 import itertools
+import sys
 from collections.abc import Iterator
 from types import CodeType, ModuleType
 from typing import Any
@@ -92,6 +93,17 @@ def settings(module: ModuleType, name: str, changed: list[str]) -> list[str]:
     # Without the rows that it stands for, a flag would keep the worker from loading its own.
     flags = _flags(_core.imported_texts().get(name, "")) if found != changed else set()
     return [it for it in found if it not in flags]
+
+
+def of_frameworks(names: set[str], modules: set[str]) -> list[str]:
+    """The modules whose upper-case globals Django or Flask may read in a task."""
+    texts = _core.imported_texts()
+    found = names & texts.keys() if "from_object" in names else set()
+    loaded = _core.variables_of(sys.modules.get("django.conf")).get("settings")
+    home = _core.variables_of(_core.variables_of(loaded).get("_wrapped")).get("SETTINGS_MODULE")
+    if home in texts and any("django" in it or "django" in texts.get(it, "") for it in modules):
+        found.add(home)
+    return sorted(found)
 
 
 @functools.lru_cache(4096)

@@ -8,6 +8,7 @@ import functools
 import gc
 import importlib
 import io
+import opcode
 import os
 import pickle
 import sys
@@ -16,7 +17,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import PurePath
-from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
+from types import CellType, CodeType, FrameType, FunctionType, MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import (
@@ -210,10 +211,13 @@ def _refuse(module: ModuleType, names: list[str]) -> None:
         def read(_: object) -> object:
             value = vars(module).get(name, Unset)
             if value is ours and not getattr(_this_thread, "is_importing", False):
-                raise RuntimeError(
+                problem = (
                     f"the client has changed {module.__name__}.{name}, which was not sent, as no "
                     "task's code mentions its name: mention it, or pass the value as an argument"
                 )
+                if _reads_every_name(sys._getframe().f_back):
+                    return Unshipped(problem)
+                raise RuntimeError(problem)
             if value is Unset:
                 raise AttributeError(f"module {module.__name__!r} has no attribute {name!r}")
             return value
@@ -228,6 +232,20 @@ def _refuse(module: ModuleType, names: list[str]) -> None:
         body = {name: guard(name) for name in names if not name.startswith("__")}
         by_name = {"__reduce__": lambda it: (importlib.import_module, (it.__name__,))}
         module.__class__ = type("module", (type(module),), body | by_name)
+
+
+def _reads_every_name(frame: FrameType | None) -> bool:
+    """Whether it is at an `import *`, or is a library's that goes through `dir`."""
+    # A comprehension, or the like, is part of the function around it.
+    while frame and frame.f_code.co_name.endswith(("comp>", "<genexpr>")):
+        frame = frame.f_back
+    if frame is None:
+        return False
+    code, home = frame.f_code, frame.f_globals.get("__name__")
+    if opcode.opname[code.co_code[frame.f_lasti]] in ("IMPORT_STAR", "CALL_INTRINSIC_1"):
+        return True
+    is_imported = type(home) is str and home != "__main__" and home in sys.modules
+    return is_imported and "dir" in code.co_names and _is_a_librarys(str(home))
 
 
 @contextlib.contextmanager

@@ -58,6 +58,8 @@ from hopstep._unshipped import Unshipped
 
 # Unless the worker's is likely to differ. This is for all such together.
 _MOST_SENT_DIFFERING = 96 << 20
+# If smaller islands take more than this together, all but the smallest count as large.
+_MOST_SENT_IN_PIECES, _SMALLEST_PIECE = 160 << 20, 16 << 10
 # The lengths from which these may be that large.
 _LEAST_LARGE: dict[type, int] = {str: 2 << 20, bytes: 8 << 20, tuple: 1000, frozenset: 1000}
 # A name, the module, its globals that are in reach, and the others that have changed.
@@ -85,7 +87,7 @@ class Snapshot:
         self.patches = {id(value) for _, _, value in patches}
         self.patched = {(library, name) for library, name, _ in patches}
         self._weighed: set[int] = set()
-        self._room = _MOST_SENT_DIFFERING
+        self._room, self._most_sent = _MOST_SENT_DIFFERING, MOST_SENT_UNCHANGED
         self.refs: list[object] = []
         self.islands: list[Island] = []
         # The modules whose imports have made something that cannot travel.
@@ -290,12 +292,18 @@ class Snapshot:
 
     def is_too_large(self, path: list[str], size: int) -> bool:
         """To send, for a value that is as its import left it."""
-        if size <= MOST_SENT_UNCHANGED:
+        if size <= self._most_sent:
             return False
         if size > self._room or not _sources.may_differ(path[0], path[1][1:]):
             return True
         self._room -= size
         return False
+
+    def packed_islands(self) -> list[_restore.Island]:
+        sizes = [it.file.tell() for it in self.islands]
+        if sum(it for it in sizes if it <= MOST_SENT_UNCHANGED) > _MOST_SENT_IN_PIECES:
+            self._most_sent = _SMALLEST_PIECE
+        return [it.packed() for it in self.islands]
 
     def _note_if_large(self, value: Any, path: list[str]) -> None:
         kind = type(value)
@@ -476,7 +484,7 @@ def pack(
     state = Call(
         _restore.install,
         {it.name: it.file.getvalue() for it in sections},
-        [it.packed() for it in snapshot.islands] if snapshot else [],
+        snapshot.packed_islands() if snapshot else [],
         snapshot.refs if snapshot else [],
         order,
         declarers,

@@ -24,6 +24,22 @@ class Optional:
         self.uses += 1
         return [] if self.default is self.__missed else ["stray"]
 """
+SCAN = """
+import importlib
+def from_object(name):
+    module = importlib.import_module(name)
+    return {it: getattr(module, it) for it in dir(module) if it.isupper()}
+every = from_object
+"""
+DJANGO = """
+import os, types, kit
+class LazySettings:
+    def read(self, name):
+        home = os.environ["DJANGO_SETTINGS_MODULE"]
+        self._wrapped = types.SimpleNamespace(SETTINGS_MODULE=home)
+        return kit.every(home)[name.upper()]
+settings = LazySettings()
+"""
 
 
 def case(name, script, module, **libraries):
@@ -42,6 +58,26 @@ CASES = [
         "m.SIGN.parse()\nprint(call(lambda: (m.SIGN.parse(), m.SIGN.uses)))",
         "import kit\nSIGN = kit.Optional()",
         kit=GRAMMAR,
+    ),
+    case(
+        "settings that are read by their module's name, as Flask's",
+        "import kit\nm.DB['name'], m.RATE = 'test', 2\nprint(call(lambda: kit.from_object('m')))",
+        "DB, RATE = {'name': 'live'}, 1",
+        kit=SCAN,
+    ),
+    case(
+        "settings that a variable names, as Django's",
+        "os.environ['DJANGO_SETTINGS_MODULE'] = 'm'\ndef f():\n"
+        "    from django.conf import settings\n    return settings.read('db')\n"
+        "f()['name'] = 'test'\nprint(call(f))",
+        "DB = {'name': 'live'}",
+        **{"kit": SCAN, "django": "", "django/conf": DJANGO},
+    ),
+    case(
+        "look at every name, as freezegun's",
+        "import kit\nm.SEEN.append(1)\nprint(call(lambda: (m.RATE, len(kit.every('m')))))",
+        "RATE, SEEN = 1, []",
+        kit=SCAN,
     ),
 ]
 

@@ -315,6 +315,13 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
             id="contents behind a computed name",
         ),
         pytest.param(
+            "import m, inspect, pydoc\nm.RATES['a'] = 9\n"
+            "call(lambda it: dict(inspect.getmembers(pydoc.locate('m')))[it]['a'], 'RATES')",
+            "RATES = {'a': 1}",
+            "the client has changed m.RATES, which was not sent",
+            id="contents that a library has listed",
+        ),
+        pytest.param(
             "import m\ncall(lambda: m.DB.execute('select 1'))",
             "import os, sqlite3\nRATE = os.environ.get('RATE', 1)\n"
             "DB = sqlite3.connect(f'file:{RATE}?mode=memory', uri=True)",

@@ -245,6 +245,19 @@ SAME = [
         "warnings.simplefilter('error')\nprint(call(lambda: (old.MAGIC, warnings.filters[0])))",
     ),
     program(
+        "task that is the first to import all of a module's names",
+        "import m\nm.SEEN.append(1)\ndef f():\n    import late\n    return late.price()\n"
+        "print(call(f))",
+        m="RATE, SEEN = 2, []",
+        late="from m import *\ndef price(): return RATE",
+    ),
+    program(
+        "many arrays that are large together",
+        "import m\nm.LAYERS[0][0] = 9\nprint(call(m.f))",
+        m="import numpy\nLAYERS = [numpy.full(4 << 20, at, 'u1') for at in range(66)]\n"
+        "def f(): return sum(int(it[0]) for it in LAYERS)",
+    ),
+    program(
         "variables that an import sets",
         "import m\nos.environ['TARIFF'] = 'night'\nprint(call(m.f))",
         m="import os\nos.environ['TARIFF'] = 'day'\n"

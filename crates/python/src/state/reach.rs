@@ -481,6 +481,14 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
                 found.reach.names.extend(settings.call1((module, name, changed))?.extract::<Vec<String>>()?);
             }
         }
+        let of_frameworks = imported!(py, "hopstep._callbacks", "of_frameworks")?;
+        let homes: Vec<String> =
+            of_frameworks.call1((&found.reach.names, &found.reach.modules))?.extract()?;
+        for (name, module) in found.imported.iter().filter(|(name, _)| homes.contains(name)) {
+            let changed = unreached::sort(module, |_| false)?.0;
+            found.reach.names.extend(changed.into_iter().filter(|it| *it == it.to_uppercase()));
+            found.reach.modules.insert(name.clone());
+        }
         if callbacks.is_empty() && found.reach.size() == before {
             return Ok(found);
         }

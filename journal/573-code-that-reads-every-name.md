@@ -1,0 +1,20 @@
+# Code that reads all of a module's names was refused
+
+**Found by** a model, testing from outside. All worked on 0.4.0. A task raised "the client has changed ..." if it used Django's settings, called Flask's `from_object("config")`, was the first to run `from consts import *`, or used freezegun.
+
+**Cause.** A changed global that no task's code mentions stays at home, and reading it raises. These read every name. Django itself changes `DATABASES` in the client, as it fills in defaults.
+
+**Fix.**
+
+- The changed upper-case globals of Django's settings module travel if code in reach mentions Django. So do those of a module that is named by code which calls `from_object`.
+- `import *`, and a library's function that calls `dir`, get a stand-in, which raises where it is used.
+
+| option | verdict |
+|---|---|
+| Give a library the import's value | A client that had switched `DATABASES` to its test database would have its tasks use the real one |
+| Only the stand-in | Django uses `DATABASES` for the first query |
+| Send every changed global | Unread secrets and large buffers would go with each state |
+
+**Cost.** `DATABASES` goes to the nodes and into saved jobs, with any password in it. A library that only asks for a stand-in's type passes it by.
+
+**Tests.** `test_tasks_use_a_library_as_plain_calls_do`, "task that is the first to import all of a module's names" and "contents that a library has listed".
