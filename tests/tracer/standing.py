@@ -18,6 +18,20 @@ async def fetch_rate(km):
     return rate(km)
 
 
+async def fetch_rate_in_time(km):
+    async def fetch():
+        found = rate(km)
+        await asyncio.sleep(0.2)
+        return found
+
+    return await asyncio.wait_for(fetch(), 3)
+
+
+@hopstep.remote
+def on_loop_in_time():
+    return asyncio.run_coroutine_threadsafe(fetch_rate_in_time(21), LOOP).result()
+
+
 @hopstep.remote
 def on_pool():
     return POOL.map(rate, [21])[0]

@@ -8,6 +8,7 @@ import signal
 import sys
 import threading
 import time
+import weakref
 from multiprocessing import shared_memory
 from unittest import mock
 
@@ -341,3 +342,53 @@ def test_an_expression_does_not_call_the_tasks_own_import(make_cluster):
         assert stop.eval("(lambda: 1 + 1)()") == "2"
         stop.resume()
         assert hopstep.get(ref, timeout=PATIENCE) == (21, 0)
+
+
+def test_a_marked_task_starts_safely_beside_a_modules_busy_threads(shared_cluster, write_script):
+    pricing = """
+        import gc, threading, time
+        import hopstep
+
+        def wait_at(depth):
+            return wait_at(depth - 1) if depth else time.sleep(0.001)
+
+        def refresh():
+            while True:
+                wait_at(900)
+                time.sleep(0.001)
+
+        def let_threads_run(phase, info):
+            # As a finalizer does that closes a file.
+            if phase == "start" and threading.current_thread() is threading.main_thread():
+                time.sleep(0.003)
+
+        for _ in range(3):
+            threading.Thread(target=refresh, daemon=True).start()
+
+        @hopstep.remote(max_retries=0)
+        def quote(km):
+            gc.callbacks[:] = [let_threads_run]
+            return km
+    """
+    write_script(pricing, "pricing.py")
+    script = write_script("""
+        import hopstep, pricing
+        from hopstep.debug import Session
+        with Session() as session, session.marking():
+            print(sum(hopstep.get([pricing.quote.remote(km) for km in range(50)])))
+    """)
+    assert run_script(script, cluster=shared_cluster).stdout == f"{sum(range(50))}\n"
+
+
+def test_a_breakpoint_does_not_keep_the_code_of_every_eval(session):
+    @hopstep.remote
+    def evaluates():
+        alive = weakref.WeakSet()
+        for km in range(20_000):
+            code = compile(f"{km} * 2", "rule", "eval")
+            alive.add(code)
+            eval(code)
+        return len(alive)
+
+    session.break_at("never_called")
+    assert hopstep.get(launch(session, evaluates), timeout=PATIENCE) < 5000

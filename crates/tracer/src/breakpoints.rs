@@ -14,7 +14,11 @@ use crate::inspect::expression::{Expression, Failure, printed};
 use crate::inspect::question::Question;
 use crate::inspect::sandbox;
 use crate::sites::{Sites, When};
+use crate::state::Session;
 use crate::{ThreadHandle, backend, interrupts, pace, state};
+
+/// Below this many code objects, a session keeps them all.
+const FEWEST_PRUNED: usize = 1024;
 
 pub(crate) struct Points {
     pub all: Vec<Point>,
@@ -81,6 +85,21 @@ pub(crate) fn bind_running(py: Python<'_>) -> PyResult<()> {
     innermost.flat_map(|frame| frame.outwards()).try_for_each(|frame| bind(&frame))
 }
 
+impl Session {
+    /// Each `eval` of a string makes new code. Dropping that can run user code, so the caller discards it.
+    fn take_dead_code(&mut self, _py: Python<'_>) -> Vec<Arc<Sites>> {
+        if self.sites.len() < self.prune_at {
+            return Vec::new();
+        }
+        // SAFETY: the code is held, and so is Python's lock.
+        let is_dead =
+            |it: &Sites| it.all.is_empty() && unsafe { pyo3::ffi::Py_REFCNT(it.code.as_ptr()) } == 1;
+        let dead = self.sites.extract_if(|_, it| is_dead(it)).map(|(_, it)| it).collect();
+        self.prune_at = FEWEST_PRUNED.max(2 * self.sites.len());
+        dead
+    }
+}
+
 /// Files the sites of one session's breakpoints, and says where they fell.
 fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyResult<()> {
     let code = frame.code();
@@ -99,6 +118,7 @@ fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyRe
         else {
             return;
         };
+        let dead = known.take_dead_code(code.0.py());
         known.sites.insert(address(&code.0), sites.clone());
         known.lined.extend((!sites.all.is_empty()).then(|| sites.code.clone()));
         for site in &sites.all {
@@ -110,6 +130,7 @@ fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyRe
                 });
             }
         }
+        state.discard(dead);
     });
     if sites.all.is_empty() { outcome } else { backend::sync(code.0.py()) }
 }

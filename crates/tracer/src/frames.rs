@@ -29,6 +29,18 @@ pub(crate) fn share(object: &Bound<'_, PyAny>) -> Shared {
     Arc::new(object.clone().unbind())
 }
 
+/// On 3.11, making a frame object can run a finalizer. Its thread could then run on, and free what is being read.
+fn uncollected<T>(_py: Python<'_>, make: impl FnOnce() -> T) -> T {
+    // SAFETY: Python's lock is held.
+    let was_enabled = unsafe { ffi::PyGC_Disable() } == 1;
+    let made = make();
+    if was_enabled {
+        // SAFETY: as above.
+        unsafe { ffi::PyGC_Enable() };
+    }
+    made
+}
+
 pub(crate) fn address(object: &Bound<'_, PyAny>) -> usize {
     object.as_ptr() as usize
 }
@@ -192,7 +204,9 @@ impl<'py> Live<'py> {
     pub fn of_thread(py: Python<'py>, thread: ThreadHandle) -> Option<Self> {
         let state = thread.state(py)?;
         // SAFETY: the thread state is alive, and the call returns a new reference or null.
-        unsafe { Bound::from_owned_ptr_or_opt(py, ffi::PyThreadState_GetFrame(state).cast()) }.map(Self)
+        let frame = uncollected(py, || unsafe { ffi::PyThreadState_GetFrame(state) });
+        // SAFETY: as above.
+        unsafe { Bound::from_owned_ptr_or_opt(py, frame.cast()) }.map(Self)
     }
 
     pub fn code(&self) -> Code<'py> {
@@ -221,7 +235,9 @@ impl<'py> Live<'py> {
     }
 
     pub fn caller(&self) -> Option<Self> {
-        self.0.getattr(intern!(self.0.py(), "f_back")).ok().filter(|frame| !frame.is_none()).map(Self)
+        let py = self.0.py();
+        let caller = uncollected(py, || self.0.getattr(intern!(py, "f_back")));
+        caller.ok().filter(|frame| !frame.is_none()).map(Self)
     }
 
     /// This frame and its callers.

@@ -47,3 +47,4 @@ pub use hooks::{
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
+pub use stop::time_parked;

@@ -45,6 +45,8 @@ pub(crate) struct Session {
     pub points: Arc<Points>,
     /// By the address of the code.
     pub sites: FxHashMap<usize, Arc<Sites>>,
+    /// At this size, `sites` is rid of the code that nothing else holds.
+    pub prune_at: usize,
     /// The code that has any sites.
     pub lined: Vec<Shared>,
     /// The breakpoints whose `Bound` has been sent.
@@ -122,6 +124,7 @@ impl State {
         let fresh = Session {
             points,
             sites: FxHashMap::default(),
+            prune_at: 0,
             lined: Vec::new(),
             reported: FxHashSet::default(),
         };

@@ -3,7 +3,9 @@
 //! A stop is a record that any thread may make or end. The paused thread itself only parks while it has one.
 //! So a thread that is asleep or blocked can be shown as paused at once, and parks before its next line.
 
+use std::cell::Cell;
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::debug::{Candidate, FromTracer, Paused, Reason, StepError, StepId, StopId};
 use hopstep_protocol::{TaskId, Ticket};
@@ -186,6 +188,7 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
     };
     while let Some((ticket, mut callbacks, host)) = state::with(begin) {
         let _unseen = guard::unseen();
+        let began = Instant::now();
         host.free_slot(py, ticket);
         let mut outcome = Ok(());
         loop {
@@ -194,10 +197,20 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
             outcome = outcome.and(guard::contained(py, || callback(py)));
         }
         host.retake_slot(py, ticket);
+        PARKED.set(PARKED.get() + began.elapsed());
         outcome?;
         search::label_context(py)?;
     }
     Ok(())
+}
+
+thread_local! {
+    static PARKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// How long the calling thread has stood at stops.
+pub fn time_parked() -> Duration {
+    PARKED.get()
 }
 
 /// Runs slow work on the thread if it is parked, where expressions see its thread-locals and context variables.

@@ -93,8 +93,11 @@ fn monotonic(py: Python<'_>) -> PyResult<f64> {
 
 fn read(py: Python<'_>, reading: impl FnOnce(&mut Clock, f64) -> f64) -> PyResult<f64> {
     let (now, ticket) = (real_time(py)?, attempts::of_this_thread().map_or(Ticket::CLIENT, |it| it.ticket));
+    // A module's own thread outlives its tasks, so it leaves out only its own stops.
+    let is_standing = Worker::get().is_some() && !is_own_thread();
+    let unclocked = if is_standing { now - hopstep_tracer::time_parked().as_secs_f64() } else { now };
     let is_ours = |clock: &&mut Clock| clock.ticket == ticket && clock.process == std::process::id();
-    Ok(CLOCKS.lock().iter_mut().find(is_ours).map_or(now, |clock| reading(clock, now)))
+    Ok(CLOCKS.lock().iter_mut().find(is_ours).map_or(unclocked, |clock| reading(clock, now)))
 }
 
 /// Before a debugged task starts, as a wait that has begun in real time ends so. Only a worker and a debugged

@@ -1,0 +1,11 @@
+# A pause on a module's event loop timed its waits out
+
+**Found by** a model, testing from outside. A breakpoint stopped a coroutine on a loop that a module had started, and its `asyncio.wait_for` then raised. 0.4.0 passed that breakpoint.
+
+**Cause.** The thread belongs to no live task, so it had no clock.
+
+**Fix.** Such a thread's loop leaves out the time for which the thread itself has stood at stops. Giving it the running task's clock would stop its heartbeats whenever that task waits for a paused child, and would make its time jump between tasks.
+
+The first version looked only for a thread with no task. One that an earlier task's import has started still names that task.
+
+**Test.** `test_a_pause_on_a_modules_event_loop_times_nothing_out`.
