@@ -528,6 +528,16 @@ The numbers have gaps, and are not in order of time.
 - 612 [A failed attempt's child stopped beside its copy](612-a-late-report-of-a-failed-top.md)
 - 613 [A retry waited for a lost node beside an idle one](613-a-retry-waited-beside-an-idle-node.md)
 - 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
+- 640 [A second attach undid a failure](640-a-second-attach-undid-a-failure.md)
+- 641 [A failed attempt's launch outdid the twin](641-a-failed-attempts-launch-outdid-the-twin.md)
+- 642 [An attach that had failed still stopped tasks](642-a-failed-attach-still-stopped-tasks.md)
+- 643 [Late word that a pause goes on lost a race](643-late-word-that-a-pause-goes-on.md)
+- 644 [A step came to a stop that was not yet shown](644-a-step-to-a-stop-that-was-not-yet-shown.md)
+- 645 [A new thread passed breakpoints after a module's thread had ended](645-a-new-thread-had-an-old-handle.md)
+- 646 [Reading another thread's frames crashed the worker](646-reading-a-threads-frames-crashed-the-worker.md)
+- 647 [A pause on a module's event loop timed its waits out](647-a-pause-timed-out-a-modules-loop.md)
+- 648 [A breakpoint kept the code of every `eval`](648-a-breakpoint-kept-every-evals-code.md)
+- 649 [Two open bugs on Python 3.11](649-two-open-bugs-on-python-3-11.md)
 - 650 [Queued module states filled the client](650-queued-states-filled-the-client.md)
 - 651 [`stop_on_raise` passed a failure that had stopped nowhere](651-a-failure-that-never-stopped.md)
 - 652 [A breakpoint on a loop of one line was tested once](652-a-loop-on-one-line.md)
