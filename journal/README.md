@@ -503,6 +503,7 @@ The numbers have gaps, and are not in order of time.
 - 584 [A plugin that was found by two computed names read an old table](584-a-computed-plugin-read-an-old-table.md)
 - 585 [Nested tasks drew the same numbers](585-nested-tasks-drew-alike.md)
 - 586 [mpmath, a class that bounds itself, and a random key](586-mpmath-a-bounded-class-and-a-key.md)
+- 587 [A cached getter's value had no true copy](587-a-getters-value-had-no-true-copy.md)
 - 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
 - 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
 - 592 [The only large node, away or draining](592-the-only-large-node.md)

@@ -4,8 +4,12 @@ Its value travels if the client can have changed it, and it is only data. Anythi
 connection or a logger, is each worker's own, as making it sets something up.
 """
 
+import copyreg
+import dis
 import gc
+import inspect
 import pickle
+from types import FunctionType
 from typing import Any
 
 from hopstep import _caches, _core, _generators
@@ -20,7 +24,12 @@ def values(cached: Any) -> list[object]:
     code = entries.keys() == {((), ())} and cached.__wrapped__.__code__
     if not code or code.co_argcount or "getpid" in code.co_names:
         return []
-    return [it for it in entries.values() if _core.shape_of(it) == Shape.RECORD and contents(it)]
+    return [it for it in entries.values() if _core.shape_of(it) == Shape.RECORD and _travels(it)]
+
+
+def _travels(value: object) -> bool:
+    held = [it for it in contents(value) if _core.shape_of(it) in (Shape.OPAQUE, Shape.RECORD)]
+    return bool(held) and not any(map(has_no_true_copy, held))
 
 
 def contents(value: object, most: int = _MOST_OBJECTS) -> list[object]:
@@ -56,3 +65,36 @@ class _Room:
         self.left -= memoryview(data).nbytes
         if self.left < 0:
             raise ValueError
+
+
+def has_no_true_copy(value: object) -> bool:
+    """Though it can be pickled."""
+    if type(value) in (dict, list, set) or type(value) in copyreg.dispatch_table:
+        return False
+    return _core.is_mapped(value) or _needs_arguments(type(value)) or _loses_attributes(value)
+
+
+def _needs_arguments(kind: type) -> bool:
+    """Whether a library's `__new__` needs arguments that its pickle lacks, as a template's does."""
+    hooks = {"__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"}
+    new = kind.__new__
+    if type(new) is not FunctionType or not _core.is_library(new.__module__ or ""):
+        return False
+    if any(hooks & vars(it).keys() for it in kind.__mro__[:-1]):
+        return False
+    return new.__code__.co_argcount - len(new.__defaults__ or ()) > 1
+
+
+def _loses_attributes(value: Any) -> bool:
+    """Whether a library's `__getstate__` leaves out what the program has put in it."""
+    libraries = [it for it in type(value).__mro__[:-1] if _core.shape_of(it) != Shape.CLASS]
+    getter = inspect.getattr_static(type(value), "__getstate__", None)
+    if not any(vars(it).get("__getstate__", it) is getter for it in libraries):
+        return False
+    names = {it for it in _core.variables_of(value) if not it.startswith("_")}
+    if not names or type(state := value.__getstate__()) is not dict or not state.keys() & names:
+        return False
+    lost = names - state.keys()
+    methods = (it for cls in libraries for it in vars(cls).values() if type(it) is FunctionType)
+    steps = (step for it in methods for step in dis.get_instructions(it))
+    return bool(lost and lost - {it.argval for it in steps if it.opname == "STORE_ATTR"})

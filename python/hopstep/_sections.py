@@ -2,6 +2,7 @@
 
 import _thread
 import abc
+import contextlib
 import gc
 import io
 import logging
@@ -18,11 +19,13 @@ from types import BuiltinFunctionType, CodeType, FunctionType, MappingProxyType,
 from typing import TYPE_CHECKING, Any
 
 from hopstep import (
+    _caches,
     _connections,
     _contents,
     _core,
     _counters,
     _generators,
+    _getters,
     _hashes,
     _leaving,
     _outputs,
@@ -40,6 +43,8 @@ if TYPE_CHECKING:
     from hopstep._snapshot import Snapshot
 
 _MOST_NESTED = 20
+# A state of over 256 MiB refuses the launch.
+_MOST_WITH_A_GETTER = 224 << 20
 CONSTANTS = {str, int, float, bool, bytes, complex, type(None)}
 _NODES = (
     *(Shape.CLASS, Shape.FUNCTION, Shape.CELL, Shape.RECORD),
@@ -225,6 +230,17 @@ class Trial(_Pickler):
         return Call(int)
 
 
+class _Untrue(BaseException):
+    pass
+
+
+class _GettersTrial(Trial):
+    def other(self, value: object, shape: Shape) -> Call | None:
+        if shape in (Shape.OPAQUE, Shape.RECORD) and _getters.has_no_true_copy(value):
+            raise _Untrue
+        return super().other(value, shape)
+
+
 class Island(_Pickler):
     def __init__(self, snapshot: "Snapshot", root: object, origin: _core.Origin) -> None:
         super().__init__(snapshot, has_locks=False)
@@ -360,9 +376,25 @@ class Section(_Pickler):
 
     def wrapper(self, value: Any, origin: _core.Origin) -> Call | None:
         call = Call(_restore.wrapper, origin.path, value.__wrapped__)
-        return self._from_earlier(value) or call.then(
-            _restore.fill_cache, (self.snapshot.cached(value),)
-        )
+        return self._from_earlier(value) or call.then(_restore.fill_cache, (self._entries(value),))
+
+    def _entries(self, cached: Any) -> list[tuple[_caches.Arguments, object]] | None:
+        """Less those that the worker had better make itself."""
+        entries = self.snapshot.cached(cached)
+        if entries and _core.hidden_items(cached):
+            trial = _GettersTrial(self.snapshot)
+            try:
+                # It has been screened, so only a thread's change can fail it.
+                with contextlib.suppress(Exception):
+                    trial.attempt(entries)
+            except _Untrue:
+                return None
+            if self.file.tell() + trial.file.tell() > _MOST_WITH_A_GETTER:
+                return None
+        # A path may be that of a download, which each machine must make.
+        return entries and [
+            (key, Call(_caches.if_here, it) if _caches.is_a_path(it) else it) for key, it in entries
+        ]
 
     def made(self, value: object, origin: _core.Origin) -> Call | None:
         if island := self.snapshot.island_for(value, origin):

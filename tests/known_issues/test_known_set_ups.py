@@ -83,6 +83,25 @@ PROGRAMS = [
         """,
     ),
     program(
+        "getters value fails to load",
+        "it travels if it can be pickled, and the worker has nothing to fall back on",
+        """
+        import fonts
+        fonts.default()
+        print(call(fonts.size))
+        """,
+        fonts="""
+        import functools, io
+        class Font:
+            def __init__(self, file): self.file, self.size = file, ord(file.read(1))
+            def __getstate__(self): return [self.file]
+            def __setstate__(self, state): self.__init__(*state)
+        @functools.cache
+        def default(): return Font(io.BytesIO(b"a"))
+        def size(): return default().size
+        """,
+    ),
+    program(
         "computed plugin reads old rows",
         "a computed name does not reach what a function appends to",
         """

@@ -72,7 +72,37 @@ def getter(name, body, look="0"):
     )
 
 
+def made(name, body, use, top=""):
+    """A cached getter that the client has called."""
+    module = f"import functools, os, pathlib\n{top}\n@functools.cache\ndef get():\n"
+    module += f"{textwrap.indent(body, '    ')}\ndef f(): return {use}"
+    return program(f"value {name}", "import m\nm.get()\nprint(call(m.f))", HERE, m=module)
+
+
 SAME = [
+    made(
+        "that is a mapped file",
+        "return numpy.memmap(__file__ + '.map', 'u1', 'w+', shape=1)",
+        "get().fill(7), get().flush(), pathlib.Path(__file__ + '.map').read_bytes()",
+        "import numpy",
+    ),
+    made("that is too large to send", "return [bytes(270 << 20)]", "len(get()[0])"),
+    made(
+        "whose pickle cannot be loaded",
+        "return [asyncio.Template('km')]",
+        "get()[0].text",
+        # As jinja2's.
+        "import asyncio\nexec('class Template:\\n def __new__(cls, text):\\n"
+        "  it = object.__new__(cls); it.text = text; return it', vars(asyncio))",
+    ),
+    made(
+        "whose pickle leaves an attribute out",
+        "it = asyncio.Session()\nit.url = 'rates'\nreturn it",
+        "get().url",
+        # As that of requests.
+        "import asyncio\nexec('class Session:\\n def __init__(self): self.auth = 1\\n"
+        " def __getstate__(self): return dict(auth=self.auth)', vars(asyncio))",
+    ),
     flagged("beside a new log", NEW_LOG),
     flagged("beside a new log and a library", f"{NEW_LOG}\nmimetypes.init()"),
     flagged(
@@ -132,6 +162,15 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
 def test_a_thread_that_has_ended_is_not_started_again(run):
     script = "import m\nm.rows()\nprint(call(m.rows))"
     assert run(script, "", {"m": SERVICE.format("load")}) == "[1]\n"
+
+
+@pytest.mark.parametrize("parameter", ["", "name='rates'"])
+def test_a_cached_download_is_made_where_it_is_missing(run, parameter):
+    # Like a file on the client's machine, that path is there only for who has made it.
+    module = f"import functools, os\n@functools.cache\ndef fetch({parameter}):\n"
+    module += "    return f'/proc/self/fd/{os.dup2(os.open(__file__, os.O_RDONLY), 700)}'\n"
+    module += "def f(): return open(fetch()).read(6)"
+    assert run("import m\nm.f()\nprint(call(m.f))", "", {"m": module}) == "import\n"
 
 
 def test_a_getter_that_cannot_set_its_library_up_fails_the_task(run):
