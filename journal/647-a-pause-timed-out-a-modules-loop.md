@@ -8,4 +8,4 @@
 
 The first version looked only for a thread with no task. One that an earlier task's import has started still names that task.
 
-**Test.** `test_a_pause_on_a_modules_event_loop_times_nothing_out`.
+**Test.** `test_a_pause_on_a_modules_event_loop_times_nothing_out`. Its first form passed without the fix, as its loop was started by the paused task's own import.

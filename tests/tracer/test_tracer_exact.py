@@ -191,15 +191,12 @@ def test_a_breakpoint_stops_on_a_modules_own_threads(shared_cluster, write_scrip
     assert run_script(script, cluster=shared_cluster).stdout == "rate 21\n42\n" * 2
 
 
-def test_a_pause_on_a_modules_event_loop_times_nothing_out(write_script):
+def test_a_pause_on_a_modules_event_loop_times_nothing_out(shared_cluster, write_script):
     write_script(Path(__file__).with_name("standing.py").read_text(), "standing.py")
     script = write_script("""
         import time, hopstep, standing
         from hopstep.debug import Session
-        hopstep.init("local", num_cpus=1)
         with Session() as session, session.marking():
-            # The loop begins as this task's.
-            hopstep.get(standing.on_loop.remote())
             session.break_at("rate")
             ref = standing.on_loop_in_time.remote()
             stop = session.wait(20)
@@ -207,7 +204,7 @@ def test_a_pause_on_a_modules_event_loop_times_nothing_out(write_script):
             stop.resume()
             print(hopstep.get(ref))
     """)
-    assert run_script(script).stdout == "42\n"
+    assert run_script(script, cluster=shared_cluster).stdout == "42\n"
 
 
 def test_a_breakpoint_stops_on_a_thread_that_follows_a_modules_own(shared_cluster, write_script):
